@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -58,6 +59,25 @@ load.write_rate = 0
 	hasViolation := slices.ContainsFunc(report.Promises, func(promise scenario.PromiseResult) bool { return !promise.Holds })
 	if report.IsPassed || hasViolation || progressCheck.IsMet || progressCheck.Value == nil {
 		t.Fatalf("expected no violation and a missed progress check:\n%v", &report)
+	}
+}
+
+func TestHistoryIsJudgedAfterAFailedStep(t *testing.T) {
+	acquireFleetSlot(t)
+	path := filepath.Join(t.TempDir(), "no-copy.toml")
+	content := `steps = [{ do = "write", on = "r0", key = "price:{1}" }, { do = "kill", on = "r1" }, { do = "restore_disk", on = "r1" }]`
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	verify := startLodestar(t, "verify", "--scenario", path, "--size", "small", "--json", "--items", "1000")
+	verify.expectExit("missed a target")
+	var report scenario.Report
+	if err := json.Unmarshal([]byte(verify.stdout.String()), &report); err != nil {
+		t.Fatal(err)
+	}
+	isJudged := slices.ContainsFunc(report.Promises, func(promise scenario.PromiseResult) bool { return promise.CheckedCount > 0 })
+	if report.IsPassed || !isJudged || !strings.Contains(report.FinalChecks[0].Measured, "step 3 (restore_disk r1)") {
+		t.Fatalf("expected a failure of step 3 and verdicts on the promises:\n%v", &report)
 	}
 }
 

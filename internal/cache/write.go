@@ -29,6 +29,12 @@ type pendingWrite struct {
 	sentAt  clock.Instant
 }
 
+// isOriginSilent reports whether a write would probably end as unknown. A refusal
+// is better, because the client can then send the write through another region.
+func (w *writes) isOriginSilent() bool {
+	return w.origin.GetState() == rpc.LinkStalled && w.origin.GetSilence() >= briefStallDuration
+}
+
 func (n *Node) startWrite(request *service.Request) {
 	w := &n.writes
 	message := wire.Write{
@@ -40,7 +46,7 @@ func (n *Node) startWrite(request *service.Request) {
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case len(w.pending) >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
-	case !w.origin.Send(&message):
+	case w.isOriginSilent() || !w.origin.Send(&message):
 		n.completeWrite(request, n.makeRefusal(reasonNoOrigin, 0))
 	default:
 		w.pending = append(w.pending, pendingWrite{request: request, sentAt: n.env.Now()})

@@ -4,15 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/service"
 )
 
 func TestWriteWithoutAcknowledgementIsUnknownAndNotResent(t *testing.T) {
 	f := startFleet(t, 1)
 	node := f.nodes["r0-1"]
-	f.world.IsBlocked = func(_, to rpc.Address) bool { return to.HostPort == "r0-1" }
+	f.blockInput("r0-1")
 	node.setPrice().expectStatus(service.StatusUnknown)
+	f.world.IsBlocked = nil
+	f.run(time.Second)
+	f.blockInput("r0-1")
 	interrupted := node.setPrice()
 	f.run(10 * time.Millisecond)
 	node.process.ResetConnections()
@@ -22,6 +24,25 @@ func TestWriteWithoutAcknowledgementIsUnknownAndNotResent(t *testing.T) {
 	f.run(2 * time.Second)
 	if version := node.setPrice().expectStatus(service.StatusOK).Version; version != 3 {
 		t.Fatalf("version = %d, expected 3: each unknown write once, the refused one never", version)
+	}
+}
+
+func TestWriteIsRefusedUnsentWhileOriginIsSilent(t *testing.T) {
+	f := startFleet(t, 1)
+	node := f.nodes["r0-1"]
+	f.blockInput("r0-1")
+	first := node.setPrice()
+	f.run(briefStallDuration / 2)
+	second := node.setPrice()
+	f.run(briefStallDuration)
+	if refused := node.setPrice().expectStatus(service.StatusRefused); refused.Reason != reasonNoOrigin {
+		t.Fatalf("reason = %q, expected %q", refused.Reason, reasonNoOrigin)
+	}
+	f.world.IsBlocked = nil
+	first.expectStatus(service.StatusOK)
+	second.expectStatus(service.StatusOK)
+	if version := node.setPrice().expectStatus(service.StatusOK).Version; version != 3 {
+		t.Fatalf("version = %d, expected 3: the refused write is never applied", version)
 	}
 }
 

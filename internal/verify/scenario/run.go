@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// stepTimeout bounds each action, so that a fleet that never recovers fails the run.
+	// stepTimeout bounds each action beyond its transfers, so that a fleet that never recovers fails the run.
 	stepTimeout = 3 * time.Minute
 	// finalCheckTimeout bounds each final check.
 	finalCheckTimeout = time.Minute
@@ -93,10 +93,14 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 	}
 	r.monitor = startMonitor(ctx, r.fleet)
 	defer r.monitor.stopPolling()
-	if err := r.runSteps(ctx); err != nil {
-		return nil, err
+	switch stepError := r.runSteps(ctx); {
+	case stepError == nil:
+		return r.finishRun(ctx, r.listFinalChecks(), closeClients)
+	case ctx.Err() != nil || errors.Is(stepError, errors.ErrUnsupported):
+		return nil, stepError
+	default:
+		return r.finishRun(ctx, r.listChecksAfterFailure(stepError), closeClients)
 	}
-	return r.finishRun(ctx, r.listFinalChecks(), closeClients)
 }
 
 func (r *run) connectClients(ctx context.Context) (err error) {
@@ -202,7 +206,7 @@ func (r *run) runStep(ctx context.Context, step *Step) error {
 	if err := sleep(ctx, r.scenario.getDelay(step)); err != nil {
 		return err
 	}
-	ctx, cancel := withTimeout(ctx, stepTimeout)
+	ctx, cancel := withTimeout(ctx, stepTimeout+r.estimateTransferTime())
 	defer cancel()
 	processes, err := r.selectProcesses(ctx, step.On)
 	if err != nil {
@@ -220,6 +224,16 @@ func (r *run) runStep(ctx context.Context, step *Step) error {
 	return actions[step.Do.name].perform(&invocation{run: r, step: step, processes: processes}, ctx)
 }
 
+// estimateTransferTime returns the time in which one donor sends the base data set.
+func (r *run) estimateTransferTime() time.Duration {
+	config := &r.scenario.Fleet
+	if config.TransferRate == 0 {
+		return 0
+	}
+	itemBytes := float64(config.ValueSizes.Price + config.ValueSizes.Stock + config.ValueSizes.Catalog)
+	return time.Duration(float64(config.Items)*itemBytes/float64(config.TransferRate)) * time.Second
+}
+
 // finalCheck tests that the fleet works, at any speed, after the load.
 type finalCheck struct {
 	description string
@@ -232,6 +246,15 @@ func (r *run) listFinalChecks() []finalCheck {
 		r.listClientChecks(r.getRunning(localcluster.RoleCache), r.monitor.fetchAudit),
 		[]finalCheck{{"no process exited unexpectedly", func(context.Context) error { return r.fleet.CheckUnexpectedExits() }}},
 	)
+}
+
+// listChecksAfterFailure omits the checks that need a working fleet. The history
+// is still judged, because the failure may have followed a violation.
+func (r *run) listChecksAfterFailure(stepError error) []finalCheck {
+	return []finalCheck{
+		{"every step completed", func(context.Context) error { return stepError }},
+		{"the origin's audit is complete", r.monitor.fetchAudit},
+	}
 }
 
 // listClientChecks returns the final checks that need no control of the processes.
@@ -297,6 +320,9 @@ func (r *run) completeReport(ctx context.Context, report *Report) error {
 	ctx, cancel := withTimeout(ctx, stepTimeout)
 	defer cancel()
 	for _, window := range r.scenario.getWindows() {
+		if r.marks[markEnd].IsZero() {
+			break // A step failed, so the window's marks may not exist.
+		}
 		result, err := r.scoreWindow(ctx, &window)
 		if err != nil {
 			return fmt.Errorf("window %q: %w", window.Name, err)
