@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/netem"
 	"example.com/lodestar/internal/rpc"
 )
@@ -41,7 +42,9 @@ type Process struct {
 	Loop     *rpc.Loop
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
-	// Mux serves /healthz, /readyz and /metrics. Roles add their own routes.
+	// Authenticator checks the credentials of clients.
+	Authenticator *auth.Authenticator
+	// Mux serves /healthz, /readyz and /metrics. Roles add their own routes with Handle.
 	Mux *http.ServeMux
 	// HTTPServer and HTTPListener may be adjusted or wrapped before Serve.
 	HTTPServer   *http.Server
@@ -66,12 +69,13 @@ func Start(options Options) (*Process, error) {
 		return nil, errors.Join(err, rpcListener.Close())
 	}
 	p := &Process{
-		Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)).With("process", options.Name),
-		Registry:     prometheus.NewRegistry(),
-		Mux:          http.NewServeMux(),
-		HTTPListener: httpListener,
-		rpcListener:  rpcListener,
-		network:      netem.NewNetwork(options.Region, options.RegionRTT, options.NetworkFaults),
+		Logger:        slog.New(slog.NewTextHandler(os.Stderr, nil)).With("process", options.Name),
+		Registry:      prometheus.NewRegistry(),
+		Authenticator: auth.NewAuthenticator(auth.AccessAdmin),
+		Mux:           http.NewServeMux(),
+		HTTPListener:  httpListener,
+		rpcListener:   rpcListener,
+		network:       netem.NewNetwork(options.Region, options.RegionRTT, options.NetworkFaults),
 	}
 	p.Loop = rpc.NewLoop(p.network.Dial, p.Logger)
 	p.HTTPServer = &http.Server{
@@ -88,6 +92,11 @@ func Start(options Options) (*Process, error) {
 		runtime.MemProfileRate = 0
 	}
 	return p, nil
+}
+
+// Handle serves pattern to the clients that have at least access.
+func (p *Process) Handle(access auth.Access, pattern string, handler http.Handler) {
+	p.Mux.Handle(pattern, p.Authenticator.Require(access, handler))
 }
 
 // Listen listens on address, and names flagName in its error.
