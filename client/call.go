@@ -49,8 +49,10 @@ type operation struct {
 	isDone         bool
 	isHot          bool
 	isHedged       bool
-	// isRedirected is set once a node that is not ready has declined the operation.
+	// isRedirected is set once the operation has moved on from a node that declined it.
 	isRedirected bool
+	// isRerouted is set once a write has moved on from a node that cannot reach the origin.
+	isRerouted bool
 	// hasSharedValue is set if other operations received the same Value slice.
 	hasSharedValue bool
 	// sentTo names the node that may have received a write.
@@ -198,6 +200,9 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 	if reply.Status == service.StatusOK || !operation.result.IsStale {
 		*operation.result, operation.hasSharedValue = convertReply(reply, *l.nodeName, now), isShared
 	}
+	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
+		return
+	}
 	if (reply.IsStale || reply.Status == service.StatusRefused) && !l.status.IsReady && c.redirectOperation(operation) {
 		return
 	}
@@ -218,6 +223,9 @@ func convertReply(reply *native.Reply, node string, receivedAt time.Time) KeyRes
 		result.Err = &UnknownWriteError{Node: node, Reason: reply.Reason}
 	default:
 		result.Err = &InvalidError{Node: node, Reason: reply.Reason}
+		if reply.Reason == native.ReasonReadOnly {
+			result.Err = &AuthError{Node: node, Reason: reply.Reason}
+		}
 	}
 	return result
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/service"
 )
 
@@ -23,6 +24,8 @@ type Client struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// credentials authenticate new connections.
+	credentials atomic.Pointer[native.Credentials]
 
 	// submissions is a stack of the callers' requests, newest first.
 	submissions atomic.Pointer[submission]
@@ -43,12 +46,13 @@ type Client struct {
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
-// in options.Addrs answers.
+// in options.Addrs answers. The error matches *AuthError if one rejects the credentials.
 func New(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
 	c := &Client{options: options}
+	c.SetCredentials(options.Username, options.Password)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	if err := c.connect(ctx); err != nil {
 		_ = c.Close()

@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -42,6 +44,8 @@ func (c *Client) runLink(ctx context.Context, l *link) {
 			if time.Since(connection.openedAt) > maxRedialDelay {
 				delay = minRedialDelay
 			}
+		} else {
+			c.recordConnectFailure(l, err)
 		}
 		markAttempted()
 		select {
@@ -60,11 +64,12 @@ func (l *link) markReceived() { l.hasReceived.Store(true) }
 // connection is an upgraded connection to a node.
 type connection struct {
 	net.Conn
-	onRead    func()
-	frames    *native.FrameReader
-	hello     native.Hello
-	openedAt  time.Time
-	roundTrip time.Duration
+	onRead      func()
+	frames      *native.FrameReader
+	hello       native.Hello
+	openedAt    time.Time
+	roundTrip   time.Duration
+	credentials *native.Credentials
 }
 
 // Read reports progress, so that a large reply does not look like a stall.
@@ -81,13 +86,41 @@ func (c *Client) openConnection(ctx context.Context, region, hostPort string, on
 	if err != nil {
 		return nil, err
 	}
-	connection := &connection{Conn: conn, onRead: onRead, openedAt: time.Now()}
-	if connection.frames, connection.hello, err = native.Upgrade(ctx, connection); err != nil {
+	if c.options.TLSConfig != nil {
+		if conn, err = startTLS(ctx, conn, c.options.TLSConfig, hostPort); err != nil {
+			return nil, err
+		}
+	}
+	connection := &connection{Conn: conn, onRead: onRead, openedAt: time.Now(), credentials: c.credentials.Load()}
+	if connection.frames, connection.hello, err = native.Upgrade(ctx, connection, *connection.credentials); err != nil {
 		_ = conn.Close()
+		if rejection, isRejected := errors.AsType[*native.RejectionError](err); isRejected {
+			err = &AuthError{Reason: rejection.Line}
+		}
 		return nil, err
 	}
 	connection.roundTrip = time.Since(connection.openedAt)
 	return connection, nil
+}
+
+// tlsConn closes the socket without the TLS closure alert, whose write can block
+// on a paused node. Frames carry their own sizes, so a truncation is detected.
+type tlsConn struct{ *tls.Conn }
+
+func (c tlsConn) Close() error { return c.NetConn().Close() }
+
+// startTLS performs the handshake on conn, and closes conn if that fails.
+func startTLS(ctx context.Context, conn net.Conn, config *tls.Config, hostPort string) (net.Conn, error) {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(hostPort) // Dial has accepted hostPort.
+	}
+	secured := tlsConn{tls.Client(conn, config)}
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", hostPort, err)
+	}
+	return secured, nil
 }
 
 func (c *Client) attachConnection(l *link, connection *connection, reset context.CancelFunc) {
@@ -95,10 +128,12 @@ func (c *Client) attachConnection(l *link, connection *connection, reset context
 	defer c.mutex.Unlock()
 	now := time.Now()
 	l.isConnected, l.reset, l.nodeName, l.status = true, reset, &connection.hello.Member.Name, connection.hello.Status
+	l.credentials, l.connectError, l.isRotating = connection.credentials, nil, false
 	l.pending, l.roundTrip, l.isPingPending = make(map[uint64]*request), connection.roundTrip, false
 	// The handshake may have waited for a paused node; the first pong corrects roundTrip.
 	l.requestPing(now, 0)
 	c.updateHealth(l, now)
+	c.releaseParked()
 }
 
 // serveConnection returns once the connection has failed and its operations have moved.

@@ -56,6 +56,18 @@ func (e *InvalidError) Error() string {
 	return fmt.Sprintf("lodestar: %sinvalid request: %s", formatNode(e.Node), e.Reason)
 }
 
+// AuthError reports credentials that are missing, wrong or revoked, or a write
+// with credentials that allow only reads. The operation was not performed.
+type AuthError struct {
+	// Node is empty in the error of New.
+	Node   string
+	Reason string
+}
+
+func (e *AuthError) Error() string {
+	return fmt.Sprintf("lodestar: %saccess denied, check Options.Username and Options.Password: %s", formatNode(e.Node), e.Reason)
+}
+
 // LimitError reports a key, value or key count past its limit. Its fields are
 // Quantity, Size and Limit. Nothing was sent.
 type LimitError = keyspace.LimitError

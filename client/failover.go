@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -36,14 +37,18 @@ func (c *Client) routeOperation(operation *operation, now time.Time) {
 		operation.referenceCount++
 		c.parked = append(c.parked, operation)
 	default:
-		c.failOperation(operation, newLocalRefusal("no cache node is reachable"))
+		c.failOperation(operation, c.explainNoNode())
 	}
 }
 
 // moveOperation makes another link of at least health level the operation's
 // primary, and reports whether there is one.
 func (c *Client) moveOperation(operation *operation, level health, now time.Time) bool {
-	return c.assignOperation(operation, c.routes.selectLink(operation, level, now.Sub(operation.call.startedAt) >= urgentAge))
+	target := c.routes.selectLink(operation, level, now.Sub(operation.call.startedAt) >= urgentAge)
+	if target != nil && !operation.isRead() && c.routes.lacksOrigin(target, now) {
+		target = cmp.Or(c.routes.selectWriteLink(operation.slot, now), target)
+	}
+	return c.assignOperation(operation, target)
 }
 
 // redirectOperation tries a ready node, once, after a node that is not ready has
@@ -67,8 +72,10 @@ func (c *Client) assignOperation(operation *operation, l *link) bool {
 	return true
 }
 
+// hasStalledLink reports whether a link is expected back: it is stalled, or it
+// reconnects for new credentials.
 func (c *Client) hasStalledLink() bool {
-	return slices.ContainsFunc(c.links, func(l *link) bool { return l.isStalled })
+	return slices.ContainsFunc(c.links, func(l *link) bool { return l.isStalled || l.isRotating && l.connectError == nil })
 }
 
 // releaseParked routes the parked operations if that can now succeed or must

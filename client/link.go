@@ -44,6 +44,12 @@ type link struct {
 	isStalled bool
 	// isRetired is set when the node has left the placement map.
 	isRetired bool
+	// credentials authenticated the connection. isRotating is set from when they
+	// are due for replacement until a connection has the new ones.
+	credentials *native.Credentials
+	isRotating  bool
+	// connectError is why the latest connection attempt failed, or nil.
+	connectError error
 
 	// queue holds the attempts that have certainly not been sent.
 	queue []*operation
@@ -72,7 +78,7 @@ type request struct {
 
 func (l *link) computeHealth() health {
 	switch {
-	case !l.isConnected || l.isStalled || l.isRetired || l.status.IsDraining:
+	case !l.isConnected || l.isStalled || l.isRetired || l.isRotating || l.status.IsDraining:
 		return healthUnusable
 	case l.status.IsReady:
 		return healthReady

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -28,6 +29,12 @@ type Options struct {
 	// Dial opens a connection to a node of region. For an address in Addrs, whose
 	// region is not yet known, region is Region. The default is plain TCP.
 	Dial func(ctx context.Context, region, hostPort string) (net.Conn, error)
+	// TLSConfig, if set, secures each connection that Dial returns. An empty
+	// ServerName stands for the host of the node's address.
+	TLSConfig *tls.Config
+	// Username and Password authenticate each connection. With an empty Username,
+	// Password is a token. Client.SetCredentials replaces them.
+	Username, Password string
 	// Timeout bounds New and each operation, in addition to its context. When it
 	// expires, the error matches context.DeadlineExceeded. The default is 3 s.
 	Timeout time.Duration
@@ -47,6 +54,9 @@ func (o *Options) applyDefaults() error {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("lodestar: Options.Addrs[%d]: %w", index, err)
 		}
+	}
+	if o.Username != "" && o.Password == "" {
+		return fmt.Errorf("lodestar: Options.Password is empty, expected the password of Options.Username (%q)", o.Username)
 	}
 	if o.Dial == nil {
 		o.Dial = func(ctx context.Context, _, hostPort string) (net.Conn, error) {

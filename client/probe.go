@@ -35,6 +35,7 @@ func (c *Client) runTicker() {
 		now := time.Now()
 		// A late tick means that this process did not run, so it could not read its
 		// sockets either. That time does not count against the nodes.
+		c.rotateCredentials()
 		c.checkLinks(now, min(now.Sub(previous), 2*tickInterval))
 		c.releaseParked()
 		c.hotKeys.advanceWindow(now, len(c.routes.localLinks[healthUnusable]))
@@ -70,7 +71,7 @@ func (c *Client) checkLinks(now time.Time, elapsed time.Duration) {
 		c.hedgeSlowReads(l, now)
 		c.expireRequests(l, now)
 		switch {
-		case l.silence > deadTimeout || l.status.IsDraining && len(l.pending) == 0:
+		case l.silence > deadTimeout || (l.status.IsDraining || l.isRotating) && len(l.pending) == 0:
 			l.reset()
 		case len(l.pending) > 0 || hasNewStall && l.member.Region == c.routes.region:
 			l.requestPing(now, activeProbeInterval)

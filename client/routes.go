@@ -34,6 +34,8 @@ type routeTable struct {
 
 	// localLinks and remoteLinks list the links that have at least a given health.
 	localLinks, remoteLinks [healthReady + 1][]*link
+	// noOriginUntil holds, by region, the time until which writes avoid it.
+	noOriginUntil map[string]time.Time
 }
 
 func (t *routeTable) setPlacement(placementMap *placement.Map, nodeLinks []*link) {

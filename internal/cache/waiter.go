@@ -29,7 +29,7 @@ const (
 	reasonTimeout       = "no fresh value was available within the request timeout"
 	reasonNoHead        = "freshness cannot be proved because the log is unreachable"
 	reasonNoAdmission   = "no admission server is reachable"
-	reasonNoOrigin      = "the origin is unreachable"
+	reasonNoOrigin      = service.ReasonNoOrigin
 	reasonLogReplaced   = "the log was replaced"
 	reasonNoSuchVersion = "MINVERSION is above the key's current version"
 )

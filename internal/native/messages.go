@@ -18,6 +18,10 @@ const UpgradeCommand = "*2\r\n$9\r\nLS.NATIVE\r\n$1\r\n1\r\n"
 // UpgradeReply accepts UpgradeCommand.
 const UpgradeReply = "+OK\r\n"
 
+// ReasonReadOnly is the Reason of a write on a connection with read access. Its
+// Status is service.StatusInvalid.
+const ReasonReadOnly = "NOPERM the connection's credentials allow only reads"
+
 // Type identifies the body of a frame.
 type Type uint8
 

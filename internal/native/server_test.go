@@ -312,7 +312,7 @@ func TestUpgradeReportsRESPError(t *testing.T) {
 		_, _ = io.CopyN(io.Discard, serverEnd, int64(len(UpgradeCommand)))
 		_, _ = io.WriteString(serverEnd, "-ERR unknown command\r\n")
 	}()
-	if _, _, err := Upgrade(t.Context(), clientEnd); err == nil || !strings.Contains(err.Error(), "ERR unknown command") {
+	if _, _, err := Upgrade(t.Context(), clientEnd, Credentials{}); err == nil || !strings.Contains(err.Error(), "ERR unknown command") {
 		t.Errorf("error = %v, expected the server's error", err)
 	}
 }

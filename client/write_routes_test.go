@@ -1,0 +1,54 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/service/servicetest"
+)
+
+func refuseForNoOrigin(*service.Request) (service.Result, bool) {
+	return servicetest.Refuse(70*time.Millisecond, service.ReasonNoOrigin), true
+}
+
+func TestWritesAvoidRegionWithoutOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 2)
+		key := fleet.putKey("price", fleet.nodes[0], "1")
+		client := fleet.connectClient(Options{})
+		requireWrite := func(expectedNode string, expectedSubmissions int) {
+			t.Helper()
+			before := fleet.countSubmissions()
+			result, err := client.Set(t.Context(), key, []byte("2"))
+			if count := fleet.countSubmissions() - before; err != nil || result.Node != expectedNode || count != expectedSubmissions {
+				t.Fatalf("Set = %+v, %v after %d submissions, expected %s after %d", result, err, count, expectedNode, expectedSubmissions)
+			}
+		}
+		fleet.nodes[0].SetInterceptor(refuseForNoOrigin)
+		requireWrite("r1-0", 2)
+		requireWrite("r1-0", 1)
+		requireAnswerFrom(t, client, key, "r0-0")
+
+		fleet.nodes[0].SetInterceptor(nil)
+		time.Sleep(originAvoidDuration)
+		requireWrite("r0-0", 1)
+		requireNothingPending(t, client)
+	})
+}
+
+func TestWriteWithoutOriginIsResentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 3, 2)
+		client := fleet.connectClient(Options{})
+		for _, node := range fleet.nodes {
+			node.SetInterceptor(refuseForNoOrigin)
+		}
+		_, err := client.Delete(t.Context(), "price:{1}")
+		if refusal := requireErrorType[*RefusedError](t, err); refusal.Reason != service.ReasonNoOrigin || fleet.countSubmissions() != 2 {
+			t.Errorf("refusal = %+v after %d submissions, expected the node's reason after 2", refusal, fleet.countSubmissions())
+		}
+		requireNothingPending(t, client)
+	})
+}
