@@ -50,6 +50,7 @@ type Node struct {
 	isTickScheduled bool
 	filterBytes     int64
 	lookupBuffer    []byte
+	warmUpSamples   []warmUpSample
 
 	log        logConsumer
 	membership membership
@@ -80,7 +81,10 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n.startLogConsumer()
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
-	rpc.Repeat(env, hotDecayInterval, func() { n.hotCopies.Decay(env.Now().Add(-freshness.Bound)) })
+	rpc.Repeat(env, hotDecayInterval, func() {
+		n.hotCopies.Decay(env.Now().Add(-freshness.Bound))
+		n.sampleWarmUp()
+	})
 	return n, nil
 }
 

@@ -1,0 +1,16 @@
+package admission
+
+import "example.com/lodestar/internal/status"
+
+// GetStatus implements status.Reporter.
+func (s *Server) GetStatus(bool) status.Process {
+	process := status.NewProcess(status.RoleAdmission, s.CheckReady(), false)
+	process.Admission = &status.Admission{
+		Permits: s.permits.activeCount, QueuedKeys: s.queue.root.leaseCount, ReadsInFlight: len(s.reads),
+		OriginReadsTotal: uint64(status.ReadMetric(s.metrics.originReads)),
+	}
+	for _, counter := range s.metrics.refusals {
+		process.Admission.RefusalsTotal += uint64(status.ReadMetric(counter))
+	}
+	return process
+}

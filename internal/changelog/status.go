@@ -1,0 +1,21 @@
+package changelog
+
+import (
+	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/wire"
+)
+
+// GetStatus implements status.Reporter.
+func (r *Replica) GetStatus(needsPlacement bool) status.Process {
+	process := status.NewProcess(status.RoleLog, r.CheckReady(), false)
+	process.Log = &status.Log{
+		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(),
+		Term: r.storage.term, Head: uint64(r.storage.applied.head), TrimPoint: uint64(r.storage.base.head),
+		RetainedBytes: r.storage.retainedBytes, Subscriptions: len(r.subscriptions),
+	}
+	if committed := new(placement.Map); needsPlacement && r.storage.applied.mapEpoch > 0 && wire.Decode(r.storage.applied.encodedMap, committed) == nil {
+		process.Placement = status.NewPlacement(committed)
+	}
+	return process
+}

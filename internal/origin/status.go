@@ -1,0 +1,12 @@
+package origin
+
+import "example.com/lodestar/internal/status"
+
+// GetStatus implements status.Reporter. It omits the counts of reads, which are the auditor's.
+func (s *Server) GetStatus(bool) status.Process {
+	process := status.NewProcess(status.RoleOrigin, s.CheckReady(), false)
+	process.Origin = &status.Origin{
+		Budget: s.options.Budget, CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
+	}
+	return process
+}

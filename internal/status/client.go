@@ -1,0 +1,102 @@
+package status
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// DefaultTimeout allows a TLS handshake and a request between distant regions.
+	DefaultTimeout = time.Second
+	maxReplyBytes  = 4 << 20
+	maxErrorBytes  = 1 << 10
+)
+
+// Client reaches the HTTP endpoints of a fleet.
+type Client struct {
+	// HTTP adds the credentials, if the fleet needs any. It is required.
+	HTTP *http.Client
+	// Scheme is http, the default, or https.
+	Scheme string
+	// Seeds lists the origin, the log replicas and the admission servers, and any
+	// cache nodes. Only HTTPAddr is required; the rest names an unreachable seed.
+	Seeds []Member
+	// Timeout bounds each call of Call. The default is DefaultTimeout.
+	Timeout time.Duration
+}
+
+// ReplyError is an HTTP reply other than 200.
+type ReplyError struct {
+	StatusCode int
+	Message    string
+}
+
+func (e *ReplyError) Error() string {
+	return fmt.Sprintf("%d %s: %s", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
+}
+
+// Send sends a request whose body is the JSON form of body, unless that is nil.
+// It returns a *ReplyError for a reply other than 200, and has no timeout.
+func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body any) (*http.Response, error) {
+	var content []byte
+	if body != nil {
+		var err error
+		if content, err = json.Marshal(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, cmp.Or(c.Scheme, "http")+"://"+httpAddr+path, bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.HTTP.Do(request)
+	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return nil, urlError.Err // the caller names the process
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+		return nil, &ReplyError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(message))}
+	}
+	return response, nil
+}
+
+// Call is Send within the timeout. It decodes the JSON reply into result.
+func (c *Client) Call(ctx context.Context, method, httpAddr, path string, body, result any) error {
+	timeout := cmp.Or(c.Timeout, DefaultTimeout)
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := c.Send(callContext, method, httpAddr, path, body)
+	if err == nil {
+		defer response.Body.Close()
+		err = json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(result)
+	}
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return fmt.Errorf("no reply within %v", timeout)
+	}
+	return err
+}
+
+// FetchProcess returns the status of member, which is StateUnreachable after any error.
+func (c *Client) FetchProcess(ctx context.Context, member Member, needsPlacement bool) Process {
+	var process Process
+	err := c.Call(ctx, http.MethodGet, member.HTTPAddr, fmt.Sprintf("%s?placement=%t", Path, needsPlacement), nil, &process)
+	if err == nil && process.FormatVersion != FormatVersion {
+		err = fmt.Errorf("status has format version %d, expected %d", process.FormatVersion, FormatVersion)
+	}
+	if err != nil {
+		member.Name = cmp.Or(member.Name, member.HTTPAddr)
+		return Process{FormatVersion: FormatVersion, Member: member, State: StateUnreachable, Reason: err.Error()}
+	}
+	process.HTTPAddr = member.HTTPAddr
+	return process
+}
