@@ -25,7 +25,7 @@ Peak RSS of the whole test process was 1,024.02 MiB with a 1,024 MiB limit.
 ```
 go test ./internal/store -run '^$' -bench 'Resident|Load|New' -v -count 3 -cpu 2
 go test ./internal/store -run '^$' -bench Varied -cpu 2
-go run ./bench/hitratio
+go run ./bench hitratio
 ```
 
 The machine was a 32-core AMD EPYC virtual machine at 2.8 GHz, shared, with a load average of 10 to 140. Differences

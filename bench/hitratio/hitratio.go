@@ -1,15 +1,16 @@
-// Command hitratio compares the hit ratios of the store and otter at equal
+// Package hitratio compares the hit ratios of the store and otter at equal
 // entry counts, on synthetic traces.
-package main
+package hitratio
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/alecthomas/kong"
 	"github.com/maypok86/otter/v2"
 
+	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/store"
 )
@@ -22,23 +23,26 @@ type options struct {
 	Seed        uint64 `default:"1" help:"The seed of the traces."`
 }
 
-func main() {
-	var flags options
-	context := kong.Parse(&flags)
-	context.FatalIfErrorf(flags.compareCaches())
+func init() {
+	flags := &options{}
+	harness.Register(harness.Benchmark{Name: "hitratio", Summary: "Hit ratio under eviction, beside otter", Flags: flags, Run: flags.compareCaches})
 }
 
-func (o *options) compareCaches() error {
-	fmt.Println("| Trace | Entries | Store | otter | Difference |\n| --- | --- | --- | --- | --- |")
+func (o *options) compareCaches(ctx context.Context, env *harness.Env) error {
+	fmt.Fprintln(env.Output, "| Trace | Entries | Store | otter | Difference |\n| --- | --- | --- | --- | --- |")
 	for _, current := range traces {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		requests := current.generate(rand.New(rand.NewPCG(o.Seed, 0)), int(o.MemoryLimit)/(o.ValueBytes+24))
 		storePercent, entryCount, err := o.measureStore(requests)
 		if err != nil {
 			return err
 		}
 		otterPercent := measureOtter(requests, entryCount)
-		fmt.Printf("| %s | %d | %.2f%% | %.2f%% | %+.2f |\n", current.name, entryCount, storePercent, otterPercent, storePercent-otterPercent)
+		fmt.Fprintf(env.Output, "| %s | %d | %.2f%% | %.2f%% | %+.2f |\n", current.name, entryCount, storePercent, otterPercent, storePercent-otterPercent)
 	}
+	fmt.Fprintln(env.Output)
 	return nil
 }
 
