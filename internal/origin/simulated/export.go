@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,20 @@ type ExportOptions struct {
 	PartitionCount  keyspace.PartitionCount `json:"partitions"`
 	// Preload is the fraction of the base items, from item 0, that is exported.
 	Preload float64 `json:"preload"`
+	// Only, unless empty, lists the partitions to export.
+	Only []keyspace.Partition `json:"only,omitempty"`
+}
+
+// listPartitions returns the partitions to export, each once.
+func (o *ExportOptions) listPartitions() []keyspace.Partition {
+	if len(o.Only) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(o.Only)))
+	}
+	partitions := make([]keyspace.Partition, o.PartitionCount)
+	for index := range partitions {
+		partitions[index] = keyspace.Partition(index)
+	}
+	return partitions
 }
 
 func (o *ExportOptions) validate(fs vfs.FS) error {
@@ -47,6 +62,11 @@ func (o *ExportOptions) validate(fs vfs.FS) error {
 	}
 	if !(o.Preload >= 0 && o.Preload <= 1) {
 		return fmt.Errorf("preload is %v, expected 0 to 1", o.Preload)
+	}
+	for _, partition := range o.Only {
+		if int(partition) >= int(o.PartitionCount) {
+			return fmt.Errorf("selected partition is %d, expected below the partition count of %d", partition, o.PartitionCount)
+		}
 	}
 	if o.OutputDirectory == "" {
 		return errors.New("the export's output directory is not set")
@@ -98,14 +118,14 @@ func (d *Database) exportView(ctx context.Context, fs vfs.FS, view pebble.Reader
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExportWorkers))
-	for partition := range keyspace.Partition(options.PartitionCount) {
+	for _, partition := range options.listPartitions() {
 		group.Go(func() error { return e.exportPartition(groupContext, partition) })
 	}
 	err := group.Wait()
 	if err == nil {
 		return nil
 	}
-	for partition := range keyspace.Partition(options.PartitionCount) {
+	for _, partition := range options.listPartitions() {
 		if removeErr := snapshot.Remove(fs, options.OutputDirectory, partition); removeErr != nil {
 			err = errors.Join(err, removeErr)
 			break

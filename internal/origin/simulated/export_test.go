@@ -33,7 +33,7 @@ func formatEntry(kind keyspace.Kind, version keyspace.Version, value []byte) str
 func readExport(t *testing.T, fs vfs.FS, options ExportOptions, expectedIndex keyspace.Index) (map[string]string, [][]byte) {
 	t.Helper()
 	entries, filters := map[string]string{}, [][]byte(nil)
-	for partition := range keyspace.Partition(options.PartitionCount) {
+	for _, partition := range options.listPartitions() {
 		reader, err := snapshot.Open(fs, options.OutputDirectory, partition)
 		requireNoError(t, err)
 		if expected := (keyspace.Offset{LogID: testLogID, Index: expectedIndex}); reader.Header.Offset != expected {
@@ -116,6 +116,26 @@ func TestExportOfBillionsOmitsFilters(t *testing.T) {
 	requireNoError(t, Export(t.Context(), fs, testDirectory, options))
 	if entries, filters := readExport(t, fs, options, 0); !maps.Equal(entries, listBaseEntries(base, 500)) || len(filters[0]) > 0 {
 		t.Fatalf("export has %d entries and a filter of %d bytes, expected 1500 and 0", len(entries), len(filters[0]))
+	}
+}
+
+func TestExportOfSelectedPartitions(t *testing.T) {
+	fs := vfs.NewMem()
+	createDatabase(t, fs, testDirectory, testDataset)
+	options := ExportOptions{OutputDirectory: "/export", PartitionCount: 8, Preload: 1, Only: []keyspace.Partition{5, 8}}
+	if err := Export(t.Context(), fs, testDirectory, options); err == nil || !strings.Contains(err.Error(), "partition is 8") {
+		t.Fatalf("Export returned %v, expected an error that names partition 8", err)
+	}
+	options.Only = []keyspace.Partition{5, 2, 5}
+	requireNoError(t, Export(t.Context(), fs, testDirectory, options))
+	expected := listBaseEntries(testDataset, testDataset.Items)
+	maps.DeleteFunc(expected, func(key, _ string) bool {
+		partition := options.PartitionCount.LocateKey([]byte(key))
+		return partition != 2 && partition != 5
+	})
+	entries, _ := readExport(t, fs, options, 0)
+	if names, _ := fs.List(options.OutputDirectory); len(names) != 2 || !maps.Equal(entries, expected) {
+		t.Fatalf("export has files %v and %d entries, expected 2 files and %d entries", names, len(entries), len(expected))
 	}
 }
 
