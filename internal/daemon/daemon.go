@@ -22,6 +22,7 @@ import (
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/netem"
 	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // Options are the flags that every role takes.
@@ -50,6 +51,7 @@ type Process struct {
 	HTTPServer   *http.Server
 	HTTPListener net.Listener
 
+	options     Options
 	rpcListener net.Listener
 	network     *netem.Network
 }
@@ -108,10 +110,17 @@ func Listen(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
+// Role is the state machine of a process.
+type Role interface {
+	rpc.Handler
+	status.Reporter
+}
+
 // Serve runs until ctx ends or a server fails, and then stops the loop.
 // checkReady runs in a turn; its error is the body of a failed /readyz. If ctx
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
-func (p *Process) Serve(ctx context.Context, handler rpc.Handler, checkReady func() error) error {
+func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
+	p.Mux.Handle("GET "+status.Path, status.NewHandler(p.options.Name, p.options.Region, p.Loop, handler))
 	p.Mux.Handle("GET /readyz", newCheckHandler(func() error {
 		err := errors.New("process is stopping")
 		p.Loop.Do(func() { err = checkReady() })
