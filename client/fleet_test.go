@@ -3,16 +3,19 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/placement"
@@ -36,6 +39,9 @@ type testNode struct {
 	name   string
 	budget *service.BufferBudget
 	server *native.Server
+	// Tests set authenticator and tlsConfig before a client connects.
+	authenticator *auth.Authenticator
+	tlsConfig     *tls.Config
 	// isPaused holds back all bytes in both directions, as SIGSTOP does.
 	isPaused     atomic.Bool
 	segmentCount atomic.Int64 // socket writes that clients made
@@ -48,6 +54,7 @@ type testNode struct {
 func newTestNode(member wire.Member) *testNode {
 	node := &testNode{Node: servicetest.NewNode(member), name: member.Name, budget: service.NewBufferBudget(16 << 20)}
 	node.server = native.NewServer(node.Node, node.budget, slog.New(slog.DiscardHandler))
+	node.authenticator = auth.NewAuthenticator(auth.AccessWrite)
 	node.start()
 	return node
 }
@@ -70,12 +77,23 @@ func (n *testNode) serveConn(conn net.Conn) {
 	defer conn.Close()
 	running, alive := n.getContexts()
 	defer context.AfterFunc(alive, func() { _ = conn.Close() })()
-	command := make([]byte, len(native.UpgradeCommand))
-	if _, err := io.ReadFull(conn, command); err != nil || string(command) != native.UpgradeCommand {
+	if n.tlsConfig != nil {
+		conn = tls.Server(conn, n.tlsConfig)
+	}
+	commands := make([]byte, 256)
+	size, err := conn.Read(commands)
+	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.UpgradeCommand)
+	if err != nil || !isUpgrade {
 		return
 	}
-	if _, err := io.WriteString(conn, native.UpgradeReply); err == nil {
-		n.server.ServeConn(running, conn)
+	grant, replies := n.authenticator.GetAnonymousGrant(), native.UpgradeReply
+	if lines := strings.Split(authCommand, "\r\n"); len(lines) > 1 {
+		grant, replies = n.authenticator.GetGrant(lines[4], lines[6]), "+OK\r\n"+replies
+	}
+	if grant.GetAccess() == auth.AccessNone {
+		_, _ = io.WriteString(conn, "-WRONGPASS invalid username-password pair\r\n")
+	} else if _, err := io.WriteString(conn, replies); err == nil {
+		n.server.ServeAuthorizedConn(running, conn, grant)
 	}
 }
 

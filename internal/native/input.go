@@ -3,11 +3,13 @@ package native
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
@@ -24,11 +26,14 @@ const (
 	requestBytes = 320
 )
 
+var errRevoked = errors.New("the connection's credentials were revoked")
+
 // input reads a connection's requests, answers the hits and submits the rest.
 // It writes the hits itself, so a client that does not read is not read either.
 type input struct {
 	server  *Server
 	conn    net.Conn
+	grant   *auth.Grant
 	memory  *quota.Account
 	output  *output
 	frames  *FrameReader
@@ -42,9 +47,9 @@ type input struct {
 	submissions []*service.Request
 }
 
-func newInput(server *Server, conn net.Conn, memory *quota.Account, output *output) *input {
+func newInput(server *Server, conn net.Conn, grant *auth.Grant, memory *quota.Account, output *output) *input {
 	return &input{
-		server: server, conn: conn, memory: memory, output: output,
+		server: server, conn: conn, grant: grant, memory: memory, output: output,
 		frames: NewFrameReader(conn, inputBufferBytes, maxRequestBytes), session: new(service.Session),
 	}
 }
@@ -55,6 +60,9 @@ func (in *input) serveRequests() error {
 		_ = in.conn.SetReadDeadline(time.Now().Add(idleTimeout)) // Fill reports a closed connection.
 		if err := in.frames.Fill(); err != nil {
 			return err
+		}
+		if in.grant.GetAccess() < auth.AccessRead {
+			return errRevoked
 		}
 		in.receivedAt = clock.Now()
 		err := in.handleFrames()
@@ -122,6 +130,8 @@ func (in *input) handleRequest(body []byte) error {
 	}
 	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value))); err != nil {
 		in.output.addReply(request.ID, service.Result{Status: service.StatusInvalid, Reason: err.Error()})
+	} else if request.Operation != service.OperationRead && in.grant.GetAccess() < auth.AccessWrite {
+		in.output.addReply(request.ID, service.Result{Status: service.StatusInvalid, Reason: ReasonReadOnly})
 	} else if request.Operation != service.OperationRead || request.IsStrict {
 		in.addSubmission(request)
 	} else if in.reads = append(in.reads, *request); len(in.reads) == maxBatchKeys {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/quota"
 	"example.com/lodestar/internal/wire"
@@ -51,12 +52,19 @@ func NewServer(node service.Node, budget *service.BufferBudget, logger *slog.Log
 	return server
 }
 
-// ServeConn serves a connection that has received UpgradeReply, and closes it.
+// ServeConn is ServeAuthorizedConn for a connection that may read and write.
+func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
+	s.ServeAuthorizedConn(ctx, conn, auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant())
+}
+
+// ServeAuthorizedConn serves a connection that has received UpgradeReply, and
+// closes it. It checks grant after each socket read: it rejects the writes of a
+// read-only connection, and ends one whose credential was revoked.
 //
 // When ctx ends, it tells the client to go elsewhere and keeps answering until
 // the client closes the connection, for 2 s at most. The node must therefore
-// keep running until ServeConn returns.
-func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
+// keep running until this call returns.
+func (s *Server) ServeAuthorizedConn(ctx context.Context, conn net.Conn, grant *auth.Grant) {
 	defer func() { _ = conn.Close() }()
 	memory := &quota.Account{Budget: s.budget}
 	output := newOutput(s, conn, memory)
@@ -72,8 +80,8 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 	stop := make(chan struct{})
 	var flusher sync.WaitGroup
 	flusher.Go(func() { output.runFlusher(ctx, stop) })
-	err := newInput(s, conn, memory, output).serveRequests()
-	if errors.Is(err, wire.ErrMalformed) {
+	err := newInput(s, conn, grant, memory, output).serveRequests()
+	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, errRevoked) {
 		s.logger.Debug("closing a client connection", "remote", conn.RemoteAddr(), "error", err)
 		_ = output.flush()
 		output.writeFailure(err.Error())
