@@ -96,10 +96,20 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options ExportOpti
 	return d.exportView(ctx, fs, d.pebble, d.trimmed, options)
 }
 
+// ExportBase writes the export of an origin that holds base, is bound to logID and
+// has had no write. It needs no origin directory. base must equal the origin's.
+func ExportBase(ctx context.Context, fs vfs.FS, base dataset.Dataset, logID keyspace.LogID, options ExportOptions) error {
+	if err := errors.Join(base.Validate(), options.validate(fs)); err != nil {
+		return err
+	}
+	return (&descriptor{dataset: base, logID: logID}).exportView(ctx, fs, nil, 0, options)
+}
+
 // exporter writes the partitions of one export.
 type exporter struct {
 	ExportOptions
-	fs      vfs.FS
+	fs vfs.FS
+	// view is nil if no key has been written.
 	view    pebble.Reader
 	offset  keyspace.Offset
 	dataset dataset.Dataset
@@ -110,7 +120,7 @@ type exporter struct {
 
 // exportView exports view, which must not change, at an index that it includes
 // and that is sequenced. After a failure it removes the files that it wrote.
-func (d *Database) exportView(ctx context.Context, fs vfs.FS, view pebble.Reader, sequenced keyspace.Index, options ExportOptions) error {
+func (d *descriptor) exportView(ctx context.Context, fs vfs.FS, view pebble.Reader, sequenced keyspace.Index, options ExportOptions) error {
 	e := &exporter{
 		ExportOptions: options, fs: fs, view: view, offset: keyspace.Offset{LogID: d.logID, Index: sequenced},
 		dataset: d.dataset, items: dataset.NewPartitionIndex(options.PartitionCount),
@@ -242,6 +252,9 @@ func (e *exporter) buildFilter(partition keyspace.Partition) ([]byte, error) {
 // scanRows visits the written keys of partition. The key and the row's value are
 // valid only during the visit.
 func (e *exporter) scanRows(partition keyspace.Partition, visit func(key []byte, row origin.Row) error) error {
+	if e.view == nil {
+		return nil
+	}
 	first, last := e.PartitionCount.GetSlotRange(partition)
 	return scanRange(e.view, appendRowKey(nil, first, nil), appendRowKey(nil, last+1, nil), func(rowKey, value []byte) error {
 		row, err := parseRow(value)

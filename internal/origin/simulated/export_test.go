@@ -139,6 +139,14 @@ func TestExportOfSelectedPartitions(t *testing.T) {
 	}
 }
 
+func TestBaseExportNeedsNoDatabase(t *testing.T) {
+	fs := vfs.NewMem()
+	requireNoError(t, ExportBase(t.Context(), fs, testDataset, testLogID, testExport))
+	if entries, filters := readExport(t, fs, testExport, 0); !maps.Equal(entries, listBaseEntries(testDataset, 7)) || len(filters[0]) == 0 {
+		t.Fatalf("export has %d entries and a filter of %d bytes, expected 21 and a filter", len(entries), len(filters[0]))
+	}
+}
+
 func TestCancelledExportLeavesNoFiles(t *testing.T) {
 	fs := vfs.NewMem()
 	createDatabase(t, fs, testDirectory, testDataset)
