@@ -19,7 +19,7 @@ var sources = map[client.Source]history.Source{
 
 func (r *region) sendReads(operations []history.Operation) { r.sendReadsThrough(r.client, operations) }
 
-func (r *region) sendReadsThrough(through fleetClient, operations []history.Operation) {
+func (r *region) sendReadsThrough(through Client, operations []history.Operation) {
 	r.retryRefusals(0, operations, func(operations []history.Operation) time.Duration {
 		return r.performReads(context.Background(), through, operations)
 	})
@@ -57,7 +57,7 @@ func (r *region) retryRefusals(retryCount int, operations []history.Operation, p
 
 // performReads reads the keys of operations, which are of one Kind, in one MGet.
 // It records them and returns the longest retry-after.
-func (r *region) performReads(ctx context.Context, through fleetClient, operations []history.Operation) (retryAfter time.Duration) {
+func (r *region) performReads(ctx context.Context, through Client, operations []history.Operation) (retryAfter time.Duration) {
 	keys := make([]string, len(operations))
 	for index := range operations {
 		keys[index] = operations[index].Key.String()

@@ -47,17 +47,17 @@ type Options struct {
 	// MaxInFlight bounds the unfinished calls of one kind from one region. Further
 	// calls are recorded as unsent. The default is 65,536.
 	MaxInFlight int
+	// Connect creates a region's client. The default is client.New.
+	Connect func(context.Context, client.Options) (Client, error)
 }
 
-// fleetClient is the part of *client.Client that a Generator uses.
-type fleetClient interface {
+// Client is the part of *client.Client that a Generator uses.
+type Client interface {
 	MGet(ctx context.Context, keys []string, options ...client.ReadOption) ([]client.KeyResult, error)
 	Set(ctx context.Context, key string, value []byte) (client.WriteResult, error)
 	Delete(ctx context.Context, key string) (client.WriteResult, error)
 	Close() error
 }
-
-type connectFunc func(context.Context, client.Options) (fleetClient, error)
 
 // Generator runs one set of clients in each region. Its methods are safe for
 // concurrent use.
@@ -89,7 +89,7 @@ type region struct {
 	*Generator
 	id              history.RegionID
 	network         *netem.Network
-	client, crawler fleetClient
+	client, crawler Client
 	targets         []*respTarget
 	retries         limiter
 	waitingRetries  retryQueue
@@ -99,12 +99,9 @@ type region struct {
 
 // New connects to the fleet. It offers no load until SetMix.
 func New(ctx context.Context, options Options) (*Generator, error) {
-	return newGenerator(ctx, options, func(ctx context.Context, options client.Options) (fleetClient, error) {
-		return client.New(ctx, options)
-	})
-}
-
-func newGenerator(ctx context.Context, options Options, connect connectFunc) (*Generator, error) {
+	if options.Connect == nil {
+		options.Connect = func(ctx context.Context, options client.Options) (Client, error) { return client.New(ctx, options) }
+	}
 	options.ZipfExponent = cmp.Or(options.ZipfExponent, defaultZipfExponent)
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.MaxInFlight = cmp.Or(options.MaxInFlight, defaultMaxInFlight)
@@ -129,7 +126,7 @@ func newGenerator(ctx context.Context, options Options, connect connectFunc) (*G
 			retries:   make(limiter, options.MaxInFlight),
 		}
 		g.regions = append(g.regions, r)
-		if err := r.connectClients(ctx, name, connect); err != nil {
+		if err := r.connectClients(ctx, name); err != nil {
 			return nil, errors.Join(fmt.Errorf("connect from region %s: %w", name, err), g.Close())
 		}
 	}
@@ -155,7 +152,7 @@ func (o Options) validate() error {
 	return o.Dataset.Validate()
 }
 
-func (r *region) connectClients(ctx context.Context, name string, connect connectFunc) error {
+func (r *region) connectClients(ctx context.Context, name string) error {
 	options := client.Options{
 		Region:  name,
 		Timeout: r.options.Timeout,
@@ -167,8 +164,8 @@ func (r *region) connectClients(ctx context.Context, name string, connect connec
 			r.targets = append(r.targets, &respTarget{nodeName: node.Name})
 		}
 	}
-	for _, field := range []*fleetClient{&r.client, &r.crawler} {
-		connected, err := connect(ctx, options)
+	for _, field := range []*Client{&r.client, &r.crawler} {
+		connected, err := r.options.Connect(ctx, options)
 		if err != nil {
 			return err
 		}
@@ -215,7 +212,7 @@ func (g *Generator) Close() error {
 	}
 	var problems []error
 	for _, r := range g.regions {
-		for _, connected := range []fleetClient{r.client, r.crawler} {
+		for _, connected := range []Client{r.client, r.crawler} {
 			if connected != nil {
 				problems = append(problems, connected.Close())
 			}

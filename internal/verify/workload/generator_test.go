@@ -86,9 +86,10 @@ func (fakeClient) Close() error { return nil }
 func startGenerator(t testing.TB, options Options, fleet *fakeFleet) *Generator {
 	t.Helper()
 	fleet.dataset, fleet.lastVersion = options.Dataset, 1
-	g, err := newGenerator(t.Context(), options, func(_ context.Context, options client.Options) (fleetClient, error) {
+	options.Connect = func(_ context.Context, options client.Options) (Client, error) {
 		return fakeClient{fleet, options.Region}, nil
-	})
+	}
+	g, err := New(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
