@@ -11,10 +11,14 @@ import (
 	"example.com/lodestar/internal/store"
 )
 
+// latencyBuckets has a bound at 250 ms, the latency target of a fresh read.
+var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1}
+
 type metrics struct {
 	readsBySource            [service.SourceOrigin + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
 	writesByStatus           [service.StatusUnknown + 1]prometheus.Counter
+	readWait, writeDuration  prometheus.Histogram
 
 	fillsRejectedByFence, fillsRejectedByFloor, fillsExpired prometheus.Counter
 	originFetches, logGaps, logBytes                         prometheus.Counter
@@ -38,6 +42,9 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 	newGauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Namespace: "lodestar", Name: name, Help: help})
 	}
+	newLatencyHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Namespace: "lodestar", Name: name, Help: help, Buckets: latencyBuckets})
+	}
 	reads := newCounters("reads_total", "outcome", "Client key reads, by the source of a fresh answer, or stale or refused.")
 	writes := newCounters("writes_total", "outcome", "Client writes.")
 	rejections := newCounters("fills_rejected_total", "reason", "Fetched values that were too old to use.")
@@ -48,6 +55,9 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		fillsRejectedByFence: rejections("fence"), fillsRejectedByFloor: rejections("floor"), fillsExpired: rejections("expired"),
 		snapshotWriteErrors: snapshotErrors("write"), snapshotLoadErrors: snapshotErrors("load"),
 		restoringPartitions: partitions("restoring"), warmingPartitions: partitions("warming"), warmPartitions: partitions("warm"),
+
+		readWait:      newLatencyHistogram("read_wait_seconds", "Time from arrival to a fresh answer, of the reads that the hit path did not answer."),
+		writeDuration: newLatencyHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
 
 		originFetches:         newCounter("origin_fetches_total", "Fetches sent to admission."),
 		logGaps:               newCounter("log_gaps_total", "Gaps in the log that the node has met."),
@@ -69,6 +79,19 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 	m.writesByStatus[service.StatusRefused] = writes("refused")
 	m.writesByStatus[service.StatusUnknown] = writes("unknown")
 	return m
+}
+
+// countFreshRead counts a read that a turn answers. The hit path counts its own, and reads no clock for that.
+func (n *Node) countFreshRead(request *service.Request, source service.Source) {
+	n.metrics.readsBySource[source].Inc()
+	n.metrics.readWait.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
+}
+
+func (n *Node) countWrite(request *service.Request, status service.Status) {
+	n.metrics.writesByStatus[status].Inc()
+	if status == service.StatusOK {
+		n.metrics.writeDuration.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
+	}
 }
 
 func (n *Node) updateGauges() {
