@@ -76,13 +76,13 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	budget := service.NewBufferBudget(plan.ClientBytes)
-	httpapi.Register(process.Mux, node, budget)
+	httpapi.Register(process.Mux, node, budget, process.Authenticator)
 	process.HTTPServer.Handler = httpapi.PreserveKeyPaths(process.Mux)
 	httpapi.LimitHeaderLines(process.HTTPServer)
 	process.HTTPListener = httpapi.LimitListener(process.HTTPListener, budget)
 	respServer := resp.NewServer(resp.Options{
-		Node: node, Budget: budget, Logger: process.Logger, Registerer: process.Registry,
-		ServeNative: native.NewServer(node, budget, process.Logger).ServeConn,
+		Node: node, Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
+		ServeNative: native.NewServer(node, budget, process.Logger).ServeAuthorizedConn,
 	})
 
 	leaveSignals := make(chan os.Signal, 1)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/quota"
@@ -33,7 +34,7 @@ type handler struct {
 // Register adds the key routes to mux. The server's handler must be
 // PreserveKeyPaths(mux), or keys that contain "//" or dot segments must be sent
 // with their slashes and dots percent-encoded.
-func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudget) {
+func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudget, authenticator *auth.Authenticator) {
 	if !budget.Reserve(readerCount * readerBytes) {
 		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
 	}
@@ -41,7 +42,14 @@ func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudge
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
-	mux.Handle(keysPath, h)
+	reads, writes := authenticator.Require(auth.AccessRead, h), authenticator.Require(auth.AccessWrite, h)
+	mux.HandleFunc(keysPath, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet || request.Method == http.MethodHead {
+			reads.ServeHTTP(writer, request)
+		} else {
+			writes.ServeHTTP(writer, request)
+		}
+	})
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}")
 	})

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/servicetest"
@@ -29,9 +30,13 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
+	return startFixtureWith(t, auth.NewAuthenticator(auth.AccessWrite))
+}
+
+func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture {
 	f := &fixture{t: t, node: servicetest.NewNode(wire.Member{}), budget: service.NewBufferBudget(budgetBytes)}
 	mux := http.NewServeMux()
-	Register(mux, f.node, f.budget)
+	Register(mux, f.node, f.budget, authenticator)
 	idleBytes := f.budget.GetUsedBytes()
 	server := httptest.NewUnstartedServer(PreserveKeyPaths(mux))
 	server.Listener = LimitListener(server.Listener, f.budget)

@@ -1,12 +1,10 @@
 package resp
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
@@ -26,6 +24,8 @@ type command struct {
 	// handle returns the reply of any other command. A reply that is longer than
 	// inlineBufferBytes may be discarded and computed again.
 	handle func(c *connection, arguments [][]byte) []byte
+	// precedesAuthentication is true for the commands that need no credential.
+	precedesAuthentication bool
 }
 
 const (
@@ -55,9 +55,9 @@ func init() {
 		"discard":   {handle: (*connection).handleDiscard},
 		"ping":      {maxArguments: 1, handle: (*connection).handlePing},
 		"echo":      {minArguments: 1, maxArguments: 1, handle: (*connection).handlePing},
-		"quit":      {handle: (*connection).handleQuit},
-		"hello":     {maxArguments: unlimited, handle: (*connection).handleHello},
-		"auth":      {minArguments: 1, maxArguments: 2, handle: (*connection).handleAuth},
+		"quit":      {handle: (*connection).handleQuit, precedesAuthentication: true},
+		"hello":     {maxArguments: unlimited, handle: (*connection).handleHello, precedesAuthentication: true},
+		"auth":      {minArguments: 1, maxArguments: 2, handle: (*connection).handleAuth, precedesAuthentication: true},
 		"select":    {minArguments: 1, maxArguments: 1, handle: (*connection).handleSelect},
 		"readonly":  {handle: (*connection).handleReadMode},
 		"readwrite": {handle: (*connection).handleReadMode},
@@ -89,6 +89,8 @@ func findCommand(name []byte) *command {
 
 func (d *command) isRead() bool { return d.format != 0 && d.operation == service.OperationRead }
 
+func (d *command) isWrite() bool { return d.operation != service.OperationRead }
+
 // hasArrayReply reports whether the reply has one element per key.
 func (d *command) hasArrayReply() bool { return d.isMultiKey && d.format != formatCount }
 
@@ -110,7 +112,7 @@ func validateFrame(definition *command, f *frame, arguments [][]byte) error {
 	case f.name == nil:
 		return nil
 	case definition == nil:
-		return fmt.Errorf("unknown command %s; COMMAND LIST returns the commands that Lodestar supports", quoteText(f.name))
+		return explainUnknownCommand(f.name)
 	case f.argumentCount < definition.minArguments || f.argumentCount > definition.maxArguments:
 		return newArityError(definition.name)
 	}
@@ -178,19 +180,6 @@ func parseReadOptions(arguments [][]byte) (options readOptions, err error) {
 	return options, nil
 }
 
-func explainSetOption(option []byte) error {
-	remedy := "send SET key value"
-	switch strings.ToUpper(string(option[:min(len(option), maxCommandNameBytes)])) {
-	case "EX", "PX", "EXAT", "PXAT", "KEEPTTL":
-		remedy = "keys do not expire, because every write updates all caches; send SET key value, and DEL to remove a key"
-	case "NX", "XX", "IFEQ":
-		remedy = "writes are unconditional; send SET key value, or make conditional writes at the origin"
-	case "GET":
-		remedy = "send GET and then SET, which is not atomic"
-	}
-	return errors.New("SET option " + quoteText(option) + " is not supported: " + remedy)
-}
-
 func (c *connection) handleCommand(arguments [][]byte) []byte {
 	names := slices.Sorted(maps.Keys(commands))
 	switch {
@@ -237,8 +226,4 @@ func (d *command) appendDescription(output []byte) []byte {
 	output = append(appendInteger(appendBulk(appendArrayHeader(output, 10), d.name), arity), flags...)
 	output = appendInteger(appendInteger(appendInteger(output, firstKey), lastKey), firstKey)
 	return append(output, "*0\r\n*0\r\n*0\r\n*0\r\n"...)
-}
-
-func explainSubcommand(name string, subcommand []byte, expected string) []byte {
-	return appendErrorf(nil, "ERR unknown subcommand or wrong number of arguments for %s %s, expected %s", name, quoteText(subcommand), expected)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/servicetest"
 )
@@ -40,6 +41,8 @@ var commandScripts = map[string][]string{
 		"SET k v EX 10", "-ERR SET option 'EX' is not supported: keys do not expire...", "SET k v nx", "-ERR SET option 'nx' ...",
 		"LS.SET k v EX 1", "-ERR wrong number ...", "GET k", "nil", "GET", "-ERR wrong number of arguments for 'get' command",
 		"FLUSHALL", "-ERR unknown command 'FLUSHALL'...", "A\r\n+OK", `-ERR unknown command 'A\x0d\x0a+OK'...`, "", "-ERR unknown command ''...",
+		"setex k 10 v", "-ERR unknown command 'setex': keys do not expire...", "MSET k v", "-ERR unknown command 'MSET': ...one SET per key...",
+		"HGETALL k", "-ERR unknown command 'HGETALL': values are strings only...", "NOPE", "-ERR unknown command 'NOPE': COMMAND LIST ...",
 		"LS.NATIVE 1", "-ERR ...", "COMMAND DOCS", "-ERR unknown subcommand ...", "PING", "+PONG",
 	},
 	"session": {
@@ -148,7 +151,7 @@ func TestMalformedInputClosesOnlyItsConnection(t *testing.T) {
 
 func TestNativeHandOver(t *testing.T) {
 	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
-		options.ServeNative = func(_ context.Context, socket net.Conn) { _, _ = io.Copy(socket, socket) }
+		options.ServeNative = func(_ context.Context, socket net.Conn, _ *auth.Grant) { _, _ = io.Copy(socket, socket) }
 	})
 	client := f.connect()
 	client.send("LS.NATIVE 2")

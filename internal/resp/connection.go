@@ -37,6 +37,8 @@ type connection struct {
 	mailbox mailbox
 	phase   phase
 
+	authentication authenticationState
+
 	id           int64
 	name         string
 	protocol     protocolVersion
@@ -83,6 +85,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 	c.mailbox.condition.L = &c.mailbox.mutex
 	c.input.buffer = c.input.inlineBuffer[:0]
 	c.output.buffer = c.output.inlineBuffer[:0]
+	c.startAuthentication()
 	return c
 }
 
@@ -91,6 +94,7 @@ func (c *connection) serve(ctx context.Context) (isNative bool) {
 	finished := make(chan struct{})
 	cancelShutdown := context.AfterFunc(ctx, func() { c.shutDown(finished) })
 	defer close(finished)
+	defer c.stopAuthenticationTimer()
 	for c.runTurn() {
 	}
 	// The node owns the memory of in-flight requests until they complete.
@@ -192,7 +196,5 @@ func (c *connection) linger() {
 
 // dropConnection answers with an error after the pending replies, and closes.
 func (c *connection) dropConnection(reason string, err error) {
-	c.server.closeCounters.WithLabelValues(reason).Inc()
-	c.queueReply(appendErrorf(nil, "ERR %v", err))
-	c.phase = phaseClosing
+	c.closeWithReply(reason, appendErrorf(nil, "ERR %v", err))
 }

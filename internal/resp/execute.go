@@ -29,6 +29,9 @@ func (c *connection) executeCommands() executionStatus {
 	if len(c.input.getUnexecuted()) == 0 {
 		return statusNeedsInput
 	}
+	if !c.isAuthorized() {
+		return c.executeUnauthorized()
+	}
 	c.acquireOutputBuffer()
 	w := c.server.acquireWorkspace()
 	status, isInputLarge := statusContinue, cap(c.input.buffer) > maxPooledBytes
@@ -100,6 +103,8 @@ func (c *connection) executeNext(w *workspace) executionStatus {
 
 func (c *connection) executeCommand(w *workspace, definition *command, arguments [][]byte, options readOptions, size int) executionStatus {
 	switch {
+	case definition.isWrite() && !c.canWrite():
+		return c.rejectCommand(size, c.explainReadOnly(definition))
 	case c.expectsMulti && definition.name != "multi":
 		return c.rejectCommand(size, []byte(cachingWithoutMultiReply))
 	case c.transaction != nil && !isTransactionControl(definition):

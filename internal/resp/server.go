@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/service"
 )
 
@@ -44,9 +45,15 @@ type Options struct {
 	Budget     *service.BufferBudget
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Authenticator checks credentials. If it is nil, every client may read and write.
+	Authenticator *auth.Authenticator
+	// AuthenticationTimeout closes a connection that needs a credential and has
+	// presented none. It includes the TLS handshake. The default is 10 s.
+	AuthenticationTimeout time.Duration
 	// ServeNative takes over a connection after LS.NATIVE 1, and blocks until it
-	// ends. If it is nil, that command is an error.
-	ServeNative func(context.Context, net.Conn)
+	// ends. If it is nil, that command is an error. It must check the grant's
+	// access, which can change, for each batch of requests.
+	ServeNative func(context.Context, net.Conn, *auth.Grant)
 	// StallTimeout closes a connection that holds buffer memory and neither
 	// completes a command nor reads its replies. The default is 10 s.
 	StallTimeout time.Duration
@@ -64,8 +71,9 @@ type Server struct {
 	connectionCount    atomic.Int64
 	lastConnectionID   atomic.Int64
 
-	commandCounter prometheus.Counter
-	closeCounters  *prometheus.CounterVec
+	commandCounter         prometheus.Counter
+	closeCounters          *prometheus.CounterVec
+	authenticationFailures prometheus.Counter
 }
 
 // NewServer returns a server, and reserves its workspaces in options.Budget.
@@ -78,6 +86,12 @@ func NewServer(options Options) *Server {
 	}
 	if options.DrainTimeout <= 0 {
 		options.DrainTimeout = defaultDrainTimeout
+	}
+	if options.Authenticator == nil {
+		options.Authenticator = auth.NewAuthenticator(auth.AccessWrite)
+	}
+	if options.AuthenticationTimeout <= 0 {
+		options.AuthenticationTimeout = defaultAuthenticationTimeout
 	}
 	limitBytes := options.Budget.GetLimitBytes()
 	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
@@ -94,6 +108,9 @@ func NewServer(options Options) *Server {
 		closeCounters: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lodestar_resp_connections_dropped_total", Help: "RESP connections that the server closed, by reason.",
 		}, []string{"reason"}),
+		authenticationFailures: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lodestar_resp_authentication_failures_total", Help: "Wrong credentials in AUTH or HELLO.",
+		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_resp_connections", Help: "Open RESP connections."},
 		func() float64 { return float64(s.connectionCount.Load()) })
@@ -136,7 +153,8 @@ func (s *Server) admitConnection(socket net.Conn) bool {
 		return true
 	}
 	s.closeCounters.WithLabelValues("limit").Inc()
-	_ = socket.SetWriteDeadline(time.Now().Add(acceptRetryDelay))
+	// A write to a TLS socket first reads the handshake.
+	_ = socket.SetDeadline(time.Now().Add(acceptRetryDelay))
 	_, _ = socket.Write(appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory allows at most %d",
 		openCount, s.maxConnectionCount))
 	_ = socket.Close()
@@ -144,11 +162,12 @@ func (s *Server) admitConnection(socket net.Conn) bool {
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
-	isNative := newConnection(s, socket).serve(ctx)
+	c := newConnection(s, socket)
+	isNative := c.serve(ctx)
 	s.connectionCount.Add(-1)
 	s.options.Budget.Release(connectionBytes)
 	if isNative {
-		s.options.ServeNative(ctx, socket)
+		s.options.ServeNative(ctx, socket, c.authentication.grant)
 	}
 	_ = socket.Close()
 }

@@ -2,6 +2,8 @@ package resp
 
 import (
 	"bytes"
+
+	"example.com/lodestar/internal/auth"
 )
 
 const (
@@ -37,57 +39,47 @@ func (*connection) handleSelect(arguments [][]byte) []byte {
 	return okReply
 }
 
-func (*connection) handleAuth(arguments [][]byte) []byte {
-	if len(arguments) == 1 {
-		return appendErrorf(nil, "ERR AUTH <password> called without any password configured for the default user; connect without a password")
-	}
-	if errorReply := checkUser(arguments[0]); errorReply != nil {
-		return errorReply
-	}
-	return okReply
-}
-
-// checkUser accepts the default user, which has no password, as Redis does.
-func checkUser(user []byte) (errorReply []byte) {
-	if string(user) != "default" {
-		return appendErrorf(nil, "WRONGPASS user %s does not exist; connect without a user name or password", quoteText(user))
-	}
-	return nil
-}
-
 func checkClientName(name []byte) (errorReply []byte) {
 	if len(name) > maxClientNameBytes {
 		return appendErrorf(nil, "ERR client name size in bytes is %d, which exceeds the limit of %d", len(name), maxClientNameBytes)
 	}
-	if bytes.ContainsFunc(name, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return appendErrorf(nil, "ERR client name is %s, expected printable ASCII without spaces", quoteText(name))
+	if index := bytes.IndexFunc(name, func(character rune) bool { return character <= ' ' || character > '~' }); index >= 0 {
+		return appendErrorf(nil, "ERR client name has an invalid character at byte %d, expected printable ASCII without spaces", index)
 	}
 	return nil
 }
 
+// handleHello changes nothing unless all its arguments are valid.
 func (c *connection) handleHello(arguments [][]byte) []byte {
-	protocol, name := c.protocol, c.name
+	protocol, name, grant := c.protocol, c.name, c.authentication.grant
 	if len(arguments) > 0 {
 		if version := string(arguments[0]); version != "2" && version != "3" {
-			return appendErrorf(nil, "NOPROTO unsupported protocol version %s, expected 2 or 3", quoteText(arguments[0]))
+			return appendErrorf(nil, "NOPROTO unsupported protocol version, expected 2 or 3")
 		}
-		protocol, arguments = protocolVersion(arguments[0][0]-'0'), arguments[1:]
+		protocol = protocolVersion(arguments[0][0] - '0')
 	}
-	for len(arguments) > 0 {
+	for index := 1; index < len(arguments); {
 		var errorReply []byte
-		switch {
-		case isKeyword(arguments[0], "AUTH") && len(arguments) >= 3:
-			errorReply, arguments = checkUser(arguments[1]), arguments[3:]
-		case isKeyword(arguments[0], "SETNAME") && len(arguments) >= 2:
-			errorReply, name, arguments = checkClientName(arguments[1]), string(arguments[1]), arguments[2:]
+		switch rest := arguments[index:]; {
+		case isKeyword(rest[0], "AUTH") && len(rest) >= 3:
+			grant, errorReply = c.checkCredential(rest[1], rest[2])
+			index += 3
+		case isKeyword(rest[0], "SETNAME") && len(rest) >= 2:
+			name, errorReply = string(rest[1]), checkClientName(rest[1])
+			index += 2
 		default:
-			errorReply = appendErrorf(nil, "ERR syntax error at %s, expected HELLO [2|3] [AUTH user password] [SETNAME name]", quoteText(arguments[0]))
+			// The argument is not quoted, because it may be a part of a secret.
+			errorReply = appendErrorf(nil, "ERR syntax error at argument %d, expected HELLO [2|3] [AUTH user password] [SETNAME name]", index+1)
 		}
 		if errorReply != nil {
 			return errorReply
 		}
 	}
+	if grant.GetAccess() == auth.AccessNone {
+		return noAuthReply
+	}
 	c.protocol, c.name = protocol, name
+	c.setGrant(grant)
 	output := appendBulks(protocol.appendMapHeader(nil, 7), "server", "lodestar", "version", compatibleVersion, "proto")
 	output = appendInteger(appendBulk(appendInteger(output, int(protocol)), "id"), int(c.id))
 	return appendArrayHeader(appendBulks(output, "mode", "cluster", "role", "master", "modules"), 0)
