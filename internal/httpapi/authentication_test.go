@@ -18,7 +18,9 @@ func newTestAuthenticator() *auth.Authenticator {
 func TestEveryRouteNeedsCredential(t *testing.T) {
 	f := startFixtureWith(t, newTestAuthenticator())
 	f.node.Put("k", "v")
-	for _, request := range []string{"GET /v1/keys/k", "HEAD /v1/keys/k", "PUT /v1/keys/k", "DELETE /v1/keys/k", "POST /v1/keys/k", "GET /v1/keys/a/../k"} {
+	for _, request := range []string{"GET /v1/keys/k", "HEAD /v1/keys/k", "PUT /v1/keys/k", "DELETE /v1/keys/k", "POST /v1/keys/k", "GET /v1/keys/a/../k",
+		"GET /v1/batch?key=k", "POST /v1/batch",
+	} {
 		for _, header := range []string{"", "Authorization: Bearer secret-x"} {
 			f.connect().run(exchange{request: request, header: header, expectedStatus: 401, expectedHeaders: map[string]string{"Lodestar-Version": ""}})
 		}

@@ -1,14 +1,12 @@
-// Package httpapi serves /v1/keys/ over a service.Node.
+// Package httpapi serves /v1/keys/ and /v1/batch over a service.Node.
 package httpapi
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
@@ -18,8 +16,6 @@ import (
 
 const (
 	keysPath = "/v1/keys/"
-	// writeTimeout bounds how long a client that does not read holds a value's memory.
-	writeTimeout = 10 * time.Second
 	// The readers serve hits outside the node's event loop.
 	readerCount = 2
 	readerBytes = 64 << 10
@@ -50,8 +46,9 @@ func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudge
 			writes.ServeHTTP(writer, request)
 		}
 	})
+	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, http.HandlerFunc(h.serveBatch)))
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
-		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}")
+		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
 	})
 }
 
@@ -73,19 +70,15 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	account := &quota.Account{Budget: h.budget}
 	defer account.ReleaseAll()
 	if err == nil && operation.Operation == service.OperationSet {
-		operation.Value, err = readBody(request, account)
+		operation.Value, err = readBody(request, account, "value size in bytes")
 	}
-	if rejection, isRejected := errors.AsType[*statusError](err); isRejected {
-		writeError(writer, rejection.status, rejection.message)
+	if err != nil {
+		writeRequestError(writer, err, keyMethods)
 		return
 	}
-	result := quota.Refusal
-	if err == nil {
-		operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
-		result = h.execute(operation, account)
-	}
-	// Setting the deadline fails only on a writer that has none, such as a recorder.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
+	result := h.execute(operation, account)
+	setWriteTimeout(writer)
 	switch {
 	case result.Status != service.StatusOK:
 		writeFailure(writer, &result)
@@ -93,7 +86,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeValue(writer, request, &result)
 	default:
 		setVersionHeaders(writer.Header(), &result)
-		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header()["Cache-Control"] = noStore
 	}
 }
 

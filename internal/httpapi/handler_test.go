@@ -20,7 +20,7 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
-const budgetBytes = 4 << 20
+const budgetBytes = 8 << 20
 
 type fixture struct {
 	t        *testing.T
@@ -176,7 +176,7 @@ func TestBadRequests(t *testing.T) {
 	f := startFixture(t)
 	oversized, chunked := strings.Repeat("v", keyspace.MaxValueBytes+5), "Transfer-Encoding: chunked"
 	f.connect().run(
-		exchange{request: "POST /v1/keys/k", expectedStatus: 405, expectedHeaders: map[string]string{"Allow": allowedMethods}},
+		exchange{request: "POST /v1/keys/k", expectedStatus: 405, expectedHeaders: map[string]string{"Allow": keyMethods}},
 		exchange{request: "GET /v1/keys/", expectedStatus: 400, expectedBody: "no key"},
 		exchange{request: "GET /v1/keys", expectedStatus: 400, expectedBody: "no key"},
 		exchange{request: "GET /v1/keys/" + strings.Repeat("%41", 1025), expectedStatus: 414, expectedBody: "is 1025, which exceeds the limit of 1024"},
@@ -211,7 +211,7 @@ func TestLargestValueNeedsMemory(t *testing.T) {
 		exchange{request: "GET /v1/keys/b?strict=true", expectedStatus: 200, expectedBody: value},
 		exchange{request: "GET /v1/keys/none", expectedStatus: 404},
 	)
-	const otherClientBytes = budgetBytes * 3 / 4
+	const otherClientBytes = budgetBytes*7/8 - 512<<10
 	f.budget.Reserve(otherClientBytes)
 	defer f.budget.Release(otherClientBytes)
 	client.run(

@@ -51,7 +51,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if l.admitConnection(connection) || l.evictIdleConnection() && l.admitConnection(connection) {
 			return connection, nil
 		}
-		writeRejection(socket, http.StatusServiceUnavailable, "Retry-After: 1\r\n",
+		writeRejection(socket, http.StatusServiceUnavailable, "Retry-After: 1\r\nLodestar-Retry-After-Ms: 1000\r\n",
 			fmt.Sprintf("too many connections: this node's buffer memory allows at most %d\n", l.maxConnectionCount))
 		_ = socket.Close()
 	}
@@ -59,7 +59,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // writeRejection sends a response outside net/http. Each line of extraHeader ends with CRLF.
 func writeRejection(socket net.Conn, status int, extraHeader, body string) {
-	_ = socket.SetWriteDeadline(time.Now().Add(rejectionTimeout))
+	// A write to a TLS socket first reads the handshake.
+	_ = socket.SetDeadline(time.Now().Add(rejectionTimeout))
 	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\n%sCache-Control: no-store\r\nContent-Type: text/plain; charset=utf-8\r\n"+
 		"Content-Length: %d\r\nConnection: close\r\n\r\n%s", status, http.StatusText(status), extraHeader, len(body), body)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	allowedMethods = "GET, HEAD, PUT, DELETE"
+	keyMethods = "GET, HEAD, PUT, DELETE"
 	// initialBodyBytes of a body must arrive before its declared size is reserved.
 	initialBodyBytes = 8 << 10
 	// maxDiscardedBytes bounds how much of an oversized body is read before the error is sent.
@@ -39,6 +39,10 @@ func newStatusError(status int, format string, arguments ...any) error {
 	return &statusError{status: status, message: fmt.Sprintf(format, arguments...)}
 }
 
+func newMethodError(method, allowedMethods string) error {
+	return newStatusError(http.StatusMethodNotAllowed, "method is %.32q, expected one of %s", method, allowedMethods)
+}
+
 // parseRequest returns everything but the value.
 func parseRequest(request *http.Request) (*service.Request, error) {
 	parsed := &service.Request{Key: []byte(strings.TrimPrefix(request.URL.Path, keysPath))}
@@ -49,7 +53,7 @@ func parseRequest(request *http.Request) (*service.Request, error) {
 	case http.MethodDelete:
 		parsed.Operation = service.OperationDelete
 	default:
-		return nil, newStatusError(http.StatusMethodNotAllowed, "method is %.32q, expected one of %s", request.Method, allowedMethods)
+		return nil, newMethodError(request.Method, keyMethods)
 	}
 	if len(parsed.Key) == 0 {
 		return nil, newStatusError(http.StatusBadRequest, "the path has no key, expected %s{key}", keysPath)
@@ -57,20 +61,25 @@ func parseRequest(request *http.Request) (*service.Request, error) {
 	if err := keyspace.CheckKeySize(len(parsed.Key)); err != nil {
 		return nil, newStatusError(http.StatusRequestURITooLong, "%v", err)
 	}
-	if err := checkHeaders(request.Header, parsed.Operation); err != nil {
+	unsupportedHeaders := unsupportedBodyHeaders
+	if parsed.Operation == service.OperationRead {
+		unsupportedHeaders = unsupportedReadHeaders
+	}
+	if err := checkHeaders(request.Header, unsupportedHeaders); err != nil {
 		return nil, err
 	}
 	return parsed, parseQuery(request.URL.RawQuery, parsed)
 }
 
-// checkHeaders rejects the headers that would change the meaning of a request if they were supported.
-func checkHeaders(header http.Header, operation service.Operation) error {
-	unsupported := []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "Content-Encoding"}
-	if operation == service.OperationRead {
-		unsupported = unsupported[:1]
-	}
-	for _, name := range unsupported {
-		if header.Get(name) != "" {
+// These headers would change the meaning of a request if they were supported.
+var (
+	unsupportedReadHeaders = []string{"If-Match"}
+	unsupportedBodyHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "Content-Encoding"}
+)
+
+func checkHeaders(header http.Header, unsupportedNames []string) error {
+	for _, name := range unsupportedNames {
+		if len(header[name]) > 0 {
 			return newStatusError(http.StatusBadRequest, "header %s is not supported with this method; send the request without it", name)
 		}
 	}
@@ -85,6 +94,11 @@ func parseQuery(rawQuery string, parsed *service.Request) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "query is malformed: %v", err)
 	}
+	return applyParameters(query, parsed, "min_version, strict or allow_stale; write a ? in a key as %3F")
+}
+
+// applyParameters sets the read options of parsed. expectedNames is for the error of an unknown name.
+func applyParameters(query url.Values, parsed *service.Request, expectedNames string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		value := query.Get(name)
 		switch {
@@ -99,10 +113,10 @@ func parseQuery(rawQuery string, parsed *service.Request) error {
 		case name == "allow_stale":
 			parsed.AllowsStale, err = parseBoolean(value)
 		default:
-			err = errors.New("is unknown, expected min_version, strict or allow_stale; write a ? in a key as %3F")
+			err = errors.New("is unknown, expected " + expectedNames)
 		}
 		if err != nil {
-			return newStatusError(http.StatusBadRequest, "query parameter %.64q %v", name, err)
+			return newStatusError(http.StatusBadRequest, "parameter %.64q %v", name, err)
 		}
 	}
 	return nil
@@ -123,18 +137,22 @@ func parseBoolean(value string) (bool, error) {
 	return value == "true", nil
 }
 
-// readBody reads a value into memory that it reserves in account.
-func readBody(request *http.Request, account *quota.Account) ([]byte, error) {
+func newBodySizeError(quantity string, size int) error {
+	return newStatusError(http.StatusRequestEntityTooLarge, "%v", &keyspace.LimitError{Quantity: quantity, Size: size, Limit: keyspace.MaxValueBytes})
+}
+
+// readBody reads up to keyspace.MaxValueBytes into memory that it reserves in account. quantity names the size in an error.
+func readBody(request *http.Request, account *quota.Account, quantity string) ([]byte, error) {
 	// One byte more than the limit detects an oversized chunked body.
 	maxBytes := keyspace.MaxValueBytes + 1
 	if request.ContentLength >= 0 {
 		maxBytes = int(request.ContentLength)
-		if err := keyspace.CheckValueSize(maxBytes); err != nil {
+		if maxBytes > keyspace.MaxValueBytes {
 			// A client that is already sending sees the error only if its write succeeds.
 			if request.Header.Get("Expect") == "" && maxBytes <= maxDiscardedBytes {
 				_, _ = io.Copy(io.Discard, request.Body)
 			}
-			return nil, newStatusError(http.StatusRequestEntityTooLarge, "%v", err)
+			return nil, newBodySizeError(quantity, maxBytes)
 		}
 	}
 	var value []byte
@@ -165,5 +183,5 @@ func readBody(request *http.Request, account *quota.Account) ([]byte, error) {
 	}
 	account.ReleaseAll()
 	discardedBytes, _ := io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
-	return nil, newStatusError(http.StatusRequestEntityTooLarge, "%v", keyspace.CheckValueSize(maxBytes+int(discardedBytes)))
+	return nil, newBodySizeError(quantity, maxBytes+int(discardedBytes))
 }
