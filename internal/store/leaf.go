@@ -174,8 +174,13 @@ type leafEntry struct {
 }
 
 // collectEntries returns the entries of l with at least minFrequency. The
-// result is valid until the next call.
+// result is valid until the next call of it or of listSlots.
 func (s *Store) collectEntries(l *leaf, minFrequency usage) []leafEntry {
+	return s.hashEntries(s.listSlots(l, minFrequency))
+}
+
+// listSlots is collectEntries without the hashes and sizes, so it reads no cell.
+func (s *Store) listSlots(l *leaf, minFrequency usage) []leafEntry {
 	entries := s.scratch[:0]
 	for bucketIndex := range s.bucketCount {
 		b := l.getBucket(bucketIndex)
@@ -186,6 +191,12 @@ func (s *Store) collectEntries(l *leaf, minFrequency usage) []leafEntry {
 			}
 		}
 	}
+	s.scratch = entries
+	return entries
+}
+
+// hashEntries sets the hash and the size of each of entries, which it returns.
+func (s *Store) hashEntries(entries []leafEntry) []leafEntry {
 	var view entryView
 	for index := range entries {
 		if index%groupSize == 0 {
@@ -195,7 +206,6 @@ func (s *Store) collectEntries(l *leaf, minFrequency usage) []leafEntry {
 		s.decodeEntry(entry.cell, &view)
 		entry.hash, entry.liveBytes = s.hashKey(view.getKey()), int32(view.getLiveBytes())
 	}
-	s.scratch = entries
 	return entries
 }
 

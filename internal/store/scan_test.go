@@ -60,3 +60,42 @@ func TestHotScanReturnsOnlyReadEntriesWithBoundedWork(t *testing.T) {
 		t.Fatalf("hot scan returned %d entries, expected 300", count)
 	}
 }
+
+func TestHotScanOfReadStoreReturnsTheMostFrequentShare(t *testing.T) {
+	const entryCount, frequentCount = 50000, 500
+	s := newTestStore(t, 64<<20, 1)
+	putRange(s, 0, entryCount, 10, PutDemanded)
+	readRange(s, 0, frequentCount)
+	isReturned := map[string]bool{}
+	for _, entry := range scanPartition(t, s, 0, true, 1000) {
+		isReturned[string(entry.Key)] = true
+	}
+	if len(isReturned) > entryCount/hotShareDivisor {
+		t.Fatalf("hot scan returned %d entries, expected at most %d", len(isReturned), entryCount/hotShareDivisor)
+	}
+	for index := range frequentCount {
+		if !isReturned[string(makeKey(index))] {
+			t.Fatalf("hot scan omits key %d, which was read more often than the others", index)
+		}
+	}
+}
+
+func TestScanByUsageSeparatesReadEntriesWithinTheLimit(t *testing.T) {
+	const maxBytes = 100_000
+	s := newTestStore(t, 64<<20, 1)
+	putRange(s, 0, 1000, 10, PutDemanded)
+	putRange(s, 1000, 20000, 10, PutSpeculative)
+	// These make some leaves much larger than the mean.
+	putRange(s, 20000, 20010, 60_000, PutSpeculative)
+	var readCount, unreadCount int
+	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
+		var read, unread []byte
+		if cursor, isLast = s.ScanByUsage(0, cursor, false, maxBytes, &read, &unread); len(read)+len(unread) > maxBytes {
+			t.Fatalf("ScanByUsage returned %d bytes, expected at most %d", len(read)+len(unread), maxBytes)
+		}
+		readCount, unreadCount = readCount+len(parseEntries(t, read)), unreadCount+len(parseEntries(t, unread))
+	}
+	if readCount != 1000 || unreadCount != 19010 {
+		t.Fatalf("ScanByUsage returned %d read and %d unread entries, expected 1000 and 19010", readCount, unreadCount)
+	}
+}
