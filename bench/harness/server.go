@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/internal/daemon"
@@ -45,6 +46,16 @@ func GetCPUTime(pid int) time.Duration {
 func (s *Server) GetResidentBytes() (uint64, error) {
 	status, err := readProcessStatus(s.GetLatestPID())
 	return status.VmRSS, err
+}
+
+// GetDiskWriteBytes returns the bytes that the server's current process has written to files, or 0 if it has exited.
+func (s *Server) GetDiskWriteBytes() uint64 {
+	process, err := procfs.NewProc(s.GetLatestPID())
+	if err != nil {
+		return 0
+	}
+	counters, _ := process.IO() // An error leaves them 0.
+	return counters.WriteBytes
 }
 
 // StartValkey starts a Valkey server without persistence. arguments override its settings.

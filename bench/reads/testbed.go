@@ -1,0 +1,194 @@
+// Package reads measures reads of resident keys: throughput, latency and memory.
+package reads
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/bench/load"
+	"example.com/lodestar/internal/localcluster"
+)
+
+const (
+	measuredNodeName = "cache-r0-0"
+	lodestarName     = "Lodestar"
+	warmUpDuration   = 300 * time.Millisecond
+	resumeTimeout    = time.Minute
+	// maxSupportCoreCount bounds the cores of the origin, the log, admission and other cache nodes.
+	maxSupportCoreCount = 6
+)
+
+// settings are the flags that the benchmarks of this package share.
+type settings struct {
+	WriteRate  float64 `default:"1000" help:"Writes per second during every read benchmark; a node of the reference fleet applies about 1,100."`
+	Baseline   string  `type:"existingfile" help:"A second lodestar executable to measure beside the first."`
+	Peers      bool    `default:"true" negatable:"" help:"Measure Valkey and memcached too."`
+	Only       string  `help:"Run only the comparisons whose title contains this text."`
+	CoreCounts []int   `default:"1,4" help:"The servers' core counts in the throughput comparisons."`
+}
+
+var flags settings
+
+// target is one server in one configuration.
+type target struct {
+	*harness.Server
+	name     string
+	protocol load.Protocol
+	// fleet is nil for a peer.
+	fleet *harness.Fleet
+	// prepare is nil, or runs before each timed run.
+	prepare func(ctx context.Context) error
+}
+
+// testbed holds servers that share their cores and hold the same data. All but the
+// measured one are paused, so that none pays for another's background work.
+type testbed struct {
+	env                       *harness.Env
+	config                    localcluster.Config
+	serverCores, supportCores harness.Cores
+	threadCount               int
+	targets                   []*target
+}
+
+// runTestbed calls function with running, filled servers.
+func runTestbed(ctx context.Context, env *harness.Env, coreCount int, config localcluster.Config, function func(*testbed) error) error {
+	return env.RunScoped(func() error {
+		supportCount := min(max((len(env.Cores)-coreCount)/4, 1), maxSupportCoreCount)
+		reserved, generatorCores, err := env.ReserveCores(ctx, coreCount+supportCount)
+		if err != nil {
+			return err
+		}
+		b := &testbed{
+			env: env, config: config, serverCores: reserved[:coreCount], supportCores: reserved[coreCount:],
+			threadCount: min(max(len(generatorCores)-1, 1), 4*coreCount),
+		}
+		if flags.Peers {
+			if err := b.addPeers(ctx); err != nil {
+				return err
+			}
+		}
+		if flags.Baseline != "" {
+			current := env.Lodestar
+			env.Lodestar = flags.Baseline
+			_, err := b.addFleet(ctx, lodestarName+" baseline", config)
+			if env.Lodestar = current; err != nil {
+				return err
+			}
+		}
+		if _, err := b.addFleet(ctx, lodestarName, config); err != nil {
+			return err
+		}
+		return function(b)
+	})
+}
+
+func (b *testbed) addFleet(ctx context.Context, name string, config localcluster.Config) (*target, error) {
+	coresByName := map[string]harness.Cores{}
+	for _, processName := range config.GetProcessNames(nil) {
+		coresByName[processName] = b.supportCores
+	}
+	coresByName[measuredNodeName] = b.serverCores
+	fleet, err := b.env.StartFleet(ctx, config, coresByName)
+	if err != nil {
+		return nil, err
+	}
+	added := &target{Server: fleet.GetServer(measuredNodeName), name: name, fleet: fleet}
+	b.targets = append(b.targets, added)
+	return added, added.Pause()
+}
+
+func (b *testbed) addPeers(ctx context.Context) error {
+	valkey, err := b.env.StartValkey(ctx, b.serverCores)
+	if err != nil {
+		return err
+	}
+	memcached, err := b.env.StartMemcached(ctx, b.serverCores)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return load.Fill(ctx, valkey.Address, load.RESP, b.config.GetDataset()) })
+	group.Go(func() error { return load.Fill(ctx, memcached.Address, load.Memcached, b.config.GetDataset()) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// Valkey's best thread count depends on the load, so several are measured.
+	for _, threadCount := range slices.Compact([]int{1, (len(b.serverCores) + 1) / 2, len(b.serverCores)}) {
+		b.targets = append(b.targets, &target{
+			Server: valkey, name: fmt.Sprintf("Valkey, io-threads %d", threadCount),
+			prepare: func(ctx context.Context) error {
+				client := redis.NewClient(&redis.Options{Addr: valkey.Address})
+				return errors.Join(client.ConfigSet(ctx, "io-threads", strconv.Itoa(threadCount)).Err(), client.Close())
+			},
+		})
+	}
+	b.targets = append(b.targets, &target{Server: memcached, name: "memcached", protocol: load.Memcached})
+	return errors.Join(valkey.Pause(), memcached.Pause())
+}
+
+// runResumed calls function while the target runs and is ready.
+func (t *target) runResumed(ctx context.Context, function func() error) (err error) {
+	if err := t.Resume(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, t.Pause()) }()
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	if t.fleet != nil {
+		if err := t.fleet.WaitUntilReady(ctx, []*localcluster.Process{t.Process}); err != nil {
+			return err
+		}
+	}
+	if t.prepare != nil {
+		if err := t.prepare(ctx); err != nil {
+			return err
+		}
+	}
+	return function()
+}
+
+// sample is one timed run.
+type sample struct {
+	load.Result
+	cpuTime time.Duration
+	// diskBytes is what the server wrote to files: Lodestar's snapshots.
+	diskBytes uint64
+}
+
+// runLoad warms the target up, and makes one timed run.
+func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) (s sample, err error) {
+	traffic.Address, traffic.Protocol, traffic.ThreadCount = t.Address, t.protocol, b.threadCount
+	err = t.runResumed(ctx, func() error {
+		generator, err := load.Connect(traffic)
+		if err != nil {
+			return err
+		}
+		defer generator.Close()
+		if _, err := generator.Run(ctx, warmUpDuration); err != nil {
+			return err
+		}
+		cpuTime, diskBytes := t.GetCPUTime(), t.GetDiskWriteBytes()
+		s.Result, err = generator.Run(ctx, b.env.Duration)
+		s.cpuTime, s.diskBytes = t.GetCPUTime()-cpuTime, t.GetDiskWriteBytes()-diskBytes
+		return err
+	})
+	return s, err
+}
+
+// getBestPeer returns the highest median of a figure among the peers, or 0 without peers.
+func (b *testbed) getBestPeer(results *harness.Results, figureName string) (best float64) {
+	for _, t := range b.targets {
+		if t.fleet == nil {
+			best = max(best, results.GetMedian(t.name, figureName))
+		}
+	}
+	return best
+}

@@ -1,0 +1,149 @@
+package reads
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/bench/load"
+	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/localcluster"
+)
+
+const (
+	zipfExponent       = 0.99
+	pipelineDepth      = 32
+	pageKeyCount       = 24
+	connectionsPerCore = 50
+
+	rateFigure       = "k keys/s"
+	efficiencyFigure = "k keys/CPU-s"
+	diskFigure       = "snapshot MB/s"
+)
+
+func init() {
+	harness.Register(harness.Benchmark{Name: "reads", Summary: "GET, pipelined GET and MGET throughput", Flags: &flags, Run: compareReads})
+	harness.Register(harness.Benchmark{Name: "sizes", Summary: "GET throughput with values from 16 B to 1 MiB", Run: compareValueSizes})
+	harness.Register(harness.Benchmark{Name: "connections", Summary: "Throughput with 1 to 10,000 connections", Run: compareConnectionCounts})
+}
+
+func (s *sample) getDiskFigure() harness.Figure {
+	return harness.Figure{Name: diskFigure, Value: float64(s.diskBytes) / 1e6 / s.Elapsed.Seconds()}
+}
+
+// compareThroughput runs a closed loop against every target. It returns nil if --reads-only excludes title.
+func (b *testbed) compareThroughput(ctx context.Context, title string, traffic load.Options) (*harness.Results, error) {
+	if !strings.Contains(title, flags.Only) {
+		return nil, nil
+	}
+	var contenders []harness.Contender
+	addContender := func(name string, t *target, traffic load.Options) {
+		contenders = append(contenders, harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
+			s, err := b.runLoad(ctx, t, traffic)
+			return []harness.Figure{
+				{Name: rateFigure, Value: float64(s.KeyCount) / 1e3 / s.Elapsed.Seconds()},
+				{Name: efficiencyFigure, Value: float64(s.KeyCount) / 1e3 / s.cpuTime.Seconds()},
+				s.getDiskFigure(),
+			}, err
+		}})
+	}
+	for _, t := range b.targets {
+		addContender(t.name, t, traffic)
+		if t.fleet != nil && traffic.Command == load.MultiGet {
+			versioned := traffic
+			versioned.Command = load.VersionedMulti
+			addContender(t.name+", LS.MGET", t, versioned)
+		}
+	}
+	results, err := b.env.Compare(ctx, title, contenders...)
+	if err == nil && flags.Peers {
+		fmt.Fprintf(b.env.Output, "Lodestar / best peer: %.2f in keys/s, %.2f in keys per CPU-second.\n\n",
+			results.GetMedian(lodestarName, rateFigure)/b.getBestPeer(results, rateFigure),
+			results.GetMedian(lodestarName, efficiencyFigure)/b.getBestPeer(results, efficiencyFigure))
+	}
+	return results, err
+}
+
+// shape is a kind of request.
+type shape struct {
+	name     string
+	command  load.Command
+	keyCount int
+}
+
+var (
+	singleGet    = shape{"unpipelined GET", load.Get, 1}
+	pipelinedGet = shape{"GET at depth 32", load.Get, pipelineDepth}
+	pageGet      = shape{"MGET of 24", load.MultiGet, pageKeyCount}
+)
+
+func (s shape) makeTraffic(trace *load.Trace, connectionCount int) load.Options {
+	return load.Options{WriteRate: flags.WriteRate, Trace: trace, Command: s.command, KeysPerRequest: s.keyCount, ConnectionCount: connectionCount}
+}
+
+func compareReads(ctx context.Context, env *harness.Env) error {
+	config := env.NewFleetConfig()
+	traces := map[string]*load.Trace{"Zipf": load.NewTrace(config.GetDataset(), zipfExponent), "uniform": load.NewTrace(config.GetDataset(), 0)}
+	for _, coreCount := range flags.CoreCounts {
+		err := runTestbed(ctx, env, coreCount, config, func(b *testbed) error {
+			for _, request := range []shape{pipelinedGet, pageGet, singleGet} {
+				for _, traceName := range []string{"Zipf", "uniform"} {
+					title := fmt.Sprintf("%s, %s, %d-core", request.name, traceName, coreCount)
+					if _, err := b.compareThroughput(ctx, title, request.makeTraffic(traces[traceName], connectionsPerCore*coreCount)); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareValueSizes keeps the data set at about 100 bytes per --items, and a request's values at 128 KiB or one value.
+func compareValueSizes(ctx context.Context, env *harness.Env) error {
+	const entryOverheadBytes, requestBytes = 32, 128 << 10
+	for _, valueBytes := range []int{16, 256, 4 << 10, 64 << 10, 1 << 20} {
+		request := shape{command: load.Get, keyCount: min(max(requestBytes/valueBytes, 1), pipelineDepth)}
+		title := fmt.Sprintf("%d B values, GET at depth %d", valueBytes, request.keyCount)
+		if !strings.Contains(title, flags.Only) {
+			continue
+		}
+		config := env.NewFleetConfig()
+		config.Items = max(env.Items*100/uint64(3*(valueBytes+entryOverheadBytes)), 1)
+		config.ValueSizes = localcluster.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
+		config.CacheMemory += daemon.ByteSize(3 * valueBytes)
+		traffic := request.makeTraffic(load.NewTrace(config.GetDataset(), zipfExponent), connectionsPerCore)
+		// The written bytes per second stay the same from 256 B up.
+		traffic.WriteRate = flags.WriteRate * min(256/float64(valueBytes), 1)
+		err := runTestbed(ctx, env, 1, config, func(b *testbed) error {
+			_, err := b.compareThroughput(ctx, title, traffic)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compareConnectionCounts(ctx context.Context, env *harness.Env) error {
+	config := env.NewFleetConfig()
+	config.CacheMemory = max(config.CacheMemory, 2<<30) // The limit on connections follows from it.
+	trace := load.NewTrace(config.GetDataset(), zipfExponent)
+	return runTestbed(ctx, env, 1, config, func(b *testbed) error {
+		for _, request := range []shape{singleGet, pipelinedGet} {
+			for _, connectionCount := range []int{1, 1000, 10_000} {
+				title := fmt.Sprintf("%s, %d connections", request.name, connectionCount)
+				if _, err := b.compareThroughput(ctx, title, request.makeTraffic(trace, connectionCount)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
