@@ -1,0 +1,126 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/wire"
+)
+
+const (
+	keysPerPage  = 24
+	replyTimeout = 10 * time.Second
+	familyCount  = uint64(len(dataset.Families))
+)
+
+// driver sends pages to one node in the Go client's protocol, whoever owns their
+// keys. It reads the keys in turn, so none is hot.
+type driver struct {
+	conn       net.Conn
+	frames     *native.FrameReader
+	data       dataset.Dataset
+	selectsKey func(key []byte) bool
+	// nextKey is an item times familyCount, plus a family index.
+	nextKey uint64
+}
+
+type runResult struct {
+	// fetchedCount counts the fresh answers that came from another node.
+	fetchedCount int
+	elapsed, p99 time.Duration
+}
+
+func connectDriver(ctx context.Context, address string, data dataset.Dataset) (*driver, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	d := &driver{conn: conn, data: data, selectsKey: func([]byte) bool { return true }}
+	if d.frames, _, err = native.Upgrade(ctx, conn, native.Credentials{}); err != nil {
+		_ = conn.Close()
+	}
+	return d, err
+}
+
+func (d *driver) queryPlacement() (*placement.Map, error) {
+	if _, err := d.conn.Write(native.AppendFrame(nil, native.TypeMapQuery, nil)); err != nil {
+		return nil, err
+	}
+	placementMap := new(placement.Map)
+	return placementMap, d.frames.ReadMessage(native.TypeMap, placementMap)
+}
+
+func (d *driver) appendKey(destination []byte, key uint64) []byte {
+	return dataset.AppendKey(destination, int(key%familyCount), key/familyCount%d.data.Items)
+}
+
+// offerReads sends one socket write per page, open loop, and checks every value.
+func (d *driver) offerReads(rate int, duration time.Duration) (result runResult, err error) {
+	interval := time.Second * keysPerPage / time.Duration(rate)
+	keys := make([]uint64, (duration/interval+1)*keysPerPage)
+	var key []byte
+	for index := 0; index < len(keys); d.nextKey++ {
+		if key = d.appendKey(key[:0], d.nextKey); d.selectsKey(key) {
+			keys[index] = d.nextKey
+			index++
+		}
+	}
+	startedAt := time.Now()
+	if err := d.conn.SetDeadline(startedAt.Add(duration + replyTimeout)); err != nil {
+		return result, err
+	}
+	getScheduledTime := func(id uint64) time.Time { return startedAt.Add(time.Duration(id/keysPerPage) * interval) }
+	var sender errgroup.Group
+	sender.Go(func() (err error) {
+		var page []byte
+		for request := (native.Request{}); err == nil && request.ID < uint64(len(keys)); {
+			time.Sleep(time.Until(getScheduledTime(request.ID)))
+			page = page[:0]
+			for range keysPerPage {
+				request.Key = d.appendKey(request.Key[:0], keys[request.ID])
+				page = native.AppendFrame(page, native.TypeRequest, &request)
+				request.ID++
+			}
+			_, err = d.conn.Write(page)
+		}
+		return err
+	})
+
+	latencies := make([]time.Duration, 0, len(keys))
+	var reply native.Reply
+	var value []byte
+	for len(latencies) < len(keys) {
+		reply = native.Reply{}
+		if err := d.frames.ReadMessage(native.TypeReply, &reply); err != nil {
+			return result, err
+		}
+		if reply.ID >= uint64(len(keys)) {
+			return result, fmt.Errorf("%w: reply ID is %d, expected below %d", wire.ErrMalformed, reply.ID, len(keys))
+		}
+		latencies = append(latencies, time.Since(getScheduledTime(reply.ID)))
+		if reply.Status == service.StatusRefused {
+			continue
+		}
+		key = d.appendKey(key[:0], keys[reply.ID])
+		if value, _ = d.data.AppendValue(value[:0], key); reply.IsStale || !bytes.Equal(reply.Value, value) {
+			return result, fmt.Errorf("reply for %s is %+v, expected its base value", key, reply)
+		}
+		if reply.Source == service.SourcePeer {
+			result.fetchedCount++
+		}
+	}
+	result.elapsed = time.Since(startedAt)
+	slices.Sort(latencies)
+	result.p99 = latencies[len(latencies)*99/100]
+	return result, sender.Wait()
+}

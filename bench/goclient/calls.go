@@ -1,0 +1,75 @@
+package goclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/lodestar/internal/dataset"
+	sampling "example.com/lodestar/internal/verify/workload"
+)
+
+const (
+	familyCount = len(dataset.Families)
+	// drawnKeyCount keeps the prepared calls small, so that they add little to
+	// the collector's work.
+	drawnKeyCount = 24_000
+	zipfExponent  = 0.99
+)
+
+type workload struct {
+	name                 string
+	keysPerCall, keyRate int
+}
+
+// call is the keys of one read, with their expected values.
+type call struct{ keys, values []string }
+
+type readFunc func(context.Context, *call) error
+
+func (c *call) checkValue(index int, isExpected bool, err error) error {
+	if err == nil && !isExpected {
+		return fmt.Errorf("value of %s is not its base value", c.keys[index])
+	}
+	return err
+}
+
+func drawCalls(data dataset.Dataset, keysPerCall int) []call {
+	drawItem, random := sampling.NewZipfSampler(data.Items, zipfExponent, rand.Uint64()), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	calls := make([]call, drawnKeyCount/keysPerCall)
+	var item uint64
+	for index := range drawnKeyCount {
+		if index%familyCount == 0 || keysPerCall == 1 {
+			item = drawItem(random)
+		}
+		c, key := &calls[index/keysPerCall], dataset.AppendKey(nil, index%familyCount, item)
+		value, _ := data.AppendValue(nil, key)
+		c.keys, c.values = append(c.keys, string(key)), append(c.values, string(value))
+	}
+	return calls
+}
+
+// offerCalls starts a goroutine for each call at its scheduled time, as an HTTP
+// server would, and returns each call's latency from that time.
+func (w workload) offerCalls(ctx context.Context, calls []call, read readFunc, duration time.Duration) ([]time.Duration, error) {
+	callContext, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	interval := time.Second * time.Duration(w.keysPerCall) / time.Duration(w.keyRate)
+	latencies := make([]time.Duration, duration/interval+1)
+	var callers sync.WaitGroup
+	startedAt := time.Now()
+	for index := range latencies {
+		scheduledAt := startedAt.Add(time.Duration(index) * interval)
+		time.Sleep(time.Until(scheduledAt))
+		callers.Go(func() {
+			if err := read(callContext, &calls[index%len(calls)]); err != nil {
+				fail(err)
+			}
+			latencies[index] = time.Since(scheduledAt)
+		})
+	}
+	callers.Wait()
+	return latencies, context.Cause(callContext)
+}
