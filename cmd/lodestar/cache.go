@@ -116,11 +116,15 @@ func (c *cacheCommand) buildMember() (member wire.Member, err error) {
 }
 
 func (c *cacheCommand) makeOptions(process *daemon.Process, member wire.Member, plan cache.MemoryPlan) cache.Options {
+	maxStaleByFamily := map[string]time.Duration{}
+	for _, family := range c.StaleFamilies {
+		maxStaleByFamily[family] = c.MaxStale
+	}
 	return cache.Options{
 		Member:         member,
 		PartitionCount: keyspace.PartitionCount(c.Partitions),
 		Origin:         c.Origin, Logs: c.Logs, Admissions: c.Admissions,
-		Memory: plan, StaleFamilies: c.StaleFamilies, MaxStale: c.MaxStale,
+		Memory: plan, MaxStaleByFamily: maxStaleByFamily,
 		RequestTimeout: c.RequestTimeout, TransferRate: int64(c.TransferRate),
 		FS: vfs.Default, DataDirectory: c.DataDir, Logger: process.Logger, Registerer: process.Registry,
 	}

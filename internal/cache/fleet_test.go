@@ -86,7 +86,7 @@ func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 		node.Node, err = New(node.process, Options{
 			Member: member, PartitionCount: testPartitionCount,
 			Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
-			Memory: plan, StaleFamilies: []string{"catalog"}, MaxStale: time.Minute, RequestTimeout: time.Second, TransferRate: f.transferRate,
+			Memory: plan, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 			OnFatal: func(err error) { f.Fatal(err) },
 		})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,12 +16,13 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
+// The least values of Options.RequestTimeout and Options.TransferRate.
 const (
-	minRequestTimeout = 100 * time.Millisecond
-	minTransferRate   = 1 << 10
+	MinRequestTimeout = 100 * time.Millisecond
+	MinTransferRate   = 1 << 10
 )
 
-// Options configures a Node. Every field but StaleFamilies is required.
+// Options configures a Node. Every field but MaxStaleByFamily is required.
 type Options struct {
 	Member         wire.Member
 	PartitionCount keyspace.PartitionCount
@@ -30,10 +32,10 @@ type Options struct {
 	// one key meet at one server.
 	Admissions []rpc.Address
 
-	Memory         MemoryPlan
-	StaleFamilies  []string
-	MaxStale       time.Duration
-	RequestTimeout time.Duration
+	Memory MemoryPlan
+	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
+	MaxStaleByFamily map[string]time.Duration
+	RequestTimeout   time.Duration
 	// TransferRate is the bytes per second that the node sends as a donor.
 	TransferRate int64
 
@@ -45,18 +47,24 @@ type Options struct {
 	OnFatal func(error)
 }
 
+// CanServeFamilyStale reports whether family may be a key of Options.MaxStaleByFamily.
+func CanServeFamilyStale(family string) bool {
+	return family != "" && family != "price" && family != "stock"
+}
+
 func (o *Options) validate() error {
+	for _, family := range slices.Sorted(maps.Keys(o.MaxStaleByFamily)) {
+		if !CanServeFamilyStale(family) {
+			return fmt.Errorf("stale family is %q, expected a name other than price and stock, which are never served marked-stale", family)
+		}
+	}
 	switch {
 	case len(o.Logs) == 0 || len(o.Admissions) == 0:
 		return errors.New("at least one log replica and one admission server are required")
-	case o.RequestTimeout < minRequestTimeout:
-		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, minRequestTimeout)
-	case slices.Contains(o.StaleFamilies, "price") || slices.Contains(o.StaleFamilies, "stock"):
-		return fmt.Errorf("stale families are %q, but price and stock are never served marked-stale", o.StaleFamilies)
-	case o.MaxStale < 0:
-		return fmt.Errorf("max stale is %v, expected at least 0", o.MaxStale)
-	case o.TransferRate < minTransferRate:
-		return fmt.Errorf("transfer rate is %d bytes/s, expected at least %d", o.TransferRate, minTransferRate)
+	case o.RequestTimeout < MinRequestTimeout:
+		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, MinRequestTimeout)
+	case o.TransferRate < MinTransferRate:
+		return fmt.Errorf("transfer rate is %d bytes/s, expected at least %d", o.TransferRate, MinTransferRate)
 	default:
 		return o.PartitionCount.Validate()
 	}

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"example.com/lodestar/internal/cache/freshness"
@@ -127,8 +126,8 @@ func (n *Node) refuseWaiter(w *waiter, refusal service.Result, lastKnown *answer
 }
 
 func (n *Node) canServeStale(o *observation, receivedAt clock.Instant) bool {
-	family := keyspace.GetFamily(o.Key)
-	return len(family) > 0 && slices.Contains(n.options.StaleFamilies, string(family)) && receivedAt.Sub(o.validAt) <= n.options.MaxStale
+	maxStale, isAllowed := n.options.MaxStaleByFamily[string(keyspace.GetFamily(o.Key))]
+	return isAllowed && receivedAt.Sub(o.validAt) <= maxStale
 }
 
 // makeRefusal returns a refusal. A retryAfter of 0 selects a jittered default.

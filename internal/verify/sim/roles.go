@@ -105,7 +105,8 @@ func (s *simulation) startCacheNode(p *process) {
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
 			Member:         wire.Member{Name: m.String(), Region: m.address.Region, RPCAddr: m.address.HostPort},
 			PartitionCount: s.Partitions, Origin: s.origin.address, Logs: listAddresses(s.replicas), Admissions: listAddresses(s.admissions),
-			Memory: s.Memory, StaleFamilies: staleFamilies, MaxStale: s.MaxStale, RequestTimeout: s.RequestTimeout, TransferRate: s.TransferRate,
+			Memory: s.Memory, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: s.MaxStale},
+			RequestTimeout: s.RequestTimeout, TransferRate: s.TransferRate,
 			FS: p.openDisk(), DataDirectory: dataDirectory, Logger: s.newLogger(m), Registerer: p.registry,
 			OnFatal: func(cause error) { s.exitProcess(p, cause) },
 		})
