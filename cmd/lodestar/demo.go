@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 
+	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 )
 
 type demoCommand struct {
-	Keep bool `help:"Keep the fleet's temporary directory, with its logs."`
+	statusPageFlags `embed:""`
+	reportFlags     `embed:""`
+	Keep            bool `help:"Keep the fleet's temporary directory, with its logs."`
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
@@ -15,6 +18,6 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verify := verifyCommand{Keep: c.Keep}
-	return verify.runScenario(ctx, demo)
+	verify := verifyCommand{reportFlags: c.reportFlags, Keep: c.Keep}
+	return verify.runScenario(ctx, demo, func(fleet *localcluster.Fleet) error { return c.startStatusPage(ctx, fleet) })
 }

@@ -17,6 +17,7 @@ import (
 type upCommand struct {
 	Dir                 string `required:"" help:"Directory for the fleet's data, logs and cluster.json. An existing fleet resumes."`
 	localcluster.Config `embed:""`
+	statusPageFlags     `embed:""`
 }
 
 func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -47,6 +48,9 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		_, _ = fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", process.Name, process.Region, process.PID, process.HTTPAddr, process.RESPAddr)
 	}
 	_ = table.Flush()
+	if err := c.startStatusPage(ctx, fleet); err != nil {
+		return errors.Join(err, fleet.Close())
+	}
 	fmt.Printf("The fleet is ready, and %s describes it. Ctrl-C stops it.\n", filepath.Join(c.Dir, localcluster.ManifestFileName))
 	<-ctx.Done()
 	return fleet.Close()

@@ -25,6 +25,8 @@ type verifyCommand struct {
 	Keep      bool          `help:"Keep the fleet's temporary directory, with its logs."`
 	Profiling bool          `help:"Serve Go profiles under /debug/pprof/ in every process."`
 
+	reportFlags `embed:""`
+
 	Seed           *uint64                  `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
 	LoadScale      *float64                 `group:"Overrides" help:"Factor on every rate in the scenario file."`
 	NodesPerRegion *int                     `group:"Overrides" help:"As for up."`
@@ -60,7 +62,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	applyOverride(&loaded.Fleet.LogRetention, c.LogRetention)
 	applyOverride(&loaded.Fleet.ValueSizes, c.ValueSizes)
 	applyOverride(&loaded.Fleet.RegionRTT, c.RegionRTT)
-	return c.runScenario(ctx, loaded)
+	return c.runScenario(ctx, loaded, nil)
 }
 
 func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
@@ -81,19 +83,21 @@ func applyOverride[Value any](setting, override *Value) {
 	}
 }
 
-func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenario) error {
+func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenario, onFleetReady func(*localcluster.Fleet) error) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{Executable: executable, Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep})
+	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{
+		Executable: executable, Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady,
+	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted; the fleet has stopped")
 	}
 	if err != nil {
 		return err
 	}
-	return printReport(report, c.JSON)
+	return errors.Join(printReport(report, c.JSON), c.writeReportFile(report))
 }
 
 func getProgressWriter(isJSON bool) io.Writer {

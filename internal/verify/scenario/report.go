@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"example.com/lodestar/internal/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
 )
 
@@ -21,6 +22,9 @@ type Report struct {
 	OriginBudget        int     `json:"origin_budget"`
 	PeakOriginReads     int64   `json:"peak_origin_reads"`
 	MaxStalenessSeconds float64 `json:"max_staleness_seconds"`
+
+	// Timeline holds the figures of each second, and the steps.
+	Timeline *plot.Timeline `json:"timeline,omitempty"`
 }
 
 // WindowResult holds a window's figures and the results of its targets.

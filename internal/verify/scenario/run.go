@@ -36,6 +36,8 @@ type RunOptions struct {
 	Progress io.Writer
 	// KeepsDirectory leaves the fleet's temporary directory, with its logs, in place.
 	KeepsDirectory bool
+	// OnFleetReady, if not nil, is called before the load starts. Its error ends the run.
+	OnFleetReady func(*localcluster.Fleet) error
 }
 
 // run is the state of one execution of a scenario.
@@ -83,6 +85,11 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.fleet.Close()) }()
+	if options.OnFleetReady != nil {
+		if err := options.OnFleetReady(r.fleet); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.connectClients(ctx); err != nil {
 		return nil, err
 	}
@@ -335,6 +342,7 @@ func (r *run) completeReport(ctx context.Context, report *Report) error {
 	})
 	r.timeline.annotateViolations(&checked, r.history.Start())
 	report.addVerdicts(checked)
+	report.Timeline = r.buildPlotTimeline()
 	violatedCount, missedCount := report.countFailures()
 	report.IsPassed = violatedCount+missedCount == 0
 	return nil

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/lodestar/internal/verify/report"
+	"example.com/lodestar/internal/verify/scenario"
+)
+
+type reportFlags struct {
+	Report reportPath `placeholder:"FILE" help:"Also write the results as one HTML file, with plots on which the faults are marked."`
+}
+
+type reportPath string
+
+// Validate is called by the flag parser, so that a path that cannot be written does not waste a run.
+func (p reportPath) Validate() error {
+	path := string(p)
+	if path == "" {
+		return nil
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("%s is a directory, expected a file", path)
+	} else if err != nil {
+		path = filepath.Dir(path)
+	}
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("cannot write to %s: %w", path, err)
+	}
+	return nil
+}
+
+func (f reportFlags) writeReportFile(result *scenario.Report) error {
+	if f.Report == "" {
+		return nil
+	}
+	verdict := "failed"
+	if result.IsPassed {
+		verdict = "passed"
+	}
+	document := report.Document{
+		Title: fmt.Sprintf("Lodestar: %s %s", result.Scenario, verdict), Timeline: result.Timeline, Text: strings.TrimSpace(result.String()),
+	}
+	if err := report.WriteFile(string(f.Report), document); err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return nil
+}

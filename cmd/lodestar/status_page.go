@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+
+	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/statuspage"
+)
+
+// statusPageFlags configure the status page of a local fleet.
+type statusPageFlags struct {
+	StatusPort uint16 `placeholder:"PORT" help:"Loopback port of the status page; 0 picks a free one."`
+}
+
+// startStatusPage serves the page of fleet until ctx ends, and prints its address.
+func (f statusPageFlags) startStatusPage(ctx context.Context, fleet *localcluster.Fleet) error {
+	listener, err := daemon.Listen("--status-port", fmt.Sprintf("127.0.0.1:%d", f.StatusPort))
+	if err != nil {
+		return err
+	}
+	client := &status.Client{HTTP: &http.Client{Transport: new(http.Transport)}}
+	for _, process := range fleet.GetProcesses() {
+		client.Seeds = append(client.Seeds, status.Member{Name: process.Name, Role: status.Role(process.Role), Region: process.Region, HTTPAddr: process.HTTPAddr})
+	}
+	go func() {
+		if err := statuspage.Serve(ctx, listener, client, auth.NewAuthenticator(auth.AccessRead)); err != nil {
+			fmt.Fprintln(os.Stderr, "The status page has stopped:", err)
+		}
+	}()
+	fmt.Printf("Status page: http://%s/\n", listener.Addr())
+	return nil
+}
