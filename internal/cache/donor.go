@@ -14,7 +14,9 @@ const (
 	// slow link do not queue behind it.
 	maxChunkDuration = 20 * time.Millisecond
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
-	maxChunksPerTurn   = 4
+	maxChunksPerTurn = 2
+	// maxRateCredit is how long unused rate carries over, which covers a late timer.
+	maxRateCredit      = 2 * time.Millisecond
 	maxQueuedTransfers = 1024
 	// donorLogTimeout is how long a request waits for the log to reach its required index.
 	donorLogTimeout = time.Second
@@ -25,7 +27,9 @@ type donor struct {
 	queue []queuedTransfer
 	// busyUntil is when the bytes sent so far have been paid for at the transfer rate.
 	busyUntil clock.Instant
-	buffer    []byte
+	// isDeferred and isTimerSet each mean that a call of serveTransfers is pending.
+	isDeferred, isTimerSet bool
+	entries, unreadEntries []byte
 }
 
 type queuedTransfer struct {
@@ -40,15 +44,25 @@ func (n *Node) handleTransferRequest(conn rpc.Conn, request *wire.TransferReques
 		return
 	}
 	n.donor.queue = append(n.donor.queue, queuedTransfer{TransferRequest: *request, conn: conn, receivedAt: n.env.Now()})
-	n.serveTransfers()
+	n.deferTransfers()
 	n.scheduleTick()
+}
+
+// deferTransfers serves the queue once, at the end of this turn.
+func (n *Node) deferTransfers() {
+	if d := &n.donor; len(d.queue) > 0 && !d.isDeferred {
+		d.isDeferred = true
+		n.env.Defer(func() {
+			d.isDeferred = false
+			n.serveTransfers()
+		})
+	}
 }
 
 func (n *Node) serveTransfers() {
 	d, now := &n.donor, n.env.Now()
-	// Unused rate carries over for one tick, which is how often the queue is served.
-	d.busyUntil = max(d.busyUntil, now.Add(-tickInterval))
-	sentCount := 0
+	d.busyUntil = max(d.busyUntil, now.Add(-maxRateCredit))
+	sentCount, hasReadyRequest := 0, false
 	d.queue = removeIf(d.queue, func(request *queuedTransfer) bool {
 		p := &n.partitions[request.Partition]
 		isBehind := n.getCompleteThrough(p) < request.Required.Index
@@ -60,6 +74,7 @@ func (n *Node) serveTransfers() {
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case request.conn.GetBufferedBytes() > n.options.Memory.PeerBytes/2:
 		case isBehind || d.busyUntil > now || sentCount == maxChunksPerTurn:
+			hasReadyRequest = hasReadyRequest || !isBehind
 			return false
 		default:
 			sentCount++
@@ -69,19 +84,31 @@ func (n *Node) serveTransfers() {
 		request.conn.Send(&wire.TransferChunk{ID: request.ID, Status: status})
 		return true
 	})
+	if hasReadyRequest && !d.isTimerSet {
+		d.isTimerSet = true
+		n.env.After(max(d.busyUntil.Sub(now), 0), func() {
+			d.isTimerSet = false
+			n.serveTransfers()
+		})
+	}
 }
 
 func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
 	d, rate := &n.donor, n.options.TransferRate
 	chunk := wire.TransferChunk{
-		ID: request.ID, Status: wire.TransferOK,
+		ID: request.ID, Status: wire.TransferOK, Wait: n.env.Now().Sub(request.receivedAt),
 		Evidence: wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)},
 	}
-	maxBytes := min(maxChunkBytes, int(float64(rate)*maxChunkDuration.Seconds()))
-	d.buffer, chunk.NextCursor, chunk.IsLast = n.store.Scan(p.id, request.Cursor, request.IsHotOnly, maxBytes, d.buffer[:0])
-	chunk.Entries = d.buffer
-	if request.NeedsFilter {
-		chunk.Filter = encodeFilter(p)
+	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(float64(rate)*maxChunkDuration.Seconds()))
+	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
+	chunk.NextCursor, chunk.IsLast = n.store.ScanByUsage(p.id, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
+	chunk.HotBytes = uint32(len(d.entries))
+	d.entries = append(d.entries, d.unreadEntries...)
+	chunk.Entries = d.entries
+	if filter := p.filter.Load(); filter != nil {
+		if chunk.FilterBytes = uint32(filter.GetBytes()); chunk.FilterBytes <= request.MaxFilterBytes {
+			chunk.Filter = encodeFilter(p)
+		}
 	}
 	request.conn.Send(&chunk)
 	size := len(chunk.Entries) + len(chunk.Filter)

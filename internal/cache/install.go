@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
@@ -87,20 +88,41 @@ func (n *Node) installRecord(p *partition, hash keyspace.Hash, entry *keyspace.E
 	n.install(p, &o, n.registerFence(p), store.PutSpeculative)
 }
 
-// installEntries installs a packed sequence of entries that share the evidence in template.
-func (n *Node) installEntries(p *partition, entries []byte, template observation, fences *fence.Set, mode store.PutMode) error {
-	for o := template; len(entries) > 0; {
-		var err error
-		if entries, err = wire.ParseEntry(entries, &o.Entry); err != nil {
-			return err
+// installEntries installs a packed sequence of entries that share the evidence in
+// template. Those in its first hotBytes are in demand, and may evict others. After
+// an error it has installed nothing.
+func (n *Node) installEntries(p *partition, entries []byte, hotBytes int, template observation, fences *fence.Set) error {
+	hashes, err := n.hashEntries(p, entries, n.recipient.hashes[:0])
+	if err != nil || len(hashes) == 0 {
+		return err
+	}
+	n.recipient.hashes = hashes
+	n.store.Presplit(p.id, slices.Min(hashes), slices.Max(hashes), len(hashes))
+	o, unreadBytes := template, len(entries)-hotBytes
+	for _, o.hash = range hashes {
+		mode := store.PutSpeculative
+		if len(entries) > unreadBytes {
+			mode = store.PutHot
 		}
-		if located := n.locateKey(o.Key); located != p {
-			return fmt.Errorf("an entry of partition %d is in the data of partition %d", located.id, p.id)
-		}
-		o.hash = keyspace.HashKey(o.Key)
+		entries, _ = wire.ParseEntry(entries, &o.Entry) // hashEntries has parsed it
 		n.install(p, &o, fences.GetFence(o.hash), mode)
 	}
 	return nil
+}
+
+// hashEntries validates a packed sequence of entries of p, and appends their hashes.
+func (n *Node) hashEntries(p *partition, entries []byte, hashes []keyspace.Hash) (_ []keyspace.Hash, err error) {
+	var entry keyspace.Entry
+	for len(entries) > 0 {
+		if entries, err = wire.ParseEntry(entries, &entry); err != nil {
+			return nil, err
+		}
+		if located := n.locateKey(entry.Key); located != p {
+			return nil, fmt.Errorf("an entry of partition %d is in the data of partition %d", located.id, p.id)
+		}
+		hashes = append(hashes, keyspace.HashKey(entry.Key))
+	}
+	return hashes, nil
 }
 
 // installFilter adopts an existence filter, if the memory plan has room for it.

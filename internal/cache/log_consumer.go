@@ -142,6 +142,7 @@ func (n *Node) applyRecords(message *wire.Records) {
 	}
 	n.retryParkedLookups()
 	n.retryFillsBehindLog()
+	n.deferTransfers()
 }
 
 // applyRecordGroup applies the first records of data and returns the remainder.

@@ -6,15 +6,19 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/existence"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
 	"example.com/lodestar/internal/wire"
 )
 
 const (
-	maxChunksPerDonor = 4
+	// A transfer's chunks start at minChunkBytes and double, as TCP's window does.
+	// A larger one would take several round trips, and the lookups behind it too.
+	minChunkBytes = 32 << 10
+	// maxFilterRatio is how many times larger than its chunk a filter may be.
+	maxFilterRatio = existence.MaxBytes / maxChunkBytes
 	// busyRetryDelay follows a chunk that was refused or unusable.
 	busyRetryDelay = 50 * time.Millisecond
 	// coldRetryInterval is how long a donor's report that it is cold is believed.
@@ -26,20 +30,29 @@ const (
 // entries are therefore visible at once, and a slow transfer cannot outlast the
 // log's retention.
 type recipient struct {
+	// transfers is in the order of their turns.
 	transfers     []*transfer
 	requests      []*chunkRequest
 	lastRequestID uint64
 	hasReceived   bool
+	window        transferWindow
+	// baseRoundTrips holds each donor's least round trip since the transfers began.
+	baseRoundTrips map[*peer]time.Duration
+	// hashes is scratch space of installEntries.
+	hashes []keyspace.Hash
 }
 
-// transfer is the progress of one partition: a pass over the hot entries, and
+// transfer is the progress of one partition: a pass over the hottest entries, and
 // then one over all of them. Any donor can continue it.
 type transfer struct {
 	partition *partition
 	isHotPass bool
 	cursor    keyspace.Hash
-	request   *chunkRequest
-	retryAt   clock.Instant
+	// chunkBytes bounds the next chunk, and filterBytes the filter that it may carry.
+	// filterBytes is 0 once the filter has arrived.
+	chunkBytes, filterBytes int
+	request                 *chunkRequest
+	retryAt                 clock.Instant
 	// failedDonor is used only if no other donor is responsive.
 	failedDonor    *peer
 	coldDonors     []*peer
@@ -55,11 +68,21 @@ type chunkRequest struct {
 	transfer *transfer
 	donor    *peer
 	fences   *fence.Set
+	sentAt   clock.Instant
+	// reservedBytes is the request's part of the window.
+	reservedBytes int
 }
 
 func (n *Node) startTransfer(p *partition) {
-	p.transfer = &transfer{partition: p, isHotPass: true}
-	n.recipient.transfers = append(n.recipient.transfers, p.transfer)
+	r := &n.recipient
+	if len(r.transfers) == 0 {
+		r.window, r.baseRoundTrips = newTransferWindow(n.env.Now()), map[*peer]time.Duration{}
+	}
+	p.transfer = &transfer{partition: p, isHotPass: true, chunkBytes: minChunkBytes}
+	if p.filter.Load() == nil {
+		p.transfer.filterBytes = minChunkBytes
+	}
+	r.transfers = append(r.transfers, p.transfer)
 	n.scheduleTick()
 }
 
@@ -74,6 +97,7 @@ func (n *Node) stopTransfer(p *partition) {
 func (n *Node) endChunkRequest(request *chunkRequest) {
 	request.transfer.request = nil
 	request.donor.chunkCount--
+	n.recipient.window.reservedBytes -= request.reservedBytes
 	n.recipient.requests = slices.DeleteFunc(n.recipient.requests, func(other *chunkRequest) bool { return other == request })
 }
 
@@ -97,11 +121,12 @@ func (n *Node) requestChunks() {
 			n.abandonChunks(request.donor)
 		}
 	}
+	hasRoom := true
 	for _, isHotPass := range []bool{true, false} {
 		for _, t := range r.transfers {
 			isIdle := t.partition.transfer == t && t.request == nil && n.env.Now() >= t.retryAt
-			if isIdle && t.isHotPass == isHotPass && len(r.requests)*maxChunkBytes < n.options.Memory.PeerBytes {
-				n.requestChunk(t)
+			if hasRoom && isIdle && t.isHotPass == isHotPass && len(r.requests)*maxChunkBytes < n.options.Memory.PeerBytes {
+				hasRoom = n.requestChunk(t)
 			}
 		}
 	}
@@ -113,7 +138,11 @@ func (n *Node) requestChunks() {
 	}
 }
 
-func (n *Node) requestChunk(t *transfer) {
+// getMaxChunksPerDonor bounds the requests to one donor by what it would buffer, had it this node's memory.
+func (n *Node) getMaxChunksPerDonor() int { return max(n.options.Memory.PeerBytes/2/maxChunkBytes, 1) }
+
+// requestChunk requests the next chunk of t if it has a donor. It returns false if the window is full.
+func (n *Node) requestChunk(t *transfer) (hasRoom bool) {
 	p := t.partition
 	donor, mayHaveDonor := n.chooseDonor(t)
 	if !mayHaveDonor {
@@ -124,19 +153,30 @@ func (n *Node) requestChunk(t *transfer) {
 	if donor == nil && slices.Contains(t.coldDonors, n.getOwner(n.membership.region, p)) {
 		t.hasNoWarmDonor = true
 	}
-	if donor == nil || donor.chunkCount >= maxChunksPerDonor {
-		return
+	if donor == nil || donor.chunkCount >= n.getMaxChunksPerDonor() {
+		return true
 	}
-	r := &n.recipient
+	r, filterBytes := &n.recipient, 0
+	if t.filterBytes <= maxFilterRatio*t.chunkBytes {
+		filterBytes = t.filterBytes
+	}
+	reservedBytes := t.chunkBytes + filterBytes
+	if !r.window.reserveBytes(reservedBytes) {
+		return false
+	}
 	r.lastRequestID++
 	floor := n.getFloor(p)
-	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, fences: fence.NewSet(floor, p.epoch)}
+	t.request = &chunkRequest{
+		id: r.lastRequestID, transfer: t, donor: donor, fences: fence.NewSet(floor, p.epoch),
+		sentAt: n.env.Now(), reservedBytes: reservedBytes,
+	}
 	r.requests = append(r.requests, t.request)
 	donor.chunkCount++
 	donor.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: p.id, Required: n.makeOffset(floor), Cursor: t.cursor,
-		IsHotOnly: t.isHotPass, NeedsFilter: t.cursor == 0 && p.filter.Load() == nil,
+		IsHotOnly: t.isHotPass, MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes),
 	})
+	return true
 }
 
 // chooseDonor returns the best responsive donor, if any, and whether any owner
@@ -147,7 +187,9 @@ func (n *Node) chooseDonor(t *transfer) (best *peer, mayHaveDonor bool) {
 	}
 	regions := n.GetPlacement().Regions
 	bestCost := 0
-	for index := range regions {
+	for offset := range regions {
+		// The first of equal donors wins, so partitions start at different regions.
+		index := (int(t.partition.id) + offset) % len(regions)
 		owner := n.getOwner(&regions[index], t.partition)
 		if owner == nil || slices.Contains(t.coldDonors, owner) {
 			continue
@@ -164,7 +206,7 @@ func (n *Node) chooseDonor(t *transfer) (best *peer, mayHaveDonor bool) {
 func (n *Node) getDonorCost(t *transfer, region *placement.Region, donor *peer) int {
 	switch {
 	case donor == t.failedDonor:
-		return maxChunksPerDonor + 1
+		return n.getMaxChunksPerDonor() + 1
 	case region == n.membership.region:
 		return -1
 	default:
@@ -185,15 +227,48 @@ func (n *Node) handleChunk(chunk *wire.TransferChunk) {
 		t.coldDonors, t.coldReportedAt = append(t.coldDonors, request.donor), n.env.Now()
 	case chunk.Status != wire.TransferOK || !n.installChunk(request, chunk):
 		t.failedDonor, t.retryAt = request.donor, n.env.Now().Add(busyRetryDelay)
+	default:
+		n.recordChunkDelay(request, chunk)
+		n.advanceTransfer(t, chunk)
+	}
+	// Taking turns makes the transfers end together. One that was left over would
+	// move a single chunk per round trip.
+	r := &n.recipient
+	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t }), t)
+	n.requestChunks()
+}
+
+func (n *Node) recordChunkDelay(request *chunkRequest, chunk *wire.TransferChunk) {
+	r, now := &n.recipient, n.env.Now()
+	roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
+	base := min(roundTrip, request.donor.link.GetRoundTrip())
+	if previous, isKnown := r.baseRoundTrips[request.donor]; isKnown {
+		base = min(base, previous)
+	}
+	r.baseRoundTrips[request.donor] = base
+	r.window.recordChunk(request.sentAt, now, roundTrip, base)
+}
+
+// advanceTransfer moves t past a chunk that was installed.
+func (n *Node) advanceTransfer(t *transfer, chunk *wire.TransferChunk) {
+	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), maxChunkBytes)
+	if len(chunk.Filter) > 0 {
+		t.filterBytes = 0
+	} else if t.filterBytes > 0 && chunk.FilterBytes > 0 {
+		t.filterBytes = min(int(chunk.FilterBytes), existence.MaxBytes)
+	}
+	switch {
 	case !chunk.IsLast:
 		t.cursor = chunk.NextCursor
 	case t.isHotPass:
 		t.isHotPass, t.cursor = false, 0
+	case t.filterBytes > 0 && chunk.FilterBytes > 0:
+		// The filter was too large for every chunk so far. The last one is repeated with it.
+		t.chunkBytes = maxChunkBytes
 	default:
 		t.partition.isWarm, n.recipient.hasReceived = true, true
 		n.stopTransfer(t.partition)
 	}
-	n.requestChunks()
 }
 
 // installChunk reports whether the chunk was usable.
@@ -202,14 +277,10 @@ func (n *Node) installChunk(request *chunkRequest, chunk *wire.TransferChunk) bo
 	if evidence.LogID != n.log.id || !request.fences.CanAdmit(evidence.AsOf) {
 		return false
 	}
-	mode := store.PutSpeculative
-	if request.transfer.isHotPass {
-		mode = store.PutHot
-	}
 	err := n.installFilter(p, chunk.Filter, request.fences.GetHashes())
 	if err == nil {
 		template := observation{writtenAt: evidence.WrittenAt, asOf: evidence.AsOf, validAt: clock.Never, source: service.SourcePeer}
-		err = n.installEntries(p, chunk.Entries, template, request.fences, mode)
+		err = n.installEntries(p, chunk.Entries, int(chunk.HotBytes), template, request.fences)
 	}
 	if err != nil {
 		n.options.Logger.Error("a donor sent a malformed chunk", "donor", request.donor.link.GetAddress(), "error", err)

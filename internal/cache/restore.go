@@ -9,7 +9,6 @@ import (
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/store"
 )
 
 // restoreFrom loads the snapshot of each loading partition from index onwards,
@@ -81,7 +80,7 @@ func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader) {
 		var err error
 		n.env.Go(func() { block, err = reader.ReadBlock(block[:0]) }, func() {
 			if err == nil && p.state == stateLoading {
-				if err = n.installEntries(p, block, template, fences, store.PutSpeculative); err == nil {
+				if err = n.installEntries(p, block, 0, template, fences); err == nil {
 					loadBlock()
 					return
 				}

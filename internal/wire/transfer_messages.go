@@ -1,6 +1,10 @@
 package wire
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+)
 
 // TransferStatus is the outcome of a TransferRequest.
 type TransferStatus uint8
@@ -23,10 +27,12 @@ type TransferRequest struct {
 	Required keyspace.Offset
 	// Cursor is the least key hash to send. It is valid at any donor.
 	Cursor keyspace.Hash
-	// IsHotOnly restricts the chunk to entries that were read recently.
+	// IsHotOnly restricts the chunk to the most frequently read entries.
 	IsHotOnly bool
-	// NeedsFilter asks for the partition's existence filter too.
-	NeedsFilter bool
+	// MaxBytes bounds the chunk's entries, unless those of its first hash are larger.
+	MaxBytes uint32
+	// MaxFilterBytes asks for the partition's existence filter too, if it has at most this size.
+	MaxFilterBytes uint32
 }
 
 // Type implements Message.
@@ -39,7 +45,8 @@ func (m *TransferRequest) Code(c *Codec) {
 	Offset(c, &m.Required)
 	Int(c, &m.Cursor)
 	Bool(c, &m.IsHotOnly)
-	Bool(c, &m.NeedsFilter)
+	Int(c, &m.MaxBytes)
+	Int(c, &m.MaxFilterBytes)
 }
 
 // TransferChunk answers the TransferRequest with the same ID.
@@ -49,10 +56,16 @@ type TransferChunk struct {
 	// Evidence applies to every entry and to the filter.
 	Evidence Evidence
 	// Entries is a sequence that AppendEntry built.
-	Entries    []byte
-	Filter     []byte
-	NextCursor keyspace.Hash
-	IsLast     bool
+	Entries []byte
+	// HotBytes is the size of the prefix of Entries that holds recently read entries.
+	HotBytes uint32
+	// FilterBytes is the size of the donor's existence filter, also if Filter omits it.
+	FilterBytes uint32
+	Filter      []byte
+	NextCursor  keyspace.Hash
+	IsLast      bool
+	// Wait is the time from the request's arrival to this reply.
+	Wait time.Duration
 }
 
 // Type implements Message.
@@ -64,7 +77,10 @@ func (m *TransferChunk) Code(c *Codec) {
 	Int(c, &m.Status)
 	m.Evidence.Code(c)
 	Bytes(c, &m.Entries)
+	Int(c, &m.HotBytes)
+	Int(c, &m.FilterBytes)
 	Bytes(c, &m.Filter)
 	Int(c, &m.NextCursor)
 	Bool(c, &m.IsLast)
+	Int(c, &m.Wait)
 }
