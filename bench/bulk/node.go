@@ -1,0 +1,103 @@
+// Package bulk measures the paths that move many entries at once: recovery from a
+// donor, log replay, writes, snapshots and exports.
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/client"
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/localcluster"
+)
+
+const (
+	// nodePartitionCount is the number of partitions on a node of the reference fleet.
+	nodePartitionCount = 32
+	sampleKeyCount     = 100_000
+	sampleBatchSize    = 1000
+)
+
+// sample maps keys to their expected values.
+type sample map[string][]byte
+
+func sampleBaseData(base dataset.Dataset) sample {
+	expected := sample{}
+	for range sampleKeyCount {
+		key := dataset.AppendKey(nil, rand.IntN(len(dataset.Families)), rand.Uint64N(base.Items))
+		expected[string(key)], _ = base.AppendValue(nil, key)
+	}
+	return expected
+}
+
+func (s sample) listKeys() (keys []string) {
+	for key := range s {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func countKeys(base dataset.Dataset) uint64 { return base.Items * uint64(len(dataset.Families)) }
+
+// checkNode returns an error unless node holds every key of base, and answers
+// each key of expected from its own memory.
+func checkNode(ctx context.Context, node *harness.Server, base dataset.Dataset, expected sample) (err error) {
+	metrics, err := node.ScrapeMetrics(ctx)
+	if err != nil {
+		return err
+	}
+	if entryCount := uint64(metrics["lodestar_store_entries"]); entryCount != countKeys(base) {
+		return fmt.Errorf("%s has %d entries, expected %d", node.Name, entryCount, countKeys(base))
+	}
+	reader, err := client.New(ctx, client.Options{Addrs: []string{node.Address}})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	for keys := range slices.Chunk(expected.listKeys(), sampleBatchSize) {
+		results, err := reader.MGet(ctx, keys)
+		if err != nil {
+			return err
+		}
+		for index, result := range results {
+			// The client hedges a slow read to another node.
+			isLocal := result.Source == client.SourceLocal || result.Node != node.Name
+			if result.Err != nil || !isLocal || !bytes.Equal(result.Value, expected[keys[index]]) {
+				return fmt.Errorf("%s answered %q with %+v, expected the local value %x", node.Name, keys[index], result, expected[keys[index]])
+			}
+		}
+	}
+	return nil
+}
+
+// waitForMetrics waits until the metrics of server satisfy isDone.
+func waitForMetrics(ctx context.Context, server *harness.Server, isDone func(localcluster.Metrics) bool) error {
+	return localcluster.Poll(ctx, func() error {
+		metrics, err := server.ScrapeMetrics(ctx)
+		if err == nil && !isDone(metrics) {
+			return fmt.Errorf("the metrics of %s are not yet as expected", server.Name)
+		}
+		return err
+	}, server.CheckUnexpectedExit)
+}
+
+// restartUntilWarm starts a stopped node, and returns the time until it is warm.
+func restartUntilWarm(ctx context.Context, fleet *harness.Fleet, node *harness.Server) (time.Duration, error) {
+	startedAt := time.Now()
+	if err := node.Start(); err != nil {
+		return 0, err
+	}
+	err := fleet.WaitUntilWarm(ctx, []*localcluster.Process{node.Process})
+	return time.Since(startedAt), err
+}
+
+// getLogReplica returns the preferred leader, which the nodes of region r0 follow.
+func getLogReplica(fleet *harness.Fleet) *harness.Server {
+	return fleet.GetServer(fleet.GetProcesses(localcluster.RoleLog)[0].Name)
+}

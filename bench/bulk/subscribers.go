@@ -1,0 +1,98 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/wire"
+)
+
+// The shape of a region of the reference fleet.
+const (
+	fleetPartitionCount keyspace.PartitionCount = 4096
+	regionNodeCount                             = 135
+	headQueryInterval                           = 100 * time.Millisecond
+)
+
+// subscribers follow a log replica as cache nodes of the reference fleet do, and check their records.
+type subscribers struct {
+	loop *rpc.Loop
+	// throughs holds each subscriber's position.
+	throughs                []keyspace.Index
+	recordCount, frameCount uint64
+	maxHeadLatency          time.Duration
+	err                     error
+}
+
+// startSubscribers subscribes the first nodeCount nodes of a region from after. They
+// stop when the scope of env ends.
+func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.Server, nodeCount int, after keyspace.Offset) *subscribers {
+	s := &subscribers{loop: newNodeLoop(fleet), throughs: make([]keyspace.Index, nodeCount)}
+	env.AddCleanup(func() error { s.loop.Close(); return nil })
+	s.loop.Do(func() {
+		for node := range nodeCount {
+			s.throughs[node] = after.Index
+			request := &wire.Subscribe{After: after}
+			for partition := node; partition < int(fleetPartitionCount); partition += regionNodeCount {
+				request.Partitions = append(request.Partitions, keyspace.Partition(partition))
+			}
+			var link *rpc.Link
+			link = rpc.NewLink(s.loop, getRPCAddress(replica), rpc.LinkCallbacks{
+				OnConnect: func() { link.Send(request) },
+				OnMessage: func(message wire.Message) {
+					if s.err == nil {
+						s.err = s.handleMessage(node, message)
+					}
+				},
+			})
+			s.loop.After(headQueryInterval*time.Duration(node)/regionNodeCount, func() {
+				rpc.Repeat(s.loop, headQueryInterval, func() { link.Send(&wire.HeadQuery{ID: uint64(s.loop.Now())}) })
+			})
+		}
+	})
+	return s
+}
+
+func (s *subscribers) handleMessage(node int, message wire.Message) (err error) {
+	switch message := message.(type) {
+	case *wire.HeadReply:
+		s.maxHeadLatency = max(s.maxHeadLatency, s.loop.Now().Sub(clock.Instant(message.ID)))
+	case *wire.Records:
+		var record keyspace.Record
+		for data := message.Records; len(data) > 0; s.recordCount++ {
+			if data, err = wire.ParseRecord(data, &record); err != nil {
+				return err
+			}
+			if record.Index <= s.throughs[node] || int(fleetPartitionCount.LocateKey(record.Key))%regionNodeCount != node {
+				return fmt.Errorf("subscriber %d received record %d of key %q after index %d", node, record.Index, record.Key, s.throughs[node])
+			}
+			s.throughs[node] = record.Index
+		}
+		s.throughs[node] = message.Through
+		s.frameCount++
+	default:
+		return fmt.Errorf("subscriber %d received %T", node, message)
+	}
+	return nil
+}
+
+// waitUntilThrough waits until every subscriber has passed last. If they are a whole
+// region, they must have received recordCount records.
+func (s *subscribers) waitUntilThrough(ctx context.Context, last keyspace.Index, recordCount uint64) error {
+	return waitInLoop(ctx, s.loop, func() error {
+		for node, through := range s.throughs {
+			if s.err == nil && through < last {
+				return fmt.Errorf("subscriber %d is at index %d, expected %d", node, through, last)
+			}
+		}
+		if s.err == nil && len(s.throughs) == regionNodeCount && s.recordCount != recordCount {
+			return fmt.Errorf("the subscribers received %d records, expected %d", s.recordCount, recordCount)
+		}
+		return s.err
+	})
+}

@@ -1,0 +1,229 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/wire"
+)
+
+const (
+	zipfExponent     = 0.99
+	writeWorkerCount = 2
+	// Each connection sends one batch per writeBatchInterval, as a busy cache node does.
+	writeBatchInterval = 5 * time.Millisecond
+	// maxWritesPerTurn keeps turns short, because a turn's output is written when it ends.
+	maxWritesPerTurn = 4096
+	// The last acknowledged value of one in sampleDivisor keys is kept for a read-back.
+	sampleDivisor  = 256
+	valuePoolBytes = 1 << 20
+	replyTimeout   = 30 * time.Second
+
+	latencyResolution  = 100 * time.Microsecond
+	latencyBucketCount = int(replyTimeout / latencyResolution)
+)
+
+// newNodeLoop returns an event loop that connects as a cache node in the origin's region.
+func newNodeLoop(*harness.Fleet) *rpc.Loop {
+	return rpc.NewLoop(func(ctx context.Context, _, hostPort string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	}, slog.New(slog.DiscardHandler))
+}
+
+func getRPCAddress(server *harness.Server) rpc.Address {
+	return rpc.Address{Region: server.Region, HostPort: server.RPCAddr}
+}
+
+// waitInLoop waits until check, which runs in a turn of loop, returns nil.
+func waitInLoop(ctx context.Context, loop *rpc.Loop, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	return localcluster.Poll(ctx, func() (err error) {
+		loop.Do(func() { err = check() })
+		return err
+	}, func() error { return nil })
+}
+
+// writeResult describes the writes of one run. Latency counts from the scheduled send time.
+type writeResult struct {
+	acknowledgedCount, refusedCount uint64
+	latencyCounts                   []uint64
+	// last is the highest offset that was acknowledged.
+	last keyspace.Offset
+}
+
+func newWriteResult() *writeResult {
+	return &writeResult{latencyCounts: make([]uint64, latencyBucketCount)}
+}
+
+// getLatency returns an upper bound on a quantile, from 0 to 1, of the acknowledged writes.
+func (r *writeResult) getLatency(quantile float64) time.Duration {
+	bucket, remaining := 0, quantile*float64(r.acknowledgedCount)
+	for ; remaining > 0; bucket++ {
+		remaining -= float64(r.latencyCounts[bucket])
+	}
+	return time.Duration(bucket) * latencyResolution
+}
+
+// writeLoad sends writes to the origin open loop, as the cache nodes of a fleet would.
+type writeLoad struct{ workers []*writeWorker }
+
+type writeWorker struct {
+	loop     *rpc.Loop
+	links    []*rpc.Link
+	base     dataset.Dataset
+	drawKey  func(*rand.Rand) uint64
+	random   *rand.Rand
+	values   []byte
+	interval float64 // between writes, in nanoseconds
+
+	startedAt clock.Instant
+	write     wire.Write
+	result    *writeResult
+	// pendingSamples is by write ID, and samples by key.
+	pendingSamples map[uint64]keyspace.Entry
+	samples        map[string]keyspace.Entry
+}
+
+// startWriteLoad connects to the origin of fleet. The connections last until the scope of env ends.
+func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
+	load, drawKey := new(writeLoad), workload.NewZipfSampler(countKeys(base), zipfExponent, rand.Uint64())
+	for range writeWorkerCount {
+		w := &writeWorker{
+			loop: newNodeLoop(fleet), base: base, drawKey: drawKey, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+			values: make([]byte, valuePoolBytes+keyspace.MaxValueBytes), pendingSamples: map[uint64]keyspace.Entry{}, samples: map[string]keyspace.Entry{},
+		}
+		_, _ = rand.NewChaCha8([32]byte{}).Read(w.values) // never fails
+		env.AddCleanup(func() error { w.loop.Close(); return nil })
+		w.loop.Do(func() {
+			for range max(connectionCount/writeWorkerCount, 1) {
+				w.links = append(w.links, rpc.NewLink(w.loop, getRPCAddress(fleet.GetServer("origin")), rpc.LinkCallbacks{OnMessage: w.handleReply}))
+			}
+		})
+		if err := waitInLoop(ctx, w.loop, w.checkLinks); err != nil {
+			return nil, err
+		}
+		load.workers = append(load.workers, w)
+	}
+	return load, nil
+}
+
+func (w *writeWorker) checkLinks() error {
+	for _, link := range w.links {
+		if link.GetState() != rpc.LinkUp {
+			return errors.New("a connection to the origin is not up")
+		}
+	}
+	return nil
+}
+
+// sendWrites offers rate writes per second for duration, and waits for every reply.
+func (l *writeLoad) sendWrites(ctx context.Context, rate int, duration time.Duration) (*writeResult, error) {
+	var group errgroup.Group
+	for _, w := range l.workers {
+		group.Go(func() error { return w.sendWrites(ctx, float64(rate)/writeWorkerCount, duration) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	total := newWriteResult()
+	for _, w := range l.workers {
+		total.acknowledgedCount += w.result.acknowledgedCount
+		total.refusedCount += w.result.refusedCount
+		for bucket, count := range w.result.latencyCounts {
+			total.latencyCounts[bucket] += count
+		}
+		if w.result.last.Index > total.last.Index {
+			total.last = w.result.last
+		}
+	}
+	return total, nil
+}
+
+// getSample returns the last acknowledged values of some of the written keys.
+func (l *writeLoad) getSample() sample {
+	expected, versions := sample{}, map[string]keyspace.Version{}
+	for _, w := range l.workers {
+		for key, entry := range w.samples {
+			if entry.Version > versions[key] {
+				expected[key], versions[key] = entry.Value, entry.Version
+			}
+		}
+	}
+	return expected
+}
+
+func (w *writeWorker) getSendTime(id uint64) clock.Instant {
+	return w.startedAt.Add(time.Duration(float64(id) * w.interval))
+}
+
+func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration time.Duration) error {
+	w.loop.Do(func() {
+		w.startedAt, w.interval, w.write.ID, w.result = w.loop.Now(), float64(time.Second)/rate, 0, newWriteResult()
+	})
+	writeCount := uint64(rate * duration.Seconds())
+	for w.write.ID < writeCount {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		w.loop.Do(func() {
+			for endID := min(w.write.ID+maxWritesPerTurn, writeCount); w.write.ID < endID && w.getSendTime(w.write.ID) <= w.loop.Now(); w.write.ID++ {
+				w.sendWrite()
+			}
+		})
+		time.Sleep(500 * time.Microsecond)
+	}
+	return waitInLoop(ctx, w.loop, func() error {
+		if replyCount := w.result.acknowledgedCount + w.result.refusedCount; replyCount != writeCount {
+			return fmt.Errorf("%d writes have a reply, expected %d", replyCount, writeCount)
+		}
+		return nil
+	})
+}
+
+func (w *writeWorker) sendWrite() {
+	const familyCount = uint64(len(dataset.Families))
+	write, keyIndex := &w.write, w.drawKey(w.random)
+	write.Key = dataset.AppendKey(write.Key[:0], int(keyIndex%familyCount), keyIndex/familyCount)
+	write.Value = w.values[w.random.IntN(valuePoolBytes):][:w.base.GetValueSize(int(keyIndex%familyCount))]
+	if keyspace.HashKey(write.Key)%sampleDivisor == 0 {
+		w.pendingSamples[write.ID] = keyspace.Entry{Key: []byte(string(write.Key)), Value: write.Value}
+	}
+	phase := w.getSendTime(write.ID).Sub(w.startedAt) % writeBatchInterval
+	w.links[int(phase)*len(w.links)/int(writeBatchInterval)].Send(write) // a lost write shows as a missing reply
+}
+
+func (w *writeWorker) handleReply(message wire.Message) {
+	reply, isWriteReply := message.(*wire.WriteReply)
+	if !isWriteReply {
+		return
+	}
+	entry, isSampled := w.pendingSamples[reply.ID]
+	delete(w.pendingSamples, reply.ID)
+	if reply.Status != wire.WriteSequenced {
+		w.result.refusedCount++
+		return
+	}
+	w.result.acknowledgedCount++
+	w.result.latencyCounts[min(int(w.loop.Now().Sub(w.getSendTime(reply.ID))/latencyResolution), latencyBucketCount-1)]++
+	if reply.WrittenAt.Index > w.result.last.Index {
+		w.result.last = reply.WrittenAt
+	}
+	if entry.Version = reply.Version; isSampled && entry.Version > w.samples[string(entry.Key)].Version {
+		w.samples[string(entry.Key)] = entry
+	}
+}
