@@ -29,7 +29,11 @@ type peer struct {
 	chunkCount int
 }
 
-func (p *peer) isUp() bool { return p.link.GetState() == rpc.LinkUp }
+// isUp reports whether the peer answers, and has its link dialed if that is due.
+func (p *peer) isUp() bool {
+	p.link.Demand()
+	return p.link.GetState() == rpc.LinkUp
+}
 
 // isBrieflyStalled reports whether the peer may only be slow, or this node may be.
 func (p *peer) isBrieflyStalled() bool {
@@ -49,7 +53,7 @@ func (f *fetch) isInFlight() bool { return f.peer.link.HasSent(f.sentAt) }
 
 func (n *Node) connectPeer(address rpc.Address) *peer {
 	p := new(peer)
-	p.link = rpc.NewLink(n.env, address, rpc.LinkCallbacks{
+	p.link = n.getPeerLinks().NewLink(address, rpc.LinkCallbacks{
 		OnMessage: func(message wire.Message) {
 			switch message := message.(type) {
 			case *wire.FetchReply:

@@ -16,6 +16,9 @@ const (
 	// unassignedHeartbeatCount is how many heartbeats show that the log has no map
 	// of the node's region: a replica answers each with its map, if it has one.
 	unassignedHeartbeatCount = 4
+	// writeIntervalPerNode spaces each node's batches of writes, so that the origin
+	// receives at most 20,000 per second from a fleet of any size.
+	writeIntervalPerNode = 50 * time.Microsecond
 )
 
 // membership is the node's view of the placement map.
@@ -26,6 +29,8 @@ type membership struct {
 	region *placement.Region
 	// peers is indexed like the map's nodes. This node's element is nil.
 	peers []*peer
+	// peerLinks holds the links to the other nodes and to admission.
+	peerLinks *rpc.LinkGroup
 	// hasFollowed is set once the node has acted on a head and a map together.
 	hasFollowed bool
 	// unansweredHeartbeatCount counts the consecutive heartbeats that went to a
@@ -45,6 +50,13 @@ func (n *Node) getOwner(region *placement.Region, p *partition) *peer {
 		return n.membership.peers[owner]
 	}
 	return nil
+}
+
+func (n *Node) getPeerLinks() *rpc.LinkGroup {
+	if n.membership.peerLinks == nil {
+		n.membership.peerLinks = rpc.NewLinkGroup(n.env)
+	}
+	return n.membership.peerLinks
 }
 
 func (n *Node) sendHeartbeat() {
@@ -88,11 +100,14 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	}
 	m.mapLogID, m.region, m.self = message.LogID, region, next.FindNode(n.options.Member.Name)
 	n.placement.Store(next)
+	n.writes.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
 	n.connectNodes(next.Nodes)
+	n.connectOtherOwners(next)
 	n.followPlacement()
 }
 
 // connectNodes keeps a link to every other node, so that failover needs no dial.
+// In a large fleet most of them connect in the background, or when first needed.
 func (n *Node) connectNodes(nodes []placement.Node) {
 	m := &n.membership
 	previous := slices.DeleteFunc(m.peers, func(p *peer) bool { return p == nil })
@@ -115,6 +130,26 @@ func (n *Node) connectNodes(nodes []placement.Node) {
 	}
 }
 
+// isAssigned reports whether this node is the owner or the successor of the partition at index.
+func (m *membership) isAssigned(index int) bool {
+	return m.self != placement.NoNode && (m.region.Owners[index] == m.self || m.region.Successors[index] == m.self)
+}
+
+// connectOtherOwners dials the live nodes that hold this node's partitions, which
+// are its donors and answer its misses.
+func (n *Node) connectOtherOwners(current *placement.Map) {
+	for index := range n.partitions {
+		if !n.membership.isAssigned(index) {
+			continue
+		}
+		for _, region := range current.Regions {
+			if owner := n.getOwner(&region, &n.partitions[index]); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
+				owner.link.Demand()
+			}
+		}
+	}
+}
+
 // followPlacement follows the partitions of which this node is the owner or the
 // successor, and drops the others. The first ones are restored from disk.
 func (n *Node) followPlacement() {
@@ -129,7 +164,7 @@ func (n *Node) followPlacement() {
 	isChanged := false
 	for index := range n.partitions {
 		p := &n.partitions[index]
-		isAssigned := m.self != placement.NoNode && (m.region.Owners[index] == m.self || m.region.Successors[index] == m.self)
+		isAssigned := m.isAssigned(index)
 		if isAssigned && p.state == stateUnfollowed {
 			n.followPartition(p, initialState)
 			isChanged = true

@@ -15,6 +15,10 @@ const (
 	reasonWriteDisconnected = "the connection to the origin closed before the acknowledgement"
 )
 
+// maxBatchedValueBytes bounds the value of a write that waits for a batch, where
+// the limit on unsent bytes does not count it.
+const maxBatchedValueBytes = 1 << 10
+
 // writes is the state of the writes that were sent to the origin. All use one
 // connection, so they are applied in order, and none is resent (I1).
 type writes struct {
@@ -46,10 +50,13 @@ func (n *Node) startWrite(request *service.Request) {
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case len(w.pending) >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
-	case w.isOriginSilent() || !w.origin.Send(&message):
+	case w.isOriginSilent() || !w.origin.SendBatched(&message):
 		n.completeWrite(request, n.makeRefusal(reasonNoOrigin, 0))
 	default:
 		w.pending = append(w.pending, pendingWrite{request: request, sentAt: n.env.Now()})
+		if len(request.Value) > maxBatchedValueBytes {
+			w.origin.SendBatch()
+		}
 	}
 }
 
@@ -105,6 +112,7 @@ func (n *Node) endWrites(reason string, isDue func(*service.Request) bool) {
 	w := &n.writes
 	for index := range w.pending {
 		if request := w.pending[index].request; request != nil && isDue(request) {
+			w.origin.SendBatch() // It refers to the request's key and value, which Done releases.
 			w.pending[index].request = nil
 			n.completeWrite(request, service.Result{Status: service.StatusUnknown, Reason: reason})
 		}

@@ -71,20 +71,49 @@ func (m *Map) Code(c *wire.Codec) {
 	})
 	wire.Slice(c, &m.Regions, func(c *wire.Codec, region *Region) {
 		wire.String(c, &region.Name)
-		m.codeAssignment(c, &region.Owners)
-		m.codeAssignment(c, &region.Successors)
+		wire.Slice(c, &region.Owners, wire.Int)
+		m.codeSuccessors(c, region)
+		if c.IsDecoding() {
+			m.checkAssignment(c, region.Owners)
+			m.checkAssignment(c, region.Successors)
+		}
 	})
 }
 
-func (m *Map) codeAssignment(c *wire.Codec, assignment *[]NodeIndex) {
-	wire.Slice(c, assignment, wire.Int)
-	if !c.IsDecoding() {
-		return
+// codeSuccessors lists only the partitions that have a successor, which are few.
+func (m *Map) codeSuccessors(c *wire.Codec, region *Region) {
+	type move struct {
+		partition keyspace.Partition
+		successor NodeIndex
 	}
-	if len(*assignment) != int(m.PartitionCount) {
-		c.Fail("assignment has %d partitions, expected %d", len(*assignment), m.PartitionCount)
+	var moves []move
+	if c.IsDecoding() {
+		region.Successors = slices.Repeat([]NodeIndex{NoNode}, len(region.Owners))
 	}
-	for _, index := range *assignment {
+	for partition, successor := range region.Successors {
+		if successor != NoNode {
+			moves = append(moves, move{keyspace.Partition(partition), successor})
+		}
+	}
+	wire.Slice(c, &moves, func(c *wire.Codec, next *move) {
+		wire.Int(c, &next.partition)
+		wire.Int(c, &next.successor)
+		if !c.IsDecoding() {
+			return
+		}
+		if int(next.partition) >= len(region.Successors) {
+			c.Fail("partition with a successor is %d, expected below %d", next.partition, len(region.Successors))
+			return
+		}
+		region.Successors[next.partition] = next.successor
+	})
+}
+
+func (m *Map) checkAssignment(c *wire.Codec, assignment []NodeIndex) {
+	if len(assignment) != int(m.PartitionCount) {
+		c.Fail("assignment has %d partitions, expected %d", len(assignment), m.PartitionCount)
+	}
+	for _, index := range assignment {
 		if index != NoNode && int(index) >= len(m.Nodes) {
 			c.Fail("node index is %d, expected below %d", index, len(m.Nodes))
 		}

@@ -12,8 +12,8 @@ const (
 	probeInterval = 25 * time.Millisecond
 	// stallMargin is how much longer than the round trip a ping may take.
 	stallMargin = 50 * time.Millisecond
-	// checkInterval is the period of the check for idle and dead connections.
-	checkInterval = time.Second
+	// startTimeout is how long a first connection attempt counts as LinkStarting.
+	startTimeout = time.Second
 	// idleCheckCount is the number of silent checks before an idle link is pinged.
 	idleCheckCount = 4
 	// deadCheckCount is the number of checks that a ping may stay unanswered.
@@ -21,9 +21,8 @@ const (
 	// sockets before it judges its peers.
 	deadCheckCount = 4
 
-	// batchInterval is the least time between the batches of a link whose round
-	// trip is at least minBatchRoundTrip, to which it adds little.
-	batchInterval     = 5 * time.Millisecond
+	// minBatchRoundTrip is the round trip from which a link sends in batches, whose
+	// delay then adds little to it.
 	minBatchRoundTrip = 20 * time.Millisecond
 
 	minRedialDelay = 20 * time.Millisecond
@@ -58,17 +57,22 @@ type LinkCallbacks struct {
 // a link in use costs no additional write.
 type Link struct {
 	env       Env
+	group     *LinkGroup
 	address   Address
 	callbacks LinkCallbacks
 
 	conn        Conn
 	isConnected bool
-	isStarting  bool
-	isClosed    bool
-	redialDelay time.Duration
+	// isFirstAttempt is true until an attempt has ended. isStarting also requires
+	// that the attempt did not wait in the group's queue, or was demanded.
+	isFirstAttempt, isStarting bool
+	isDialQueued               bool
+	isClosed                   bool
+	redialDelay                time.Duration
 
-	batch       []wire.Message
-	batchSentAt clock.Instant
+	batch            []wire.Message
+	batchSentAt      clock.Instant
+	minBatchInterval time.Duration
 
 	isPingPending    bool
 	pingSentAt       clock.Instant
@@ -77,13 +81,22 @@ type Link struct {
 	roundTrip        time.Duration
 }
 
-// NewLink starts connecting to address. It must be called in a turn of env.
+// NewLink starts connecting to address, in a group of its own. It must be called in a turn of env.
 func NewLink(env Env, address Address, callbacks LinkCallbacks) *Link {
-	link := &Link{env: env, address: address, callbacks: callbacks, isStarting: true, redialDelay: minRedialDelay}
-	link.dial()
-	env.After(checkInterval, link.checkConnection)
-	return link
+	return NewLinkGroup(env).NewLink(address, callbacks)
 }
+
+// Demand says that the link is needed now, so that a dial skips the group's queue.
+func (l *Link) Demand() {
+	l.isStarting = l.isFirstAttempt
+	if l.isDialQueued {
+		l.group.cancelDial(l)
+		l.dial()
+	}
+}
+
+// SetMinBatchInterval makes SendBatched send at most once per interval, also to a near peer.
+func (l *Link) SetMinBatchInterval(interval time.Duration) { l.minBatchInterval = interval }
 
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
@@ -111,37 +124,52 @@ func (l *Link) Send(message wire.Message) bool {
 }
 
 // SendBatched is Send, except that a distant link that has sent recently holds
-// message for its next batch. The caller must not modify message afterwards. It
-// may be sent after later calls of Send, or on the link's next connection.
-func (l *Link) SendBatched(message wire.Message) {
-	now := l.env.Now()
+// message for its next batch. The caller must not modify message until then. It
+// may be sent after later calls of Send, and it is lost with the connection.
+func (l *Link) SendBatched(message wire.Message) bool {
+	if !l.isConnected {
+		return false
+	}
 	if len(l.batch) == 0 {
-		if elapsed := now.Sub(l.batchSentAt); l.roundTrip < minBatchRoundTrip || elapsed == 0 || elapsed >= batchInterval {
-			l.batchSentAt = now
-			l.Send(message)
-			return
+		now, interval := l.env.Now(), l.minBatchInterval
+		if l.roundTrip >= minBatchRoundTrip {
+			interval = max(interval, l.group.batchInterval)
 		}
-		// The timers of all links fall on the same instants, and share a wake-up.
-		l.env.After(batchInterval-time.Duration(now)%batchInterval, l.sendBatch)
+		if elapsed := now.Sub(l.batchSentAt); elapsed == 0 || elapsed >= interval {
+			l.batchSentAt = now
+			return l.Send(message)
+		}
+		l.group.addToBatch(l, interval)
 	}
 	l.batch = append(l.batch, message)
+	return true
 }
 
 // HasSent reports whether a message that was passed to SendBatched at passedAt has left its batch.
 func (l *Link) HasSent(passedAt clock.Instant) bool { return passedAt <= l.batchSentAt }
 
-func (l *Link) sendBatch() {
-	for _, message := range l.batch {
-		l.Send(message)
+// SendBatch sends the messages that SendBatched holds.
+func (l *Link) SendBatch() {
+	if len(l.batch) == 0 {
+		return
 	}
+	for _, message := range l.batch {
+		l.conn.Send(message)
+	}
+	l.clearBatch()
+	l.Probe()
+}
+
+func (l *Link) clearBatch() {
 	clear(l.batch)
 	l.batch, l.batchSentAt = l.batch[:0], l.env.Now()
 }
 
-// Probe pings the peer unless a ping is pending or recent. A caller that waits
-// for a reply calls it periodically, so that GetState detects a stall.
+// Probe pings the peer unless a ping is pending or recent, or can leave with a
+// batch. A caller that waits for a reply calls it periodically, so that GetState
+// detects a stall.
 func (l *Link) Probe() {
-	if l.isConnected && !l.isPingPending && l.env.Now().Sub(l.pingSentAt) >= probeInterval {
+	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && l.env.Now().Sub(l.pingSentAt) >= probeInterval {
 		l.sendPing()
 	}
 }
@@ -149,7 +177,7 @@ func (l *Link) Probe() {
 // GetState returns the state of the link.
 func (l *Link) GetState() LinkState {
 	switch {
-	case l.isStarting:
+	case l.isStarting && l.GetSilence() < startTimeout:
 		return LinkStarting
 	case !l.isConnected:
 		return LinkDown
@@ -170,9 +198,10 @@ func (l *Link) Reset() {
 	}
 	l.conn.Close()
 	wasConnected := l.isConnected
-	l.conn, l.isConnected, l.isStarting = nil, false, false
+	l.conn, l.isConnected, l.isStarting, l.isFirstAttempt = nil, false, false, false
+	l.clearBatch()
 	if !l.isClosed {
-		l.env.After(l.redialDelay/2+time.Duration(l.env.Random().Int64N(int64(l.redialDelay/2))), l.dial)
+		l.env.After(l.redialDelay/2+time.Duration(l.env.Random().Int64N(int64(l.redialDelay/2))), func() { l.group.requestDial(l) })
 		l.redialDelay = min(2*l.redialDelay, maxRedialDelay)
 	}
 	if wasConnected && l.callbacks.OnDisconnect != nil {
@@ -182,7 +211,8 @@ func (l *Link) Reset() {
 
 // Close is Reset without the redial.
 func (l *Link) Close() {
-	l.isClosed = true
+	l.isClosed, l.isFirstAttempt = true, false
+	l.group.cancelDial(l)
 	l.Reset()
 }
 
@@ -201,7 +231,7 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 		l.roundTrip = min(l.roundTrip, sample+stallMargin/2)
 		return
 	}
-	l.roundTrip, l.isConnected, l.isStarting, l.redialDelay = sample, true, false, minRedialDelay
+	l.roundTrip, l.isConnected, l.isStarting, l.isFirstAttempt, l.redialDelay = sample, true, false, false, minRedialDelay
 	if l.callbacks.OnConnect != nil {
 		l.callbacks.OnConnect()
 	}
@@ -211,29 +241,11 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 func (l *Link) HandleClose(Conn, error) { l.Reset() }
 
 func (l *Link) dial() {
-	if l.isClosed {
-		return
-	}
-	l.conn, l.silentCheckCount = l.env.Dial(l.address, l), 0
+	l.conn = l.env.Dial(l.address, l)
 	l.sendPing()
 }
 
 func (l *Link) sendPing() {
 	l.isPingPending, l.pingSentAt, l.silentCheckCount = true, l.env.Now(), 0
 	l.conn.Send(&wire.Ping{})
-}
-
-func (l *Link) checkConnection() {
-	if l.isClosed {
-		return
-	}
-	l.env.After(checkInterval, l.checkConnection)
-	l.isStarting = false
-	l.silentCheckCount++
-	switch {
-	case l.isPingPending && l.silentCheckCount >= deadCheckCount:
-		l.Reset()
-	case l.silentCheckCount >= idleCheckCount:
-		l.Probe()
-	}
 }

@@ -157,6 +157,7 @@ func (p *Process) Do(callback func()) {
 
 // Dial implements rpc.Env.
 func (p *Process) Dial(address rpc.Address, handler rpc.Handler) rpc.Conn {
+	p.world.DialCount++
 	local := p.addConn(handler)
 	target := p.world.processes[address]
 	if target == nil || target.isKilled || target.handler == nil {

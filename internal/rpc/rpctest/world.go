@@ -21,6 +21,8 @@ type World struct {
 	// OnDeliver, if set, observes each frame before its handler does. It must
 	// not retain frame or message.
 	OnDeliver func(from, to rpc.Address, frame []byte, message wire.Message)
+	// DialCount counts the connection attempts of all processes.
+	DialCount int
 
 	elapsed    time.Duration
 	events     eventQueue

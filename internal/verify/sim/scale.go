@@ -14,9 +14,10 @@ const (
 	scaleRegionCount = 3
 	scaleReadRate    = 2000
 	// MaxScaleNodes bounds the node count of RunScale. Memory grows with its square.
-	MaxScaleNodes = 2000
-	// scalePhaseDuration exceeds the period of the probes on idle links.
+	MaxScaleNodes      = 2000
 	scalePhaseDuration = 5 * time.Second
+	// backgroundDialRate is the dials per second with which a node connects to the nodes that it does not yet need.
+	backgroundDialRate = 20
 )
 
 // ScaleReport describes the control traffic of one large fleet.
@@ -29,16 +30,23 @@ type ScaleReport struct {
 	MapBytes int
 	// MinOwned and MaxOwned bound the partitions that one node owns.
 	MinOwned, MaxOwned int
-	// Steady is the traffic of a phase with load and no fault. Churn is that of the
-	// next phase, in which one node fails for good and another joins.
-	Steady, Churn []Traffic
-	// ChurnMapCount is the number of maps that the churn phase committed.
-	ChurnMapCount uint64
+	// The phases run in this order, and only Load has clients. In Outage a region's
+	// nodes are dead, and in Restart they return empty. In Churn one node fails for
+	// good and another joins.
+	Idle, Outage, Restart, Churn, Load ScalePhase
+}
+
+// ScalePhase is the traffic of one phase, in the whole fleet.
+type ScalePhase struct {
+	// Traffic is indexed by message type.
+	Traffic   []Traffic
+	DialCount int
+	MapCount  uint64
 }
 
 // RunScale starts a fleet of at least nodeCount cache nodes in three regions with
-// the reference fleet's partition count, measures its traffic under a fixed load,
-// and checks it as Run does.
+// the reference fleet's partition count, measures its traffic, and checks it
+// as Run does. A rate per node that is out of bounds is a violation.
 func RunScale(seed uint64, nodeCount int) (*ScaleReport, error) {
 	if nodeCount < 2*scaleRegionCount || nodeCount > MaxScaleNodes {
 		return nil, fmt.Errorf("node count is %d, expected %d to %d", nodeCount, 2*scaleRegionCount, MaxScaleNodes)
@@ -50,7 +58,7 @@ func RunScale(seed uint64, nodeCount int) (*ScaleReport, error) {
 		Budget: 40_000, InlineLimit: 4096, OriginLatency: time.Millisecond, FailureGrace: time.Second,
 		Memory: planMemory(), TransferRate: 64 << 20, RequestTimeout: time.Second, MaxStale: 10 * time.Minute,
 		RegionDelay: 25 * time.Millisecond, Jitter: 200 * time.Microsecond, DiskLatency: time.Millisecond,
-		ReadRate: scaleReadRate, WriteRate: 200, FaultDuration: 2 * scalePhaseDuration,
+		ReadRate: scaleReadRate, WriteRate: 200, FaultDuration: scalePhaseDuration,
 	}
 	c.Memory.StoreBytes = 16 << 20
 	report := &ScaleReport{NodeCount: c.Regions * c.NodesPerRegion}
@@ -64,7 +72,10 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 		return
 	}
 	r.ReadyAfter = s.world.GetElapsed()
-	s.world.Run(time.Second) // the cold partitions learn that no donor is warm
+	if !s.awaitStage("nodes are cold", time.Minute, s.listColdNodes) {
+		return
+	}
+	s.world.Run(scalePhaseDuration + time.Duration(r.NodeCount)*time.Second/backgroundDialRate) // every link connects and becomes idle
 	observed := s.caches[0].process.node
 	layout := observed.GetPlacement()
 	ownedCounts := make([]int, len(layout.Nodes))
@@ -75,39 +86,82 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	}
 	r.MapBytes, r.MinOwned, r.MaxOwned = len(wire.Append(nil, layout)), slices.Min(ownedCounts), slices.Max(ownedCounts)
 
-	s.faults.endsAt = s.world.GetElapsed() + s.FaultDuration
-	s.startLoad()
-	r.Steady = s.measureTraffic()
+	runPhase := func() ScalePhase {
+		traffic, dialCount, epoch := s.network.traffic, s.world.DialCount, observed.GetPlacement().Epoch
+		s.world.Run(scalePhaseDuration)
+		for index, total := range s.network.traffic {
+			traffic[index] = Traffic{total.MessageType, total.Messages - traffic[index].Messages, total.ByteCount - traffic[index].ByteCount}
+		}
+		return ScalePhase{Traffic: traffic[:], DialCount: s.world.DialCount - dialCount, MapCount: observed.GetPlacement().Epoch - epoch}
+	}
+	r.Idle = runPhase()
+	for _, m := range s.caches[:r.NodeCount] {
+		if m.address.Region == s.caches[1].address.Region {
+			s.injectEmptyDisk(fault{target: m, duration: scalePhaseDuration + time.Millisecond})
+		}
+	}
+	r.Outage, r.Restart = runPhase(), runPhase()
+	s.faults.endsAt = s.world.GetElapsed() + 2*scalePhaseDuration
 	s.recordFault("join", s.injectJoin(fault{}))
 	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[1]}))
-	r.Churn = s.measureTraffic()
-	r.ChurnMapCount = observed.GetPlacement().Epoch - layout.Epoch
+	r.Churn = runPhase()
+	s.startLoad()
+	r.Load = runPhase()
+	r.checkRates(s)
 }
 
-// measureTraffic runs one phase, and returns its traffic by message type.
-func (s *simulation) measureTraffic() []Traffic {
-	before := s.network.traffic
-	s.world.Run(scalePhaseDuration)
-	phase := s.network.traffic
-	for index := range phase {
-		phase[index].Messages -= before[index].Messages
-		phase[index].ByteCount -= before[index].ByteCount
+// getRate returns count per node and second.
+func (r *ScaleReport) getRate(count int64) float64 {
+	return float64(count) / scalePhaseDuration.Seconds() / float64(r.NodeCount)
+}
+
+func (r *ScaleReport) checkRates(s *simulation) {
+	getIdleRate := func(message wire.Message) float64 { return r.getRate(r.Idle.Traffic[message.Type()].Messages) }
+	nodeCount := float64(r.NodeCount)
+	// A node pings its log replica with each head query and heartbeat. The log replicas and the origin ping each other.
+	maxPingRate := 14.5 + max(min(nodeCount/4, 16), nodeCount/10+1) + 400/nodeCount
+	// Beside a burst and the background dials, a node that starts or gets a map dials the live owners of its partitions.
+	ownersPerRegion := min(float64(r.MaxOwned), nodeCount/scaleRegionCount)
+	maxDialRate := backgroundDialRate + (20+2*ownersPerRegion)/scalePhaseDuration.Seconds()
+	for _, bound := range []struct {
+		name                   string
+		rate, minRate, maxRate float64
+	}{
+		{"idle heartbeats", getIdleRate(&wire.Heartbeat{}), 3.95, 4.05},
+		{"idle head queries", getIdleRate(&wire.HeadQuery{}), 9.95, 10.05},
+		{"idle head replies", getIdleRate(&wire.HeadReply{}), 9.95, 10.05},
+		{"idle pings", getIdleRate(&wire.Ping{}), nodeCount / 11, maxPingRate},
+		{"idle placement maps", getIdleRate(&wire.Placement{}), 0, 0},
+		{"idle dials", r.getRate(int64(r.Idle.DialCount)), 0, 0},
+		{"dials in the outage", r.getRate(int64(r.Outage.DialCount)), 1, maxDialRate * (scaleRegionCount - 1) / scaleRegionCount},
+		{"dials in the restart", r.getRate(int64(r.Restart.DialCount)), 0.5, maxDialRate},
+		{"placement maps in the outage", r.getRate(r.Outage.Traffic[new(wire.Placement).Type()].Messages), 0.1, 0.3},
+		{"placement maps in the restart", r.getRate(r.Restart.Traffic[new(wire.Placement).Type()].Messages), 0.2, 0.7},
+	} {
+		if bound.rate < bound.minRate || bound.rate > bound.maxRate {
+			s.addViolation(fmt.Sprintf("%s per node and second = %.2f, expected %.2f to %.2f", bound.name, bound.rate, bound.minRate, bound.maxRate))
+		}
 	}
-	return phase[:]
 }
 
 // String returns the figures, followed by the checks' result.
 func (r *ScaleReport) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d cache nodes: ready after %v, %d to %d partitions per node, map of %d bytes, %d maps during churn\n",
-		r.NodeCount, r.ReadyAfter, r.MinOwned, r.MaxOwned, r.MapBytes, r.ChurnMapCount)
-	fmt.Fprintf(&text, "%-18s %18s %18s %18s %18s\n", "message", "steady messages/s", "steady bytes/s", "churn messages/s", "churn bytes/s")
-	seconds := scalePhaseDuration.Seconds()
-	for index, churn := range r.Churn {
-		if steady := r.Steady[index]; steady.Messages+churn.Messages > 0 {
-			fmt.Fprintf(&text, "%-18s %18.0f %18.0f %18.0f %18.0f\n", churn.MessageType,
-				float64(steady.Messages)/seconds, float64(steady.ByteCount)/seconds, float64(churn.Messages)/seconds, float64(churn.ByteCount)/seconds)
+		r.NodeCount, r.ReadyAfter, r.MinOwned, r.MaxOwned, r.MapBytes, r.Churn.MapCount)
+	fmt.Fprintf(&text, "%-20s %10s %10s %10s %10s %10s\n", "per node and second", "idle", "outage", "restart", "churn", "load")
+	writeRow := func(name string, getCount func(*ScalePhase) int64) {
+		row, total := fmt.Sprintf("%-20s", name), int64(0)
+		for _, phase := range []*ScalePhase{&r.Idle, &r.Outage, &r.Restart, &r.Churn, &r.Load} {
+			row, total = row+fmt.Sprintf(" %10.2f", r.getRate(getCount(phase))), total+getCount(phase)
 		}
+		if total > 0 {
+			text.WriteString(row + "\n")
+		}
+	}
+	writeRow("dials", func(phase *ScalePhase) int64 { return int64(phase.DialCount) })
+	for index, traffic := range r.Load.Traffic {
+		writeRow(traffic.MessageType, func(phase *ScalePhase) int64 { return phase.Traffic[index].Messages })
 	}
 	return text.String() + r.Result.String()
 }

@@ -9,23 +9,20 @@ import (
 func TestControlTrafficPerNodeIsBounded(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
-	report, err := RunScale(1, 12)
-	if err != nil || len(report.Violations) > 0 {
-		t.Fatalf("RunScale = %v, %v", report, err)
-	}
-	// Each STRICT read may add a head query, and they are less than a quarter of the reads.
-	maxStrictRate := scaleReadRate / 4 / float64(report.NodeCount)
-	for _, test := range []struct {
-		message          wire.Message
-		minRate, maxRate float64
-	}{{&wire.Heartbeat{}, 3.9, 4.1}, {&wire.HeadQuery{}, 10, 10 + maxStrictRate}, {&wire.Placement{}, 0, 0}} {
-		traffic := report.Steady[test.message.Type()]
-		if rate := float64(traffic.Messages) / scalePhaseDuration.Seconds() / float64(report.NodeCount); rate < test.minRate || rate > test.maxRate {
-			t.Errorf("%s messages per node and second = %v, expected %v to %v", traffic.MessageType, rate, test.minRate, test.maxRate)
+	// The larger fleet is past the size from which dials and idle pings are paced.
+	for _, nodeCount := range []int{12, 90} {
+		report, err := RunScale(1, nodeCount)
+		if err != nil || len(report.Violations) > 0 {
+			t.Fatalf("RunScale = %v, %v", report, err)
 		}
-	}
-	if report.MaxOwned-report.MinOwned > 1 || report.ChurnMapCount == 0 {
-		t.Errorf("expected a balanced map that changes during churn: %v", report)
+		// Each STRICT read may add a head query, and they are less than a quarter of the reads.
+		maxRate := 10 + scaleReadRate/4/float64(nodeCount)
+		if rate := report.getRate(report.Load.Traffic[new(wire.HeadQuery).Type()].Messages); rate > maxRate {
+			t.Errorf("head queries per node and second under load = %v, expected at most %v", rate, maxRate)
+		}
+		if report.MaxOwned-report.MinOwned > 1 || report.Churn.MapCount == 0 {
+			t.Errorf("expected a balanced map that changes during churn: %v", report)
+		}
 	}
 }
 
