@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -123,12 +124,16 @@ func (r *ScaleReport) checkRates(s *simulation) {
 	// Beside a burst and the background dials, a node that starts or gets a map dials the live owners of its partitions.
 	ownersPerRegion := min(float64(r.MaxOwned), nodeCount/scaleRegionCount)
 	maxDialRate := backgroundDialRate + (20+2*ownersPerRegion)/scalePhaseDuration.Seconds()
+	// A STRICT read adds at most one head query, and so does a MINVERSION read that memory cannot answer.
+	strictCount := len(filter(s.clients.finished, func(o history.Operation) bool { return o.Kind == history.KindStrictGet || o.MinVersion != 0 }))
 	for _, bound := range []struct {
 		name                   string
 		rate, minRate, maxRate float64
 	}{
 		{"idle heartbeats", getIdleRate(&wire.Heartbeat{}), 3.95, 4.05},
 		{"idle head queries", getIdleRate(&wire.HeadQuery{}), 9.95, 10.05},
+		{"head queries under load", r.getRate(r.Load.Traffic[new(wire.HeadQuery).Type()].Messages), 10, 10.05 + r.getRate(int64(strictCount))},
+		{"heartbeats under load", r.getRate(r.Load.Traffic[new(wire.Heartbeat).Type()].Messages), 3.95, 4.05},
 		{"idle head replies", getIdleRate(&wire.HeadReply{}), 9.95, 10.05},
 		{"idle pings", getIdleRate(&wire.Ping{}), nodeCount / 11, maxPingRate},
 		{"idle placement maps", getIdleRate(&wire.Placement{}), 0, 0},
