@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/status"
 )
@@ -73,6 +75,7 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", s.servePage)
 	mux.HandleFunc("GET /v1/targets", s.serveTargets)
+	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.Handle("GET /page.css", http.FileServerFS(assets))
 	mux.Handle("GET /page.js", http.FileServerFS(assets))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -99,17 +102,18 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// serveTargets lists unreachable processes too, so that Prometheus reports them as down.
-func (s *server) serveTargets(writer http.ResponseWriter, _ *http.Request) {
+// serveTargets lists this server and unreachable processes too, so that Prometheus reports them as down.
+func (s *server) serveTargets(writer http.ResponseWriter, request *http.Request) {
 	fleet := s.latest.Load().fleet
 	if len(fleet.Regions) == 0 {
 		// After an error Prometheus keeps its targets; after a short list it would drop the cache nodes.
 		http.Error(writer, "no log replica has listed the cache nodes yet", http.StatusServiceUnavailable)
 		return
 	}
-	groups := make([]targetGroup, len(fleet.Processes))
-	for index, process := range fleet.Processes {
-		groups[index] = targetGroup{[]string{process.HTTPAddr}, map[string]string{"instance": process.Name, "role": string(process.Role), "region": process.Region}}
+	groups := []targetGroup{{[]string{request.Host}, map[string]string{"role": "status-page"}}}
+	for _, process := range fleet.Processes {
+		labels := map[string]string{"instance": process.Name, "role": string(process.Role), "region": process.Region}
+		groups = append(groups, targetGroup{[]string{process.HTTPAddr}, labels})
 	}
 	status.WriteJSON(writer, groups)
 }
