@@ -108,6 +108,7 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	r.Churn = runPhase()
 	s.startLoad()
 	r.Load = runPhase()
+	s.world.Run(s.RequestTimeout) // checkRates counts the reads that have finished
 	r.checkRates(s)
 }
 
