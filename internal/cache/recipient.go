@@ -232,9 +232,11 @@ func (n *Node) handleChunk(chunk *wire.TransferChunk) {
 		n.advanceTransfer(t, chunk)
 	}
 	// Taking turns makes the transfers end together. One that was left over would
-	// move a single chunk per round trip.
-	r := &n.recipient
-	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t }), t)
+	// move a single chunk per round trip. After a cold report the transfer keeps its
+	// turn, so that it hears from the other donors before the report expires.
+	if r := &n.recipient; chunk.Status != wire.TransferCold {
+		r.transfers = append(slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t }), t)
+	}
 	n.requestChunks()
 }
 
