@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -128,6 +130,53 @@ func TestQueueLimitsAndClose(t *testing.T) {
 				t.Errorf("error = %v, expected ErrClosed", err)
 			}
 		}
+		requireNothingPending(t, client)
+	})
+}
+
+func TestFixedSetOfCallersIsNotDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 50
+		fleet := startFleet(t, 1, 4)
+		keys := fleet.putKeys(8 * callCount)
+		client := fleet.connectClient(Options{})
+		startedAt := time.Now()
+		var callers sync.WaitGroup
+		for ownKeys := range slices.Chunk(keys, callCount) {
+			callers.Go(func() {
+				for _, key := range ownKeys {
+					if _, err := client.Get(t.Context(), key); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		// A call can also wait for the one batch that is in flight on its link.
+		if elapsed, limit := time.Since(startedAt), callCount*localRoundTrip*3/2; elapsed > limit {
+			t.Errorf("%d calls in a row took %v, expected at most %v", callCount, elapsed, limit)
+		}
+	})
+}
+
+func TestTimeoutEndsCallsOfAnyAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 1)
+		client := fleet.connectClient(Options{Timeout: time.Second})
+		fleet.nodes[0].SetHolding(true)
+		var callers sync.WaitGroup
+		for index := range 300 {
+			time.Sleep(7 * time.Millisecond)
+			callers.Go(func() {
+				startedAt := time.Now()
+				_, err := client.Get(t.Context(), strconv.Itoa(index))
+				if elapsed := time.Since(startedAt); !errors.Is(err, context.DeadlineExceeded) || elapsed < time.Second || elapsed > time.Second+tickInterval {
+					t.Errorf("Get = %v after %v, expected the timeout within a tick of 1s", err, elapsed)
+				}
+			})
+		}
+		callers.Wait()
+		time.Sleep(settleTime)
 		requireNothingPending(t, client)
 	})
 }

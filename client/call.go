@@ -1,12 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
@@ -16,6 +18,9 @@ import (
 // localRetryAfter is the least retry-after of a refusal that the client makes.
 const localRetryAfter = 50 * time.Millisecond
 
+// maxPooledOperations bounds the operations that a pooled call keeps.
+const maxPooledOperations = 256
+
 // call is one invocation of Get, MGet, Set or Delete.
 type call struct {
 	kind        service.Operation
@@ -23,25 +28,37 @@ type call struct {
 	value       []byte
 	startedAt   time.Time
 	// sequence selects the node for the call's hot keys.
-	sequence       uint
-	operations     []operation
-	start          submission
-	remainingCount int
-	done           chan struct{}
+	sequence   uint
+	operations []operation
+	// results belongs to the caller once done is signalled.
+	results []KeyResult
+	// singleResult is the storage of results in a call with one key.
+	singleResult [1]KeyResult
+	// sentTo names the node that may have received a write.
+	sentTo *string
+	start  submission
+
+	// remainingCount counts the operations that are not done, and heldCount those
+	// that have references.
+	remainingCount, heldCount int
+	older, newer              *call
+	nextFinished              *call
+	// isReusable is true if nothing in the client referred to the call when done was signalled.
+	isReusable bool
+	done       chan struct{}
 }
 
 // operation is the part of a call that concerns one key. A read can have
 // attempts on several links; a write has one at most.
 type operation struct {
 	call *call
-	// result belongs to the caller once isDone is set.
-	result *KeyResult
-	key    []byte
-	hash   keyspace.Hash
+	key  string
 	// primary is the link whose refusal or failure counts. From any other link,
 	// only a fresh answer does.
-	primary *link
-	slot    keyspace.Slot
+	primary     *link
+	hash        uint32
+	slot        keyspace.Slot
+	resultIndex uint16
 	// referenceCount counts the caller, until isDone, and each attempt. The
 	// operation counts against the client's limits until it reaches 0.
 	referenceCount uint8
@@ -53,72 +70,80 @@ type operation struct {
 	isRedirected bool
 	// isRerouted is set once a write has moved on from a node that cannot reach the origin.
 	isRerouted bool
-	// hasSharedValue is set if other operations received the same Value slice.
-	hasSharedValue bool
-	// sentTo names the node that may have received a write.
-	sentTo *string
 }
 
 func (o *operation) isRead() bool { return o.call.kind == service.OperationRead }
 
-// runCall performs call on keys and returns a result for each.
-func (c *Client) runCall(ctx context.Context, call *call, keys []string) []KeyResult {
-	results := make([]KeyResult, len(keys))
+func (o *operation) getResult() *KeyResult { return &o.call.results[o.resultIndex] }
+
+func (c *Client) newCall(kind service.Operation) *call {
+	created, _ := c.callPool.Get().(*call)
+	if created == nil {
+		created = &call{done: make(chan struct{}, 1)}
+	}
+	created.kind, created.isReusable = kind, true
+	return created
+}
+
+func (c *Client) recycleCall(used *call) {
+	if used.isReusable && cap(used.operations) <= maxPooledOperations {
+		clear(used.operations)
+		*used = call{operations: used.operations[:0], done: used.done}
+		c.callPool.Put(used)
+	}
+}
+
+// runSingleCall performs call on one key, and recycles it.
+func (c *Client) runSingleCall(ctx context.Context, call *call, key string) KeyResult {
+	defer c.recycleCall(call)
+	c.runCall(ctx, call, []string{key}, call.singleResult[:])
+	return call.singleResult[0]
+}
+
+// runCall performs call on keys, and stores a result for each.
+func (c *Client) runCall(ctx context.Context, call *call, keys []string, results []KeyResult) {
 	if err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err()); err != nil {
 		for index := range results {
 			results[index].Err = err
 		}
-		return results
+		return
 	}
-	operations := newOperations(call, keys, results)
-	if len(operations) == 0 {
-		return results
+	call.operations = slices.Grow(call.operations, len(keys))
+	for index, key := range keys {
+		if len(key) > keyspace.MaxKeyBytes {
+			results[index].Err = keyspace.CheckKeySize(len(key))
+			continue
+		}
+		call.operations = append(call.operations, operation{
+			call: call, key: key, hash: uint32(xxh3.HashString(key)), slot: keyspace.GetSlot([]byte(key)), resultIndex: uint16(index), referenceCount: 1,
+		})
 	}
-	call.startedAt, call.remainingCount, call.done = time.Now(), len(operations), make(chan struct{})
-	call.operations, call.start.call = operations, call
+	if len(call.operations) == 0 {
+		return
+	}
+	call.startedAt, call.results, call.start.call = time.Now(), results, call
+	call.remainingCount, call.heldCount = len(call.operations), len(call.operations)
 	c.submit(&call.start)
 
-	timer := time.NewTimer(c.options.Timeout)
-	defer timer.Stop()
+	if ctx.Done() == nil {
+		<-call.done
+		return
+	}
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		c.abandonCall(call, ctx.Err())
-	case <-timer.C:
-		c.abandonCall(call, fmt.Errorf("lodestar: no reply within Options.Timeout (%v): %w", c.options.Timeout, context.DeadlineExceeded))
+		// Operations that are still queued are never sent.
+		c.submit(&submission{call: call, abandonCause: ctx.Err()})
+		<-call.done
+		call.isReusable = false // The submission may still be waiting.
 	}
-	for index := range operations {
-		if operation := &operations[index]; operation.hasSharedValue {
-			operation.result.Value = bytes.Clone(operation.result.Value)
-		}
-	}
-	return results
-}
-
-// newOperations returns an operation for each valid key, and fails the others.
-func newOperations(call *call, keys []string, results []KeyResult) []operation {
-	totalSize := 0
-	for _, key := range keys {
-		totalSize += min(len(key), keyspace.MaxKeyBytes)
-	}
-	keyData := make([]byte, 0, totalSize)
-	operations := make([]operation, 0, len(keys))
-	for index, text := range keys {
-		if results[index].Err = keyspace.CheckKeySize(len(text)); results[index].Err != nil {
-			continue
-		}
-		keyData = append(keyData, text...)
-		key := keyData[len(keyData)-len(text):]
-		operations = append(operations, operation{
-			call: call, result: &results[index], key: key, hash: keyspace.HashKey(key), slot: keyspace.GetSlot(key), referenceCount: 1,
-		})
-	}
-	return operations
 }
 
 // startCall routes the operations of call. It requires Client.mutex.
 func (c *Client) startCall(call *call) {
 	operations := call.operations
+	c.calls.add(call)
+	c.recordConcurrency()
 	c.callCount++
 	call.sequence = c.callCount
 	c.pendingKeyCount += len(operations)
@@ -153,10 +178,11 @@ func newLocalRefusal(reason string) error {
 	return &RefusedError{RetryAfter: localRetryAfter + rand.N(localRetryAfter), Reason: reason}
 }
 
-// abandonCall fails the unfinished operations. Those that are still queued are never sent.
-func (c *Client) abandonCall(call *call, cause error) {
-	c.submit(&submission{call: call, abandonCause: cause})
-	<-call.done
+// failCall fails the unfinished operations of call.
+func (c *Client) failCall(call *call, cause error) {
+	for index := range call.operations {
+		c.failOperation(&call.operations[index], cause)
+	}
 }
 
 // failOperation ends an operation that has no final reply. A write that may have
@@ -165,40 +191,45 @@ func (c *Client) failOperation(operation *operation, err error) {
 	if operation.isDone {
 		return
 	}
-	if operation.sentTo != nil {
-		*operation.result = KeyResult{Err: &UnknownWriteError{Node: *operation.sentTo, Reason: err.Error(), Cause: err}}
+	if sentTo := operation.call.sentTo; sentTo != nil {
+		*operation.getResult() = KeyResult{Err: &UnknownWriteError{Node: *sentTo, Reason: err.Error(), Cause: err}}
 	} else if !operation.isRedirected {
-		operation.result.Err = err
+		operation.getResult().Err = err
 	}
 	c.finishOperation(operation)
 }
 
-// finishOperation hands operation.result to the caller.
+// finishOperation makes the operation's result final. Client.unlock wakes the
+// caller after the call's last one.
 func (c *Client) finishOperation(operation *operation) {
 	operation.isDone = true
 	c.releaseOperation(operation)
-	if operation.call.remainingCount--; operation.call.remainingCount == 0 {
-		close(operation.call.done)
+	call := operation.call
+	if call.remainingCount--; call.remainingCount == 0 {
+		c.calls.remove(call)
+		call.nextFinished, c.finishedCalls = c.finishedCalls, call
 	}
 }
 
 func (c *Client) releaseOperation(operation *operation) {
 	if operation.referenceCount--; operation.referenceCount == 0 {
+		operation.call.heldCount--
 		c.pendingKeyCount--
 		c.pendingWriteBytes -= len(operation.call.value)
 	}
 }
 
-// handleReply applies a reply that arrived on l to one operation that waits for it.
-func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply, isShared bool, now time.Time) {
+// handleReply applies a reply that arrived on l to one operation that waits for
+// it. The operation takes reply.Value.
+func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply, now time.Time) {
 	isFresh := reply.Status == service.StatusOK && !reply.IsStale
 	if operation.isDone || !isFresh && operation.primary != l {
 		return
 	}
-	operation.sentTo = nil
+	operation.call.sentTo = nil
 	// A marked-stale reply is better than the refusal that a redirect may end in.
-	if reply.Status == service.StatusOK || !operation.result.IsStale {
-		*operation.result, operation.hasSharedValue = convertReply(reply, *l.nodeName, now), isShared
+	if result := operation.getResult(); reply.Status == service.StatusOK || !result.IsStale {
+		result.setReply(reply, *l.nodeName, now)
 	}
 	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
 		return
@@ -209,23 +240,19 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 	c.finishOperation(operation)
 }
 
-func convertReply(reply *native.Reply, node string, receivedAt time.Time) KeyResult {
-	result := KeyResult{Result: Result{Node: node}, ReceivedAt: receivedAt}
-	switch reply.Status {
-	case service.StatusOK:
-		result.Version, result.Exists, result.IsStale, result.Source = uint64(reply.Version), reply.Exists, reply.IsStale, Source(reply.Source)
-		if reply.Exists {
-			result.Value = reply.Value
-		}
-	case service.StatusRefused:
-		result.Err = &RefusedError{Node: node, RetryAfter: reply.RetryAfter, Reason: reply.Reason}
-	case service.StatusUnknown:
-		result.Err = &UnknownWriteError{Node: node, Reason: reply.Reason}
+// setReply overwrites every field of r.
+func (r *KeyResult) setReply(reply *native.Reply, node string, receivedAt time.Time) {
+	r.Value, r.Node, r.Err, r.ReceivedAt = reply.Value, node, nil, receivedAt
+	r.Version, r.Exists, r.IsStale, r.Source = uint64(reply.Version), reply.Exists, reply.IsStale, Source(reply.Source)
+	switch {
+	case reply.Status == service.StatusOK:
+	case reply.Status == service.StatusRefused:
+		r.Err = &RefusedError{Node: node, RetryAfter: reply.RetryAfter, Reason: reply.Reason}
+	case reply.Status == service.StatusUnknown:
+		r.Err = &UnknownWriteError{Node: node, Reason: reply.Reason}
+	case reply.Reason == native.ReasonReadOnly:
+		r.Err = &AuthError{Node: node, Reason: reply.Reason}
 	default:
-		result.Err = &InvalidError{Node: node, Reason: reply.Reason}
-		if reply.Reason == native.ReasonReadOnly {
-			result.Err = &AuthError{Node: node, Reason: reply.Reason}
-		}
+		r.Err = &InvalidError{Node: node, Reason: reply.Reason}
 	}
-	return result
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
@@ -19,7 +20,10 @@ import (
 
 // Client is safe for concurrent use. Share one per process.
 type Client struct {
-	options Options
+	options   Options
+	startedAt time.Time
+	// callPool holds *call.
+	callPool sync.Pool
 	// lifetime ends in Close.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -30,7 +34,7 @@ type Client struct {
 	// submissions is a stack of the callers' requests, newest first.
 	submissions atomic.Pointer[submission]
 	// mutex guards the fields below, and all links, calls and operations. It is
-	// never held during I/O.
+	// never held during I/O. Release it with unlock.
 	mutex    sync.Mutex
 	isClosed bool
 	// links includes retired links until they have closed.
@@ -43,6 +47,12 @@ type Client struct {
 	pendingWriteBytes int
 	callCount         uint
 	hedgeCredit       int
+	concurrency       concurrencyTracker
+	// awaitingLinks have nothing in flight, and hold a batch back for further calls.
+	awaitingLinks []*link
+	calls         callList
+	// finishedCalls is a stack of the calls whose callers unlock wakes.
+	finishedCalls *call
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
@@ -51,7 +61,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options}
+	c := &Client{options: options, startedAt: time.Now()}
 	c.SetCredentials(options.Username, options.Password)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	if err := c.connect(ctx); err != nil {
@@ -63,16 +73,20 @@ func New(ctx context.Context, options Options) (*Client, error) {
 
 // Get reads one key. An absent key is a Result with Exists false, not an error.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
-	results, err := c.MGet(ctx, []string{key}, options...)
-	return results[0].Result, err
+	call := c.newCall(service.OperationRead)
+	call.readOptions = mergeReadOptions(options)
+	result := c.runSingleCall(ctx, call, key)
+	return result.Result, result.Err
 }
 
 // MGet reads keys concurrently and returns one KeyResult for each, in order,
 // also when ctx ends first. The error is the first KeyResult.Err that is not nil.
 // The keys are read independently, not from one snapshot.
 func (c *Client) MGet(ctx context.Context, keys []string, options ...ReadOption) ([]KeyResult, error) {
-	call := &call{kind: service.OperationRead, readOptions: mergeReadOptions(options)}
-	results := c.runCall(ctx, call, keys)
+	call, results := c.newCall(service.OperationRead), make([]KeyResult, len(keys))
+	call.readOptions = mergeReadOptions(options)
+	c.runCall(ctx, call, keys, results)
+	c.recycleCall(call)
 	for index := range results {
 		if err := results[index].Err; err != nil {
 			return results, err
@@ -87,17 +101,19 @@ func (c *Client) Set(ctx context.Context, key string, value []byte) (WriteResult
 	if err := keyspace.CheckValueSize(len(value)); err != nil {
 		return WriteResult{}, err
 	}
-	return c.writeKey(ctx, &call{kind: service.OperationSet, value: bytes.Clone(value)}, key)
+	return c.writeKey(ctx, service.OperationSet, key, bytes.Clone(value))
 }
 
 // Delete deletes key at the origin. Its errors are those of Set.
 func (c *Client) Delete(ctx context.Context, key string) (WriteResult, error) {
-	return c.writeKey(ctx, &call{kind: service.OperationDelete}, key)
+	return c.writeKey(ctx, service.OperationDelete, key, nil)
 }
 
-func (c *Client) writeKey(ctx context.Context, call *call, key string) (WriteResult, error) {
-	result := &c.runCall(ctx, call, []string{key})[0]
-	existed := call.kind == service.OperationDelete && result.Exists
+func (c *Client) writeKey(ctx context.Context, kind service.Operation, key string, value []byte) (WriteResult, error) {
+	call := c.newCall(kind)
+	call.value = value
+	result := c.runSingleCall(ctx, call, key)
+	existed := kind == service.OperationDelete && result.Exists
 	return WriteResult{Version: result.Version, Node: result.Node, Existed: existed}, result.Err
 }
 
@@ -106,7 +122,7 @@ func (c *Client) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.releaseParked()
-	c.mutex.Unlock()
+	c.unlock()
 	c.cancel()
 	c.goroutines.Wait()
 	return nil

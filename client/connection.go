@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -22,6 +20,10 @@ const (
 	connectTimeout = 2 * time.Second
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// With many nodes down, the redial delay grows by redialSpacing for each, up
+	// to maxSpacedRedialDelay.
+	redialSpacing        = 8 * time.Millisecond
+	maxSpacedRedialDelay = time.Second
 	// maxRetainedBytes bounds the output buffer that a connection keeps.
 	maxRetainedBytes = 64 << 10
 )
@@ -29,7 +31,7 @@ const (
 // startLink adds a link to member. It requires Client.mutex.
 func (c *Client) startLink(member wire.Member) *link {
 	ctx, stop := context.WithCancel(c.lifetime)
-	l := &link{member: member, wake: make(chan struct{}, 1), stop: stop, attempted: make(chan struct{}), nextID: 1}
+	l := &link{member: member, wake: make(chan struct{}, 1), stop: stop, attempted: make(chan struct{})}
 	c.links = append(c.links, l)
 	c.goroutines.Go(func() { c.runLink(ctx, l) })
 	return l
@@ -38,7 +40,7 @@ func (c *Client) startLink(member wire.Member) *link {
 // runLink keeps l connected until ctx ends.
 func (c *Client) runLink(ctx context.Context, l *link) {
 	markAttempted := sync.OnceFunc(func() { close(l.attempted) })
-	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, c.getMaxRedialDelay()) {
 		if connection, err := c.openConnection(ctx, l.member.Region, l.member.RESPAddr, l.markReceived); err == nil {
 			c.serveConnection(ctx, l, connection, markAttempted)
 			if time.Since(connection.openedAt) > maxRedialDelay {
@@ -55,8 +57,15 @@ func (c *Client) runLink(ctx context.Context, l *link) {
 	}
 	markAttempted()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+}
+
+func (c *Client) getMaxRedialDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.unlock()
+	unusableCount := len(c.links) - len(c.routes.localLinks[healthResponsive]) - len(c.routes.remoteLinks[healthResponsive])
+	return min(max(maxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
 }
 
 func (l *link) markReceived() { l.hasReceived.Store(true) }
@@ -125,11 +134,11 @@ func startTLS(ctx context.Context, conn net.Conn, config *tls.Config, hostPort s
 
 func (c *Client) attachConnection(l *link, connection *connection, reset context.CancelFunc) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	now := time.Now()
 	l.isConnected, l.reset, l.nodeName, l.status = true, reset, &connection.hello.Member.Name, connection.hello.Status
 	l.credentials, l.connectError, l.isRotating = connection.credentials, nil, false
-	l.pending, l.roundTrip, l.isPingPending = make(map[uint64]*request), connection.roundTrip, false
+	l.roundTrip, l.isPingPending = connection.roundTrip, false
 	// The handshake may have waited for a paused node; the first pong corrects roundTrip.
 	l.requestPing(now, 0)
 	c.updateHealth(l, now)
@@ -147,149 +156,40 @@ func (c *Client) serveConnection(ctx context.Context, l *link, connection *conne
 	err := c.readFrames(l, connection.frames)
 	c.mutex.Lock()
 	c.handleDisconnect(l, err)
-	c.mutex.Unlock()
+	c.unlock()
 	cancel()
 	_ = connection.Close()
 	writer.Wait()
 }
 
 func (c *Client) writeBatches(ctx context.Context, l *link, conn net.Conn) {
-	timer := time.AfterFunc(0, l.wakeWriter)
+	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var batch batch
-	var buffer []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wake:
+		case <-timer.C:
 		}
 		c.mutex.Lock()
 		delay := c.fillBatch(l, &batch, time.Now())
-		c.mutex.Unlock()
+		c.unlock()
 		if delay > 0 {
 			timer.Reset(delay)
-		}
-		if buffer = batch.appendFrames(buffer[:0]); len(buffer) == 0 {
 			continue
 		}
-		if _, err := conn.Write(buffer); err != nil {
+		if timer.Stop(); len(batch.frames) == 0 {
+			continue
+		}
+		if _, err := conn.Write(batch.frames); err != nil {
 			// The reader still receives the replies that arrived before the failure.
 			_ = conn.SetReadDeadline(time.Now().Add(stallMargin))
 			return
 		}
-		if cap(buffer) > maxRetainedBytes {
-			buffer = nil
+		if cap(batch.frames) > maxRetainedBytes {
+			batch.frames = nil
 		}
-	}
-}
-
-// arrival is the content of one socket read.
-type arrival struct {
-	replies   []native.Reply
-	status    *native.Status
-	placement *placement.Map
-	hasPong   bool
-}
-
-// readFrames returns the error that ended the connection.
-func (c *Client) readFrames(l *link, frames *native.FrameReader) error {
-	var replies []native.Reply
-	for {
-		arrival := arrival{replies: replies[:0]}
-		err := arrival.decodeFrames(frames)
-		c.applyArrival(l, &arrival)
-		replies = arrival.replies
-		clear(replies)
-		if err == nil {
-			err = frames.Fill()
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (a *arrival) decodeFrames(frames *native.FrameReader) error {
-	for {
-		frame, isParsed, err := frames.ParseFrame()
-		if !isParsed {
-			return err
-		}
-		if err := frames.ReadRemainder(&frame); err != nil {
-			return err
-		}
-		if err := a.decodeFrame(frame); err != nil {
-			return err
-		}
-	}
-}
-
-func (a *arrival) decodeFrame(frame native.Frame) error {
-	switch frame.Type {
-	case native.TypeReply:
-		a.replies = append(a.replies, native.Reply{})
-		reply := &a.replies[len(a.replies)-1]
-		if err := wire.Decode(frame.Body, reply); err != nil {
-			a.replies = a.replies[:len(a.replies)-1]
-			return err
-		}
-		reply.Value = bytes.Clone(reply.Value)
-		return nil
-	case native.TypePong:
-		a.hasPong = true
-		return nil
-	case native.TypeStatus:
-		return decodeMessage(frame, &a.status)
-	case native.TypeMap:
-		return decodeMessage(frame, &a.placement)
-	case native.TypeFailure:
-		return native.DecodeFailure(frame)
-	default:
-		return fmt.Errorf("%w: frame type %d is unknown", wire.ErrMalformed, frame.Type)
-	}
-}
-
-// decodeMessage sets *target only if frame is valid.
-func decodeMessage[T any, P interface {
-	*T
-	wire.Coder
-}](frame native.Frame, target *P) error {
-	message := P(new(T))
-	err := wire.Decode(frame.Body, message)
-	if err == nil {
-		*target = message
-	}
-	return err
-}
-
-func (c *Client) applyArrival(l *link, arrival *arrival) {
-	now := time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if arrival.status != nil {
-		l.status = *arrival.status
-	}
-	if arrival.hasPong {
-		l.handlePong(now)
-	}
-	c.updateHealth(l, now)
-	if arrival.placement != nil {
-		c.applyPlacement(arrival.placement, now)
-	}
-	for index := range arrival.replies {
-		reply := &arrival.replies[index]
-		request := l.pending[reply.ID]
-		if request == nil {
-			continue // It has expired.
-		}
-		delete(l.pending, reply.ID)
-		for _, operation := range request.waiters {
-			c.handleReply(l, operation, reply, len(request.waiters) > 1, now)
-			c.releaseOperation(operation)
-		}
-	}
-	if len(l.pending) == 0 && len(l.queue) > 0 {
-		l.wakeWriter()
 	}
 }

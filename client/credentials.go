@@ -45,7 +45,7 @@ func (c *Client) rotateCredentials() {
 // recordConnectFailure keeps err for the operations that find no node.
 func (c *Client) recordConnectFailure(l *link, err error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	l.connectError = err
 	if _, isRejected := errors.AsType[*AuthError](err); !isRejected {
 		l.isRotating = false

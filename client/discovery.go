@@ -50,7 +50,7 @@ func (c *Client) connect(ctx context.Context) error {
 	c.routes.region = region
 	c.applyPlacement(answer.placement, time.Now())
 	links := slices.Clone(c.links)
-	c.mutex.Unlock()
+	c.unlock()
 	c.goroutines.Go(c.runTicker)
 	c.goroutines.Go(c.runRediscovery)
 
@@ -148,14 +148,14 @@ func (c *Client) runRediscovery() {
 		if answer := c.querySeeds(c.lifetime); answer.err == nil && answer.placement.Epoch > 0 {
 			c.mutex.Lock()
 			c.applyPlacement(answer.placement, time.Now())
-			c.mutex.Unlock()
+			c.unlock()
 		}
 	}
 }
 
 func (c *Client) hasConnectedLink() bool {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	return slices.ContainsFunc(c.links, func(l *link) bool { return l.isConnected })
 }
 

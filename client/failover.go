@@ -129,11 +129,10 @@ func (c *Client) evacuateReads(l *link, now time.Time) {
 	if l.health == healthReady || l.health == healthUnusable && !l.isStalled || !c.routes.hasLink(l.health+1) {
 		return
 	}
-	for _, request := range l.pending {
-		for _, operation := range request.waiters {
-			if operation.isRead() && !operation.isDone && operation.primary == l && !c.moveOperation(operation, healthReady, now) && l.isStalled {
-				c.moveOperation(operation, healthResponsive, now)
-			}
+	for attempt := range l.pending.listAll() {
+		operation := attempt.operation
+		if operation.isRead() && !operation.isDone && operation.primary == l && !c.moveOperation(operation, healthReady, now) && l.isStalled {
+			c.moveOperation(operation, healthResponsive, now)
 		}
 	}
 }
@@ -146,46 +145,40 @@ func (c *Client) handleDisconnect(l *link, cause error) {
 	if c.isClosed {
 		cause = ErrClosed
 	}
-	for _, request := range l.pending {
-		for _, operation := range request.waiters {
-			if !operation.isRead() {
-				c.failOperation(operation, fmt.Errorf("connection lost: %w", cause))
-			}
-			c.abandonAttempt(l, operation, now)
+	for attempt := range l.pending.listAll() {
+		operation := l.pending.end(attempt)
+		if !operation.isRead() {
+			c.failOperation(operation, fmt.Errorf("connection lost: %w", cause))
 		}
+		c.abandonAttempt(l, operation, now)
 	}
-	l.pending = nil
 }
 
 // hedgeSlowReads sends a second attempt for each read that has been in flight on
 // l for hedgeDelay, while credit lasts.
 func (c *Client) hedgeSlowReads(l *link, now time.Time) {
-	l.visitOldRequests(&l.hedgeCursor, now.Add(-hedgeDelay), func(_ uint64, request *request) {
-		for _, operation := range request.waiters {
-			if c.hedgeCredit < hedgeCost || !operation.isRead() || operation.isDone || operation.isHedged || operation.primary != l {
-				continue
-			}
-			// Another node of the owner's region would forward the read to the same owner.
-			target := c.routes.findOwner(c.routes.localRegion, operation.slot, healthReady, l)
-			if target == nil {
-				target = c.routes.findRemoteOwner(operation.slot, healthReady, l)
-			}
-			if target != nil {
-				c.hedgeCredit -= hedgeCost
-				operation.isHedged = true
-				target.enqueue(operation)
-			}
+	for attempt := range l.pending.listSentBefore(&l.hedgeCursor, now.Sub(c.startedAt)-hedgeDelay) {
+		operation := attempt.operation
+		if c.hedgeCredit < hedgeCost || !operation.isRead() || operation.isDone || operation.isHedged || operation.primary != l {
+			continue
 		}
-	})
+		// Another node of the owner's region would forward the read to the same owner.
+		target := c.routes.findOwner(c.routes.localRegion, operation.slot, healthReady, l)
+		if target == nil {
+			target = c.routes.findRemoteOwner(operation.slot, healthReady, l)
+		}
+		if target != nil {
+			c.hedgeCredit -= hedgeCost
+			operation.isHedged = true
+			target.enqueue(operation)
+		}
+	}
 }
 
-// expireRequests forgets the requests whose callers have all timed out, so that a
+// expireAttempts forgets the attempts whose callers have timed out, so that a
 // node that answers only pings cannot exhaust the client's limits.
-func (c *Client) expireRequests(l *link, now time.Time) {
-	l.visitOldRequests(&l.expiryCursor, now.Add(-c.options.Timeout), func(id uint64, request *request) {
-		delete(l.pending, id)
-		for _, operation := range request.waiters {
-			c.releaseOperation(operation)
-		}
-	})
+func (c *Client) expireAttempts(l *link, now time.Time) {
+	for attempt := range l.pending.listSentBefore(new(uint64), now.Sub(c.startedAt)-c.options.Timeout) {
+		c.releaseOperation(l.pending.end(attempt))
+	}
 }

@@ -1,10 +1,6 @@
 package client
 
-import (
-	"time"
-
-	"example.com/lodestar/internal/keyspace"
-)
+import "time"
 
 const (
 	hotKeyWindow = 250 * time.Millisecond
@@ -21,19 +17,19 @@ const (
 // Each bucket runs a majority vote between the keys that hash to it.
 type hotKeyDetector struct {
 	buckets [2048]struct {
-		candidate keyspace.Hash
-		voteCount int
+		candidate uint32
+		voteCount int32
 		// hotKey was hot in the previous window, or is 0.
-		hotKey keyspace.Hash
+		hotKey uint32
 	}
 	readCount       int
 	windowStartedAt time.Time
 }
 
 // recordRead counts a read, and reports whether its key is hot.
-func (d *hotKeyDetector) recordRead(hash keyspace.Hash) bool {
+func (d *hotKeyDetector) recordRead(hash uint32) bool {
 	d.readCount++
-	bucket := &d.buckets[uint64(hash)%uint64(len(d.buckets))]
+	bucket := &d.buckets[hash%uint32(len(d.buckets))]
 	if bucket.voteCount == 0 {
 		bucket.candidate = hash
 	}
@@ -50,7 +46,7 @@ func (d *hotKeyDetector) advanceWindow(now time.Time, nodeCount int) {
 	if now.Sub(d.windowStartedAt) < hotKeyWindow {
 		return
 	}
-	threshold := max(minHotReadCount, d.readCount/(hotShareDivisor*max(nodeCount, 1)))
+	threshold := int32(max(minHotReadCount, d.readCount/(hotShareDivisor*max(nodeCount, 1))))
 	for index := range d.buckets {
 		bucket := &d.buckets[index]
 		// A hot key stays hot down to half the threshold, so that its copies stay in use.

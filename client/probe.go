@@ -33,16 +33,18 @@ func (c *Client) runTicker() {
 		}
 		c.mutex.Lock()
 		now := time.Now()
+		c.concurrency.startTick(c.calls.count)
+		c.expireCalls(now)
+		c.rotateCredentials()
 		// A late tick means that this process did not run, so it could not read its
 		// sockets either. That time does not count against the nodes.
-		c.rotateCredentials()
 		c.checkLinks(now, min(now.Sub(previous), 2*tickInterval))
 		c.releaseParked()
 		c.hotKeys.advanceWindow(now, len(c.routes.localLinks[healthUnusable]))
 		if now.Sub(mapQueriedAt) >= mapQueryInterval && c.queryPlacement() {
 			mapQueriedAt = now
 		}
-		c.mutex.Unlock()
+		c.unlock()
 		previous = now
 	}
 }
@@ -61,19 +63,19 @@ func (c *Client) checkLinks(now time.Time, elapsed time.Duration) {
 		c.updateHealth(l, now)
 	}
 	for _, l := range c.links {
-		if l.isRetired && len(l.pending) == 0 {
+		if l.isRetired && l.pending.count == 0 {
 			l.stop()
 		}
-		if !l.isConnected {
+		if l.pending.shrink(); !l.isConnected {
 			continue
 		}
 		c.evacuateReads(l, now)
 		c.hedgeSlowReads(l, now)
-		c.expireRequests(l, now)
+		c.expireAttempts(l, now)
 		switch {
-		case l.silence > deadTimeout || (l.status.IsDraining || l.isRotating) && len(l.pending) == 0:
+		case l.silence > deadTimeout || (l.status.IsDraining || l.isRotating) && l.pending.count == 0:
 			l.reset()
-		case len(l.pending) > 0 || hasNewStall && l.member.Region == c.routes.region:
+		case l.pending.count > 0 || hasNewStall && l.member.Region == c.routes.region:
 			l.requestPing(now, activeProbeInterval)
 		case !l.status.IsReady:
 			l.requestPing(now, unreadyProbeInterval)
@@ -98,10 +100,19 @@ func (l *link) detectStall(now time.Time, elapsed time.Duration) bool {
 	return true
 }
 
-// requestPing has the writer send a ping, unless one is pending or was sent within interval.
+// startPing adds a ping to the next batch, unless one is pending or was sent
+// within interval, and reports whether it did.
+func (l *link) startPing(now time.Time, interval time.Duration) bool {
+	if l.isPingPending || now.Sub(l.pingSentAt) < interval {
+		return false
+	}
+	l.isPingPending, l.needsPing, l.pingSentAt, l.silence = true, true, now, 0
+	return true
+}
+
+// requestPing is startPing, with a batch of its own if no request is queued.
 func (l *link) requestPing(now time.Time, interval time.Duration) {
-	if !l.isPingPending && now.Sub(l.pingSentAt) >= interval {
-		l.isPingPending, l.needsPing, l.pingSentAt, l.silence = true, true, now, 0
+	if l.startPing(now, interval) && len(l.queue) == 0 {
 		l.wakeWriter()
 	}
 }

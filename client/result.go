@@ -24,7 +24,8 @@ func (s Source) String() string { return service.Source(s).String() }
 
 // Result is the answer to a read of one key.
 type Result struct {
-	// Value is nil if the key does not exist. The caller owns it.
+	// Value is nil if the key does not exist. The caller owns it. Small values
+	// share allocations of 4 KiB, so clone one that is to be kept for long.
 	Value []byte
 	// Version rises with each write of the key. It is 0 for a key that was never written.
 	Version uint64

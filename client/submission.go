@@ -29,7 +29,7 @@ func (c *Client) submit(added *submission) {
 
 func (c *Client) applySubmissions() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	var oldest *submission
 	for newest := c.submissions.Swap(nil); newest != nil; {
 		newest.next, oldest, newest = oldest, newest, newest.next
@@ -39,10 +39,8 @@ func (c *Client) applySubmissions() {
 		oldest, current.next = current.next, nil
 		if current.abandonCause == nil {
 			c.startCall(current.call)
-			continue
-		}
-		for index := range current.call.operations {
-			c.failOperation(&current.call.operations[index], current.abandonCause)
+		} else {
+			c.failCall(current.call, current.abandonCause)
 		}
 	}
 }

@@ -26,6 +26,11 @@ func AppendFrame(destination []byte, frameType Type, body wire.Coder) []byte {
 	if body != nil {
 		destination = wire.Append(destination, body)
 	}
+	return finishFrame(destination, start)
+}
+
+// finishFrame stores the size of the frame that runs from start to the end of destination.
+func finishFrame(destination []byte, start int) []byte {
 	binary.LittleEndian.PutUint32(destination[start:], uint32(len(destination)-start-headerBytes))
 	return destination
 }

@@ -40,8 +40,6 @@ type input struct {
 	session *service.Session
 
 	receivedAt clock.Instant
-	// request is the decoding target. As a field, it is not allocated per frame.
-	request Request
 	// reads await ReadLocal. Their keys alias the frame buffer.
 	reads       []Request
 	submissions []*service.Request
@@ -123,20 +121,27 @@ func (in *input) handleLargeRequest(frame Frame) error {
 }
 
 func (in *input) handleRequest(body []byte) error {
-	request := &in.request
-	defer func() { *request = Request{} }()
-	if err := wire.Decode(body, request); err != nil {
+	// The request is decoded where a read waits for ReadLocal.
+	in.reads = slices.Grow(in.reads, 1)
+	request := &in.reads[:len(in.reads)+1][len(in.reads)]
+	if err := decodeRequest(body, request); err != nil {
 		return err
 	}
-	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value))); err != nil {
+	switch {
+	case len(request.Key) > keyspace.MaxKeyBytes || len(request.Value) > keyspace.MaxValueBytes:
+		err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)))
 		in.output.addReply(request.ID, service.Result{Status: service.StatusInvalid, Reason: err.Error()})
-	} else if request.Operation != service.OperationRead && in.grant.GetAccess() < auth.AccessWrite {
+	case request.Operation != service.OperationRead && in.grant.GetAccess() < auth.AccessWrite:
 		in.output.addReply(request.ID, service.Result{Status: service.StatusInvalid, Reason: ReasonReadOnly})
-	} else if request.Operation != service.OperationRead || request.IsStrict {
+	case request.Operation != service.OperationRead || request.IsStrict:
 		in.addSubmission(request)
-	} else if in.reads = append(in.reads, *request); len(in.reads) == maxBatchKeys {
-		in.answerReads()
+	default:
+		if in.reads = in.reads[:len(in.reads)+1]; len(in.reads) == maxBatchKeys {
+			in.answerReads()
+		}
+		return nil
 	}
+	*request = Request{} // It may refer to a large frame.
 	if in.output.isFull() {
 		return in.flush()
 	}
@@ -178,27 +183,45 @@ func (in *input) answerPrefix(reads []Request) int {
 	return len(results)
 }
 
+// submission is a request that the node holds.
+type submission struct {
+	service.Request
+	output        *output
+	id            uint64
+	reservedBytes int
+	// storage holds a short key and value, which saves an allocation.
+	storage [40]byte
+}
+
+func (s *submission) complete(result service.Result) {
+	s.output.addCompletion(s.id, s.Key, &result, s.reservedBytes)
+}
+
 // addSubmission copies request for the next Submit, or refuses it.
 func (in *input) addSubmission(request *Request) {
-	id, keySize, output := request.ID, len(request.Key), in.output
+	keySize := len(request.Key)
 	reservedBytes := requestBytes + keySize + len(request.Value)
 	if !in.memory.ReserveOptional(reservedBytes) {
-		output.addReply(id, quota.Refusal)
+		in.output.addReply(request.ID, quota.Refusal)
 		return
 	}
-	data := slices.Concat(request.Key, request.Value)
-	in.submissions = append(in.submissions, &service.Request{
+	s := &submission{output: in.output, id: request.ID, reservedBytes: reservedBytes}
+	data := append(append(slices.Grow(s.storage[:0], keySize+len(request.Value)), request.Key...), request.Value...)
+	s.Request = service.Request{
 		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,
 		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, Session: in.session,
-		Done: func(result service.Result) { output.addCompletion(id, data[:keySize], result, reservedBytes) },
-	})
+		Done: s.complete,
+	}
+	in.submissions = append(in.submissions, &s.Request)
 }
 
 // flush submits first, because the socket write may block.
 func (in *input) flush() error {
 	if len(in.submissions) > 0 {
+		in.output.beginSubmit(len(in.submissions))
 		in.server.node.Submit(in.submissions...)
-		in.submissions = nil
+		clear(in.submissions)
+		in.submissions = in.submissions[:0]
 	}
 	return in.output.flush()
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -18,6 +19,10 @@ const (
 	// unreservedOutputBytes is the size of the hits that a connection can send
 	// at a time while the budget is exhausted.
 	unreservedOutputBytes = 4 << 10
+	// completionInterval is the least time between a socket write and one for
+	// completions, while the node holds further requests of the connection. It is
+	// above the Go client's batch interval, so most completions travel with hits.
+	completionInterval = 4 * time.Millisecond
 	// maxPooledBytes bounds the capacity of a pooled buffer.
 	maxPooledBytes = 64 << 10
 )
@@ -28,10 +33,11 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // output queues a connection's frames in the order in which they are produced,
 // and writes them. Lock order: writeMutex, then mutex.
 type output struct {
-	server *Server
-	conn   net.Conn
-	memory *quota.Account
-	wake   chan struct{}
+	server     *Server
+	conn       net.Conn
+	memory     *quota.Account
+	wake       chan struct{}
+	flushTimer *time.Timer
 
 	// writeMutex is held during a socket write.
 	writeMutex sync.Mutex
@@ -44,15 +50,19 @@ type output struct {
 	// reservedBytes is released once buffer has been written.
 	reservedBytes int
 	isDiscarded   bool
-	// reply is the encoding source. As a field, it is not allocated per frame.
-	reply Reply
+	// submittedCount counts the requests that the node holds.
+	submittedCount int
+	// isFlushDue is set while a flush is certain to follow. isFlushScheduled is set
+	// while flushTimer runs.
+	isFlushDue, isFlushScheduled bool
+	flushedAt                    time.Time
 	// concurrentVersions holds the versions that were queued since beginLookup.
 	concurrentVersions map[keyspace.Hash]keyspace.Version
 	isLookupRunning    bool
 }
 
 func newOutput(server *Server, conn net.Conn, memory *quota.Account) *output {
-	return &output{server: server, conn: conn, memory: memory, wake: make(chan struct{}, 1)}
+	return &output{server: server, conn: conn, memory: memory, wake: make(chan struct{}, 1), flushTimer: time.NewTimer(math.MaxInt64)}
 }
 
 // addReply queues a reply without a value.
@@ -85,7 +95,7 @@ func (o *output) addMap(placementMap *placement.Map) {
 }
 
 // addCompletion queues the result of a submitted request, and takes over its reservation.
-func (o *output) addCompletion(id uint64, key []byte, result service.Result, reservedBytes int) {
+func (o *output) addCompletion(id uint64, key []byte, result *service.Result, reservedBytes int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isDiscarded {
@@ -95,7 +105,7 @@ func (o *output) addCompletion(id uint64, key []byte, result service.Result, res
 	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveOptional(size) {
 		reservedBytes += size
 	} else {
-		result = quota.Refusal
+		result = &quota.Refusal
 	}
 	if o.isLookupRunning {
 		if o.concurrentVersions == nil {
@@ -104,12 +114,40 @@ func (o *output) addCompletion(id uint64, key []byte, result service.Result, res
 		hash := keyspace.HashKey(key)
 		o.concurrentVersions[hash] = max(o.concurrentVersions[hash], result.Version)
 	}
-	o.appendReply(id, &result)
+	o.appendReply(id, result)
 	o.reservedBytes += reservedBytes
+	o.submittedCount--
+	o.scheduleFlush()
+}
+
+// scheduleFlush has the flusher write the queued completions. It requires o.mutex.
+func (o *output) scheduleFlush() {
+	if o.isFlushDue {
+		return
+	}
+	if o.submittedCount > 0 && len(*o.buffer) < flushBytes {
+		if o.isFlushScheduled {
+			return
+		}
+		if delay := completionInterval - time.Since(o.flushedAt); delay > 0 {
+			o.isFlushScheduled = true
+			o.flushTimer.Reset(delay)
+			return
+		}
+	}
+	o.isFlushDue = true
 	select {
 	case o.wake <- struct{}{}:
 	default:
 	}
+}
+
+// beginSubmit precedes a Submit of count requests, which a flush must follow.
+func (o *output) beginSubmit(count int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.submittedCount += count
+	o.isFlushDue = true
 }
 
 // beginLookup precedes the ReadLocal call whose results addHits receives.
@@ -173,9 +211,7 @@ func (o *output) getBuffer() *[]byte {
 // appendReply requires o.mutex.
 func (o *output) appendReply(id uint64, result *service.Result) {
 	buffer := o.getBuffer()
-	o.reply = Reply{ID: id, Result: *result}
-	*buffer = AppendFrame(*buffer, TypeReply, &o.reply)
-	o.reply.Value = nil
+	*buffer = appendReply(*buffer, id, result)
 }
 
 // runFlusher writes completions until stop is closed, and drains once ctx ends.
@@ -185,6 +221,7 @@ func (o *output) runFlusher(ctx context.Context, stop <-chan struct{}) {
 		case <-stop:
 			return
 		case <-o.wake:
+		case <-o.flushTimer.C:
 		case <-shutdown:
 			shutdown = nil
 			timer := time.AfterFunc(o.server.drainTimeout, func() { _ = o.conn.Close() })
@@ -203,7 +240,14 @@ func (o *output) flush() error {
 	defer o.writeMutex.Unlock()
 	o.mutex.Lock()
 	buffer, reservedBytes := o.buffer, o.reservedBytes
-	o.buffer, o.reservedBytes = nil, 0
+	o.buffer, o.reservedBytes, o.isFlushDue = nil, 0, false
+	if buffer != nil {
+		o.flushedAt = time.Now()
+	}
+	if o.isFlushScheduled {
+		o.isFlushScheduled = false
+		o.flushTimer.Stop()
+	}
 	o.mutex.Unlock()
 	defer o.memory.Release(reservedBytes)
 

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/native"
+)
+
+const (
+	// minBatchInterval is the least time between the socket writes of a busy link.
+	minBatchInterval = 3 * time.Millisecond
+	// writeSpacing, times the nodes of the client's region, is the batch interval
+	// in a large fleet. It keeps the client near 25,000 socket writes per second.
+	writeSpacing = 40 * time.Microsecond
+	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
+	maxBatchOperations = 512
+	maxBatchBytes      = 256 << 10
+)
+
+// batch is the content of one socket write.
+type batch struct {
+	frames []byte
+	// readIDs maps a key's hash to the ID of its latest read, to find duplicates.
+	readIDs [512]uint32
+}
+
+// getBatchDelay returns how long l must wait before its next socket write. It
+// requires Client.mutex.
+func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
+	interval := max(minBatchInterval, writeSpacing*time.Duration(len(c.routes.localLinks[healthUnusable])))
+	// The deadlines of all links fall on the same instants, and share a wake-up.
+	delay := (l.batchSentAt+interval/2)/interval*interval + interval - now
+	switch {
+	case delay <= 0 || len(l.queue) >= maxBatchOperations:
+		return 0
+	case l.pending.count > 0:
+		return delay
+	case c.concurrency.isAtPeak(c.calls.count):
+		return 0
+	case !l.isAwaitingCallers:
+		l.isAwaitingCallers, c.awaitingLinks = true, append(c.awaitingLinks, l)
+	}
+	return delay
+}
+
+// concurrencyTracker remembers the most calls that were unfinished at once, in this
+// tick and the previous one.
+//
+// A fixed set of callers, each of which waits for its reply, reaches that peak
+// again as soon as all have called, and a delay would then add nothing to a batch.
+// Independent arrivals keep raising the peak until the batch interval limits it.
+type concurrencyTracker struct{ peak, previousPeak int }
+
+func (t *concurrencyTracker) isAtPeak(callCount int) bool {
+	return callCount >= max(t.peak, t.previousPeak)
+}
+
+func (t *concurrencyTracker) startTick(callCount int) { t.previousPeak, t.peak = t.peak, callCount }
+
+// recordConcurrency follows the start of a call. It requires Client.mutex.
+func (c *Client) recordConcurrency() {
+	if c.concurrency.peak = max(c.concurrency.peak, c.calls.count); !c.concurrency.isAtPeak(c.calls.count) {
+		return
+	}
+	for _, l := range c.awaitingLinks {
+		if l.isAwaitingCallers = false; len(l.queue) > 0 {
+			l.wakeWriter()
+		}
+	}
+	clear(c.awaitingLinks)
+	c.awaitingLinks = c.awaitingLinks[:0]
+}
+
+// fillBatch moves l's queue to its pending attempts and to batch. If it is too
+// early for a batch, it returns the time to wait. It requires Client.mutex.
+func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
+	batch.frames = batch.frames[:0]
+	if !l.isConnected || len(l.queue) == 0 && !l.needsPing && !l.needsMap {
+		return 0
+	}
+	sentAt := now.Sub(c.startedAt)
+	if delay := c.getBatchDelay(l, sentAt); delay > 0 {
+		return delay
+	}
+	// A ping travels with the requests, so a link in use needs no additional write.
+	if l.startPing(now, activeProbeInterval); l.needsPing {
+		batch.frames = native.AppendFrame(batch.frames, native.TypePing, nil)
+	}
+	if l.needsMap {
+		batch.frames = native.AppendFrame(batch.frames, native.TypeMapQuery, nil)
+	}
+	l.needsPing, l.needsMap = false, false
+
+	firstID, takenCount := l.pending.nextID, 0
+	for ; takenCount < min(len(l.queue), maxBatchOperations) && len(batch.frames) < maxBatchBytes; takenCount++ {
+		switch operation := l.queue[takenCount]; {
+		case operation.isDone:
+			c.releaseOperation(operation)
+		case operation.isRead():
+			batch.addRead(&l.pending, operation, firstID, sentAt)
+		default:
+			call := operation.call
+			call.sentTo = l.nodeName
+			batch.frames = native.AppendFrame(batch.frames, native.TypeRequest, &native.Request{
+				ID: l.pending.add(operation, sentAt), Operation: call.kind, Key: []byte(operation.key), Value: call.value,
+			})
+		}
+	}
+	clear(l.queue[:takenCount])
+	if takenCount == len(l.queue) {
+		l.queue = l.queue[:0]
+	} else {
+		l.queue = l.queue[takenCount:]
+		l.wakeWriter()
+	}
+	if len(batch.frames) < maxBatchBytes {
+		l.batchSentAt = sentAt
+	}
+	return 0
+}
+
+// addRead sends a read, or makes it share the reply of an identical one in this
+// batch, whose IDs start at firstID.
+func (b *batch) addRead(pending *attemptTable, operation *operation, firstID uint64, sentAt time.Duration) {
+	id, latest := pending.add(operation, sentAt), &b.readIDs[operation.hash%uint32(len(b.readIDs))]
+	distance := uint64(uint32(id) - *latest)
+	*latest = uint32(id)
+	if distance > 0 && distance <= id-firstID {
+		earlier := pending.getSlot(id - distance)
+		if other := earlier.operation; other.key == operation.key && other.isRead() && other.call.readOptions == operation.call.readOptions && earlier.duplicateOffset == 0 {
+			earlier.duplicateOffset = uint16(distance)
+			return
+		}
+	}
+	b.frames = native.AppendRead(b.frames, id, operation.key, &operation.call.readOptions)
+}
