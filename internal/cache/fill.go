@@ -2,20 +2,11 @@ package cache
 
 import (
 	"bytes"
-	"time"
 
 	"example.com/lodestar/internal/cache/fence"
-	"example.com/lodestar/internal/cache/freshness"
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
-)
-
-const (
-	// A hot copy is refreshed at copyRefreshAge, but at most once per minCopyLifetime.
-	copyRefreshAge  = 500 * time.Millisecond
-	minCopyLifetime = 100 * time.Millisecond
 )
 
 // fill fetches one key for all the reads that wait for it. It belongs to the
@@ -107,18 +98,6 @@ func (n *Node) joinFill(w *waiter, key []byte) {
 	}
 }
 
-// refreshCopy renews the hot copy of key in the background.
-func (n *Node) refreshCopy(p *partition, key []byte) {
-	if n.findFill(p, key) != nil {
-		return
-	}
-	if f := n.startFill(p, key); f != nil {
-		f.isRefresh = true
-		f.demand.lastDeadline = n.env.Now().Add(copyRefreshAge)
-		n.advanceFill(f)
-	}
-}
-
 // removeWaiters removes the waiters of f that complete reports as completed.
 func (n *Node) removeWaiters(f *fill, complete func(*waiter) bool) {
 	n.reads.waiterCount -= len(f.waiters)
@@ -144,15 +123,9 @@ func (n *Node) answerWaiters(f *fill, a *answer) {
 // offerToFill passes f an observation that its fence admits and that install has
 // stored. The fill finishes if that answers all its waiters.
 func (n *Node) offerToFill(f *fill, o *observation) {
-	now := n.env.Now()
 	a := answer{observation: *o}
-	isHot := f.isRefresh || n.hotCopies.IsHot(f.hash)
-	if isHot && freshness.IsFresh(o.validAt, now) && !freshness.IsFresh(f.partition.getProof(), now) {
-		n.hotCopies.Put(f.hash, hotkey.Copy{
-			Entry:     keyspace.Entry{Key: f.key, Value: a.getOwnedValue(), Version: o.Version, Kind: o.Kind},
-			WrittenAt: o.writtenAt, AsOf: o.asOf, ValidAt: o.validAt,
-			RefreshAt: min(max(o.validAt.Add(copyRefreshAge), now.Add(minCopyLifetime)), o.validAt.Add(freshness.Bound)),
-		})
+	if f.isRefresh || n.hotCopies.IsHot(f.hash) {
+		n.storeCopy(f.partition, &a)
 	}
 	n.answerWaiters(f, &a)
 	// The resident entry counts as current through the applied index only once

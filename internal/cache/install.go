@@ -55,7 +55,7 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 	if p.transfer != nil && p.transfer.request != nil {
 		p.transfer.request.fences.Raise(o.hash, o.Version)
 	}
-	n.hotCopies.Invalidate(o.hash, o.Key, o.Version)
+	hadCopy := n.hotCopies.Invalidate(o.hash, o.Key, o.Version)
 	if filter := p.filter.Load(); filter != nil && o.Version > 0 {
 		filter.Add(o.hash)
 	}
@@ -65,6 +65,10 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 			mode = store.PutUpdate
 		}
 		n.store.Put(p.id, o.hash, &o.Entry, mode)
+	}
+	if hadCopy && !isFillAnswer && o.Kind != keyspace.KindInvalidated {
+		// The copy was the highest version that the node had seen, so o now is (I5).
+		n.storeCopy(p, &answer{observation: *o})
 	}
 	if isFillAnswer {
 		n.offerToFill(f, o)

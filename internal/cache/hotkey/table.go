@@ -65,11 +65,16 @@ func (t *Table) Put(hash keyspace.Hash, candidate Copy) {
 	}
 }
 
-// Invalidate removes the copy of key if it is below version.
-func (t *Table) Invalidate(hash keyspace.Hash, key []byte, version keyspace.Version) {
-	if held := t.Get(hash, key); held != nil && held.Version < version {
-		t.removeSlot(int(hash % slotCount))
+// Invalidate removes the copy of key if it is below version, and reports whether
+// it did. The key then counts as hot, because the reads that its copy answered
+// were not counted.
+func (t *Table) Invalidate(hash keyspace.Hash, key []byte, version keyspace.Version) bool {
+	if held := t.Get(hash, key); held == nil || held.Version >= version {
+		return false
 	}
+	t.removeSlot(int(hash % slotCount))
+	t.readCounts[hash%counterCount] = max(t.readCounts[hash%counterCount], 2*hotReadCount)
+	return true
 }
 
 // Decay halves the read counts and removes the copies that were valid before oldest.
