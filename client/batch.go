@@ -10,8 +10,8 @@ const (
 	// minBatchInterval is the least time between the socket writes of a busy link.
 	minBatchInterval = 3 * time.Millisecond
 	// writeSpacing, times the nodes of the client's region, is the batch interval
-	// in a large fleet. It keeps the client near 25,000 socket writes per second.
-	writeSpacing = 40 * time.Microsecond
+	// in a large fleet. It keeps the client near 16,000 socket writes per second.
+	writeSpacing = 60 * time.Microsecond
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10

@@ -11,6 +11,10 @@ import (
 // share the load that fails over to them.
 const regionDistanceMargin = 25 * time.Millisecond
 
+// maxSubstituteRegionSize is the most nodes in a region whose nodes stand in for
+// a failed owner. In a larger one, each would forward too few keys to fill a batch.
+const maxSubstituteRegionSize = 32
+
 // health ranks links as targets for new requests.
 type health uint8
 
@@ -92,7 +96,7 @@ func (t *routeTable) selectLink(operation *operation, level health, isUrgent boo
 		}
 	}
 	if owner := t.findOwner(t.localRegion, operation.slot, level, excluded); owner != nil {
-		return owner
+		return t.avoidWarmingOwner(owner, operation)
 	}
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
 	index := uint(operation.slot)
@@ -100,7 +104,7 @@ func (t *routeTable) selectLink(operation *operation, level health, isUrgent boo
 		index = operation.call.sequence
 	}
 	substitute := selectByIndex(localLinks, index, excluded)
-	if substitute != nil && usesLocalNodes {
+	if substitute != nil && usesLocalNodes && len(localLinks) <= maxSubstituteRegionSize {
 		return substitute
 	}
 	if operation.isHot && !isUrgent {
@@ -117,6 +121,23 @@ func (t *routeTable) selectLink(operation *operation, level health, isUrgent boo
 	return selectByIndex(t.remoteLinks[level], index, excluded)
 }
 
+// avoidWarmingOwner sends a read to a warm owner in another region while the local
+// owner is still copying the key's partition. The local owner would forward most
+// such reads there, at several times the cost of a hit.
+func (t *routeTable) avoidWarmingOwner(owner *link, operation *operation) *link {
+	if owner.status.Warming == "" || !operation.isRead() || !t.isWarming(owner, operation.slot) {
+		return owner
+	}
+	if remote := t.findRemoteOwner(operation.slot, healthReady, operation.primary); remote != nil && !t.isWarming(remote, operation.slot) {
+		return remote
+	}
+	return owner
+}
+
+func (t *routeTable) isWarming(l *link, slot keyspace.Slot) bool {
+	return l.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
+}
+
 func (t *routeTable) findOwner(region *placement.Region, slot keyspace.Slot, level health, excluded *link) *link {
 	if region == nil {
 		return nil
@@ -128,16 +149,23 @@ func (t *routeTable) findOwner(region *placement.Region, slot keyspace.Slot, lev
 	return t.nodeLinks[index]
 }
 
-// findRemoteOwner prefers the nearest region, and splits slots between regions
-// at a similar distance.
+// findRemoteOwner prefers a warm owner, and then the nearest region. It splits
+// slots between regions at a similar distance.
 func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded *link) (best *link) {
 	for offset := range t.remoteRegions {
 		owner := t.findOwner(t.remoteRegions[(int(slot)+offset)%len(t.remoteRegions)], slot, level, excluded)
-		if owner != nil && (best == nil || owner.roundTrip+regionDistanceMargin < best.roundTrip) {
+		if owner != nil && (best == nil || t.isBetterOwner(owner, best, slot)) {
 			best = owner
 		}
 	}
 	return best
+}
+
+func (t *routeTable) isBetterOwner(l, other *link, slot keyspace.Slot) bool {
+	if isWarming := t.isWarming(l, slot); isWarming != t.isWarming(other, slot) {
+		return !isWarming
+	}
+	return l.roundTrip+regionDistanceMargin < other.roundTrip
 }
 
 // selectByIndex returns the first link from index onwards that is not excluded, or nil.

@@ -3,10 +3,13 @@ package client
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/lodestar/internal/service"
 )
 
 func TestRegionSelection(t *testing.T) {
@@ -128,6 +131,31 @@ func TestOnlyHotKeyIsSpread(t *testing.T) {
 		readPages(0)
 		if actual, expected := fmt.Sprint(readPages(1)), "map[r0-0:400]"; actual != expected {
 			t.Errorf("read counts at a share of 4%% = %s, expected %s", actual, expected)
+		}
+	})
+}
+
+func TestReadsAvoidWarmingOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 3, 1)
+		keys := fleet.putKeys(2)
+		client := fleet.connectClient(Options{})
+		warming := service.NewPartitionSet(testPartitionCount.LocateKey([]byte(keys[0])))
+		for _, test := range []struct {
+			warmingNodes []int
+			expectedNode string
+		}{{[]int{0, 1}, "r2-0"}, {[]int{0, 2}, "r1-0"}, {[]int{0, 1, 2}, "r0-0"}, {nil, "r0-0"}} {
+			for index, node := range fleet.nodes {
+				if node.SetWarmingPartitions(""); slices.Contains(test.warmingNodes, index) {
+					node.SetWarmingPartitions(warming)
+				}
+			}
+			time.Sleep(settleTime)
+			requireAnswerFrom(t, client, keys[0], test.expectedNode)
+			requireAnswerFrom(t, client, keys[1], "r0-0")
+			if result, err := client.Set(t.Context(), keys[0], nil); err != nil || result.Node != "r0-0" {
+				t.Errorf("Set = %+v, %v, expected an acknowledgement from r0-0", result, err)
+			}
 		}
 	})
 }

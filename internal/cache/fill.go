@@ -169,6 +169,7 @@ func (n *Node) refuseFill(f *fill, refusal service.Result, fetched *observation)
 }
 
 func (n *Node) tickFills() {
+	n.publishWarmingPartitions()
 	now := n.env.Now()
 	n.reads.activeFills = removeIf(n.reads.activeFills, func(element **fill) bool {
 		f := *element

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"sync/atomic"
+
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
@@ -19,6 +21,8 @@ type reads struct {
 	lastFetchID    uint64
 	strictReads    []strictRead
 	waiterCount    int
+	// warming is read outside the turns. It is nil while no partition is warming.
+	warming atomic.Pointer[service.PartitionSet]
 }
 
 // strictRead waits for the reply to a head query that was sent after it arrived.

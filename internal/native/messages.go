@@ -60,6 +60,8 @@ type Status struct {
 	IsDraining bool
 	// MapEpoch is 0 if the node has no placement map.
 	MapEpoch uint64
+	// Warming holds the partitions that the node is still copying from other nodes.
+	Warming service.PartitionSet
 }
 
 // Code implements wire.Coder.
@@ -67,6 +69,7 @@ func (s *Status) Code(c *wire.Codec) {
 	wire.Bool(c, &s.IsReady)
 	wire.Bool(c, &s.IsDraining)
 	wire.Int(c, &s.MapEpoch)
+	wire.String(c, (*string)(&s.Warming))
 }
 
 // Hello identifies the node.

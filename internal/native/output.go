@@ -270,7 +270,7 @@ func (o *output) flush() error {
 
 // getStatus requires o.writeMutex.
 func (o *output) getStatus() Status {
-	status := Status{IsReady: o.server.node.IsReady(), IsDraining: o.isDraining}
+	status := Status{IsReady: o.server.node.IsReady(), IsDraining: o.isDraining, Warming: o.server.node.GetWarmingPartitions()}
 	if placementMap := o.server.node.GetPlacement(); placementMap != nil {
 		status.MapEpoch = placementMap.Epoch
 	}

@@ -33,6 +33,9 @@ type Node interface {
 	// IsReady reports whether the node has a recent head, a map and connections
 	// to its peers, and has finished loading its disk.
 	IsReady() bool
+	// GetWarmingPartitions returns the partitions that the node is still copying
+	// from other nodes. It must fetch most of their keys.
+	GetWarmingPartitions() PartitionSet
 }
 
 // LocalReader is the hit path. It does not allocate or wait.

@@ -41,6 +41,7 @@ type Node struct {
 	member      wire.Member
 	placement   *placement.Map
 	isReady     bool
+	warming     service.PartitionSet
 	isHolding   bool
 	interceptor Interceptor
 	entries     map[string]entry
@@ -97,6 +98,12 @@ func (n *Node) GetMember() wire.Member { return get(n, &n.member) }
 
 // IsReady implements service.Node.
 func (n *Node) IsReady() bool { return get(n, &n.isReady) }
+
+// SetWarmingPartitions sets the result of GetWarmingPartitions.
+func (n *Node) SetWarmingPartitions(warming service.PartitionSet) { set(n, &n.warming, warming) }
+
+// GetWarmingPartitions implements service.Node.
+func (n *Node) GetWarmingPartitions() service.PartitionSet { return get(n, &n.warming) }
 
 // GetCounts returns the call counts.
 func (n *Node) GetCounts() Counts { return get(n, &n.counts) }
