@@ -32,7 +32,7 @@ const (
 // regionStyles differ in dashes and width as well as color, so that lines which
 // coincide all stay visible. The colors are Okabe and Ito's.
 var regionStyles = []stroke{
-	{"#56b4e9", "none", 5}, {"#d55e00", "none", 2.2}, {"#1f2933", "2 5", 2.2},
+	{"#56b4e9", "none", 7}, {"#d55e00", "none", 3}, {"#1f2933", "4 12", 1.6},
 	{"#009e73", "9 5", 2.2}, {"#cc79a7", "9 4 2 4", 2.2}, {"#e69f00", "16 6", 2.2},
 }
 
@@ -91,9 +91,9 @@ func layOutFigure(timeline *Timeline) *figure {
 	}
 	f.layOutLegend(timeline.Regions)
 	f.layOutMarkers(timeline.Events)
-	f.addSharePanel(timeline, "Fresh share", "each step is a factor of 10 in reads that were not fresh",
+	f.addSharePanel(timeline, "Fresh share", "logarithmic scale",
 		[]float64{0, 0.9, 0.99, 0.999, 0.9999, 1}, scaleToNines, func(c ReadCounts) int64 { return c.Fresh })
-	f.addSharePanel(timeline, "Local share", "answered from the memory of the node that was asked",
+	f.addSharePanel(timeline, "Local share", "answered from a node's own memory",
 		[]float64{0, 0.25, 0.5, 0.75, 1}, func(share float64) float64 { return share }, func(c ReadCounts) int64 { return c.Local })
 	f.addOriginPanel(timeline)
 	f.layOutTimeAxis()
