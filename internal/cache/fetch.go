@@ -123,7 +123,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	switch {
 	case f.isFinished:
 		return
-	case reply.Status == wire.FetchRefused:
+	case reply.Status == wire.FetchRefused || reply.Status == wire.FetchDeclined && !n.skipAdmission(f, sent.peer):
 		if fetched != nil && f.fence.Check(fetched.Version, fetched.asOf) != fence.Admitted {
 			fetched = nil // installing it released a later invalidation
 		}
@@ -132,8 +132,8 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		n.restartRoute(f, tickInterval)
 	case reply.Status == wire.FetchHit:
 		n.restartRoute(f, 0) // the remaining waiters need later evidence
-	case reply.Status == wire.FetchBusy && sent.mode == wire.FetchLookup:
-		f.route.sawBusy = true
+	case sent.mode == wire.FetchLookup:
+		f.route.recordLookup(reply.Status)
 	}
 	n.advanceFill(f)
 }

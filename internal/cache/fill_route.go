@@ -26,7 +26,45 @@ type route struct {
 	asked   []*peer
 	// sawBusy keeps the round from reaching admission: a peer may hold the key.
 	sawBusy bool
+	// sawRestoring does the same, unless sawWarmMiss shows that the key is new
+	// to the fleet. Otherwise one restart would refuse every miss of its partitions.
+	sawRestoring, sawWarmMiss bool
+	// declinedCount is the number of admission servers to skip, in the key's order.
+	declinedCount int
 }
+
+// recordLookup notes an owner's answer to a lookup.
+func (r *route) recordLookup(status wire.FetchStatus) {
+	r.sawBusy = r.sawBusy || status == wire.FetchBusy
+	r.sawRestoring = r.sawRestoring || status == wire.FetchRestoring
+	r.sawWarmMiss = r.sawWarmMiss || status == wire.FetchWarmMiss
+}
+
+// stepKind is what a fill does next.
+type stepKind uint8
+
+const (
+	stepForward stepKind = iota
+	stepLookUpNearest
+	stepLookUpAll
+	stepFetchFromOrigin
+	stepRestartRound
+	stepRefuse
+)
+
+// step has a target if it sends a fetch, and otherwise a reason.
+type step struct {
+	kind   stepKind
+	target *peer
+	reason string
+}
+
+// The reasons for another round.
+const (
+	reasonMayBeResident = "this node may hold the key, but cannot yet prove it fresh"
+	reasonOwnerBusy     = "an owner may hold the key, and is busy, restoring or briefly silent"
+	reasonServerSilent  = "the key's admission server is briefly silent, and may hold its fill lease"
+)
 
 // restartRoute starts a new round of f after delay.
 func (n *Node) restartRoute(f *fill, delay time.Duration) {
@@ -56,19 +94,54 @@ func (n *Node) advanceFill(f *fill) {
 		}
 		return
 	}
-	// A key that a warm, proved partition lacks is probably in no cache, so all
-	// regions are asked at once. Any other key is probably in the nearest.
-	if now < f.route.startAt || n.forwardToOwner(f) || n.sendLookups(f, p.isWarm && isProved) {
+	if now < f.route.startAt {
 		return
 	}
-	mayHoldKey := isResident || p.isRestoring()
+	switch next := n.planStep(f, isResident); next.kind {
+	case stepForward:
+		n.sendFetch(f, next.target, wire.FetchForward)
+	case stepLookUpNearest:
+		n.sendFetch(f, next.target, wire.FetchLookup)
+	case stepLookUpAll:
+		for owner := next.target; owner != nil; owner = n.findNearestOwner(f) {
+			n.sendFetch(f, owner, wire.FetchLookup)
+		}
+	case stepFetchFromOrigin:
+		n.metrics.originFetches.Inc()
+		n.sendFetch(f, next.target, wire.FetchOrigin)
+	case stepRestartRound:
+		n.restartRoute(f, roundInterval)
+	case stepRefuse:
+		n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
+	}
+}
+
+// planStep chooses the next step of a fill that memory cannot answer. It changes
+// nothing, so that ExplainKey can call it too.
+func (n *Node) planStep(f *fill, isResident bool) step {
+	p := f.partition
+	if owner := n.getOwner(n.membership.region, p); !f.demand.isForwarded && f.canAsk(owner) {
+		return step{kind: stepForward, target: owner}
+	}
+	// A key that a warm, proved partition lacks is probably in no cache, so all
+	// regions are asked at once. Any other key is probably in the nearest.
+	isComplete := p.isWarm && freshness.IsFresh(p.getProof(), n.env.Now())
+	if nearest := n.findNearestOwner(f); nearest != nil && isComplete {
+		return step{kind: stepLookUpAll, target: nearest}
+	} else if nearest != nil {
+		return step{kind: stepLookUpNearest, target: nearest}
+	}
+	isNewKey := isComplete || f.route.sawWarmMiss
+	mayHoldKey := isResident || p.isRestoring() && !isNewKey
 	switch {
 	case mayHoldKey && !n.hasRecentHead():
-		n.refuseFill(f, n.makeRefusal(reasonNoHead, 0), nil)
-	case mayHoldKey || f.route.sawBusy || n.hasBrieflyStalledOwner(p):
-		n.restartRoute(f, roundInterval)
-	case !n.sendOriginFetch(f):
-		n.refuseFill(f, n.makeRefusal(reasonNoAdmission, 0), nil)
+		return step{kind: stepRefuse, reason: reasonNoHead}
+	case mayHoldKey:
+		return step{kind: stepRestartRound, reason: reasonMayBeResident}
+	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || n.hasBrieflyStalledOwner(p):
+		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
+	default:
+		return n.planOriginFetch(f)
 	}
 }
 
@@ -90,36 +163,17 @@ func (f *fill) canAsk(candidate *peer) bool {
 	return candidate != nil && candidate.isUp() && !slices.Contains(f.route.asked, candidate)
 }
 
-func (n *Node) forwardToOwner(f *fill) bool {
-	owner := n.getOwner(n.membership.region, f.partition)
-	if f.demand.isForwarded || !f.canAsk(owner) {
-		return false
-	}
-	n.sendFetch(f, owner, wire.FetchForward)
-	return true
-}
-
-// sendLookups asks the nearest owner that this round has not asked, or all of them.
-func (n *Node) sendLookups(f *fill, asksAll bool) bool {
+// findNearestOwner returns the nearest owner that this round has not asked, or nil.
+func (n *Node) findNearestOwner(f *fill) (nearest *peer) {
 	regions := n.GetPlacement().Regions
-	var nearest *peer
 	for position := range regions {
 		// The rotation spreads the load over regions that are equally near.
 		owner := n.getOwner(&regions[(position+int(f.partition.id))%len(regions)], f.partition)
-		if !f.canAsk(owner) {
-			continue
-		}
-		if asksAll {
-			n.sendFetch(f, owner, wire.FetchLookup)
-		}
-		if nearest == nil || owner.link.GetRoundTrip()+similarRoundTrip < nearest.link.GetRoundTrip() {
+		if f.canAsk(owner) && (nearest == nil || owner.link.GetRoundTrip()+similarRoundTrip < nearest.link.GetRoundTrip()) {
 			nearest = owner
 		}
 	}
-	if nearest != nil && !asksAll {
-		n.sendFetch(f, nearest, wire.FetchLookup)
-	}
-	return nearest != nil
+	return nearest
 }
 
 func (n *Node) hasBrieflyStalledOwner(p *partition) bool {
@@ -132,22 +186,36 @@ func (n *Node) hasBrieflyStalledOwner(p *partition) bool {
 	return false
 }
 
-// sendOriginFetch asks the key's admission server, or the next responsive one.
-// It reports false if no server is reachable.
-func (n *Node) sendOriginFetch(f *fill) bool {
+// getAdmission returns the server at position in the order of the key of f.
+func (n *Node) getAdmission(f *fill, position int) *peer {
 	servers := n.reads.admissions
-	for position := range servers {
-		server := servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]
-		if server.isUp() {
-			n.metrics.originFetches.Inc()
-			n.sendFetch(f, server, wire.FetchOrigin)
-			return true
-		}
-		if server.isBrieflyStalled() {
+	return servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]
+}
+
+// planOriginFetch chooses the key's admission server, or the next responsive one.
+func (n *Node) planOriginFetch(f *fill) step {
+	for position := f.route.declinedCount; position < len(n.reads.admissions); position++ {
+		if server := n.getAdmission(f, position); server.isUp() {
+			return step{kind: stepFetchFromOrigin, target: server}
+		} else if server.isBrieflyStalled() {
 			// It may hold the key's fill lease, which the next server would duplicate.
-			n.restartRoute(f, roundInterval)
-			return true
+			return step{kind: stepRestartRound, reason: reasonServerSilent}
 		}
 	}
+	return step{kind: stepRefuse, reason: reasonNoAdmission}
+}
+
+// skipAdmission moves the round of f past a server that has declined it, and
+// reports whether another remains.
+func (n *Node) skipAdmission(f *fill, declining *peer) bool {
+	for position := f.route.declinedCount; position < len(n.reads.admissions); position++ {
+		if n.getAdmission(f, position) == declining {
+			f.route.declinedCount = position + 1
+		}
+	}
+	if n.planOriginFetch(f).kind != stepRefuse {
+		return true
+	}
+	f.route.declinedCount = 0
 	return false
 }

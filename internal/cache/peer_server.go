@@ -65,20 +65,38 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 // answerLookup answers from the store, never by a fill. It reports false if the
 // lookup should wait for the log.
 func (n *Node) answerLookup(w *waiter, key []byte) bool {
+	switch status, o := n.judgeLookup(w, key); status {
+	case 0:
+		return false
+	case wire.FetchHit:
+		n.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
+	default:
+		n.sendFetchReply(w, &wire.FetchReply{Status: status}, nil)
+	}
+	return true
+}
+
+// judgeLookup returns the answer to a lookup, or 0 if it should wait for the log.
+func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation) {
 	p := n.locateKey(key)
 	o, isResident := n.observeLocal(p, keyspace.HashKey(key), key)
 	switch {
 	case isResident && w.canAccept(&o):
-		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchHit}, &o)
-	case !isResident && !p.isRestoring() || !n.hasRecentHead():
+		return wire.FetchHit, o
+	case !n.hasRecentHead():
 		// A node that is cut off from the log is as good as unreachable.
-		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchMiss}, nil)
-	case isResident && freshness.IsFresh(o.validAt, w.receivedAt) && n.env.Now() < w.deadline:
-		return false
+		return wire.FetchMiss, o
+	case p.isRestoring():
+		return wire.FetchRestoring, o
+	case !isResident && p.isWarm && freshness.IsFresh(p.getProof(), w.receivedAt):
+		return wire.FetchWarmMiss, o
+	case !isResident:
+		return wire.FetchMiss, o
+	case freshness.IsFresh(o.validAt, w.receivedAt) && n.env.Now() < w.deadline:
+		return 0, o
 	default:
-		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy}, nil)
+		return wire.FetchBusy, o
 	}
-	return true
 }
 
 func (n *Node) retryParkedLookups() {

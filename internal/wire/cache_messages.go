@@ -76,6 +76,13 @@ const (
 	// FetchRefused carries RetryAfter and Reason. An owner adds its last known
 	// entry if the family allows marked-stale.
 	FetchRefused
+	// FetchWarmMiss is FetchMiss from a node that holds the whole partition, proved.
+	FetchWarmMiss
+	// FetchRestoring means that the peer cannot tell yet whether its snapshot has the key.
+	FetchRestoring
+	// FetchDeclined is FetchRefused from an admission server, for a cause that
+	// another server may not share.
+	FetchDeclined
 )
 
 // Fetch asks for one key on behalf of a fill. Each Fetch gets one FetchReply,
