@@ -88,7 +88,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	leaveSignals := make(chan os.Signal, 1)
 	signal.Notify(leaveSignals, syscall.SIGUSR1)
 	group, groupContext := errgroup.WithContext(ctx)
-	context.AfterFunc(groupContext, node.Drain)
+	context.AfterFunc(groupContext, func() { process.Loop.Do(node.BeginDrain) })
 	group.Go(func() error { return process.Serve(processContext, node, node.CheckReady) })
 	group.Go(func() error {
 		defer stopProcess(nil)

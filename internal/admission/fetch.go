@@ -82,8 +82,12 @@ func (s *Server) recordDemand(fetch *wire.Fetch) int {
 // findRefusal returns the cause, if any, that refuses fetch whatever its demand.
 func (s *Server) findRefusal(conn rpc.Conn, fetch *wire.Fetch) (refusal, bool) {
 	switch {
+	case s.isDraining:
+		return refusalDraining, true
 	case !s.isOriginAvailable():
 		return refusalOriginUnavailable, true
+	case s.permits.activeCount == 0 && s.session.hasActivePeer:
+		return refusalNoPermits, true
 	case s.session.logID != 0 && fetch.Required.LogID != s.session.logID:
 		return refusalOffset, true
 	case fetch.Timeout <= 0:
@@ -101,7 +105,9 @@ func (s *Server) findRefusal(conn rpc.Conn, fetch *wire.Fetch) (refusal, bool) {
 // in flow starts by startBy.
 func (s *Server) canStartInTime(flow *queueNode, aheadCount int, startBy clock.Instant) bool {
 	class, maxSpan := flow.getClass(), maxTimeout
-	if class.leaseCount > 0 && s.env.Now().Sub(class.backloggedSince) > overloadInterval {
+	// The backlog of an origin restart is a burst, which takes up to a window to clear.
+	backloggedSince := max(class.backloggedSince, s.suspension.endedAt.Add(window))
+	if class.leaseCount > 0 && !s.isSuspended() && s.env.Now().Sub(backloggedSince) > overloadInterval {
 		maxSpan = overloadQueueSpan
 	}
 	capacity := s.permits.estimateCapacity(startBy, maxSpan)

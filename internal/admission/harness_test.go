@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/rpc/rpctest"
 	"example.com/lodestar/internal/wire"
@@ -180,7 +181,7 @@ func (c *testClient) handleReply(message wire.Message) {
 	answered.reply, answered.repliedAt = *reply, f.world.GetElapsed()
 	answered.reply.Value = nil
 	switch evidence := reply.Evidence; {
-	case reply.Status == wire.FetchRefused && reply.RetryAfter > 0 && reply.Reason != "":
+	case (reply.Status == wire.FetchRefused || reply.Status == wire.FetchDeclined) && reply.RetryAfter > 0 && reply.Reason != "":
 	case reply.Status != wire.FetchHit || !reply.IsFromOrigin || !slices.Equal(reply.Value, f.getValue(string(answered.Key))):
 		f.tb.Fatalf("reply for %q = %+v, expected its value or a refusal", answered.Key, answered.reply)
 	case evidence.LogID != answered.Required.LogID || evidence.AsOf < answered.Required.Index:
@@ -213,13 +214,18 @@ func (c *testClient) offerUniqueKeys(rate float64, duration time.Duration, famil
 }
 
 type testFleet struct {
-	tb        testing.TB
-	world     *rpctest.World
-	budget    int
-	kind      originKind
-	origin    *rpctest.Process
-	processes [testServerCount]*rpctest.Process
-	servers   [testServerCount]*Server
+	tb    testing.TB
+	world *rpctest.World
+	// budget is the configured one, and budgetInForce follows changes at run time.
+	budget, budgetInForce int
+	kind                  originKind
+	origin                *rpctest.Process
+	processes             [testServerCount]*rpctest.Process
+	servers               [testServerCount]*Server
+
+	// originServer and originSettings belong to originProduction.
+	originServer   *origin.Server
+	originSettings []byte
 
 	head          keyspace.Index
 	originRefusal string
@@ -232,10 +238,10 @@ type testFleet struct {
 	clientCount int
 }
 
-// newTestFleet starts the processes, and checks the budget when the test ends.
+// newTestFleet starts the processes.
 func newTestFleet(tb testing.TB, kind originKind, seed uint64, budget int) *testFleet {
 	f := &testFleet{
-		tb: tb, world: rpctest.NewWorld(seed), budget: budget, kind: kind,
+		tb: tb, world: rpctest.NewWorld(seed), budget: budget, budgetInForce: budget, kind: kind,
 		getLatency: func() time.Duration { return time.Millisecond },
 		getValue:   func(key string) []byte { return []byte(key) },
 	}
@@ -243,11 +249,6 @@ func newTestFleet(tb testing.TB, kind originKind, seed uint64, budget int) *test
 	for index := range testServerCount {
 		f.startServer(index)
 	}
-	tb.Cleanup(func() {
-		if peak := f.getPeakReadCount(time.Second); peak > budget {
-			tb.Errorf("origin got %d reads in one second, expected at most %d", peak, budget)
-		}
-	})
 	return f
 }
 
@@ -299,6 +300,14 @@ func (f *testFleet) startClient(region string) *testClient {
 
 func (f *testFleet) recordRead(key string) {
 	f.readTimes, f.readKeys = append(f.readTimes, f.world.GetElapsed()), append(f.readKeys, key)
+	f.checkLastSecond()
+}
+
+// checkLastSecond checks the reads of the second that ends now, both ends included.
+func (f *testFleet) checkLastSecond() {
+	if readCount := len(f.listRecentReads(time.Second + 1)); readCount > f.budgetInForce {
+		f.tb.Fatalf("origin got %d reads in the second before %v, expected at most %d", readCount, f.world.GetElapsed(), f.budgetInForce)
+	}
 }
 
 // getPeakReadCount returns the most reads in any interval of this length, both ends included.

@@ -45,7 +45,7 @@ func (f *testFleet) startProductionOrigin() {
 	f.world.Start(logAddress).Listen(idleLog{})
 	backend := &readOnlyBackend{fleet: f}
 	server, err := origin.NewServer(f.origin, backend, origin.Options{
-		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend,
+		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend, Settings: backend,
 		OnFatal: func(cause error) { f.tb.Fatal(cause) }, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	if err != nil {
@@ -53,6 +53,7 @@ func (f *testFleet) startProductionOrigin() {
 	}
 	f.origin.GetWorkDuration = func() time.Duration { return f.getLatency() }
 	f.origin.Listen(server)
+	f.originServer = server
 }
 
 // idleLog is a log leader whose head never moves.
@@ -83,6 +84,18 @@ func (*readOnlyBackend) TrimOutbox(keyspace.Index) error { return nil }
 
 func (b *readOnlyBackend) ReadRow(key []byte) (origin.Row, error) {
 	return origin.Row{Kind: keyspace.KindValue, Version: keyspace.Version(len(b.fleet.readTimes)), Value: b.fleet.getValue(string(key))}, nil
+}
+
+func (b *readOnlyBackend) LoadSettings() ([]byte, error) { return b.fleet.originSettings, nil }
+
+func (b *readOnlyBackend) SaveSettings(encoded []byte) error {
+	b.fleet.originSettings = encoded
+	return nil
+}
+
+func (b *readOnlyBackend) SetBudget(_ clock.Instant, budget int) {
+	b.fleet.budgetInForce = budget
+	b.fleet.checkLastSecond()
 }
 
 func (b *readOnlyBackend) RecordRead(_ clock.Instant, isShareHeld bool) bool {

@@ -23,9 +23,13 @@ const (
 type share struct {
 	index       uint16
 	permitCount int
-	freeCount   int
-	// isActive is true once the window after the grant has passed.
-	isActive, isRevoked bool
+	// surplusCount is the number of permits above permitCount that still exist
+	// after a lowering. Each is removed when it becomes free.
+	surplusCount int
+	// waitingCount is the number of permits in the window after their grant.
+	waitingCount int
+	freeCount    int
+	isRevoked    bool
 }
 
 // cooldown holds permits that become usable at one instant.
@@ -33,6 +37,7 @@ type cooldown struct {
 	share    *share
 	count    int
 	usableAt clock.Instant
+	isGrant  bool
 }
 
 // permitPool enforces I6. Each permit is free, in flight or in a cooldown. Only
@@ -41,7 +46,7 @@ type cooldown struct {
 type permitPool struct {
 	shares    []*share   // indexed by share; nil if not held
 	cooldowns []cooldown // ordered by usableAt
-	// The counts are permits: of held shares, of active shares, and free.
+	// The counts are permits: held, past their first window, and free.
 	heldCount, activeCount, freeCount int
 	// shareCursor is where the search for a free permit starts.
 	shareCursor int
@@ -64,22 +69,62 @@ func (p *permitPool) setShares(now clock.Instant, states []wire.Share) {
 	}
 	p.cooldowns = slices.DeleteFunc(p.cooldowns, func(c cooldown) bool { return c.share.isRevoked })
 	for index, state := range states {
-		if state.IsHeld && shares[index] == nil && state.PermitCount > 0 {
-			shares[index] = &share{index: uint16(index), permitCount: state.PermitCount}
-			p.heldCount += state.PermitCount
-			p.cooldowns = append(p.cooldowns, cooldown{share: shares[index], count: state.PermitCount, usableAt: now.Add(window)})
+		if state.IsHeld && shares[index] == nil {
+			shares[index] = &share{index: uint16(index)}
+		}
+		if state.IsHeld {
+			p.resizeShare(now, shares[index], state.PermitCount)
 		}
 	}
 	p.shares, p.shareCursor = shares, 0
+	p.countPermits()
+}
+
+// resizeShare never removes a permit that is in flight, because a later raise
+// would replace it while its read can still arrive (I6).
+func (p *permitPool) resizeShare(now clock.Instant, held *share, permitCount int) {
+	held.surplusCount += held.permitCount - permitCount
+	held.permitCount = permitCount
+	if addedCount := -held.surplusCount; addedCount > 0 {
+		held.surplusCount = 0
+		held.waitingCount += addedCount
+		p.cooldowns = append(p.cooldowns, cooldown{share: held, isGrant: true, count: addedCount, usableAt: now.Add(window)})
+	}
+	p.addFreePermits(held, 0)
+}
+
+// addFreePermits frees count permits of held, and removes its surplus from the free ones.
+func (p *permitPool) addFreePermits(held *share, count int) {
+	removedCount := min(held.surplusCount, held.freeCount+count)
+	held.surplusCount -= removedCount
+	held.freeCount += count - removedCount
+	p.freeCount += count - removedCount
 }
 
 func (p *permitPool) revokeShare(held *share) {
 	held.isRevoked = true
-	p.heldCount -= held.permitCount
 	p.freeCount -= held.freeCount
-	if held.isActive {
-		p.activeCount -= held.permitCount
+}
+
+// countPermits updates heldCount and activeCount.
+func (p *permitPool) countPermits() {
+	p.heldCount, p.activeCount = 0, 0
+	for _, held := range p.shares {
+		if held != nil {
+			p.heldCount += held.permitCount
+			p.activeCount += min(held.permitCount, held.permitCount+held.surplusCount-held.waitingCount)
+		}
 	}
+}
+
+// getHeldShares returns a bit for each held share.
+func (p *permitPool) getHeldShares() (mask uint64) {
+	for index, held := range p.shares {
+		if held != nil {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }
 
 // advanceTime frees the permits whose cooldown has ended and refills the tokens.
@@ -93,11 +138,10 @@ func (p *permitPool) advanceTime(now clock.Instant) {
 	for len(p.cooldowns) > 0 && p.cooldowns[0].usableAt <= now {
 		ended := p.cooldowns[0]
 		p.cooldowns = p.cooldowns[1:]
-		ended.share.freeCount += ended.count
-		p.freeCount += ended.count
-		if !ended.share.isActive {
-			ended.share.isActive = true
-			p.activeCount += ended.count
+		p.addFreePermits(ended.share, ended.count)
+		if ended.isGrant {
+			ended.share.waitingCount -= ended.count
+			p.countPermits()
 			p.tokens += max(minBurst, burstFraction*float64(ended.count))
 		}
 	}

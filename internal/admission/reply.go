@@ -14,7 +14,7 @@ const (
 	maxUnsentBytes      = 20 << 20
 )
 
-// refusal is a cause of FetchRefused.
+// refusal is a cause of FetchRefused or FetchDeclined.
 type refusal int
 
 const (
@@ -26,6 +26,7 @@ const (
 	refusalOffset
 	refusalSlowConnection
 	refusalInvalid
+	refusalDraining
 	refusalCount
 )
 
@@ -42,6 +43,7 @@ var refusals = [refusalCount]struct {
 	refusalOffset:            {"offset", "origin is behind the required offset or on another log", 500 * time.Millisecond},
 	refusalSlowConnection:    {"slow_connection", "too many replies to this node are unsent", 200 * time.Millisecond},
 	refusalInvalid:           {"invalid", "fetch mode is not FetchOrigin, or the key exceeds the size limit", time.Second},
+	refusalDraining:          {"draining", "admission server is shutting down", 500 * time.Millisecond},
 }
 
 // sendResult answers a Fetch with a result. Its age counts from the sending of
@@ -74,6 +76,9 @@ func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail str
 	s.reply = wire.FetchReply{
 		ID: id, Status: wire.FetchRefused, Reason: refusals[cause].reason,
 		RetryAfter: meanDelay/2 + time.Duration(s.env.Random().Int64N(int64(meanDelay))),
+	}
+	if cause == refusalDraining || cause == refusalNoPermits || cause == refusalOriginUnavailable {
+		s.reply.Status = wire.FetchDeclined
 	}
 	if detail != "" {
 		s.reply.Reason += ": " + detail

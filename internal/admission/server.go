@@ -65,6 +65,7 @@ type Server struct {
 
 	origin        *rpc.Link
 	session       session
+	suspension    suspension
 	permits       permitPool
 	reads         map[uint64]*fillLease // the leases in flight, by OriginRead.ID
 	lastReadID    uint64
@@ -76,7 +77,8 @@ type Server struct {
 	results resultCache
 	excess  excessDemand
 
-	wakeupAt clock.Instant
+	isDraining bool
+	wakeupAt   clock.Instant
 	// reply is reused for every reply, which Send encodes before it returns.
 	reply wire.FetchReply
 }
@@ -91,12 +93,13 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 	}
 	s := &Server{
 		env: env, options: options, metrics: newMetrics(options.Registerer),
-		reads:    map[uint64]*fillLease{},
-		leases:   leaseTable{byKey: map[string]*fillLease{}},
-		queue:    newQueue(options.FamilyWeights),
-		demand:   new(demandSketch),
-		results:  resultCache{byKey: map[string]*result{}},
-		wakeupAt: noWakeup,
+		reads:      map[uint64]*fillLease{},
+		leases:     leaseTable{byKey: map[string]*fillLease{}},
+		queue:      newQueue(options.FamilyWeights),
+		demand:     new(demandSketch),
+		results:    resultCache{byKey: map[string]*result{}},
+		wakeupAt:   noWakeup,
+		suspension: suspension{endedAt: clock.Never},
 	}
 	s.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{
 		OnConnect: s.sendShareQuery, OnMessage: s.handleOriginMessage, OnDisconnect: s.handleOriginDisconnect,
@@ -111,6 +114,8 @@ func (s *Server) CheckReady() error {
 	switch {
 	case !s.isOriginAvailable():
 		return fmt.Errorf("origin %v is unavailable", s.options.Origin)
+	case s.isSuspended():
+		return fmt.Errorf("origin %v is restarting", s.options.Origin)
 	case s.permits.heldCount == 0:
 		return errors.New("origin has granted this server no share")
 	case s.permits.activeCount == 0:
@@ -172,9 +177,9 @@ func (s *Server) expireWaiters() {
 		case expired.lease.share != nil:
 			s.refuseWaiter(expired, refusalTimeout, "")
 		case len(expired.lease.waiters) > 1:
-			s.refuseWaiter(expired, refusalOverBudget, "")
+			s.refuseWaiter(expired, s.getExpiryCause(), "")
 		default:
-			s.refuseLease(expired.lease, refusalOverBudget, "")
+			s.refuseLease(expired.lease, s.getExpiryCause(), "")
 		}
 	}
 }

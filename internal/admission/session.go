@@ -27,28 +27,39 @@ type session struct {
 	// logID is the origin's log, or 0 before the first result.
 	logID            keyspace.LogID
 	stalledTickCount int
+	hasActivePeer    bool
 }
 
 func (s *Server) isOriginAvailable() bool {
-	return s.session.epoch > 0 && s.session.stalledTickCount < maxStalledTickCount
+	return s.isSuspended() || s.session.epoch > 0 && s.session.stalledTickCount < maxStalledTickCount
 }
 
 func (s *Server) maintainSession() {
 	if s.session.stalledTickCount++; s.origin.GetState() != rpc.LinkStalled {
 		s.session.stalledTickCount = 0
 	}
+	s.expireSuspension()
 	s.sendShareQuery()
 }
 
 func (s *Server) sendShareQuery() {
-	s.origin.Send(&wire.ShareQuery{ServerIndex: s.options.ServerIndex, ServerCount: s.options.ServerCount, Epoch: s.session.epoch})
+	s.origin.Send(&wire.ShareQuery{
+		ServerIndex: s.options.ServerIndex, ServerCount: s.options.ServerCount, Epoch: s.session.epoch,
+		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(),
+	})
 }
 
 func (s *Server) handleOriginMessage(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.ShareState:
+		if s.isSuspended() && s.session.epoch == 0 {
+			s.resumeShares(message.Shares)
+		}
 		s.permits.setShares(s.env.Now(), message.Shares)
-		s.session.epoch = message.Epoch
+		s.session.epoch, s.session.hasActivePeer = message.Epoch, message.HasActivePeer
+		if message.SuspendedRunID != 0 {
+			s.suspendSession(message.SuspendedRunID)
+		}
 		s.sendShareQuery()
 		s.options.Logger.Info("shares changed", "permits", s.permits.heldCount)
 	case *wire.OriginReadReply:
@@ -57,16 +68,25 @@ func (s *Server) handleOriginMessage(message wire.Message) {
 	s.dispatchReads()
 }
 
-// handleOriginDisconnect refuses every waiter: the next session has no usable
-// permit for a window.
 func (s *Server) handleOriginDisconnect() {
-	s.options.Logger.Warn("origin session ended", "origin", s.options.Origin)
+	s.options.Logger.Warn("origin session ended", "origin", s.options.Origin, "is_suspended", s.isSuspended())
 	s.session = session{}
-	s.permits.setShares(s.env.Now(), nil)
 	for _, id := range slices.Sorted(maps.Keys(s.reads)) {
-		s.refuseLease(s.reads[id], refusalOriginUnavailable, "")
+		if lease := s.reads[id]; s.isSuspended() {
+			s.keepUnansweredRead(lease)
+		} else {
+			s.refuseLease(lease, refusalOriginUnavailable, "")
+		}
 	}
 	clear(s.reads)
+	if !s.isSuspended() {
+		s.dropShares()
+	}
+}
+
+// dropShares refuses every queued waiter: the next grant has no usable permit for a window.
+func (s *Server) dropShares() {
+	s.permits.setShares(s.env.Now(), nil)
 	for s.queue.root.leaseCount > 0 {
 		s.refuseLease(s.queue.getNextLease(), refusalOriginUnavailable, "")
 	}
@@ -76,7 +96,7 @@ func (s *Server) handleOriginDisconnect() {
 func (s *Server) dispatchReads() {
 	now := s.env.Now()
 	s.permits.advanceTime(now)
-	for s.queue.root.leaseCount > 0 {
+	for s.queue.root.leaseCount > 0 && !s.isSuspended() {
 		reserve := 0
 		if s.queue.normal.leaseCount == 0 {
 			reserve = s.permits.getReserve()
@@ -102,7 +122,7 @@ func (s *Server) sendRead(lease *fillLease) {
 	lease.share, lease.sentAt = s.permits.takePermit(), s.env.Now()
 	s.lastReadID++
 	s.reads[s.lastReadID] = lease
-	// A held share implies a connected link.
+	// A held share implies a connected link, unless the session is suspended.
 	s.origin.Send(&wire.OriginRead{ID: s.lastReadID, Share: lease.share.index, Key: []byte(lease.key)})
 	s.metrics.originReads.Inc()
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/rpc"
@@ -47,6 +48,7 @@ type Node struct {
 	isStarted       bool
 	earlyRequests   []*service.Request
 	isDraining      bool
+	drainStartedAt  clock.Instant
 	isTickScheduled bool
 	filterBytes     int64
 	lookupBuffer    []byte
@@ -86,14 +88,6 @@ func New(env rpc.Env, options Options) (*Node, error) {
 		n.sampleWarmUp()
 	})
 	return n, nil
-}
-
-// Drain makes the node report that it is not ready, so that clients move away.
-func (n *Node) Drain() {
-	n.env.Do(func() {
-		n.isDraining = true
-		n.updateReadiness()
-	})
 }
 
 // Close releases the store. The node's turns and its readers must have stopped.

@@ -47,6 +47,11 @@ type Replica struct {
 	announcedHead     keyspace.Index
 	announcedMapEpoch uint64
 
+	isDraining     bool
+	drainStartedAt clock.Instant
+	// successorRank is the peer to which a draining leader last handed over, or -1.
+	successorRank int
+
 	recovery   recovery
 	election   election
 	leadership leadership
@@ -106,6 +111,8 @@ func (r *Replica) Close() error { return r.storage.writer.closeFile() }
 // CheckReady returns nil if the replica is a caught-up voter with a leader.
 func (r *Replica) CheckReady() error {
 	switch {
+	case r.isDraining:
+		return errors.New("the replica is shutting down")
 	case r.storage.logID == 0:
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case r.node == nil:
@@ -206,7 +213,9 @@ func (r *Replica) handleTick() {
 func (r *Replica) performMaintenance() {
 	r.broadcastStatus()
 	r.delivery.request()
-	if r.isServingLeader() {
+	if r.isServingLeader() && r.isDraining {
+		r.handOverLeadership()
+	} else if r.isServingLeader() {
 		r.tickController()
 		r.repairMembership()
 		r.transferLeadership()

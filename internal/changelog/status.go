@@ -8,7 +8,7 @@ import (
 
 // GetStatus implements status.Reporter.
 func (r *Replica) GetStatus(needsPlacement bool) status.Process {
-	process := status.NewProcess(status.RoleLog, r.CheckReady(), false)
+	process := status.NewProcess(status.RoleLog, r.CheckReady(), r.isDraining)
 	process.Log = &status.Log{
 		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(),
 		Term: r.storage.term, Head: uint64(r.storage.applied.head), TrimPoint: uint64(r.storage.base.head),

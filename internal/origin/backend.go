@@ -32,6 +32,8 @@ type Auditor interface {
 	// RecordRead counts one read and reports whether it may proceed. A read whose
 	// session does not hold its share never may.
 	RecordRead(now clock.Instant, isShareHeld bool) bool
+	// SetBudget sets the limit of every sliding second that ends at or after now.
+	SetBudget(now clock.Instant, budget int)
 }
 
 // Write is one set or delete.

@@ -26,7 +26,8 @@ const tickInterval = 100 * time.Millisecond
 type Options struct {
 	// Logs lists every log replica.
 	Logs []rpc.Address
-	// Budget is the number of read permits.
+	// Budget is the number of read permits. A value from SetBudget overrides it,
+	// also after a restart, until a run starts with a different Budget.
 	Budget int
 	// Latency is the least time from a read's arrival to its reply. A random
 	// SlowShare of the reads use SlowLatency instead.
@@ -36,7 +37,8 @@ type Options struct {
 	// it too, as an inline limit of 0 does for all other nodes.
 	IsInvalidationOnly bool
 
-	Auditor Auditor
+	Auditor  Auditor
+	Settings SettingsStore
 	// OnFatal is called at most once, in a turn, with an error after which the
 	// server refuses every request.
 	OnFatal    func(error)
@@ -49,14 +51,12 @@ func (o *Options) Validate() error {
 	switch {
 	case len(o.Logs) == 0:
 		return errors.New("no log replica is listed, expected at least 1")
-	case o.Budget < 1:
-		return fmt.Errorf("budget is %d, expected at least 1", o.Budget)
 	case o.Latency < 0 || o.SlowLatency < 0:
 		return fmt.Errorf("latency is %v and slow latency is %v, expected at least 0", o.Latency, o.SlowLatency)
 	case !(o.SlowShare >= 0 && o.SlowShare <= 1):
 		return fmt.Errorf("slow share is %v, expected 0 to 1", o.SlowShare)
 	default:
-		return nil
+		return CheckBudget(o.Budget)
 	}
 }
 
@@ -72,6 +72,8 @@ type Server struct {
 	writer    *writer
 	reader    *reader
 	shares    *shareTable
+	budget    budgetState
+	drain     drain
 }
 
 // NewServer loads the outbox of backend, which blocks, and starts connecting to
@@ -85,9 +87,12 @@ func NewServer(env rpc.Env, backend Backend, options Options) (*Server, error) {
 		return nil, fmt.Errorf("load the outbox: %w", err)
 	}
 	s := &Server{env: env, backend: backend, options: options, metrics: newMetrics(options.Registerer)}
+	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
+	if s.shares.resumableRunID, err = s.startRun(); err != nil {
+		return nil, fmt.Errorf("update the origin's settings: %w", err)
+	}
 	s.writer = newWriter(s)
 	s.reader = &reader{server: s}
-	s.shares = newShareTable(options.Budget, options.Logger, s.metrics)
 	s.publisher = newPublisher(s, outbox)
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
@@ -132,6 +137,7 @@ func (s *Server) handleTick() {
 	s.writer.handleTick()
 	s.reader.replyToWaitingReads()
 	s.shares.handleTick()
+	s.advanceLowering()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))
 	s.metrics.sequencedIndex.Set(float64(s.publisher.sequenced))
 }

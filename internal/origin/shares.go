@@ -9,13 +9,18 @@ import (
 )
 
 const (
-	// maxShareCount divides evenly among 1, 2, 3, 4 or 6 admission servers.
-	maxShareCount = 12
+	// shareCount divides evenly among 1, 2, 3, 4 or 6 admission servers.
+	shareCount = 12
 	// liveTickCount is the silence below which a session shows that the origin
 	// itself is reachable.
 	liveTickCount = 3
 	// takeoverTickCount is the silence after which a session is closed.
 	takeoverTickCount = 7
+	// resumeTickCount is how long after the first resumption the other shares wait
+	// for their holders or their home servers.
+	resumeTickCount = 5
+	// activeTickCount is the age from which a session's first permits are usable.
+	activeTickCount = 11
 )
 
 // session is the connection of one admission server.
@@ -23,16 +28,25 @@ type session struct {
 	conn                      rpc.Conn
 	serverIndex, serverCount  int
 	sentEpoch, confirmedEpoch uint64
-	silentTickCount           int
-	needsState                bool
+	// resizeEpoch is the epoch of the first state with the current permit counts.
+	resizeEpoch                   uint64
+	silentTickCount, ageTickCount int
+	needsState                    bool
 }
+
+func (s *session) isHomeOf(shareIndex int) bool { return shareIndex%s.serverCount == s.serverIndex }
 
 type share struct {
 	permitCount int
-	holder      *session
+	// hasHadPermits outlives a lowering, since reads of the earlier permits may still arrive.
+	hasHadPermits bool
+	holder        *session
 	// recallEpoch, if not 0, is the epoch of the state that asked the holder to
 	// stop using the share.
 	recallEpoch uint64
+	// wasGranted is set once any session of this run has held the share.
+	// isResumed is set until the holder has been told.
+	wasGranted, isResumed bool
 }
 
 // shareTable assigns shares to sessions by the protocol of wire.ShareQuery. A
@@ -43,21 +57,65 @@ type shareTable struct {
 	sessions []*session // oldest first
 	logger   *slog.Logger
 	metrics  *metrics
+
+	// resumableRunID is the previous run, or 0. suspendedRunID is this one, once
+	// it has suspended its sessions.
+	resumableRunID, suspendedRunID uint64
+	// resumeTicksLeft is positive while more holders are expected to resume.
+	resumeTicksLeft int
 }
 
-func newShareTable(budget int, logger *slog.Logger, metrics *metrics) *shareTable {
-	shares := make([]share, min(budget, maxShareCount))
+// resizeShares divides budget among the shares, and tells every session.
+func (t *shareTable) resizeShares(budget int) {
+	shares := t.shares
 	for index := range shares {
 		shares[index].permitCount = budget / len(shares)
 		if index < budget%len(shares) {
 			shares[index].permitCount++
 		}
+		shares[index].hasHadPermits = shares[index].hasHadPermits || shares[index].permitCount > 0
 	}
-	return &shareTable{shares: shares, logger: logger, metrics: metrics}
+	for _, s := range t.sessions {
+		t.sendState(s)
+		s.resizeEpoch = s.sentEpoch
+	}
+}
+
+// isResizeConfirmed reports whether every read that is still to be decoded uses
+// the current permit counts.
+func (t *shareTable) isResizeConfirmed() bool {
+	return !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.confirmedEpoch < s.resizeEpoch })
+}
+
+// suspendSessions stops all reads, and fixes the holders for the rest of the run.
+func (t *shareTable) suspendSessions(runID uint64) {
+	t.suspendedRunID = runID
+	for _, s := range t.sessions {
+		t.sendState(s)
+	}
+}
+
+// isIdle reports whether every session has confirmed its state and has no unsent reply.
+func (t *shareTable) isIdle() bool {
+	return !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.confirmedEpoch < s.sentEpoch || s.conn.GetBufferedBytes() > 0 })
+}
+
+// resumeShares returns to a new session the shares that the previous run
+// suspended, unless another session has held them since.
+func (t *shareTable) resumeShares(holder *session, query *wire.ShareQuery) {
+	if query.SuspendedRunID == 0 || query.SuspendedRunID != t.resumableRunID {
+		return
+	}
+	for index := range t.shares {
+		if current := &t.shares[index]; query.SuspendedShares&(1<<index) != 0 && !current.wasGranted {
+			current.holder, current.wasGranted, current.isResumed = holder, true, true
+			holder.ageTickCount, t.resumeTicksLeft = activeTickCount, resumeTickCount
+		}
+	}
 }
 
 func (t *shareTable) isHeld(conn rpc.Conn, shareIndex int) bool {
-	return shareIndex < len(t.shares) && t.shares[shareIndex].holder != nil && t.shares[shareIndex].holder.conn == conn
+	return shareIndex < len(t.shares) && t.shares[shareIndex].hasHadPermits && t.shares[shareIndex].holder != nil && t.shares[shareIndex].holder.conn == conn
 }
 
 func (t *shareTable) findSession(conn rpc.Conn) int {
@@ -67,12 +125,16 @@ func (t *shareTable) findSession(conn rpc.Conn) int {
 func (t *shareTable) handleQuery(conn rpc.Conn, query *wire.ShareQuery) {
 	index := t.findSession(conn)
 	if index < 0 {
+		if t.suspendedRunID != 0 {
+			return
+		}
 		if query.ServerIndex < 0 || query.ServerIndex >= query.ServerCount {
 			t.logger.Warn("closed a session with an invalid server index", "index", query.ServerIndex, "count", query.ServerCount)
 			conn.Close()
 			return
 		}
 		t.sessions = append(t.sessions, &session{conn: conn, serverIndex: query.ServerIndex, serverCount: query.ServerCount, needsState: true})
+		t.resumeShares(t.sessions[len(t.sessions)-1], query)
 	} else if sender := t.sessions[index]; query.Epoch == sender.sentEpoch {
 		// A session that does not confirm the last state counts as silent, so a
 		// recall cannot stay pending.
@@ -96,11 +158,13 @@ func (t *shareTable) removeSession(conn rpc.Conn) {
 }
 
 func (t *shareTable) handleTick() {
+	t.resumeTicksLeft = max(t.resumeTicksLeft-1, 0)
 	// If every session is silent, none could use the shares of another.
 	if !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.silentTickCount < liveTickCount }) {
 		return
 	}
 	for _, s := range slices.Clone(t.sessions) {
+		s.ageTickCount++
 		if s.silentTickCount++; s.silentTickCount >= takeoverTickCount {
 			t.logger.Warn("closed the session of a silent admission server", "index", s.serverIndex)
 			t.metrics.takeovers.Inc()
@@ -112,7 +176,7 @@ func (t *shareTable) handleTick() {
 
 func (t *shareTable) assignShares() {
 	t.metrics.sessions.Set(float64(len(t.sessions)))
-	if len(t.sessions) == 0 {
+	if len(t.sessions) == 0 || t.suspendedRunID != 0 {
 		return
 	}
 	for index := range t.shares {
@@ -121,8 +185,9 @@ func (t *shareTable) assignShares() {
 			current.holder, current.recallEpoch = nil, 0
 		}
 		switch target := t.chooseHolder(index); {
+		case !current.wasGranted && t.resumeTicksLeft > 0 && !target.isHomeOf(index):
 		case current.holder == nil:
-			current.holder, target.needsState = target, true
+			current.holder, current.wasGranted, target.needsState = target, true, true
 		case current.holder != target && current.recallEpoch == 0:
 			current.recallEpoch, current.holder.needsState = current.holder.sentEpoch+1, true
 		}
@@ -139,7 +204,7 @@ func (t *shareTable) assignShares() {
 // because each move costs a window.
 func (t *shareTable) chooseHolder(shareIndex int) *session {
 	for _, s := range t.sessions {
-		if shareIndex%s.serverCount == s.serverIndex {
+		if s.isHomeOf(shareIndex) {
 			return s
 		}
 	}
@@ -150,22 +215,28 @@ func (t *shareTable) chooseHolder(shareIndex int) *session {
 }
 
 func (t *shareTable) countShares(holder *session) int {
-	shareCount := 0
+	heldCount := 0
 	for _, current := range t.shares {
 		if current.holder == holder {
-			shareCount++
+			heldCount++
 		}
 	}
-	return shareCount
+	return heldCount
 }
 
 func (t *shareTable) sendState(receiver *session) {
 	receiver.sentEpoch++
 	receiver.needsState = false
-	state := &wire.ShareState{Epoch: receiver.sentEpoch}
-	for _, current := range t.shares {
+	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID}
+	for index := range t.shares {
+		current := &t.shares[index]
 		isHeld := current.holder == receiver && current.recallEpoch == 0
-		state.Shares = append(state.Shares, wire.Share{PermitCount: current.permitCount, IsHeld: isHeld})
+		state.Shares = append(state.Shares, wire.Share{PermitCount: current.permitCount, IsHeld: isHeld, IsResumed: isHeld && current.isResumed})
+		if current.holder == receiver {
+			current.isResumed = false
+		} else if current.holder != nil && current.recallEpoch == 0 && current.permitCount > 0 && current.holder.ageTickCount >= activeTickCount {
+			state.HasActivePeer = true
+		}
 	}
 	receiver.conn.Send(state)
 }

@@ -4,9 +4,10 @@ import "example.com/lodestar/internal/status"
 
 // GetStatus implements status.Reporter. It omits the counts of reads, which are the auditor's.
 func (s *Server) GetStatus(bool) status.Process {
-	process := status.NewProcess(status.RoleOrigin, s.CheckReady(), false)
+	process := status.NewProcess(status.RoleOrigin, s.CheckReady(), s.drain.isStarted)
 	process.Origin = &status.Origin{
-		Budget: s.options.Budget, CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
+		Budget: s.options.Budget, TargetBudget: s.budget.settings.budget, ConfiguredBudget: s.budget.settings.configuredBudget,
+		CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
 	}
 	return process
 }

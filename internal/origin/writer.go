@@ -81,7 +81,7 @@ func (w *writer) handleWrite(conn rpc.Conn, request *wire.Write) {
 }
 
 func (w *writer) checkWrite(request *wire.Write) error {
-	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)), w.server.CheckReady()); err != nil {
+	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)), w.server.checkWritable()); err != nil {
 		return err
 	}
 	if w.server.publisher.isLeaderless() {

@@ -94,14 +94,14 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 
 // HandleHeartbeat records a node's heartbeat. It does not retain heartbeat.
 func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbeat) {
-	node := Node{Member: heartbeat.Member, IsAlive: true}
+	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
 	if m != nil && m.Region != node.Region {
 		c.removeMember(m)
 		m = nil
 	}
 	if m == nil {
-		if node.Name == "" || node.Region == "" || len(c.members) >= int(NoNode) {
+		if heartbeat.IsStopping || node.Name == "" || node.Region == "" || len(c.members) >= int(NoNode) {
 			return
 		}
 		m, c.hasChanges = c.addMember(node, now), true
@@ -112,7 +112,7 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 	}
 	m.heartbeatAt = now
 	for _, partition := range heartbeat.WarmPartitions {
-		if region := m.region; int(partition) < len(region.successors) && region.successors[partition] == m && !m.isLeaving {
+		if region := m.region; int(partition) < len(region.successors) && region.successors[partition] == m && !m.isLeaving && m.IsAlive {
 			region.setOwner(partition, m)
 			region.needsRebalance, c.hasChanges = true, true
 		}

@@ -153,13 +153,16 @@ type Admission struct {
 
 // Origin is the status of the origin.
 type Origin struct {
-	// Budget is the limit in force, in key reads per second.
-	Budget          int    `json:"budget"`
-	ReadsLastSecond int64  `json:"reads_last_second"`
-	ReadsTotal      int64  `json:"reads_total"`
-	RejectedTotal   int64  `json:"rejected_total"`
-	CommittedIndex  uint64 `json:"committed_index"`
-	SequencedIndex  uint64 `json:"sequenced_index"`
+	// Budget is the limit in force, in key reads per second. TargetBudget is lower
+	// while a lowering is pending. ConfiguredBudget is the one that it may override.
+	Budget           int    `json:"budget"`
+	TargetBudget     int    `json:"target_budget"`
+	ConfiguredBudget int    `json:"configured_budget"`
+	ReadsLastSecond  int64  `json:"reads_last_second"`
+	ReadsTotal       int64  `json:"reads_total"`
+	RejectedTotal    int64  `json:"rejected_total"`
+	CommittedIndex   uint64 `json:"committed_index"`
+	SequencedIndex   uint64 `json:"sequenced_index"`
 }
 
 // ReadMetric returns the value of a counter or a gauge.

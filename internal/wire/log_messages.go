@@ -173,6 +173,8 @@ type Heartbeat struct {
 	WarmPartitions []keyspace.Partition
 	// IsLeaving asks the controller to move the node's partitions to other nodes.
 	IsLeaving bool
+	// IsStopping asks the controller to list the node as dead at once.
+	IsStopping bool
 }
 
 // Type implements Message.
@@ -184,6 +186,7 @@ func (m *Heartbeat) Code(c *Codec) {
 	Int(c, &m.MapEpoch)
 	Slice(c, &m.WarmPartitions, Int)
 	Bool(c, &m.IsLeaving)
+	Bool(c, &m.IsStopping)
 }
 
 // Placement carries a placement map.

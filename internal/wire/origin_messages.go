@@ -112,6 +112,8 @@ const ShareQueryInterval = 100 * time.Millisecond
 //   - To return a share to its home server, the origin sends its holder a
 //     ShareState without it, and grants it when a ShareQuery confirms that
 //     state's Epoch. Both sessions stay open.
+//   - An origin that shuts down suspends its sessions, and moves no share after
+//     that. Its next run lets each holder resume its shares.
 type ShareQuery struct {
 	// ServerIndex is the sender's index among ServerCount admission servers.
 	ServerIndex, ServerCount int
@@ -119,6 +121,9 @@ type ShareQuery struct {
 	// later OriginRead uses a share that this state does not list as held.
 	// Earlier reads may still be in flight.
 	Epoch uint64
+	// SuspendedRunID, unless 0, is that of the ShareState that suspended the
+	// sender's previous session. SuspendedShares has a bit for each share of it.
+	SuspendedRunID, SuspendedShares uint64
 }
 
 // Type implements Message.
@@ -129,20 +134,27 @@ func (m *ShareQuery) Code(c *Codec) {
 	Int(c, &m.ServerIndex)
 	Int(c, &m.ServerCount)
 	Int(c, &m.Epoch)
+	Int(c, &m.SuspendedRunID)
+	Int(c, &m.SuspendedShares)
 }
 
 // Share describes one share to one session.
 type Share struct {
-	// PermitCount is at least 1, and fixed for the life of the connection.
+	// PermitCount changes with the budget. The holder waits one window before it
+	// uses an added permit, and removes a permit only while that is free.
 	PermitCount int
 	// IsHeld reports whether the receiving session may read with this share.
 	IsHeld bool
+	// IsResumed, in a session's first ShareState, means that no other session has
+	// held the share since the receiver's was suspended. Its permits continue.
+	IsResumed bool
 }
 
 // ShareState answers a session's first ShareQuery, and is sent again whenever
 // the session's shares change. When a share becomes held, the receiver waits one
 // window from receiving this message before it uses any permit of that share.
-// When the connection ends, it holds no share.
+// When the connection ends, it holds no share until another session grants or
+// resumes one.
 type ShareState struct {
 	// Epoch counts the ShareState messages of this connection, from 1.
 	Epoch uint64
@@ -150,6 +162,11 @@ type ShareState struct {
 	// counts sum to the budget. If there are fewer shares than servers, as with a
 	// budget of 1, some servers hold none.
 	Shares []Share
+	// HasActivePeer reports that another server has permits whose first window has passed.
+	HasActivePeer bool
+	// SuspendedRunID, unless 0, identifies an origin that is about to exit. The
+	// receiver sends no further read on this connection.
+	SuspendedRunID uint64
 }
 
 // Type implements Message.
@@ -161,7 +178,10 @@ func (m *ShareState) Code(c *Codec) {
 	Slice(c, &m.Shares, func(c *Codec, share *Share) {
 		Int(c, &share.PermitCount)
 		Bool(c, &share.IsHeld)
+		Bool(c, &share.IsResumed)
 	})
+	Bool(c, &m.HasActivePeer)
+	Int(c, &m.SuspendedRunID)
 }
 
 // OriginRead reads one key with one permit of a share that the session holds.

@@ -23,6 +23,9 @@ type AuditReport struct {
 	// ReadsPerMS holds a Unix millisecond and a count for each millisecond with a
 	// read, oldest first.
 	ReadsPerMS [][2]int64 `json:"reads_per_ms"`
+	// BudgetChanges holds a Unix millisecond and the budget of every second that
+	// ends at or after it, oldest first. It covers the time of the retained counts.
+	BudgetChanges [][2]int64 `json:"budget_changes,omitempty"`
 }
 
 // Audit counts every read and rejects those over the budget. It implements
@@ -56,6 +59,18 @@ func (a *Audit) RecordRead(now clock.Instant, isShareHeld bool) bool {
 	a.allowedCounts[millisecond%windowMilliseconds]++
 	a.allowedSum++
 	return true
+}
+
+// SetBudget implements origin.Auditor.
+func (a *Audit) SetBudget(now clock.Instant, budget int) {
+	changes := a.report.BudgetChanges
+	if len(changes) > 0 && budget == a.report.Budget {
+		return
+	}
+	for len(changes) > 1 && changes[1][0] < a.getUnixMS(now)-retentionMilliseconds {
+		changes = changes[1:]
+	}
+	a.report.Budget, a.report.BudgetChanges = budget, append(changes, [2]int64{a.getUnixMS(now), int64(budget)})
 }
 
 // GetReport returns the totals, and the counts from sinceUnixMS on.

@@ -13,7 +13,7 @@ import (
 
 // Options configure Start.
 type Options struct {
-	// Options configure the server. Start sets Auditor and IsInvalidationOnly.
+	// Options configure the server. Start sets Auditor, Settings and IsInvalidationOnly.
 	origin.Options
 	FS        vfs.FS
 	Directory string
@@ -46,7 +46,7 @@ func Start(env rpc.Env, options Options) (*Origin, error) {
 	o := &Origin{env: env, fs: options.FS, database: database}
 	env.Do(func() {
 		o.Audit = NewAudit(options.Budget, env.Now(), options.StartedAt)
-		options.Auditor, options.IsInvalidationOnly = o.Audit, options.InlineLimit == 0
+		options.Auditor, options.Settings, options.IsInvalidationOnly = o.Audit, database, options.InlineLimit == 0
 		o.Server, err = origin.NewServer(env, database, options.Options)
 	})
 	if err != nil {

@@ -21,6 +21,9 @@ type Audit struct {
 	ReadsPerMillisecond [][2]int64 `json:"reads_per_ms"`
 	// NowUnixMillis is the audit's time when the origin replied.
 	NowUnixMillis int64 `json:"now_unix_ms"`
+	// BudgetChanges holds pairs of a Unix millisecond and the budget of the
+	// seconds that end from then on. Without any, Budget always applies.
+	BudgetChanges [][2]int64 `json:"budget_changes"`
 }
 
 // FetchAudit returns the audit of the origin at httpAddr, a host and port, from

@@ -105,9 +105,11 @@ func (c *AuditCollector) GetAudits() []Audit {
 	for index, p := range c.processes {
 		audit := p.Audit
 		audit.NowUnixMillis += p.shiftMillis
-		audit.ReadsPerMillisecond = slices.Clone(audit.ReadsPerMillisecond)
-		for countIndex := range audit.ReadsPerMillisecond {
-			audit.ReadsPerMillisecond[countIndex][0] += p.shiftMillis
+		for _, pairs := range []*[][2]int64{&audit.ReadsPerMillisecond, &audit.BudgetChanges} {
+			*pairs = slices.Clone(*pairs)
+			for pairIndex := range *pairs {
+				(*pairs)[pairIndex][0] += p.shiftMillis
+			}
 		}
 		audits[index] = audit
 	}

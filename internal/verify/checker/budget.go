@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,10 +20,10 @@ func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 		return verdict, 0
 	}
 
-	budget := audits[0].Budget
+	changes := listBudgetChanges(audits)
+	budget := changes[0][1]
 	rejectedTotals := make(map[int64]int64)
 	for _, audit := range audits {
-		budget = min(budget, audit.Budget)
 		rejectedTotals[audit.StartedUnixMillis] = max(rejectedTotals[audit.StartedUnixMillis], audit.RejectedTotal)
 	}
 	for _, started := range slices.Sorted(maps.Keys(rejectedTotals)) {
@@ -32,6 +33,11 @@ func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 	}
 
 	samples := mergeAudits(audits)
+	// The second that ends with a change is judged too, whether or not it ends with a read.
+	for _, change := range changes[1:] {
+		samples = append(samples, auditSample{unixMillis: change[0]})
+	}
+	slices.SortStableFunc(samples, func(a, b auditSample) int { return cmp.Compare(a.unixMillis, b.unixMillis) })
 	var windowCount int64
 	first := 0
 	for _, sample := range samples {
@@ -40,6 +46,9 @@ func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 		for ; samples[first].unixMillis <= sample.unixMillis-budgetWindowMillis; first++ {
 			windowCount -= samples[first].count
 		}
+		for ; len(changes) > 0 && changes[0][0] <= sample.unixMillis; changes = changes[1:] {
+			budget = changes[0][1]
+		}
 		peak = max(peak, windowCount)
 		if windowCount > budget {
 			addViolation(time.UnixMilli(sample.unixMillis), "%d origin reads from Unix ms %d to %d exceed the budget of %d",
@@ -47,4 +56,18 @@ func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 		}
 	}
 	return verdict, peak
+}
+
+// listBudgetChanges returns the budgets in force over time, at least one. If an
+// audit has no history, the least budget of all audits applies throughout.
+func listBudgetChanges(audits []Audit) (changes [][2]int64) {
+	for _, audit := range audits {
+		if len(audit.BudgetChanges) == 0 {
+			least := slices.MinFunc(audits, func(a, b Audit) int { return cmp.Compare(a.Budget, b.Budget) })
+			return [][2]int64{{0, least.Budget}}
+		}
+		changes = append(changes, audit.BudgetChanges...)
+	}
+	slices.SortStableFunc(changes, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+	return changes
 }

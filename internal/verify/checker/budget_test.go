@@ -15,6 +15,9 @@ func newAudit(started int64, samples ...[2]int64) Audit {
 
 func TestBudget(t *testing.T) {
 	type sample = [2]int64
+	newChangedAudit := func(samples ...sample) []Audit {
+		return []Audit{{StartedUnixMillis: 1, Budget: 10, ReadsPerMillisecond: samples, BudgetChanges: []sample{{1, 50}, {2000, 100}, {5000, 10}}}}
+	}
 	tests := []struct {
 		name          string
 		audits        []Audit
@@ -28,6 +31,10 @@ func TestBudget(t *testing.T) {
 		{"1,001 milliseconds", []Audit{newAudit(1, sample{500, 100}, sample{1500, 100})}, true, 100},
 		{"rejected read", []Audit{{StartedUnixMillis: 1, Budget: 100, RejectedTotal: 1}, newAudit(2)}, false, 0},
 		{"overlapping audits of one process", []Audit{newAudit(1, sample{500, 60}, sample{600, 40}), newAudit(1, sample{500, 30})}, true, 100},
+		{"each budget in force is used", newChangedAudit(sample{1999, 50}, sample{2000, 50}, sample{3999, 100}, sample{5000, 10}), true, 100},
+		{"a raise is used too early", newChangedAudit(sample{1999, 51}), false, 51},
+		{"a lowering is declared too early", newChangedAudit(sample{4500, 100}), false, 100},
+		{"a lowering is ignored", newChangedAudit(sample{7000, 11}), false, 11},
 		{"window spans a restart", []Audit{newAudit(700, sample{900, 41}), newAudit(1, sample{500, 60})}, false, 101},
 	}
 	for _, test := range tests {
@@ -47,7 +54,7 @@ func TestFetchAudit(t *testing.T) {
 	}))
 	defer server.Close()
 	audit, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.Time{})
-	if expected := (Audit{1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13}); err != nil || !reflect.DeepEqual(audit, expected) {
+	if expected := (Audit{1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13, nil}); err != nil || !reflect.DeepEqual(audit, expected) {
 		t.Fatalf("FetchAudit = %+v, %v, expected %+v", audit, err, expected)
 	}
 	if _, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.UnixMilli(5)); err == nil {

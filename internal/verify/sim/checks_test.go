@@ -35,6 +35,22 @@ func tamperWith[Message wire.Message](change func(Message)) func(*simulation) {
 	}
 }
 
+// addOldHeads zeroes every head. That shows only if a head overtakes records, so
+// each node also gets its records one message late, which true heads would reveal.
+func addOldHeads(s *simulation) {
+	heldRecords := map[rpc.Address]wire.Records{}
+	s.world.OnDeliver = func(from, to rpc.Address, frame []byte, message wire.Message) {
+		s.observeDelivery(from, to, frame, message)
+		switch message := message.(type) {
+		case *wire.HeadReply:
+			message.Head.Index = 0
+		case *wire.Records:
+			message.Records = slices.Clone(message.Records)
+			*message, heldRecords[to] = heldRecords[to], *message
+		}
+	}
+}
+
 func TestChecksDetectDefects(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
@@ -47,7 +63,7 @@ func TestChecksDetectDefects(t *testing.T) {
 		expected  string
 	}{
 		{"lost records", tamperWith(func(m *wire.Records) { m.Records = nil }), "bounded staleness"},
-		{"old heads", tamperWith(func(m *wire.HeadReply) { m.Head.Index = 0 }), "STRICT"},
+		{"old heads", addOldHeads, "STRICT"},
 		{"wrong evidence", tamperWith(func(m *wire.OriginReadReply) { m.Evidence.WrittenAt = 0 }), "I2"},
 		{"changed values", tamperWith(func(m *wire.FetchReply) { clear(m.Value) }), "durability"},
 		{"too many permits", tamperWith(func(m *wire.ShareState) {

@@ -63,6 +63,9 @@ var faultKinds = []faultKind{
 	{"join", 1, nil, (*simulation).injectJoin},
 	{"leave", 1, cacheRole, (*simulation).injectLeave},
 	{"permanent failure", 0.5, cacheRole, (*simulation).injectPermanentFailure},
+	{"clean restart", 1, nil, (*simulation).injectCleanRestart},
+	{"clean restart of the origin", 1, []role{roleOrigin}, (*simulation).injectCleanRestart},
+	{"budget change", 1, []role{roleOrigin}, (*simulation).injectBudgetChange},
 }
 
 // restartMachine kills the process of m, and starts another after downtime.

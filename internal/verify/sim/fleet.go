@@ -79,6 +79,8 @@ type process struct {
 	machine    *machine
 	registry   *prometheus.Registry
 	checkReady func() error
+	drainer    drainer
+	isDraining bool
 	onStop     []func()
 	// pauseCount is the number of active pauses, and stallCount that of those
 	// which leave the hit path running.
@@ -89,6 +91,8 @@ type process struct {
 	injectDiskFault func(errorfs.Op) error
 	// node is nil unless the role is roleCache.
 	node *cacheNode
+	// originServer is nil unless the role is roleOrigin.
+	originServer *simulated.Origin
 }
 
 // createFleet creates the machines and their disks, as lodestar up does.

@@ -22,6 +22,9 @@ const (
 func (s *simulation) checkRecovery() {
 	startedAt := s.world.GetElapsed()
 	for _, m := range s.machines {
+		if m.isRunning() && m.process.isDraining {
+			s.stopMachine(m)
+		}
 		s.startMachine(m)
 	}
 	if !s.awaitStage("roles are not ready", 0, s.listUnreadyRoles) {
@@ -48,6 +51,7 @@ func (s *simulation) checkRecovery() {
 		s.result.RecoveryDuration = s.world.GetElapsed() - startedAt
 		s.awaitStage("requests are unanswered", 0, s.listUnansweredCalls)
 		s.awaitStage("partitions are not warm", 0, s.listColdNodes)
+		s.awaitStage("the last budget is not in force", 0, s.listWrongBudget)
 	}
 }
 

@@ -57,14 +57,14 @@ func (s *simulation) startOrigin(p *process) {
 	})
 	requireNoError(err)
 	p.Listen(server)
-	p.checkReady = server.CheckReady
+	p.checkReady, p.drainer, p.originServer = server.CheckReady, server, server
 	p.onStop = append(p.onStop, func() {
 		// Pebble cannot be killed, so it keeps the old disk until it is closed.
 		m.disk = cloneSyncedData(m.disk)
 		report := server.Audit.GetReport(0)
 		s.audits = append(s.audits, checker.Audit{
 			StartedUnixMillis: report.StartedUnixMS, Budget: int64(report.Budget), ReadsTotal: report.ReadsTotal,
-			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS,
+			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS, BudgetChanges: report.BudgetChanges,
 		})
 	})
 	s.releases = append(s.releases, func() { _ = server.Close() })
@@ -81,7 +81,7 @@ func (s *simulation) startReplica(p *process) {
 		})
 		requireNoError(err)
 		p.Listen(replica)
-		p.checkReady = replica.CheckReady
+		p.checkReady, p.drainer = replica.CheckReady, replica
 	})
 }
 
@@ -93,7 +93,7 @@ func (s *simulation) startAdmission(p *process) {
 		})
 		requireNoError(err)
 		p.Listen(server)
-		p.checkReady = server.CheckReady
+		p.checkReady, p.drainer = server.CheckReady, server
 	})
 }
 
@@ -114,7 +114,7 @@ func (s *simulation) startCacheNode(p *process) {
 	})
 	n.reader = n.NewLocalReader()
 	p.Listen(n.Node)
-	p.node, p.checkReady = n, n.CheckReady
+	p.node, p.checkReady, p.drainer = n, n.CheckReady, n.Node
 	p.onStop = append(p.onStop, n.abandonCalls)
 	s.releases = append(s.releases, n.Close)
 }

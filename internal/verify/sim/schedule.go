@@ -25,6 +25,9 @@ type faults struct {
 	// isLogRepairing is true from the loss of a replica's data until all replicas
 	// have recovered. The log tolerates one such loss at a time.
 	isLogRepairing bool
+	// acknowledgedBudget is 0 until a change of the budget succeeds.
+	acknowledgedBudget    int
+	unacknowledgedBudgets []int
 }
 
 // trigger waits for one message, and runs before its receiver handles it.

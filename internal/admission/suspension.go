@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/wire"
+)
+
+// maxSuspension is how long a server waits for an origin that is restarting. It
+// then refuses misses at once, as after a crash.
+const maxSuspension = 5 * time.Second
+
+// suspension spans a clean restart of the origin. The server sends no read, and
+// keeps its waiters and its permits with their cooldowns. No share changes its
+// holder, so no new window is due when the next run resumes them (I6).
+type suspension struct {
+	// runID is 0 unless the session is suspended.
+	runID              uint64
+	startedAt, endedAt clock.Instant
+	// unanswered has a share for each read that was in flight when the session ended.
+	unanswered []*share
+}
+
+func (s *Server) isSuspended() bool { return s.suspension.runID != 0 }
+
+func (s *Server) suspendSession(runID uint64) {
+	s.suspension.runID, s.suspension.startedAt = runID, s.env.Now()
+}
+
+// keepUnansweredRead queues lease again, if it has waiters, and keeps its permit in flight.
+func (s *Server) keepUnansweredRead(lease *fillLease) {
+	s.suspension.unanswered, lease.share = append(s.suspension.unanswered, lease.share), nil
+	if len(lease.waiters) == 0 {
+		s.leases.removeLease(lease)
+	} else {
+		s.queue.pushLease(s.env.Now(), lease)
+	}
+}
+
+// resumeShares keeps the shares that a session's first state resumes, and revokes
+// the others. The previous origin has exited, which ends its unanswered reads.
+func (s *Server) resumeShares(states []wire.Share) {
+	resumed := slices.Clone(states)
+	for index := range resumed {
+		resumed[index].IsHeld = resumed[index].IsResumed
+	}
+	s.permits.setShares(s.env.Now(), resumed)
+	for _, taken := range s.suspension.unanswered {
+		s.permits.releasePermit(s.env.Now(), taken)
+	}
+	s.suspension = suspension{endedAt: s.env.Now()}
+}
+
+func (s *Server) expireSuspension() {
+	if s.isSuspended() && s.env.Now().Sub(s.suspension.startedAt) > maxSuspension {
+		s.suspension = suspension{endedAt: clock.Never}
+		s.dropShares()
+	}
+}
+
+// getExpiryCause returns why a queued waiter has timed out.
+func (s *Server) getExpiryCause() refusal {
+	if s.isSuspended() {
+		return refusalOriginUnavailable
+	}
+	return refusalOverBudget
+}

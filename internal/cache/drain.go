@@ -1,0 +1,36 @@
+package cache
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/placement"
+)
+
+const (
+	// announcementTimeout bounds the wait for the map that shows the node as stopped.
+	announcementTimeout = 2 * time.Second
+	// finalSnapshotTimeout bounds the wait for the last snapshot. A partition that
+	// it does not reach keeps its earlier file.
+	finalSnapshotTimeout = 5 * time.Second
+)
+
+// BeginDrain makes clients move away while the node still answers: it reports
+// that it is not ready, and has the controller map its slots to other nodes. It
+// keeps its partitions, and saves them for its restart.
+func (n *Node) BeginDrain() {
+	n.isDraining, n.drainStartedAt = true, n.env.Now()
+	n.updateReadiness()
+	n.sendHeartbeat()
+	// Before that, a round would remove every file as unfollowed.
+	if n.membership.hasFollowed {
+		n.requestSnapshot()
+	}
+}
+
+// IsDrained reports whether the client connections should close now.
+func (n *Node) IsDrained() bool {
+	m, elapsed := &n.membership, n.env.Now().Sub(n.drainStartedAt)
+	isListedAlive := m.region != nil && m.self != placement.NoNode && n.GetPlacement().Nodes[m.self].IsAlive
+	isAnnouncing := isListedAlive && n.isSupplyingHeads(n.log.source) && elapsed < announcementTimeout
+	return !isAnnouncing && (!n.snapshots.isWriting || elapsed >= finalSnapshotTimeout)
+}

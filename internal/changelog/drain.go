@@ -1,0 +1,50 @@
+package changelog
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// handoverTimeout bounds a draining leader's attempts to hand over.
+const handoverTimeout = 3 * time.Second
+
+// BeginDrain makes the replica report that it is not healthy, so that no leader
+// hands over to it, and makes it hand over if it leads.
+func (r *Replica) BeginDrain() {
+	r.isDraining, r.drainStartedAt = true, r.env.Now()
+	r.broadcastStatus()
+	r.handOverLeadership()
+}
+
+// IsDrained reports whether the replica's exit would cause no election that it can prevent.
+func (r *Replica) IsDrained() bool {
+	if r.node == nil || r.findSuccessor() == nil || r.env.Now().Sub(r.drainStartedAt) > handoverTimeout {
+		return true
+	}
+	status := r.node.BasicStatus()
+	return status.RaftState == raft.StateFollower && status.Lead != raft.None
+}
+
+// findSuccessor returns the healthy voter of the best rank, preferring one that
+// the origin reaches, or nil. A voter that is campaigning counts too.
+func (r *Replica) findSuccessor() (best *peer) {
+	for _, p := range r.peers {
+		isCandidate := p.isResponsive() && (p.status.IsHealthy || p.rank == r.successorRank) && r.storage.applied.members[p.rank].isVoter
+		if isCandidate && (best == nil || p.status.HasOrigin && !best.status.HasOrigin) {
+			best = p
+		}
+	}
+	return best
+}
+
+func (r *Replica) handOverLeadership() {
+	r.successorRank = -1
+	if successor := r.findSuccessor(); successor != nil && r.isServingLeader() {
+		r.options.Logger.Info("handing over leadership before shutdown", "replica_index", successor.rank)
+		r.successorRank = successor.rank
+		r.submitProposals()
+		r.node.TransferLeader(uint64(r.storage.applied.members[successor.rank].id))
+		r.scheduleFlush()
+	}
+}

@@ -1,0 +1,157 @@
+package origin
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/wire"
+)
+
+const (
+	// MaxBudget is the largest budget, in key reads per second.
+	MaxBudget = 100_000_000
+	// loweringDelay is one sliding second, and a margin for the audit's resolution.
+	loweringDelay  = 1010 * time.Millisecond
+	saveRetryDelay = 5 * time.Millisecond
+
+	settingsFormatVersion = 1
+)
+
+// SettingsStore keeps one small record with the origin's data. Its methods block.
+type SettingsStore interface {
+	// LoadSettings returns nil before the first SaveSettings.
+	LoadSettings() ([]byte, error)
+	// SaveSettings returns once encoded is durable.
+	SaveSettings(encoded []byte) error
+}
+
+// settings is what one run of the origin leaves to the next.
+type settings struct {
+	// runID is random, and not 0, for each start.
+	runID uint64
+	// budget is the last one that was set, while Options.Budget was configuredBudget.
+	budget, configuredBudget int
+	// ceiling is at least the budget in force.
+	ceiling int
+}
+
+// Code implements wire.Coder.
+func (s *settings) Code(c *wire.Codec) {
+	version := settingsFormatVersion
+	if wire.Int(c, &version); version != settingsFormatVersion {
+		c.Fail("format version is %d, expected %d", version, settingsFormatVersion)
+	}
+	wire.Int(c, &s.runID)
+	wire.Int(c, &s.budget)
+	wire.Int(c, &s.configuredBudget)
+	wire.Int(c, &s.ceiling)
+}
+
+// budgetState tracks changes of the budget. The shares sum to settings.budget.
+// Server.options.Budget is the budget in force, which no sliding second that ends
+// now exceeds. It is higher than settings.budget while a lowering is pending (I6).
+type budgetState struct {
+	settings                          settings
+	isSaving, isAwaitingConfirmations bool
+	// changeCount invalidates the timer of an earlier lowering.
+	changeCount int
+}
+
+// CheckBudget returns an error if budget is out of range.
+func CheckBudget(budget int) error {
+	if budget < 1 || budget > MaxBudget {
+		return fmt.Errorf("budget is %d, expected 1 to %d", budget, MaxBudget)
+	}
+	return nil
+}
+
+// startRun replaces the stored settings with this run's, and blocks meanwhile. It
+// returns the ID of the previous run, or 0.
+func (s *Server) startRun() (previousRunID uint64, err error) {
+	var previous settings
+	encoded, err := s.options.Settings.LoadSettings()
+	if err == nil && encoded != nil {
+		err = wire.Decode(encoded, &previous)
+	}
+	if err != nil {
+		return 0, err
+	}
+	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Budget, configuredBudget: s.options.Budget}
+	if previous.configuredBudget == current.configuredBudget && previous.budget != current.budget {
+		current.budget = previous.budget
+		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
+	}
+	// The last second may hold as many reads as the previous run allowed.
+	current.ceiling = max(current.budget, previous.ceiling)
+	s.applySettings(current)
+	return previous.runID, s.options.Settings.SaveSettings(wire.Append(nil, &current))
+}
+
+// SetBudget saves and applies a new budget, and then calls done in a turn. A
+// higher budget is in force by then. A lower one is in force one second after
+// every admission server has confirmed it or lost its session.
+func (s *Server) SetBudget(budget int, done func(error)) {
+	switch err := cmp.Or(CheckBudget(budget), s.failure); {
+	case err != nil:
+		done(err)
+	case s.drain.isStarted:
+		done(errDraining)
+	case s.budget.isSaving:
+		s.env.After(saveRetryDelay, func() { s.SetBudget(budget, done) })
+	default:
+		next := s.budget.settings
+		next.budget, next.ceiling = budget, max(budget, s.options.Budget)
+		s.saveSettings(next, func(err error) {
+			if err == nil {
+				s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", budget)
+				s.applySettings(next)
+			}
+			done(err)
+		})
+	}
+}
+
+func (s *Server) saveSettings(next settings, done func(error)) {
+	var err error
+	s.budget.isSaving = true
+	s.env.Go(func() { err = s.options.Settings.SaveSettings(wire.Append(nil, &next)) }, func() {
+		if s.budget.isSaving = false; err != nil {
+			// The next run may use either budget, so this one must not go on.
+			err = fmt.Errorf("save the budget: %w", err)
+			s.fail(err)
+		}
+		done(err)
+	})
+}
+
+func (s *Server) applySettings(next settings) {
+	s.budget.settings, s.budget.isAwaitingConfirmations = next, next.budget < next.ceiling
+	s.budget.changeCount++
+	s.enforceBudget(next.ceiling)
+	s.shares.resizeShares(next.budget)
+	s.advanceLowering()
+}
+
+// advanceLowering puts a lower budget in force once the reads that used the
+// higher one have left the sliding second. They all precede the confirmations.
+func (s *Server) advanceLowering() {
+	b := &s.budget
+	if changeCount := b.changeCount; b.isAwaitingConfirmations && s.shares.isResizeConfirmed() {
+		b.isAwaitingConfirmations = false
+		s.env.After(loweringDelay, func() {
+			if b.changeCount == changeCount {
+				s.enforceBudget(b.settings.budget)
+			}
+		})
+	}
+	if b.settings.ceiling > s.options.Budget && !b.isSaving {
+		b.settings.ceiling = s.options.Budget
+		s.saveSettings(b.settings, func(error) {})
+	}
+}
+
+func (s *Server) enforceBudget(budget int) {
+	s.options.Budget = budget
+	s.options.Auditor.SetBudget(s.env.Now(), budget)
+}
