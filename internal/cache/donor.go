@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -43,7 +44,14 @@ func (n *Node) handleTransferRequest(conn rpc.Conn, request *wire.TransferReques
 		conn.Send(&wire.TransferChunk{ID: request.ID, Status: wire.TransferBusy})
 		return
 	}
-	n.donor.queue = append(n.donor.queue, queuedTransfer{TransferRequest: *request, conn: conn, receivedAt: n.env.Now()})
+	d, queued := &n.donor, queuedTransfer{TransferRequest: *request, conn: conn, receivedAt: n.env.Now()}
+	// A recipient has one request per partition, so it has abandoned an earlier one.
+	isAbandoned := func(other queuedTransfer) bool { return other.conn == conn && other.Partition == request.Partition }
+	if index := slices.IndexFunc(d.queue, isAbandoned); index >= 0 {
+		d.queue[index] = queued
+	} else {
+		d.queue = append(d.queue, queued)
+	}
 	n.deferTransfers()
 	n.scheduleTick()
 }

@@ -117,7 +117,8 @@ func (n *Node) requestChunks() {
 		return
 	}
 	for _, request := range slices.Clone(r.requests) {
-		if request.donor.link.Probe(); !request.donor.isUp() {
+		// A brief stall is common on a busy node, and abandoning a request wastes its chunk.
+		if request.donor.link.Probe(); !request.donor.isUp() && !request.donor.isBrieflyStalled() {
 			n.abandonChunks(request.donor)
 		}
 	}

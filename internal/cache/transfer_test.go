@@ -1,0 +1,127 @@
+package cache
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/store"
+	"example.com/lodestar/internal/wire"
+)
+
+// Each chunk costs the donor's rate for longer than the interval between its stalls.
+func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
+	for _, stall := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
+		t.Run(stall.String(), func(t *testing.T) {
+			f := startFleet(t, 2)
+			for item := range 40 {
+				f.backend.commit(makeKey(item), make([]byte, 2000))
+			}
+			f.run(time.Second)
+			donor := f.nodes["r1-0"]
+			donor.options.TransferRate = MinTransferRate
+			node := f.startNode("r0-0", vfs.NewMem())
+			for step := 0; !node.isWarm(); step++ {
+				if step == 300 {
+					t.Fatalf("the node has %d of 40 entries, and the donor has queued %d requests", node.store.GetStats().EntryCount, len(donor.donor.queue))
+				}
+				f.run(700 * time.Millisecond)
+				donor.process.Pause()
+				f.run(stall)
+				donor.process.Resume()
+			}
+		})
+	}
+}
+
+func TestLargeFilterArrivesAfterTheFirstChunk(t *testing.T) {
+	f := startFleet(t, 2)
+	filter, _ := existence.New(500_000).AppendBinary(nil) // never fails
+	disk := vfs.NewMem()
+	f.saveSnapshot(disk, pricePartition, f.backend.getHead(), filter, nil)
+	f.waitUntil(time.Second, "the donor", f.startNode("r1-0", disk).isWarm)
+	var chunkCount, chunksBeforeFilter int
+	f.world.OnDeliver = func(_, to rpc.Address, _ []byte, message wire.Message) {
+		if chunk, isChunk := message.(*wire.TransferChunk); isChunk && to.HostPort == "r0-0" && chunk.FilterBytes > 0 {
+			if len(chunk.Filter) > 0 {
+				chunksBeforeFilter = chunkCount
+			}
+			chunkCount++
+		}
+	}
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "warm", node.isWarm)
+	if chunksBeforeFilter == 0 {
+		t.Fatalf("the filter was in the first of %d chunks or in none, expected it in a later one", chunkCount)
+	}
+	f.run(300 * time.Millisecond)
+	node.get(priceKey).expectAbsent(0)
+	f.expectOriginReads(0)
+}
+
+func TestTransferKeepsTheUsageOfEveryReadEntry(t *testing.T) {
+	const readCount = catalogSize / 2 // far more than the hot pass takes
+	f := startFleetWithCatalog(t, 2)
+	for item := range readCount {
+		f.nodes["r1-0"].get(makeKey(item))
+	}
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "warm", node.isWarm)
+	if count := countReadEntries(node.store); count != readCount {
+		t.Fatalf("%d entries are marked as read, expected %d", count, readCount)
+	}
+}
+
+func countReadEntries(entries *store.Store) (count int) {
+	var read, unread []byte
+	for partition := range keyspace.Partition(testPartitionCount) {
+		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
+			cursor, isLast = entries.ScanByUsage(partition, cursor, false, maxChunkBytes, &read, &unread)
+		}
+	}
+	for ; len(read) > 0; count++ {
+		read, _ = wire.ParseEntry(read, new(keyspace.Entry)) // an error shows in the count
+	}
+	return count
+}
+
+// The chunks share one first-in, first-out link.
+func TestTransferWindowFillsTheLinkWithAShortQueue(t *testing.T) {
+	for _, link := range []struct {
+		megabytesPerSecond int
+		roundTrip          time.Duration
+	}{{30, 30 * time.Millisecond}, {55, 30 * time.Millisecond}, {55, 80 * time.Millisecond}, {80, 60 * time.Millisecond}, {1000, 10 * time.Millisecond}} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			const settleTime, duration = 2 * time.Second, 10 * time.Second
+			type chunk struct{ sentAt, arrivesAt clock.Instant }
+			var inFlight []chunk
+			var now, linkIdleAt clock.Instant
+			var chunkCount int
+			var maxQueueDelay time.Duration
+			window, chunkTime := newTransferWindow(now), maxChunkBytes*time.Microsecond/time.Duration(link.megabytesPerSecond)
+			for now.Sub(0) < settleTime+duration {
+				for window.reserveBytes(maxChunkBytes) {
+					linkIdleAt = max(linkIdleAt, now.Add(link.roundTrip)).Add(chunkTime)
+					inFlight = append(inFlight, chunk{now, linkIdleAt})
+				}
+				next := inFlight[0]
+				now, inFlight, window.reservedBytes = next.arrivesAt, inFlight[1:], window.reservedBytes-maxChunkBytes
+				window.recordChunk(next.sentAt, now, now.Sub(next.sentAt), link.roundTrip)
+				if now.Sub(0) > settleTime {
+					chunkCount, maxQueueDelay = chunkCount+1, max(maxQueueDelay, now.Sub(next.sentAt)-link.roundTrip)
+				}
+			}
+			utilization := float64(time.Duration(chunkCount)*chunkTime) / float64(duration)
+			if limit := link.roundTrip/4 + minQueueDelay + 2*chunkTime + 2*time.Millisecond; utilization < 0.85 || maxQueueDelay > limit {
+				t.Fatalf("utilization is %.2f and the longest delay %v, expected at least 0.85 and at most %v", utilization, maxQueueDelay, limit)
+			}
+			t.Logf("utilization %.2f, longest delay %v", utilization, maxQueueDelay)
+		})
+	}
+}
