@@ -84,6 +84,11 @@ func (d Dataset) AppendValue(destination, key []byte) ([]byte, bool) {
 	if !isBase {
 		return destination, false
 	}
+	return d.AppendFamilyValue(destination, familyIndex, key), true
+}
+
+// AppendFamilyValue is AppendValue for a key of the data set whose family is known.
+func (d Dataset) AppendFamilyValue(destination []byte, familyIndex int, key []byte) []byte {
 	size := d.GetValueSize(familyIndex)
 	destination = slices.Grow(destination, size)
 	value := destination[len(destination) : len(destination)+size]
@@ -95,7 +100,7 @@ func (d Dataset) AppendValue(destination, key []byte) ([]byte, bool) {
 	for index, word := 0, generateWord(&state); index < len(value); index++ {
 		value[index] = byte(word >> (8 * index))
 	}
-	return destination[:len(destination)+size], true
+	return destination[:len(destination)+size]
 }
 
 func generateWord(state *uint64) uint64 {

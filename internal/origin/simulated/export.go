@@ -9,6 +9,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +27,7 @@ const (
 	// exportBlockBytes is the size past which a block takes no further entry.
 	exportBlockBytes = 256 << 10
 	// maxExportWorkers bounds the partitions in progress, each of which holds a
-	// block and a filter.
+	// block, a filter and a run of keys.
 	maxExportWorkers = 16
 	// maxFilteredKeys bounds the base keys of an export that has filters, which
 	// take about 1.6 bytes per key.
@@ -42,6 +43,8 @@ type ExportOptions struct {
 	Preload float64 `json:"preload"`
 	// Only, unless empty, lists the partitions to export.
 	Only []keyspace.Partition `json:"only,omitempty"`
+	// OnProgress, if set, is called after each partition. Calls do not overlap.
+	OnProgress func(doneCount, partitionCount int) `json:"-"`
 }
 
 // listPartitions returns the partitions to export, each once.
@@ -128,14 +131,26 @@ func (d *descriptor) exportView(ctx context.Context, fs vfs.FS, view pebble.Read
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExportWorkers))
-	for _, partition := range options.listPartitions() {
-		group.Go(func() error { return e.exportPartition(groupContext, partition) })
+	partitions := options.listPartitions()
+	var progressMutex sync.Mutex // guards doneCount
+	doneCount := 0
+	for _, partition := range partitions {
+		group.Go(func() error {
+			err := e.exportPartition(groupContext, partition)
+			if err == nil && options.OnProgress != nil {
+				progressMutex.Lock()
+				defer progressMutex.Unlock()
+				doneCount++
+				options.OnProgress(doneCount, len(partitions))
+			}
+			return err
+		})
 	}
 	err := group.Wait()
 	if err == nil {
 		return nil
 	}
-	for _, partition := range options.listPartitions() {
+	for _, partition := range partitions {
 		if removeErr := snapshot.Remove(fs, options.OutputDirectory, partition); removeErr != nil {
 			err = errors.Join(err, removeErr)
 			break
@@ -199,16 +214,14 @@ func (e *exporter) scanEntries(partition keyspace.Partition, visit func(*keyspac
 		return err
 	}
 	entry := &keyspace.Entry{Version: dataset.BaseVersion, Kind: keyspace.KindValue}
-	for item := range e.items.ListItems(partition, e.preloadedItems) {
-		for familyIndex := range dataset.Families {
-			if writtenFamilies[item]&(1<<familyIndex) != 0 {
-				continue
-			}
-			entry.Key = dataset.AppendKey(entry.Key[:0], familyIndex, item)
-			entry.Value, _ = e.dataset.AppendValue(entry.Value[:0], entry.Key)
-			if err := visit(entry); err != nil {
-				return err
-			}
+	for key := range e.items.ListKeysByHash(partition, e.preloadedItems) {
+		if writtenFamilies[key.GetItem()]&(1<<key.GetFamilyIndex()) != 0 {
+			continue
+		}
+		entry.Key = dataset.AppendKey(entry.Key[:0], key.GetFamilyIndex(), key.GetItem())
+		entry.Value = e.dataset.AppendFamilyValue(entry.Value[:0], key.GetFamilyIndex(), entry.Key)
+		if err := visit(entry); err != nil {
+			return err
 		}
 	}
 	return nil
