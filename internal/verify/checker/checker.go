@@ -1,7 +1,8 @@
 // Package checker judges a fleet's promises from the outside: from a history of
 // what clients sent and received, and from the origin's audits.
 //
-// The history must hold every write that the fleet received since it was created.
+// The history must hold every write that the fleet received since it was created,
+// or since Options.PriorVersion. It may omit a key altogether.
 package checker
 
 import (
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -44,6 +46,10 @@ type Options struct {
 	Dataset dataset.Dataset
 	// StaleFamilies are the families that allow marked-stale replies.
 	StaleFamilies []string
+	// PriorVersion, unless it is 0, is at or past the version of every write before
+	// the history, and below that of every write in it. The contents of the earlier
+	// versions are unknown, so only their agreement is checked.
+	PriorVersion keyspace.Version
 	// Audits holds any number of audits of each origin process, in any order, on
 	// one time base (see AuditCollector). With none, the budget promise fails.
 	Audits []Audit
@@ -134,16 +140,29 @@ func (r Report) String() string {
 // Check judges every promise. No operation may be in flight, because a read can
 // return a write that the history does not yet hold.
 func Check(h *history.History, options Options) Report {
-	var report Report
-	for _, part := range checkKeys(h, options) {
-		for promise := range report.Verdicts {
-			report.Verdicts[promise].merge(part.Verdicts[promise])
-		}
-		report.MaxStaleness = max(report.MaxStaleness, part.MaxStaleness)
-	}
-	report.Verdicts[Budget], report.PeakOriginReads = checkBudget(options.Audits)
-	for promise := range promiseCount {
-		report.Verdicts[promise].Promise = promise
-	}
+	report := CheckKeys(h, options)
+	report.CheckBudget(options.Audits)
 	return report
+}
+
+// CheckKeys is Check without the budget.
+func CheckKeys(h *history.History, options Options) Report { return checkKeys(h, options, true) }
+
+// CheckOrder is CheckKeys for a history that lacks some operations of its keys,
+// writes included. It judges the order of versions, but not their contents.
+func CheckOrder(h *history.History, options Options) Report { return checkKeys(h, options, false) }
+
+// CheckBudget sets the verdict on the budget. Options.Audits describes audits.
+func (r *Report) CheckBudget(audits []Audit) {
+	r.Verdicts[Budget], r.PeakOriginReads = checkBudget(audits)
+	r.Verdicts[Budget].Promise = Budget
+}
+
+// Merge adds the verdicts of other to r.
+func (r *Report) Merge(other Report) {
+	for promise := range promiseCount {
+		r.Verdicts[promise].Promise = promise
+		r.Verdicts[promise].merge(other.Verdicts[promise])
+	}
+	r.MaxStaleness, r.PeakOriginReads = max(r.MaxStaleness, other.MaxStaleness), max(r.PeakOriginReads, other.PeakOriginReads)
 }

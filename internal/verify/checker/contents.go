@@ -30,7 +30,7 @@ func (c *keyChecker) checkContents(entries []sortEntry) {
 	for _, version := range c.versions {
 		witness := version.witness
 		switch {
-		case witness.Kind.IsWrite() && witness.Version <= initialVersion:
+		case witness.Kind.IsWrite() && witness.Version <= max(initialVersion, c.options.PriorVersion):
 			c.addViolation(Durability, "a write was acknowledged with a version that is not above the initial one", witness)
 		case witness.Kind.IsWrite():
 			if witness.Sent > version.bound.Received {
@@ -42,7 +42,7 @@ func (c *keyChecker) checkContents(entries []sortEntry) {
 			if witness.Digest != initialDigest {
 				c.addViolation(Durability, "a read of the initial version differs from the base data set", witness)
 			}
-		default:
+		case witness.Version > c.options.PriorVersion:
 			if unknownWrites == nil {
 				unknownWrites = groupUnknownWrites(entries)
 			}

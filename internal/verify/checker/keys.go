@@ -20,7 +20,7 @@ type reference struct{ chunk, index uint32 }
 
 type buckets [1 << bucketBits][]reference
 
-func checkKeys(h *history.History, options Options) []Report {
+func checkKeys(h *history.History, options Options, checksContents bool) (total Report) {
 	chunks := h.GetChunks()
 	parts := make([]buckets, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
@@ -46,12 +46,15 @@ func checkKeys(h *history.History, options Options) []Report {
 						c.bucket = append(c.bucket, sortEntry{uint64(o.Key), o})
 					}
 				}
-				c.checkBucket()
+				c.checkBucket(checksContents)
 			}
 		})
 	}
 	workers.Wait()
-	return reports
+	for _, report := range reports {
+		total.Merge(report)
+	}
+	return total
 }
 
 // addChunk omits the reads that ended without a statement about their key.
@@ -89,7 +92,7 @@ type keyChecker struct {
 	key, value []byte
 }
 
-func (c *keyChecker) checkBucket() {
+func (c *keyChecker) checkBucket(checksContents bool) {
 	sortEntries(c.bucket)
 	for rest := c.bucket; len(rest) > 0; {
 		count := 1
@@ -98,7 +101,9 @@ func (c *keyChecker) checkBucket() {
 		}
 		c.checkRealTimeOrder(rest[:count])
 		c.checkConnectionOrder(rest[:count])
-		c.checkContents(rest[:count])
+		if checksContents {
+			c.checkContents(rest[:count])
+		}
 		rest = rest[count:]
 	}
 }

@@ -33,6 +33,9 @@ type History struct {
 	// nodeRegions is indexed by NodeID.
 	nodeRegions []RegionID
 	shards      [shardCount]shard
+	// isSampled and selectors are set by NewSampled.
+	isSampled func(Key) bool
+	selectors []*selector
 }
 
 type shard struct {
@@ -40,6 +43,8 @@ type shard struct {
 	chunks [][]Operation
 	// totals counts ClassMain, by RegionID.
 	totals []Counts
+	// tallies is parallel to History.selectors.
+	tallies []Tally
 }
 
 // New returns an empty history of a fleet with these nodes, starting now.
@@ -91,11 +96,17 @@ func (h *History) Append(operations ...Operation) {
 		s.chunks = append(s.chunks, make([]Operation, 0, max(chunkCapacity, len(operations))))
 		last++
 	}
-	s.chunks[last] = append(s.chunks[last], operations...)
 	for index := range operations {
-		if operation := &operations[index]; operation.Class == ClassMain {
+		operation := &operations[index]
+		if h.isSampled == nil || h.isSampled(operation.Key) {
+			s.chunks[last] = append(s.chunks[last], *operation)
+		}
+		if operation.Class == ClassMain {
 			h.countOperation(&s.totals[operation.Region], operation)
 		}
+	}
+	for index, selector := range h.selectors {
+		s.tallies[index].addOperations(h, selector, operations)
 	}
 }
 

@@ -20,6 +20,10 @@ type Score struct {
 	// P50, P99 and P999 are quantiles of the latency of any reply to a read. A
 	// read without a reply has the latency Unbounded.
 	P50, P99, P999 time.Duration
+	// PageP50 and PageP99 are quantiles of the latency of a page's slowest key.
+	PageP50, PageP99 time.Duration
+	// SentLate counts the reads that were sent more than LateSendDelay after their scheduled time.
+	SentLate int64
 	// MaxSendDelay is the longest time from a scheduled send to the actual one. It
 	// is part of the latency, and shows whether the load generator itself stalled.
 	MaxSendDelay time.Duration
@@ -27,76 +31,16 @@ type Score struct {
 	steps []Counts
 }
 
-// scoreScan is one goroutine's part of a Score.
-type scoreScan struct {
-	Score
-	latencies histogram
-}
-
 // Score scores the operations that filter selects. Operations in flight are not
 // yet in the history, so score a window only after they have finished.
 func (h *History) Score(filter Filter) Score {
 	selector := h.newSelector(filter)
-	var total scoreScan
-	if !filter.To.IsZero() {
-		total.growSteps(int((selector.to - selector.from) / slideStep))
+	var total Tally
+	total.coverInterval(selector)
+	for _, part := range ScanChunks(h.GetChunks(), func(part *Tally, chunk []Operation) { part.addOperations(h, selector, chunk) }) {
+		total.Merge(part)
 	}
-	for _, scan := range ScanChunks(h.GetChunks(), func(scan *scoreScan, chunk []Operation) { scan.addChunk(h, selector, chunk) }) {
-		total.Pages += scan.Pages
-		total.WholePages += scan.WholePages
-		total.MaxSendDelay = max(total.MaxSendDelay, scan.MaxSendDelay)
-		total.latencies.merge(&scan.latencies)
-		total.growSteps(len(scan.steps))
-		for step, counts := range scan.steps {
-			total.steps[step] = total.steps[step].Add(counts)
-			total.Counts = total.Counts.Add(counts)
-		}
-	}
-	total.P50, total.P99, total.P999 = total.latencies.getQuantile(500), total.latencies.getQuantile(990), total.latencies.getQuantile(999)
-	return total.Score
-}
-
-func (s *scoreScan) growSteps(count int) {
-	if count > len(s.steps) {
-		s.steps = append(s.steps, make([]Counts, count-len(s.steps))...)
-	}
-}
-
-func (s *scoreScan) addChunk(h *History, selector *selector, chunk []Operation) {
-	var isPageCounted, isPageWhole bool
-	for index := range chunk {
-		operation := &chunk[index]
-		if operation.PageIndex == 1 {
-			isPageCounted = false
-		}
-		if !selector.matches(operation) {
-			continue
-		}
-		step := int((operation.Scheduled - selector.from) / slideStep)
-		s.growSteps(step + 1)
-		h.countOperation(&s.steps[step], operation)
-		s.MaxSendDelay = max(s.MaxSendDelay, operation.Sent-operation.Scheduled)
-		if operation.Kind.IsWrite() {
-			continue
-		}
-		if operation.Outcome == OutcomeUnsent || operation.Outcome == OutcomeUnknown {
-			s.latencies.add(Unbounded)
-		} else {
-			s.latencies.add(operation.Latency())
-		}
-		if operation.PageIndex == 0 {
-			continue
-		}
-		if !isPageCounted {
-			isPageCounted, isPageWhole = true, true
-			s.Pages++
-			s.WholePages++
-		}
-		if isPageWhole && !isFresh(operation) {
-			isPageWhole = false
-			s.WholePages--
-		}
-	}
+	return total.GetScore()
 }
 
 // GetShare returns the share of offered operations that have metric.

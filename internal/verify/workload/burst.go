@@ -11,25 +11,38 @@ import (
 // burstPipelineLength is short enough for a node to run a whole pipeline concurrently.
 const burstPipelineLength = 100
 
-// Burst reads key count times at once, spread over every node of every region. It
-// waits for the replies, and records them as history.ClassBurst. It uses RESP
-// connections that it opens in advance, because a Go client would merge the reads.
+// Burst reads key count times at once, spread over every node of the generator's
+// regions. It waits for the replies, and records them as history.ClassBurst. It uses
+// RESP connections that it opens in advance, because a Go client would merge the reads.
 func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
+	g.BurstAt(ctx, key, count, time.Time{})
+}
+
+// BurstAt is Burst, except that the reads are scheduled for at, unless that is zero.
+func (g *Generator) BurstAt(ctx context.Context, key history.Key, count int, at time.Time) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodeCount := len(g.options.Nodes)
-	connectionCount := min(count, (count/(burstPipelineLength*nodeCount)+1)*nodeCount)
+	var nodes []history.Node
+	for _, node := range g.options.Nodes {
+		if g.findRegion(node.Region) != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	connectionCount := min(count, (count/(burstPipelineLength*len(nodes))+1)*len(nodes))
 	var readers sync.WaitGroup
-	var scheduled time.Duration
+	scheduled := at.Sub(g.history.Start())
 	release := make(chan struct{})
+	var dials sync.WaitGroup
+	dials.Add(connectionCount)
 	for connection := range connectionCount {
-		r := g.regions[g.history.GetNodeRegion(history.NodeID(connection%nodeCount+1))]
-		session, err := g.OpenSession(ctx, g.options.Nodes[connection%nodeCount].Name)
+		node := nodes[connection%len(nodes)]
 		readers.Go(func() {
+			session, err := g.OpenSession(ctx, node.Name)
+			dials.Done()
 			<-release
 			var operations []history.Operation
 			for index := connection; index < count; index += connectionCount {
-				operations = append(operations, r.newOperation(history.ClassBurst, history.KindGet, key, scheduled))
+				operations = append(operations, g.findRegion(node.Region).newOperation(history.ClassBurst, history.KindGet, key, scheduled))
 			}
 			if err != nil {
 				g.recordUnsent(operations)
@@ -39,7 +52,12 @@ func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
 			_, _ = session.sendOperations(operations, nil).Wait(ctx)
 		})
 	}
-	scheduled = g.history.Now()
+	if at.IsZero() {
+		dials.Wait()
+		scheduled = g.history.Now()
+	} else {
+		sleep(ctx, scheduled-g.history.Now())
+	}
 	defer time.AfterFunc(g.options.Timeout, cancel).Stop()
 	close(release)
 	readers.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/lodestar/client"
@@ -58,10 +59,7 @@ func (r *region) retryRefusals(retryCount int, operations []history.Operation, p
 // performReads reads the keys of operations, which are of one Kind, in one MGet.
 // It records them and returns the longest retry-after.
 func (r *region) performReads(ctx context.Context, through Client, operations []history.Operation) (retryAfter time.Duration) {
-	keys := make([]string, len(operations))
-	for index := range operations {
-		keys[index] = operations[index].Key.String()
-	}
+	keys := formatKeys(operations)
 	option := client.AllowStale()
 	if operations[0].Kind == history.KindStrictGet {
 		option = client.Strict()
@@ -94,8 +92,23 @@ func (r *region) performReads(ctx context.Context, through Client, operations []
 			operation.Digest = history.DigestValue(result.Value)
 		}
 	}
+	r.checkReplies(operations, func(index int) []byte { return results[index].Value })
 	r.history.Append(operations...)
 	return retryAfter
+}
+
+// formatKeys returns the text of each operation's key. The texts share one allocation.
+func formatKeys(operations []history.Operation) []string {
+	keys := make([]string, len(operations))
+	var text strings.Builder
+	text.Grow(24 * len(operations))
+	var buffer [32]byte
+	for index := range operations {
+		start := text.Len()
+		text.Write(operations[index].Key.Append(buffer[:0]))
+		keys[index] = text.String()[start:]
+	}
+	return keys
 }
 
 // performWrite sends and records one write, and returns its retry-after.

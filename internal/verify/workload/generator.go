@@ -6,10 +6,9 @@ package workload
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,6 @@ const (
 	defaultZipfExponent = 0.99
 	defaultMaxInFlight  = 1 << 16
 	defaultTimeout      = 3 * time.Second
-	// writeIDBytes is the size of the unique prefix of each written value, and so
-	// the size of the smallest one.
-	writeIDBytes = 8
 )
 
 // Options configures a Generator. A zero field selects its default.
@@ -35,6 +31,13 @@ type Options struct {
 	Nodes []history.Node
 	// Dataset is the fleet's base data set. It is required.
 	Dataset dataset.Dataset
+	// DrawnItems is the number of items, from item 0, that pages and writes use. The default is all.
+	DrawnItems uint64
+	// TLS and Token secure the connections to the nodes, if they are set.
+	TLS   *tls.Config
+	Token string
+	// Part is nil if this generator offers the whole load.
+	Part *Part
 	// RegionRoundTrip and FaultsPath are the arguments of netem.NewNetwork.
 	RegionRoundTrip time.Duration
 	FaultsPath      string
@@ -67,6 +70,7 @@ type Generator struct {
 	sampler *zipfSampler
 	regions []*region
 	mix     atomic.Pointer[activeMix]
+	replies replyChecker
 
 	lastWriteID, lastConnection atomic.Uint64
 	// lastAcknowledged is the write that STRICT and MINVERSION reads race with.
@@ -103,6 +107,7 @@ func New(ctx context.Context, options Options) (*Generator, error) {
 		options.Connect = func(ctx context.Context, options client.Options) (Client, error) { return client.New(ctx, options) }
 	}
 	options.ZipfExponent = cmp.Or(options.ZipfExponent, defaultZipfExponent)
+	options.DrawnItems = cmp.Or(options.DrawnItems, options.Dataset.Items)
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.MaxInFlight = cmp.Or(options.MaxInFlight, defaultMaxInFlight)
 	if err := options.validate(); err != nil {
@@ -111,14 +116,20 @@ func New(ctx context.Context, options Options) (*Generator, error) {
 	g := &Generator{
 		options:  options,
 		history:  history.New(options.Nodes),
-		sampler:  newZipfSampler(options.Dataset.Items, options.ZipfExponent, options.Seed),
+		sampler:  newZipfSampler(options.DrawnItems, options.ZipfExponent, options.Seed),
 		sessions: make(map[*Session]struct{}),
+	}
+	if options.Part != nil {
+		g.startPart(options.Part)
 	}
 	g.loadContext, g.stopLoad = context.WithCancel(context.Background())
 	if err := g.SetMix(Mix{}); err != nil {
 		return nil, err
 	}
 	for id, name := range g.history.Regions() {
+		if options.Part != nil && options.Part.Region != name {
+			continue
+		}
 		r := &region{
 			Generator: g,
 			id:        history.RegionID(id),
@@ -142,21 +153,27 @@ func (o Options) validate() error {
 		return errors.New("node count is 0, expected at least 1")
 	case o.Dataset.Items == 0:
 		return errors.New("item count is 0, expected at least 1")
+	case o.DrawnItems > o.Dataset.Items:
+		return fmt.Errorf("drawn item count is %d, expected at most the item count of %d", o.DrawnItems, o.Dataset.Items)
 	case !(o.ZipfExponent > 0 && o.ZipfExponent <= 4):
 		return fmt.Errorf("zipf exponent is %v, expected above 0 and at most 4", o.ZipfExponent)
 	case o.Timeout < 0:
 		return fmt.Errorf("timeout is %v, expected a positive duration", o.Timeout)
 	case o.MaxInFlight < 0:
 		return fmt.Errorf("in-flight limit is %d, expected a positive number", o.MaxInFlight)
+	case o.Part != nil:
+		return errors.Join(o.Part.validate(o.Nodes), o.Dataset.Validate())
 	}
 	return o.Dataset.Validate()
 }
 
 func (r *region) connectClients(ctx context.Context, name string) error {
 	options := client.Options{
-		Region:  name,
-		Timeout: r.options.Timeout,
-		Dial:    r.network.Dial,
+		Region:    name,
+		Timeout:   r.options.Timeout,
+		Dial:      r.network.Dial,
+		TLSConfig: r.options.TLS,
+		Password:  r.options.Token,
 	}
 	for _, node := range r.options.Nodes {
 		if node.Region == name {
@@ -164,7 +181,11 @@ func (r *region) connectClients(ctx context.Context, name string) error {
 			r.targets = append(r.targets, &respTarget{nodeName: node.Name})
 		}
 	}
-	for _, field := range []*Client{&r.client, &r.crawler} {
+	fields := []*Client{&r.client, &r.crawler}
+	if r.options.Part != nil {
+		fields, options.Addrs = fields[:1], options.Addrs[:min(len(options.Addrs), maxSeedCount)]
+	}
+	for _, field := range fields {
 		connected, err := r.options.Connect(ctx, options)
 		if err != nil {
 			return err
@@ -181,6 +202,9 @@ func (g *Generator) History() *history.History { return g.history }
 func (g *Generator) SetMix(mix Mix) error {
 	if err := mix.Validate(); err != nil {
 		return err
+	}
+	if mix.CrawlerRate > 0 && g.options.Part != nil {
+		return fmt.Errorf("crawler_rate is %v, expected 0 in a load that several generators share", mix.CrawlerRate)
 	}
 	mix.LargeValueBytes = cmp.Or(mix.LargeValueBytes, defaultLargeValueBytes)
 	hotKey, err := mix.parseHotKey()
@@ -232,20 +256,12 @@ func (g *Generator) reportProtocolError(err error) {
 	}
 }
 
-// newValue returns an incompressible value that no other write has, so that a
-// read identifies the write that it saw. A size of 0 selects the key's usual size.
-func (g *Generator) newValue(key history.Key, size int) []byte {
-	if size == 0 {
-		size = g.options.Dataset.GetValueSize(key.FamilyIndex())
-		if mix := g.mix.Load(); mix.isLarge(key) {
-			size = mix.LargeValueBytes
+// findRegion returns the clients of the region with this name, or nil.
+func (g *Generator) findRegion(name string) *region {
+	for _, r := range g.regions {
+		if g.history.Regions()[r.id] == name {
+			return r
 		}
 	}
-	size = max(size, writeIDBytes)
-	writeID := g.lastWriteID.Add(1)
-	value := binary.LittleEndian.AppendUint64(make([]byte, 0, size+7), history.Key(writeID).Hash())
-	for filler := rand.NewPCG(writeID, g.options.Seed); len(value) < size; {
-		value = binary.LittleEndian.AppendUint64(value, filler.Uint64())
-	}
-	return value[:size]
+	return nil
 }

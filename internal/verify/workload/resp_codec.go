@@ -33,6 +33,10 @@ func AppendCommand(destination []byte, operation *history.Operation, value []byt
 			arguments = append(arguments, "STRICT")
 		}
 	}
+	return appendArguments(destination, arguments...)
+}
+
+func appendArguments(destination []byte, arguments ...string) []byte {
 	destination = fmt.Appendf(destination, "*%d\r\n", len(arguments))
 	for _, argument := range arguments {
 		destination = fmt.Appendf(destination, "$%d\r\n%s\r\n", len(argument), argument)
@@ -52,30 +56,36 @@ type element struct {
 
 // ReadReply reads the reply to operation into it.
 func ReadReply(reader *bufio.Reader, operation *history.Operation) error {
+	_, err := readReplyValue(reader, operation)
+	return err
+}
+
+// readReplyValue is ReadReply, and also returns the value of a read.
+func readReplyValue(reader *bufio.Reader, operation *history.Operation) ([]byte, error) {
 	r := replyReader{reader}
 	first, err := r.readElement()
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case first.prefix == '-':
-		return applyErrorReply(operation, first.text)
+		return nil, applyErrorReply(operation, first.text)
 	case operation.Kind.IsWrite():
-		return applyVersionReply(operation, first)
+		return nil, applyVersionReply(operation, first)
 	case first != element{prefix: '*', text: "4"}:
-		return fmt.Errorf("%w: %c%.64q, expected an array of 4", errMalformedReply, first.prefix, first.text)
+		return nil, fmt.Errorf("%w: %c%.64q, expected an array of 4", errMalformedReply, first.prefix, first.text)
 	}
 	var value, version, state, source element
 	for _, field := range []*element{&value, &version, &state, &source} {
 		if *field, err = r.readElement(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	operation.Source = history.ParseSource(source.text)
 	if value.prefix != '$' || operation.Source == history.SourceNone || state.text != "fresh" && state.text != "stale" {
-		return fmt.Errorf("%w: value type %q, state %.64q, source %.64q", errMalformedReply, value.prefix, state.text, source.text)
+		return nil, fmt.Errorf("%w: value type %q, state %.64q, source %.64q", errMalformedReply, value.prefix, state.text, source.text)
 	}
 	if err := applyVersionReply(operation, version); err != nil {
-		return err
+		return nil, err
 	}
 	if !value.isNil {
 		operation.Digest = history.DigestValue([]byte(value.text))
@@ -83,7 +93,7 @@ func ReadReply(reader *bufio.Reader, operation *history.Operation) error {
 	if state.text == "stale" {
 		operation.Outcome = history.OutcomeStale
 	}
-	return nil
+	return []byte(value.text), nil
 }
 
 func applyVersionReply(operation *history.Operation, reply element) error {

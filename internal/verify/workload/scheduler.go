@@ -57,8 +57,13 @@ func (r *region) newStreams() []*stream {
 		{drawCall: r.drawChurnWrite, getRate: func(m *activeMix) float64 { return m.ChurnWriteRate }},
 		{drawCall: r.drawPipeline, getRate: func(m *activeMix) float64 { return m.RESPRate / pipelineLength }},
 	}
+	firstStream := uint64(r.id) * uint64(len(streams))
+	if part := r.options.Part; part != nil {
+		// A later run draws other keys, so that the keys that no cache holds are new.
+		firstStream = (uint64(part.Start.Unix())*MaxPartCount + uint64(part.Index)) * uint64(len(streams))
+	}
 	for index, s := range streams {
-		s.random = rand.New(rand.NewPCG(r.options.Seed, uint64(int(r.id)*len(streams)+index)))
+		s.random = rand.New(rand.NewPCG(r.options.Seed, firstStream+uint64(index)))
 		s.inFlight = make(limiter, r.options.MaxInFlight)
 		s.untilNext = s.random.ExpFloat64()
 	}
@@ -66,17 +71,19 @@ func (r *region) newStreams() []*stream {
 }
 
 // runScheduler offers each call that has become due. After a stall it offers the
-// overdue calls at once, with their original scheduled times.
+// overdue calls at once, with their original scheduled times, also if the load
+// has been stopped meanwhile.
 func (r *region) runScheduler() {
 	streams := r.newStreams()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for previous := r.history.Now(); r.loadContext.Err() == nil; {
+	for previous, isStopped := r.history.Now(), false; !isStopped; {
 		r.tickMix = r.mix.Load()
 		<-ticker.C
+		isStopped = r.loadContext.Err() != nil
 		now := r.history.Now()
 		for _, s := range streams {
-			r.offerDueCalls(s, s.getRate(r.tickMix)/float64(len(r.regions)), previous, now)
+			r.offerDueCalls(s, s.getRate(r.tickMix)*r.getLoadShare(), previous, now)
 		}
 		for _, retry := range r.waitingRetries.takeDue(now) {
 			r.startCall(r.retries, retry)

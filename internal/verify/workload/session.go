@@ -57,8 +57,12 @@ func (g *Generator) OpenSession(ctx context.Context, nodeName string) (*Session,
 	if nodeID == history.NoNode {
 		return nil, fmt.Errorf("node %q is not in the node list", nodeName)
 	}
-	node, r := g.options.Nodes[nodeID-1], g.regions[g.history.GetNodeRegion(nodeID)]
-	conn, err := r.network.Dial(ctx, node.Region, node.Addr)
+	node := g.options.Nodes[nodeID-1]
+	r := g.findRegion(node.Region)
+	if r == nil {
+		return nil, fmt.Errorf("node %s is in region %s, where this generator has no clients", nodeName, node.Region)
+	}
+	conn, err := r.dialNode(ctx, node)
 	if err != nil {
 		return nil, fmt.Errorf("connect to node %s: %w", nodeName, err)
 	}
@@ -153,8 +157,9 @@ func (s *Session) readReplies() {
 	for pipeline := range s.pending {
 		for index := range pipeline.operations {
 			operation := &pipeline.operations[index]
+			var value []byte
 			if err == nil {
-				if err = ReadReply(replies, operation); err != nil {
+				if value, err = readReplyValue(replies, operation); err != nil {
 					s.handleReadError(operation, err)
 				}
 			}
@@ -162,6 +167,7 @@ func (s *Session) readReplies() {
 				operation.Outcome = history.OutcomeUnknown
 			}
 			operation.Received = recorder.Now()
+			s.region.checkReplies(pipeline.operations[index:index+1], func(int) []byte { return value })
 		}
 		recorder.Append(pipeline.operations...)
 		close(pipeline.done)

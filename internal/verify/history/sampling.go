@@ -1,0 +1,44 @@
+package history
+
+import "time"
+
+// Sampling makes a History score its operations as they arrive, and keep only a
+// sample of them. It suits a load that is too large to store.
+type Sampling struct {
+	// Start is the instant that times count from. It may be in the future.
+	Start time.Time
+	// IsSampled selects the keys whose operations are kept. It is called concurrently.
+	IsSampled func(Key) bool
+	// Filters select the operations of each Tally. Their From must be set.
+	Filters []Filter
+}
+
+// NewSampled is New for a history that keeps only a sample. Its totals and tallies
+// count every operation; all other methods see the sample.
+func NewSampled(nodes []Node, sampling Sampling) *History {
+	h := New(nodes)
+	// Adding to a clock reading keeps the history on the monotonic clock.
+	h.start, h.isSampled = h.start.Add(sampling.Start.Sub(h.start)), sampling.IsSampled
+	for _, filter := range sampling.Filters {
+		h.selectors = append(h.selectors, h.newSelector(filter))
+	}
+	for index := range h.shards {
+		h.shards[index].tallies = make([]Tally, len(h.selectors))
+	}
+	return h
+}
+
+// GetTallies returns a tally of all operations so far for each of Sampling.Filters.
+func (h *History) GetTallies() []Tally {
+	tallies := make([]Tally, len(h.selectors))
+	for shardIndex := range h.shards {
+		s := &h.shards[shardIndex]
+		s.mutex.Lock()
+		for index, selector := range h.selectors {
+			tallies[index].coverInterval(selector)
+			tallies[index].Merge(&s.tallies[index])
+		}
+		s.mutex.Unlock()
+	}
+	return tallies
+}

@@ -1,0 +1,49 @@
+package workload
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/lodestar/internal/verify/history"
+)
+
+// dialNode opens a RESP connection with the generator's TLS settings and token.
+func (r *region) dialNode(ctx context.Context, node history.Node) (net.Conn, error) {
+	conn, err := r.network.Dial(ctx, node.Region, node.Addr)
+	if err != nil {
+		return nil, err
+	}
+	if r.options.TLS != nil {
+		conn = tls.Client(conn, r.options.TLS)
+	}
+	if r.options.Token == "" {
+		return conn, nil
+	}
+	if err := authenticate(conn, r.options.Token, r.options.Timeout); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("authenticate: %w", err)
+	}
+	return conn, nil
+}
+
+func authenticate(conn net.Conn, token string, timeout time.Duration) error {
+	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if _, err := conn.Write(appendArguments(nil, "AUTH", token)); err != nil {
+		return err
+	}
+	// The node sends nothing after this reply, so the reader buffers no more than it.
+	reply, err := replyReader{bufio.NewReader(conn)}.readElement()
+	if err != nil {
+		return err
+	}
+	if reply.prefix != '+' {
+		return fmt.Errorf("reply to AUTH is %c%.200s, expected +OK", reply.prefix, reply.text)
+	}
+	return conn.SetDeadline(time.Time{})
+}

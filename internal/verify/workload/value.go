@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/verify/history"
+)
+
+// writeIDBytes is the size of the unique prefix of each written value, and so
+// the size of the smallest one.
+const writeIDBytes = 8
+
+// newValue returns an incompressible value that no other write has, so that a
+// read identifies the write that it saw. A size of 0 selects the key's usual size.
+func (g *Generator) newValue(key history.Key, size int) []byte {
+	if size == 0 {
+		size = g.options.Dataset.GetValueSize(key.FamilyIndex())
+		if mix := g.mix.Load(); mix.isLarge(key) {
+			size = mix.LargeValueBytes
+		}
+	}
+	return appendWrittenValue(nil, key, history.Key(g.lastWriteID.Add(1)).Hash(), max(size, writeIDBytes))
+}
+
+// appendWrittenValue appends prefix, and then bytes that depend on all the
+// arguments. A reader can thus check a value without knowing its write.
+func appendWrittenValue(destination []byte, key history.Key, prefix uint64, size int) []byte {
+	end := len(destination) + size
+	destination = binary.LittleEndian.AppendUint64(slices.Grow(destination, size+7), prefix)
+	var filler rand.PCG
+	for filler.Seed(prefix+uint64(size), key.Hash()); len(destination) < end; {
+		destination = binary.LittleEndian.AppendUint64(destination, filler.Uint64())
+	}
+	return destination[:end]
+}
+
+// ReplyCheck counts the answers to reads whose bytes a Part has checked.
+type ReplyCheck struct {
+	CheckedCount, WrongCount int64
+	// FirstWrong describes the first wrong answer, if there is one.
+	FirstWrong string
+}
+
+// replyChecker checks that each answer holds its key's base value or a value that
+// was written to its key. Which write belongs to a version is the checker's part.
+type replyChecker struct {
+	checkedCount atomic.Int64
+	mutex        sync.Mutex // guards wrong
+	wrong        ReplyCheck
+}
+
+// GetReplyCheck returns the result of the checks so far.
+func (g *Generator) GetReplyCheck() ReplyCheck {
+	g.replies.mutex.Lock()
+	defer g.replies.mutex.Unlock()
+	check := g.replies.wrong
+	check.CheckedCount = g.replies.checkedCount.Load()
+	return check
+}
+
+// checkReplies checks the answered reads among operations, if the generator is a Part.
+func (g *Generator) checkReplies(operations []history.Operation, getValue func(index int) []byte) {
+	if g.options.Part == nil {
+		return
+	}
+	var checkedCount int64
+	var buffer [512]byte
+	for index := range operations {
+		read := &operations[index]
+		if read.Kind.IsWrite() || !read.HasVersion() {
+			continue
+		}
+		if checkedCount++; !g.isPossibleValue(read, getValue(index), buffer[:0]) {
+			g.replies.mutex.Lock()
+			if g.replies.wrong.WrongCount++; g.replies.wrong.WrongCount == 1 {
+				g.replies.wrong.FirstWrong = g.history.FormatOperation(read)
+			}
+			g.replies.mutex.Unlock()
+		}
+	}
+	g.replies.checkedCount.Add(checkedCount)
+}
+
+func (g *Generator) isPossibleValue(read *history.Operation, value, buffer []byte) bool {
+	isBase, isAbsent := read.Key.Item() < g.options.Dataset.Items, read.Digest == history.Absent
+	switch {
+	case read.Version == 0:
+		return !isBase && isAbsent
+	case isBase && read.Version == dataset.BaseVersion:
+		key := read.Key.Append(buffer)
+		expected, _ := g.options.Dataset.AppendValue(key[len(key):], key)
+		return !isAbsent && bytes.Equal(value, expected)
+	case isAbsent:
+		return !isBase || g.mix.Load().DeleteShare > 0
+	default:
+		return len(value) >= max(writeIDBytes, min(g.options.Dataset.GetValueSize(read.Key.FamilyIndex()), 2*writeIDBytes)) &&
+			bytes.Equal(value, appendWrittenValue(buffer, read.Key, binary.LittleEndian.Uint64(value), len(value)))
+	}
+}
