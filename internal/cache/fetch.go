@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -43,9 +42,9 @@ func (p *peer) isBrieflyStalled() bool {
 
 // fetch is one request of a fill.
 type fetch struct {
+	wire.Fetch
 	fill   *fill
 	peer   *peer
-	mode   wire.FetchMode
 	sentAt clock.Instant
 }
 
@@ -69,9 +68,13 @@ func (n *Node) connectPeer(address rpc.Address) *peer {
 
 func (n *Node) sendFetch(f *fill, target *peer, mode wire.FetchMode) {
 	now := n.env.Now()
-	n.reads.lastFetchID++
-	message := wire.Fetch{
-		ID: n.reads.lastFetchID, Mode: mode, Key: f.key,
+	sent := &f.storage.fetch
+	if sent.fill != nil {
+		sent = new(fetch)
+	}
+	sent.fill, sent.peer, sent.sentAt = f, target, now
+	sent.Fetch = wire.Fetch{
+		Mode: mode, Key: f.key,
 		Required:    n.makeOffset(max(f.fence.GetRequired(), f.demand.required)),
 		Timeout:     max(f.demand.lastDeadline.Sub(now)-target.link.GetRoundTrip(), 0),
 		WaiterCount: f.demand.readCount, IsLowPriority: f.demand.isLowPriority,
@@ -79,19 +82,17 @@ func (n *Node) sendFetch(f *fill, target *peer, mode wire.FetchMode) {
 	if mode == wire.FetchOrigin {
 		// The read gets a full timeout even if the waiters have little of theirs
 		// left, so that their retries find the value.
-		message.Region, message.Timeout = n.options.Member.Region, n.options.RequestTimeout-replyMargin
+		sent.Region, sent.Timeout = n.options.Member.Region, n.options.RequestTimeout-replyMargin
 	}
-	target.link.SendBatched(&message)
-	sent := &fetch{fill: f, peer: target, mode: mode, sentAt: now}
-	n.reads.fetches[message.ID] = sent
+	n.reads.fetches.add(sent)
+	target.link.SendBatched(&sent.Fetch)
 	f.fetches, f.route.asked = append(f.fetches, sent), append(f.route.asked, target)
 }
 
 // takeFetch removes and returns the fetch with this ID, or returns nil.
 func (n *Node) takeFetch(id uint64) *fetch {
-	sent := n.reads.fetches[id]
+	sent := n.reads.fetches.take(id)
 	if sent != nil {
-		delete(n.reads.fetches, id)
 		sent.fill.fetches = slices.DeleteFunc(sent.fill.fetches, func(other *fetch) bool { return other == sent })
 	}
 	return sent
@@ -99,9 +100,9 @@ func (n *Node) takeFetch(id uint64) *fetch {
 
 // abandonFetches continues the fills that waited on a connection that has closed.
 func (n *Node) abandonFetches(closed *peer) {
-	for _, id := range slices.Sorted(maps.Keys(n.reads.fetches)) {
-		if n.reads.fetches[id].peer == closed {
-			n.takeFetch(id) // the next tick advances the fill
+	for _, sent := range n.reads.fetches.slots {
+		if sent != nil && sent.peer == closed {
+			n.takeFetch(sent.ID) // the next tick advances the fill
 		}
 	}
 	n.abandonChunks(closed)
@@ -113,7 +114,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		return
 	}
 	f := sent.fill
-	fetched := n.admitReply(sent, reply)
+	fetched := n.admitReply(sent, reply, new(observation))
 	if f.isFinished {
 		return
 	}
@@ -128,18 +129,19 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 			fetched = nil // installing it released a later invalidation
 		}
 		n.refuseFill(f, n.makeRefusal(reply.Reason, reply.RetryAfter), fetched)
-	case reply.Status == wire.FetchHit && (fetched == nil || sent.mode == wire.FetchOrigin):
+	case reply.Status == wire.FetchHit && (fetched == nil || sent.Mode == wire.FetchOrigin):
 		n.restartRoute(f, tickInterval)
 	case reply.Status == wire.FetchHit:
 		n.restartRoute(f, 0) // the remaining waiters need later evidence
-	case sent.mode == wire.FetchLookup:
+	case sent.Mode == wire.FetchLookup:
 		f.route.recordLookup(reply.Status)
 	}
 	n.advanceFill(f)
 }
 
-// admitReply returns the entry in reply if it has one and the fill's fence admits it.
-func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply) *observation {
+// admitReply stores the entry of reply in o and returns o, if it has one and the
+// fill's fence admits it.
+func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply, o *observation) *observation {
 	if reply.Kind != keyspace.KindValue && reply.Kind != keyspace.KindAbsent {
 		return nil
 	}
@@ -152,7 +154,7 @@ func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply) *observation {
 	case n.env.Now().Sub(sent.sentAt) > n.options.RequestTimeout+maxFetchDelay:
 		n.metrics.fillsExpired.Inc()
 	default:
-		o := &observation{
+		*o = observation{
 			Entry: keyspace.Entry{Key: f.key, Value: reply.Value, Version: reply.Version, Kind: reply.Kind},
 			hash:  f.hash, writtenAt: evidence.WrittenAt, asOf: evidence.AsOf,
 			// I2: the age counts from when the request was sent.

@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"bytes"
-
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
@@ -12,12 +10,13 @@ import (
 // fill fetches one key for all the reads that wait for it. It belongs to the
 // node, not to its first caller, and it ends when it has no waiter and no fetch.
 type fill struct {
-	key       []byte
-	hash      keyspace.Hash
-	partition *partition
-	fence     fence.Fence
-	held      *heldInvalidation
-	startedAt clock.Instant
+	key          []byte
+	nextInBucket *fill
+	hash         keyspace.Hash
+	partition    *partition
+	fence        fence.Fence
+	held         *heldInvalidation
+	startedAt    clock.Instant
 
 	waiters []waiter
 	demand  demand
@@ -28,6 +27,16 @@ type fill struct {
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
 	isRefresh   bool
 	isBehindLog bool
+
+	// storage backs the slices and the first fetch, so that a fill with one waiter
+	// and one fetch is one allocation.
+	storage struct {
+		key     [40]byte
+		fetches [1]*fetch
+		asked   [1]*peer
+		waiters [1]waiter
+		fetch   fetch
+	}
 }
 
 // demand summarizes the waiters of a fill.
@@ -54,17 +63,19 @@ func (n *Node) findFill(p *partition, key []byte) *fill {
 	if p.fillCount == 0 {
 		return nil
 	}
-	return n.reads.fills[string(key)]
+	return n.reads.fills.find(key)
 }
 
 // startFill registers a fill and its fence. It returns nil if there are too many.
 func (n *Node) startFill(p *partition, key []byte) *fill {
-	if len(n.reads.fills) >= n.options.Memory.MaxFillCount {
+	if n.reads.fills.count >= n.options.Memory.MaxFillCount {
 		return nil
 	}
-	f := &fill{key: bytes.Clone(key), hash: keyspace.HashKey(key), partition: p, fence: n.registerFence(p), startedAt: n.env.Now()}
+	f := &fill{hash: keyspace.HashKey(key), partition: p, fence: n.registerFence(p), startedAt: n.env.Now()}
+	f.key, f.waiters = append(f.storage.key[:0], key...), f.storage.waiters[:0]
+	f.fetches, f.route.asked = f.storage.fetches[:0], f.storage.asked[:0]
 	p.fillCount++
-	n.reads.fills[string(key)] = f
+	n.reads.fills.add(f)
 	n.reads.activeFills = append(n.reads.activeFills, f)
 	n.scheduleTick()
 	return f
@@ -74,7 +85,7 @@ func (n *Node) finishFill(f *fill) {
 	n.releaseInvalidation(f)
 	f.isFinished = true
 	f.partition.fillCount--
-	delete(n.reads.fills, string(f.key))
+	n.reads.fills.remove(f)
 }
 
 // joinFill makes w wait for the fill of key, which it starts if there is none.

@@ -151,7 +151,7 @@ func (n *Node) isAwaitingFetch(f *fill) bool {
 	for _, pending := range f.fetches {
 		pending.peer.link.Probe()
 		isOverdue := n.env.Now().Sub(pending.sentAt) > n.options.RequestTimeout
-		if pending.peer.isUp() && !isOverdue && (pending.mode != wire.FetchForward || !f.demand.isForwarded) {
+		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
 			return true
 		}
 	}

@@ -34,7 +34,7 @@ func TestInvalidationOfResidentEntryIsNotHeld(t *testing.T) {
 	f.stopRecords("r0-0")
 	f.writeUnseen(priceKey)
 	owner.getPriceStrictly()
-	f.waitUntil(time.Second, "a lookup of the resident key", func() bool { return len(owner.reads.fetches) > 0 })
+	f.waitUntil(time.Second, "a lookup of the resident key", func() bool { return owner.reads.fetches.count > 0 })
 	f.deliverThrough(3)
 	owner.getPriceStrictly().expectValue(2, false)
 }

@@ -123,5 +123,5 @@ func (n *Node) updateGauges() {
 	m.logLag.Set(float64(n.log.head - leastApplied))
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
-	m.fillCount.Set(float64(len(n.reads.fills)))
+	m.fillCount.Set(float64(n.reads.fills.count))
 }

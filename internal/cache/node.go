@@ -75,7 +75,6 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n := &Node{env: env, options: options, store: entries, partitions: newPartitions(options.PartitionCount)}
 	n.metrics = newMetrics(options.Registerer, entries)
-	n.reads.fills, n.reads.fetches = map[string]*fill{}, map[uint64]*fetch{}
 	n.snapshots.directory = snapshot.GetDirectory(options.FS, options.DataDirectory)
 	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
 	for _, address := range options.Admissions {

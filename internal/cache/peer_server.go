@@ -12,6 +12,8 @@ import (
 // peerServer is the state of the requests that other cache nodes send.
 type peerServer struct {
 	parkedLookups []parkedLookup
+	// reply is the encoding source. As a field, it is not allocated per message.
+	reply wire.FetchReply
 }
 
 // parkedLookup waits for the log to reach the index that its sender requires.

@@ -13,12 +13,11 @@ type reads struct {
 	admissions []*peer
 	// fills coalesces reads by key. activeFills has the same fills in a
 	// deterministic order, and finished ones until the next tick.
-	fills       map[string]*fill
+	fills       fillTable
 	activeFills []*fill
 	// fillsBehindLog wait for the log to reach an index that a waiter requires.
 	fillsBehindLog []*fill
-	fetches        map[uint64]*fetch
-	lastFetchID    uint64
+	fetches        fetchTable
 	strictReads    []strictRead
 	waiterCount    int
 	// warming is read outside the turns. It is nil while no partition is warming.

@@ -176,8 +176,8 @@ func TestFillsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 	}
 	f.run(time.Second)
 	owner.get(priceKey).expectAbsent(0)
-	if len(owner.reads.fills) != 0 || len(owner.reads.fetches) != 0 || owner.reads.waiterCount != 0 {
-		t.Fatalf("%d fills, %d fetches and %d waiters remain, expected none", len(owner.reads.fills), len(owner.reads.fetches), owner.reads.waiterCount)
+	if owner.reads.fills.count != 0 || owner.reads.fetches.count != 0 || owner.reads.waiterCount != 0 {
+		t.Fatalf("%d fills, %d fetches and %d waiters remain, expected none", owner.reads.fills.count, owner.reads.fetches.count, owner.reads.waiterCount)
 	}
 }
 

@@ -139,7 +139,9 @@ func (n *Node) makeRefusal(reason string, retryAfter time.Duration) service.Resu
 }
 
 // sendFetchReply answers another node's Fetch, with the entry o unless it is nil.
-func (n *Node) sendFetchReply(w *waiter, reply *wire.FetchReply, o *observation) {
+func (n *Node) sendFetchReply(w *waiter, outcome *wire.FetchReply, o *observation) {
+	reply := &n.server.reply
+	*reply = *outcome
 	reply.ID = w.fetchID
 	if o != nil && w.conn.GetBufferedBytes() > n.options.Memory.PeerBytes {
 		reply.Status = wire.FetchBusy
@@ -149,4 +151,5 @@ func (n *Node) sendFetchReply(w *waiter, reply *wire.FetchReply, o *observation)
 		reply.Evidence = wire.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: max(w.receivedAt.Sub(o.validAt), 0)}
 	}
 	w.conn.Send(reply)
+	reply.Value = nil
 }

@@ -71,6 +71,10 @@ func Int[T integer](c *Codec, value *T) {
 		c.data = binary.AppendUvarint(c.data, uint64(*value))
 		return
 	}
+	if len(c.data) > 0 && c.data[0] < 0x80 {
+		*value, c.data = T(c.data[0]), c.data[1:]
+		return
+	}
 	decoded, size := binary.Uvarint(c.data)
 	if size <= 0 || uint64(T(decoded)) != decoded {
 		c.Fail("truncated or out-of-range %T", *value)
