@@ -27,7 +27,8 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 	buffer := batchOutputPool.Get().(*[batchOutputBytes]byte)
 	defer batchOutputPool.Put(buffer)
 	var err error
-	output, isChunked := append(buffer[:0], `{"results":[`...), false
+	output, isChunked := buffer[:0], false
+	output = append(output, `{"results":[`...)
 	makeRoom := func() {
 		if len(output) > batchOutputBytes-outputMarginBytes {
 			_, err = writer.Write(output)

@@ -38,7 +38,7 @@ func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudge
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
-	reads, writes := authenticator.Require(auth.AccessRead, h), authenticator.Require(auth.AccessWrite, h)
+	reads, writes := authenticator.Require(auth.AccessRead, takeOverReads(h)), authenticator.Require(auth.AccessWrite, takeOverReads(h))
 	mux.HandleFunc(keysPath, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet || request.Method == http.MethodHead {
 			reads.ServeHTTP(writer, request)
@@ -46,7 +46,7 @@ func Register(mux *http.ServeMux, node service.Node, budget *service.BufferBudge
 			writes.ServeHTTP(writer, request)
 		}
 	})
-	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, http.HandlerFunc(h.serveBatch)))
+	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, takeOverReads(http.HandlerFunc(h.serveBatch))))
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
 	})

@@ -25,6 +25,11 @@ type headerLimit struct {
 	lineCount   atomic.Int64
 }
 
+func (l *headerLimit) reset() {
+	l.lineCount.Store(0)
+	l.isInRequest.Store(false)
+}
+
 // LimitHeaderLines makes server answer 431 once a request's header is incomplete
 // after maxHeaderLines lines. Call it after setting server.Handler. It applies to
 // the connections of a LimitListener.
@@ -38,8 +43,7 @@ func LimitHeaderLines(server *http.Server) {
 	})
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		if connection, isLimited := socket.(*limitedConn); isLimited && state == http.StateIdle {
-			connection.header.lineCount.Store(0)
-			connection.header.isInRequest.Store(false)
+			connection.header.reset()
 		}
 	}
 }
@@ -58,7 +62,7 @@ func (c *limitedConn) readWithinHeaderLimit(destination []byte) (int, error) {
 	if len(destination) <= serverBufferBytes {
 		destination = destination[:min(len(destination), maxBufferedReadBytes)]
 	}
-	size, err := c.Conn.Read(destination)
+	size, err := c.readInput(destination)
 	if isInHeader {
 		c.header.lineCount.Add(int64(bytes.Count(destination[:size], []byte{'\n'})))
 	}

@@ -20,6 +20,8 @@ const (
 	// for a new one. It exceeds the default request timeout.
 	minEvictionIdleTime = 2 * time.Second
 	rejectionTimeout    = 50 * time.Millisecond
+	// drainTimeout bounds the wait of Close for a client that does not read.
+	drainTimeout = 2 * time.Second
 )
 
 type limitedListener struct {
@@ -29,6 +31,9 @@ type limitedListener struct {
 
 	mutex       sync.Mutex
 	connections map[*limitedConn]struct{}
+	// isClosed is set under mutex. directLoops counts the connections that net/http does not track.
+	isClosed    atomic.Bool
+	directLoops sync.WaitGroup
 }
 
 // LimitListener reserves each connection's memory in budget, up to half of it.
@@ -55,6 +60,22 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			fmt.Sprintf("too many connections: this node's buffer memory allows at most %d\n", l.maxConnectionCount))
 		_ = socket.Close()
 	}
+}
+
+// Close also ends the direct loops, after the responses that they are sending.
+func (l *limitedListener) Close() error {
+	err := l.Listener.Close()
+	l.mutex.Lock()
+	l.isClosed.Store(true)
+	for connection := range l.connections {
+		if connection.isDirect {
+			_ = connection.SetReadDeadline(time.Now())
+			defer time.AfterFunc(drainTimeout, func() { _ = connection.Close() }).Stop()
+		}
+	}
+	l.mutex.Unlock()
+	l.directLoops.Wait()
+	return err
 }
 
 // writeRejection sends a response outside net/http. Each line of extraHeader ends with CRLF.
@@ -97,6 +118,24 @@ type limitedConn struct {
 	activeAt atomic.Int64
 	session  service.Session
 	header   headerLimit
+
+	// plainReadCount counts the consecutive plain reads that net/http has served.
+	plainReadCount int
+	// isDirect is true while a direct loop owns the connection. It is set under the listener's mutex.
+	isDirect bool
+	// unparsed is the input that a direct loop left for net/http.
+	unparsed []byte
+}
+
+func (c *limitedConn) readInput(destination []byte) (int, error) {
+	if len(c.unparsed) == 0 {
+		return c.Conn.Read(destination)
+	}
+	size := copy(destination, c.unparsed)
+	if c.unparsed = c.unparsed[size:]; len(c.unparsed) == 0 {
+		c.unparsed = nil
+	}
+	return size, nil
 }
 
 func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(clock.Now())) }
