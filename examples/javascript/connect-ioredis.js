@@ -1,0 +1,27 @@
+import { Cluster, Redis } from "ioredis";
+import { TIMEOUT_MS, getSeeds, getTlsOptions } from "./settings.js";
+
+/**
+ * Returns an ioredis client that never resends a write, and that leaves a hung node.
+ * @param {import("./settings.js").Settings} settings
+ * @returns {Redis | Cluster}
+ */
+export function createIoredis(settings) {
+  const { protocol, username, password } = settings;
+  const redisOptions = {
+    protocol,
+    username,
+    password,
+    tls: getTlsOptions(settings),
+    autoResendUnfulfilledCommands: false,
+    maxRetriesPerRequest: 0,
+    commandTimeout: TIMEOUT_MS,
+    socketTimeout: TIMEOUT_MS,
+    connectTimeout: TIMEOUT_MS,
+  };
+  const seeds = getSeeds(settings);
+  if (!settings.isCluster) {
+    return new Redis({ ...seeds[0], ...redisOptions });
+  }
+  return new Cluster(seeds, { redisOptions, retryDelayOnFailover: 0, slotsRefreshInterval: 2000 });
+}

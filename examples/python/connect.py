@@ -1,0 +1,56 @@
+"""Creates redis-py clients that never resend a write, and that leave a hung node."""
+
+import os
+from dataclasses import dataclass
+from typing import Any
+
+from redis import Redis, RedisCluster
+from redis.backoff import NoBackoff
+from redis.cluster import ClusterNode
+from redis.retry import Retry
+
+# This exceeds the node's request timeout of 1 s.
+TIMEOUT_SECONDS = 1.5
+
+
+@dataclass
+class Settings:
+    """How to reach a region. A standalone client uses the first address."""
+
+    addresses: list[str]
+    is_cluster: bool = True
+    protocol: int = 3
+    username: str | None = None
+    password: str | None = None
+    ca_file: str | None = None
+
+
+def read_settings() -> Settings:
+    """Reads the LODESTAR_ environment variables."""
+    return Settings(
+        addresses=os.environ.get("LODESTAR_ADDRESSES", "127.0.0.1:7400").split(","),
+        username=os.environ.get("LODESTAR_USERNAME"),
+        password=os.environ.get("LODESTAR_PASSWORD"),
+        ca_file=os.environ.get("LODESTAR_CA_FILE"),
+    )
+
+
+def create_client(settings: Settings) -> Redis | RedisCluster:
+    """Returns a client with the settings that Lodestar needs."""
+    return create_client_with_options(
+        settings,
+        retry=Retry(NoBackoff(), retries=0),
+        socket_timeout=TIMEOUT_SECONDS,
+        socket_connect_timeout=TIMEOUT_SECONDS,
+    )
+
+
+def create_client_with_options(settings: Settings, **options: Any) -> Redis | RedisCluster:
+    """Returns a client that has redis-py's defaults, except for options."""
+    options |= {"protocol": settings.protocol, "username": settings.username, "password": settings.password}
+    if settings.ca_file:
+        options |= {"ssl": True, "ssl_ca_certs": settings.ca_file}
+    seeds = [(host, int(port)) for host, port in (address.rsplit(":", 1) for address in settings.addresses)]
+    if not settings.is_cluster:
+        return Redis(*seeds[0], **options)
+    return RedisCluster(startup_nodes=[ClusterNode(*seed) for seed in seeds], **options)
