@@ -96,7 +96,7 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 			session.AbsentMissScore = max(session.AbsentMissScore-1, 0)
 		}
 	}
-	n.metrics.readsBySource[a.source].Inc()
+	n.countFreshRead(w.request, a.source)
 	w.request.Done(a.makeResult())
 }
 
