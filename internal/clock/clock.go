@@ -20,7 +20,7 @@ const Never Instant = math.MinInt64 / 2
 // Now reads the clock with a system call: call it once per batch, not per key.
 func Now() Instant {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(clockID, &reading); err != nil {
+	if err := readClock(&reading); err != nil {
 		panic(fmt.Sprintf("clock_gettime(%d): %v", clockID, err))
 	}
 	return Instant(reading.Nano())

@@ -1,5 +1,18 @@
 package clock
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 const clockID = unix.CLOCK_BOOTTIME
+
+// readClock makes a raw call, because unix.ClockGettime would wake the Go
+// runtime's monitor thread; see package rawsocket.
+func readClock(reading *unix.Timespec) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(reading)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package rawsocket reads and writes sockets without the Go runtime's system
+// call bookkeeping.
+//
+// The runtime treats every read and write as a call that may block. The first
+// one after an idle moment wakes its monitor thread, which then polls every 20 µs.
+// A process that wakes for each batch spends a fifth of its CPU time on that. A
+// socket is non-blocking, so the monitor has nothing to do for it.
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// Conn is a TCP connection whose Read and Write are as those of net.TCPConn,
+// deadlines included.
+type Conn struct {
+	*net.TCPConn
+	raw            syscall.RawConn
+	reader, writer transfer
+}
+
+// transfer is the state of the current Read or Write. As fields, it and its
+// function are not allocated per call.
+type transfer struct {
+	mutex     sync.Mutex
+	attempt   func(descriptor uintptr) (isDone bool)
+	data      []byte
+	doneBytes int
+	errno     syscall.Errno
+}
+
+// NewConn takes over tcp.
+func NewConn(tcp *net.TCPConn) *Conn {
+	c := &Conn{TCPConn: tcp}
+	c.raw, _ = tcp.SyscallConn() // It fails only for a zero TCPConn.
+	c.reader.attempt, c.writer.attempt = c.reader.attemptRead, c.writer.attemptWrite
+	return c
+}
+
+// Wrap returns a Conn if conn is a TCP connection, and otherwise conn.
+func Wrap(conn net.Conn) net.Conn {
+	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+		return NewConn(tcp)
+	}
+	return conn
+}
+
+func (c *Conn) Read(destination []byte) (int, error) {
+	size, err := c.runTransfer(&c.reader, "read", c.raw.Read, destination)
+	if size == 0 && err == nil && len(destination) > 0 {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	return c.runTransfer(&c.writer, "write", c.raw.Write, data)
+}
+
+func (c *Conn) runTransfer(t *transfer, name string, poll func(func(uintptr) bool) error, data []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.data, t.doneBytes, t.errno = data, 0, 0
+	err := poll(t.attempt)
+	if t.data = nil; err == nil && t.errno != 0 {
+		err = &net.OpError{Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, t.errno)}
+	}
+	return t.doneBytes, err
+}
+
+func (t *transfer) attemptRead(descriptor uintptr) bool {
+	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+		t.doneBytes, t.errno = Read(int(descriptor), t.data)
+	}
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transfer) attemptWrite(descriptor uintptr) bool {
+	for t.errno = 0; (t.errno == 0 || t.errno == syscall.EINTR) && t.doneBytes < len(t.data); {
+		var size int
+		size, t.errno = Write(int(descriptor), t.data[t.doneBytes:])
+		t.doneBytes += size
+	}
+	return t.errno != syscall.EAGAIN
+}
