@@ -29,44 +29,71 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		s.sendRefusal(conn, fetch.ID, refusalInvalid, "")
 		return
 	}
-	now := s.env.Now()
-	if found := s.results.findResult(now, fetch.Key); found != nil && found.satisfiesRequest(fetch.Required, now) {
+	if found := s.findKeptResult(fetch); found != nil {
 		s.sendResult(conn, fetch.ID, found)
 		return
 	}
-	level := s.recordDemand(fetch)
-	s.permits.advanceTime(now)
-	if cause, isRefused := s.findRefusal(conn, fetch); isRefused {
-		s.sendRefusal(conn, fetch.ID, cause, "")
+	now, level := s.env.Now(), s.recordDemand(fetch)
+	plan := s.planFetch(fetch, level, conn.GetBufferedBytes())
+	lease := plan.lease
+	switch {
+	case plan.isRefused:
+		s.sendRefusal(conn, fetch.ID, plan.cause, "")
 		return
+	case lease != nil:
+		s.promoteLease(lease, plan.flow, level)
+	default:
+		lease = &fillLease{key: string(fetch.Key), flow: plan.flow, level: level, startBy: plan.startBy}
+		s.leases.addLease(lease)
+		s.queue.pushLease(now, lease)
+	}
+	lease.startBy = max(lease.startBy, plan.startBy)
+	s.leases.addWaiter(lease, &waiter{
+		conn: conn, id: fetch.ID, required: fetch.Required,
+		arrivedAt: now, expiresAt: plan.expiresAt, hasJoinedInFlight: lease.share != nil,
+	})
+	s.shedDisplacedLeases(plan.flow, level)
+	s.dispatchReads()
+}
+
+func (s *Server) findKeptResult(fetch *wire.Fetch) *result {
+	if found := s.results.findResult(s.env.Now(), fetch.Key); found != nil && found.satisfiesRequest(fetch.Required, s.env.Now()) {
+		return found
+	}
+	return nil
+}
+
+// fetchPlan refuses a fetch, or says where it waits.
+type fetchPlan struct {
+	isRefused bool
+	cause     refusal
+
+	flow *queueNode
+	// lease is nil if the key has none yet.
+	lease              *fillLease
+	startBy, expiresAt clock.Instant
+}
+
+// planFetch queues nothing, so that ExplainKey can call it too.
+func (s *Server) planFetch(fetch *wire.Fetch, level, unsentBytes int) (plan fetchPlan) {
+	now := s.env.Now()
+	s.permits.advanceTime(now)
+	if plan.cause, plan.isRefused = s.findRefusal(fetch, unsentBytes); plan.isRefused {
+		return plan
 	}
 	timeout := min(fetch.Timeout, maxTimeout)
 	timeout -= min(timeout/4, maxReplyMargin)
 	// The cap lets reads start, and correct the estimate, after a slow period.
-	startBy := now.Add(timeout - min(s.originLatency, timeout/2))
-	flow := s.queue.getFlow(fetch.IsLowPriority, fetch.Region, keyspace.GetFamily(fetch.Key))
-	lease := s.leases.byKey[string(fetch.Key)]
-	switch {
-	case lease != nil:
-		s.promoteLease(lease, flow, level)
-	case s.canStartInTime(flow, flow.countLeasesFrom(level), startBy):
-		lease = &fillLease{key: string(fetch.Key), flow: flow, level: level, startBy: startBy}
-		s.leases.addLease(lease)
-		s.queue.pushLease(now, lease)
+	plan.startBy, plan.expiresAt = now.Add(timeout-min(s.originLatency, timeout/2)), now.Add(timeout)
+	plan.flow = s.queue.getFlow(fetch.IsLowPriority, fetch.Region, keyspace.GetFamily(fetch.Key))
+	switch plan.lease = s.leases.byKey[string(fetch.Key)]; {
+	case plan.lease != nil || s.canStartInTime(plan.flow, plan.flow.countLeasesFrom(level), plan.startBy):
 	case s.permits.activeCount == 0:
-		s.sendRefusal(conn, fetch.ID, refusalNoPermits, "")
-		return
+		plan.cause, plan.isRefused = refusalNoPermits, true
 	default:
-		s.sendRefusal(conn, fetch.ID, refusalOverBudget, "")
-		return
+		plan.cause, plan.isRefused = refusalOverBudget, true
 	}
-	lease.startBy = max(lease.startBy, startBy)
-	s.leases.addWaiter(lease, &waiter{
-		conn: conn, id: fetch.ID, required: fetch.Required,
-		arrivedAt: now, expiresAt: now.Add(timeout), hasJoinedInFlight: lease.share != nil,
-	})
-	s.shedDisplacedLeases(flow, level)
-	s.dispatchReads()
+	return plan
 }
 
 // recordDemand returns the key's demand level. Low-priority fetches stay out of
@@ -80,7 +107,7 @@ func (s *Server) recordDemand(fetch *wire.Fetch) int {
 }
 
 // findRefusal returns the cause, if any, that refuses fetch whatever its demand.
-func (s *Server) findRefusal(conn rpc.Conn, fetch *wire.Fetch) (refusal, bool) {
+func (s *Server) findRefusal(fetch *wire.Fetch, unsentBytes int) (refusal, bool) {
 	switch {
 	case s.isDraining:
 		return refusalDraining, true
@@ -92,7 +119,7 @@ func (s *Server) findRefusal(conn rpc.Conn, fetch *wire.Fetch) (refusal, bool) {
 		return refusalOffset, true
 	case fetch.Timeout <= 0:
 		return refusalTimeout, true
-	case conn.GetBufferedBytes() > maxUnsentValueBytes:
+	case unsentBytes > maxUnsentValueBytes:
 		return refusalSlowConnection, true
 	case s.leases.sizeBytes >= maxPendingBytes:
 		return refusalOverBudget, true

@@ -30,6 +30,11 @@ const (
 	refusalCount
 )
 
+// isServerSpecific reports whether another server might accept the fetch.
+func (r refusal) isServerSpecific() bool {
+	return r == refusalDraining || r == refusalNoPermits || r == refusalOriginUnavailable
+}
+
 // refusals gives each cause its metric label, its text and its least mean RetryAfter.
 var refusals = [refusalCount]struct {
 	label, reason string
@@ -77,7 +82,7 @@ func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail str
 		ID: id, Status: wire.FetchRefused, Reason: refusals[cause].reason,
 		RetryAfter: meanDelay/2 + time.Duration(s.env.Random().Int64N(int64(meanDelay))),
 	}
-	if cause == refusalDraining || cause == refusalNoPermits || cause == refusalOriginUnavailable {
+	if cause.isServerSpecific() {
 		s.reply.Status = wire.FetchDeclined
 	}
 	if detail != "" {

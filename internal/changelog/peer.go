@@ -116,7 +116,8 @@ func (r *Replica) broadcastStatus() {
 	last := r.storage.getLastPosition()
 	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: len(r.options.Replicas), RunID: r.recovery.runID,
-		LogID: r.storage.logID, MemberID: uint64(r.storage.memberID),
+		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort,
+		LogID:    r.storage.logID, MemberID: uint64(r.storage.memberID),
 		Term: r.storage.term, LastTerm: last.term, LastIndex: last.index,
 		IsVerified: r.node != nil, IsCaughtUp: r.recovery.isCaughtUp, IsVoter: r.isVoter(),
 		IsHealthy: r.CheckReady() == nil && !r.isDiskSlow(),
@@ -133,6 +134,10 @@ func (r *Replica) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error 
 	if p == nil || status.ReplicaCount != len(r.options.Replicas) || status.MemberID != 0 && memberID(status.MemberID).getRank() != p.rank {
 		return fmt.Errorf("replica lists differ: a peer has index %d of %d, and this replica has index %d of %d",
 			status.ReplicaIndex, status.ReplicaCount, r.options.ReplicaIndex, len(r.options.Replicas))
+	}
+	// A replaced host would report a position that misses its replacement's acknowledgements (I8).
+	if expected := r.options.Replicas[p.rank].HostPort; status.HostPort != expected {
+		return fmt.Errorf("replica %d runs at %q, expected %q: stop the replaced one, or run lodestar replace-log", p.rank, status.HostPort, expected)
 	}
 	// A learner's entries count towards no commit, and it could not be elected to spread them.
 	var position logPosition

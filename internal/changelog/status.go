@@ -14,6 +14,9 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 		Term: r.storage.term, Head: uint64(r.storage.applied.head), TrimPoint: uint64(r.storage.base.head),
 		RetainedBytes: r.storage.retainedBytes, Subscriptions: len(r.subscriptions),
 	}
+	for _, p := range r.peers {
+		process.Log.Peers = append(process.Log.Peers, status.LogPeer{ReplicaIndex: p.rank, RPCAddr: r.options.Replicas[p.rank].HostPort, IsResponsive: p.isResponsive()})
+	}
 	if committed := new(placement.Map); needsPlacement && r.storage.applied.mapEpoch > 0 && wire.Decode(r.storage.applied.encodedMap, committed) == nil {
 		process.Placement = status.NewPlacement(committed)
 	}

@@ -43,41 +43,43 @@ func (e *ReplyError) Error() string {
 	return fmt.Sprintf("%d %s: %s", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
 }
 
-// Send sends a request whose body is the JSON form of body, unless that is nil.
-// It returns a *ReplyError for a reply other than 200, and has no timeout.
-func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body any) (*http.Response, error) {
-	var content []byte
-	if body != nil {
-		var err error
-		if content, err = json.Marshal(body); err != nil {
-			return nil, err
-		}
-	}
-	request, err := http.NewRequestWithContext(ctx, method, cmp.Or(c.Scheme, "http")+"://"+httpAddr+path, bytes.NewReader(content))
+// NewReplyError reads the message of a failed response.
+func NewReplyError(response *http.Response) *ReplyError {
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	return &ReplyError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(message))}
+}
+
+// Send sends a request, without a timeout.
+func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, cmp.Or(c.Scheme, "http")+"://"+httpAddr+path, body)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Content-Type", "application/json")
 	response, err := c.HTTP.Do(request)
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 		return nil, urlError.Err // the caller names the process
 	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return nil, &ReplyError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(message))}
-	}
-	return response, nil
+	return response, err
 }
 
-// Call is Send within the timeout. It decodes the JSON reply into result.
+// Call sends the JSON form of body, unless that is nil, and decodes the reply into
+// result, within the timeout. It returns a *ReplyError for a reply other than 200.
 func (c *Client) Call(ctx context.Context, method, httpAddr, path string, body, result any) error {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return err
+		}
+	}
 	timeout := cmp.Or(c.Timeout, DefaultTimeout)
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := c.Send(callContext, method, httpAddr, path, body)
+	response, err := c.Send(callContext, method, httpAddr, path, &content)
 	if err == nil {
 		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return NewReplyError(response)
+		}
 		err = json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(result)
 	}
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {

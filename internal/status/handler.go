@@ -47,7 +47,14 @@ func NewPlacement(current *placement.Map) *Placement {
 	if current == nil {
 		return nil
 	}
-	listed := &Placement{Epoch: current.Epoch}
+	listed := &Placement{Epoch: current.Epoch, OwnedPartitions: map[string]int{}}
+	for _, region := range current.Regions {
+		for _, owner := range region.Owners {
+			if owner != placement.NoNode {
+				listed.OwnedPartitions[current.Nodes[owner].Name]++
+			}
+		}
+	}
 	for _, node := range current.Nodes {
 		listed.Nodes = append(listed.Nodes, Member{Name: node.Name, Role: RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr})
 	}

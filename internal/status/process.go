@@ -81,6 +81,8 @@ func NewProcess(role Role, readinessError error, isDraining bool) Process {
 type Placement struct {
 	Epoch uint64   `json:"epoch"`
 	Nodes []Member `json:"nodes"`
+	// OwnedPartitions counts by node name.
+	OwnedPartitions map[string]int `json:"owned_partitions"`
 }
 
 // Cache is the status of a cache node.
@@ -131,14 +133,22 @@ func (r Reads) Subtract(earlier Reads) Reads {
 
 // Log is the status of a log replica.
 type Log struct {
-	ReplicaIndex  int    `json:"replica_index"`
-	IsLeader      bool   `json:"is_leader"`
-	IsVoter       bool   `json:"is_voter"`
-	Term          uint64 `json:"term"`
-	Head          uint64 `json:"head"`
-	TrimPoint     uint64 `json:"trim_point"`
-	RetainedBytes int64  `json:"retained_bytes"`
-	Subscriptions int    `json:"subscriptions"`
+	ReplicaIndex  int       `json:"replica_index"`
+	IsLeader      bool      `json:"is_leader"`
+	IsVoter       bool      `json:"is_voter"`
+	Term          uint64    `json:"term"`
+	Head          uint64    `json:"head"`
+	TrimPoint     uint64    `json:"trim_point"`
+	RetainedBytes int64     `json:"retained_bytes"`
+	Subscriptions int       `json:"subscriptions"`
+	Peers         []LogPeer `json:"peers"`
+}
+
+// LogPeer is one replica's view of another.
+type LogPeer struct {
+	ReplicaIndex int    `json:"replica_index"`
+	RPCAddr      string `json:"rpc_addr"`
+	IsResponsive bool   `json:"is_responsive"`
 }
 
 // Admission is the status of an admission server.
@@ -163,6 +173,14 @@ type Origin struct {
 	RejectedTotal    int64  `json:"rejected_total"`
 	CommittedIndex   uint64 `json:"committed_index"`
 	SequencedIndex   uint64 `json:"sequenced_index"`
+	// Export is nil unless one is in progress.
+	Export *Export `json:"export,omitempty"`
+}
+
+// Export is the progress of an export.
+type Export struct {
+	DonePartitions int `json:"done_partitions"`
+	Partitions     int `json:"partitions"`
 }
 
 // ReadMetric returns the value of a counter or a gauge.

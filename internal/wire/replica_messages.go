@@ -21,6 +21,8 @@ func (m *RaftMessage) Code(c *Codec) {
 // ReplicaStatus is sent periodically by each log replica to every other one.
 type ReplicaStatus struct {
 	ReplicaIndex, ReplicaCount int
+	// HostPort is the sender's own address in its list of replicas.
+	HostPort string
 	// RunID is random for each start of the sender.
 	RunID uint64
 	// LogID and MemberID are 0 if the sender has no log.
@@ -49,6 +51,7 @@ func (*ReplicaStatus) Type() Type { return typeReplicaStatus }
 func (m *ReplicaStatus) Code(c *Codec) {
 	Int(c, &m.ReplicaIndex)
 	Int(c, &m.ReplicaCount)
+	String(c, &m.HostPort)
 	Int(c, &m.RunID)
 	Int(c, &m.LogID)
 	Int(c, &m.MemberID)

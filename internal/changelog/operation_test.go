@@ -1,0 +1,56 @@
+package changelog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestDrainingLeaderHandsOverWithoutAnElectionTimeout(t *testing.T) {
+	c := startCluster(t, nil)
+	c.Run(3 * time.Second)
+	leader := c.servers[0]
+	if !leader.isServingLeader() {
+		t.Fatal("replica 0 does not lead")
+	}
+	leader.process.Do(leader.BeginDrain)
+	if leader.IsDrained() {
+		t.Fatal("a leader is drained before its handover")
+	}
+	if !c.RunUntil(3*roundTrip, leader.IsDrained) || !c.RunUntil(2*roundTrip, c.servers[1].isServingLeader) {
+		t.Fatal("replica 1 does not serve within 5 round trips")
+	}
+	if c.Run(10 * time.Second); !c.servers[1].isServingLeader() {
+		t.Fatal("the leadership returned to a draining replica")
+	}
+}
+
+func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
+	c := startCluster(t, nil)
+	c.killReplica(2)
+	oldServer, oldAddresses := c.servers[2], c.addresses
+	c.addresses = slices.Clone(oldAddresses)
+	c.addresses[2].HostPort = "new-host:1"
+	c.servers[2] = &testServer{disk: vfs.NewCrashableMem()}
+	c.startReplica(2)
+	if c.Run(3 * time.Second); c.servers[2].node != nil {
+		t.Fatal("the new replica takes part before its peers know its address")
+	}
+	for _, server := range c.servers[:2] {
+		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(c.addresses)) })
+	}
+	c.waitUntilReady()
+	newServer := c.servers[2]
+	if newServer.SetLogReplicas(oldAddresses) == nil {
+		t.Fatal("a replica accepted another address for itself")
+	}
+
+	c.servers[2], c.addresses = oldServer, oldAddresses
+	c.startReplica(2)
+	isOldHeard := func() bool { return memberID(c.servers[0].findPeer(2).status.MemberID) != newServer.storage.memberID }
+	if c.RunUntil(5*time.Second, isOldHeard) || oldServer.node != nil || newServer.CheckReady() != nil {
+		t.Fatalf("the old host was heard or verified, or the new one is not ready: %v", newServer.CheckReady())
+	}
+}

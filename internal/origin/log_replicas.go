@@ -1,0 +1,11 @@
+package origin
+
+import "example.com/lodestar/internal/rpc"
+
+// SetLogReplicas replaces the addresses of Options.Logs with as many others.
+func (s *Server) SetLogReplicas(addresses []rpc.Address) error {
+	for index, r := range s.publisher.replicas {
+		r.link.SetAddress(addresses[index])
+	}
+	return nil
+}
