@@ -64,7 +64,9 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 		if !isCovered || o.Kind == keyspace.KindInvalidated {
 			mode = store.PutUpdate
 		}
-		n.store.Put(p.id, o.hash, &o.Entry, mode)
+		if result := n.store.Put(p.id, o.hash, &o.Entry, mode); p.changes.isRecording {
+			n.recordChange(p, o.Entry, result == store.PutStored)
+		}
 	}
 	if hadCopy && !isFillAnswer && o.Kind != keyspace.KindInvalidated {
 		// The copy was the highest version that the node had seen, so o now is (I5).

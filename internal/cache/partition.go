@@ -51,6 +51,12 @@ type partition struct {
 	transfer *transfer
 	// isWarm is true once a complete snapshot or transfer has been installed.
 	isWarm bool
+
+	changes changeRecorder
+	// isWritingFiles is set during a rewrite of the snapshot or an append to its changes.
+	isWritingFiles bool
+	// hasNoFiles is set once the files of an unfollowed partition have been removed.
+	hasNoFiles bool
 }
 
 func newPartitions(count keyspace.PartitionCount) []partition {
@@ -117,6 +123,7 @@ func (n *Node) dropPartition(p *partition) {
 	p.floor = n.getFloor(p)
 	p.state, p.isWarm = stateUnfollowed, false
 	p.epoch++
+	p.changes = changeRecorder{}
 	n.stopTransfer(p)
 	if filter := p.filter.Swap(nil); filter != nil {
 		n.filterBytes -= int64(filter.GetBytes())

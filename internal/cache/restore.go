@@ -8,12 +8,16 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/snapshot"
 )
 
 // restoreFrom loads the snapshot of each loading partition from index onwards,
 // one at a time, and then starts to replay the log.
 func (n *Node) restoreFrom(index int) {
+	if index == 0 {
+		n.updateChangeBufferLimit()
+	}
 	for index < len(n.partitions) && n.partitions[index].state != stateLoading {
 		index++
 	}
@@ -23,10 +27,15 @@ func (n *Node) restoreFrom(index int) {
 	}
 	p := &n.partitions[index]
 	var reader *snapshot.Reader
-	var err error
-	n.env.Go(func() { reader, err = snapshot.Open(n.options.FS, n.snapshots.directory, p.id) }, func() {
+	var through keyspace.Index
+	n.runOnDisk(func() (err error) {
+		if reader, err = snapshot.Open(n.options.FS, n.snapshots.directory, p.id); err == nil {
+			through = reader.Changes.FindThrough(reader.Header.Offset.Index)
+		}
+		return err
+	}, func(err error) {
 		if err == nil {
-			n.loadSnapshot(p, reader)
+			n.loadSnapshot(p, reader, through)
 			return
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -36,14 +45,13 @@ func (n *Node) restoreFrom(index int) {
 	})
 }
 
-// loadSnapshot installs the snapshot of p as hidden entries. If the file turns
-// out to be corrupt, the blocks that were verified stay, and donors supply the rest.
-func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader) {
+// loadSnapshot installs the snapshot of p, and its changes up to through, as hidden
+// entries. If the file turns out to be corrupt, the blocks that were verified stay,
+// and donors supply the rest.
+func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader, through keyspace.Index) {
 	header := reader.Header
 	finish := func(err error) {
-		if errors.Is(err, io.EOF) {
-			p.isWarm = p.state == stateLoading && header.IsComplete
-		} else if err != nil {
+		if err != nil {
 			n.reportLoadError(p, err)
 		}
 		n.env.Go(func() { _ = reader.Close() }, func() { n.restoreFrom(int(p.id) + 1) })
@@ -55,12 +63,12 @@ func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader) {
 	case header.PartitionCount != n.options.PartitionCount:
 		finish(fmt.Errorf("snapshot has partition count %d, expected %d", header.PartitionCount, n.options.PartitionCount))
 		return
-	case header.Offset.LogID != n.log.id || header.Offset.Index < n.log.trimPoint || header.Offset.Index > p.start:
+	case header.Offset.LogID != n.log.id || through < n.log.trimPoint || through > p.start:
 		if !n.snapshots.hasMetGap {
 			n.snapshots.hasMetGap = true
 			n.metrics.logGaps.Inc()
 			n.options.Logger.Warn("ignoring snapshots whose offset is not in the log",
-				"offset", header.Offset, "trim_point", n.log.trimPoint, "head", n.makeOffset(n.log.head))
+				"offset", keyspace.Offset{LogID: header.Offset.LogID, Index: through}, "trim_point", n.log.trimPoint, "head", n.makeOffset(n.log.head))
 		}
 		finish(nil)
 		return
@@ -73,22 +81,77 @@ func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader) {
 		finish(err)
 		return
 	}
+	load := &snapshotLoad{node: n, partition: p, reader: reader, fences: fences, finish: finish}
+	load.loadBlock()
+}
+
+// snapshotLoad is the progress of one partition's files into the store.
+type snapshotLoad struct {
+	node      *Node
+	partition *partition
+	reader    *snapshot.Reader
+	fences    *fence.Set
+	finish    func(error)
+
+	buffer        []byte
+	snapshotBytes int
+	// blockErr is what ended the blocks: io.EOF if all were installed.
+	blockErr error
+}
+
+// installEntries installs entries that are current through the partition's start.
+func (l *snapshotLoad) installEntries(entries []byte) error {
+	p := l.partition
 	template := observation{writtenAt: p.start, asOf: p.start, validAt: clock.Never, isReplayed: true}
-	var block []byte
-	var loadBlock func()
-	loadBlock = func() {
-		var err error
-		n.env.Go(func() { block, err = reader.ReadBlock(block[:0]) }, func() {
-			if err == nil && p.state == stateLoading {
-				if err = n.installEntries(p, block, 0, template, fences); err == nil {
-					loadBlock()
-					return
-				}
+	return l.node.installEntries(p, entries, 0, template, l.fences)
+}
+
+func (l *snapshotLoad) loadBlock() {
+	l.node.runOnDisk(func() (err error) {
+		l.buffer, err = l.reader.ReadBlock(l.buffer)
+		return err
+	}, func(err error) {
+		if l.partition.state != stateLoading {
+			l.finish(nil)
+			return
+		}
+		if err == nil {
+			err = l.installEntries(l.buffer)
+		}
+		if l.snapshotBytes, l.blockErr = l.snapshotBytes+len(l.buffer), err; err == nil {
+			l.loadBlock()
+		} else {
+			l.buffer = make([]byte, 64<<10)
+			l.loadChange()
+		}
+	})
+}
+
+func (l *snapshotLoad) loadChange() {
+	p := l.partition
+	var change snapshot.Change
+	var isValid bool
+	l.node.env.Go(func() { change, isValid = l.reader.Changes.Read(l.buffer) }, func() {
+		switch {
+		case p.state != stateLoading:
+			l.finish(nil)
+		case isValid:
+			if err := l.installEntries(change.Entries); err != nil {
+				l.finish(err)
+				return
 			}
-			finish(err)
-		})
-	}
-	loadBlock()
+			p.start = change.Through
+			l.loadChange()
+		case !errors.Is(l.blockErr, io.EOF):
+			l.finish(l.blockErr)
+		default:
+			if p.isWarm = l.reader.Header.IsComplete; p.isWarm {
+				l.node.startRecording(p, p.start)
+				p.changes.setFile(l.reader.Changes, l.snapshotBytes)
+			}
+			l.finish(nil)
+		}
+	})
 }
 
 func (n *Node) reportLoadError(p *partition, err error) {
@@ -113,4 +176,5 @@ func (n *Node) startReplay() {
 	n.subscribe()
 	n.updateReadiness()
 	n.scheduleSnapshot()
+	n.flushChanges(0)
 }

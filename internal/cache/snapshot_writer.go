@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"errors"
-	"io/fs"
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
@@ -18,13 +16,15 @@ const (
 	snapshotRate = 64 << 20
 )
 
-// snapshots is the state of the node's disk. A round writes one file for each
-// visible partition, and removes the files of unfollowed ones.
+// snapshots is the state of the node's disk. A round brings the files of each
+// visible partition up to date, and removes those of unfollowed ones.
 type snapshots struct {
 	directory   string
 	hasMetGap   bool
 	isWriting   bool
 	isRequested bool
+	// maxChangeBufferBytes bounds the unwritten changes of one partition.
+	maxChangeBufferBytes int
 }
 
 func (n *Node) scheduleSnapshot() {
@@ -45,6 +45,7 @@ func (n *Node) requestSnapshot() {
 		return
 	}
 	n.snapshots.isWriting, n.snapshots.isRequested = true, false
+	n.updateChangeBufferLimit()
 	n.snapshotFrom(0)
 }
 
@@ -75,30 +76,46 @@ func (n *Node) snapshotFrom(index int) {
 			n.snapshotFrom(index + 1)
 		}
 	}
-	switch p.state {
-	case stateVisible:
+	switch {
+	case p.isWritingFiles:
+		n.env.After(tickInterval, func() { n.snapshotFrom(index) })
+	case p.state == stateVisible && n.canAppendChanges(p):
+		n.appendChanges(p, true, done)
+	case p.state == stateVisible:
 		n.writeSnapshot(p, done)
-	case stateUnfollowed:
-		n.runOnDisk(func() error {
-			if err := snapshot.Remove(n.options.FS, n.snapshots.directory, p.id); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
-		}, done)
+	case p.state == stateUnfollowed && !p.hasNoFiles:
+		n.runOnDisk(func() error { return snapshot.Remove(n.options.FS, n.snapshots.directory, p.id) }, func(err error) {
+			p.hasNoFiles = err == nil
+			done(err)
+		})
 	default:
 		done(nil)
 	}
 }
 
 // writeSnapshot writes the file of p. Its offset is taken before the first entry,
-// so replay from there covers every change during the scan (I4).
-func (n *Node) writeSnapshot(p *partition, done func(error)) {
+// so replay from there covers every change during the scan (I4). So do the changes,
+// which are recorded from the same instant.
+func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 	header := snapshot.Header{
 		Offset: n.makeOffset(n.getCompleteThrough(p)), Partition: p.id,
 		PartitionCount: n.options.PartitionCount, IsComplete: p.isWarm,
 	}
 	epoch, filter := p.epoch, encodeFilter(p)
+	p.changes, p.isWritingFiles, p.hasNoFiles = changeRecorder{}, true, false
+	if p.isWarm {
+		n.startRecording(p, header.Offset.Index)
+	}
 	var writer *snapshot.Writer
+	var snapshotBytes int
+	done := func(err error) {
+		if p.isWritingFiles = false; err != nil {
+			p.changes = changeRecorder{}
+		} else {
+			p.changes.setFile(writer.Changes, snapshotBytes)
+		}
+		onDone(err)
+	}
 	var block []byte
 	var cursor keyspace.Hash
 	var isLast bool
@@ -113,6 +130,7 @@ func (n *Node) writeSnapshot(p *partition, done func(error)) {
 			n.runOnDisk(writer.Commit, done)
 		default:
 			block, cursor, isLast = n.store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
+			snapshotBytes += len(block)
 			n.runOnDisk(func() error { return writer.WriteBlock(block) }, func(err error) {
 				n.env.After(time.Duration(len(block))*time.Second/snapshotRate, func() { step(err) })
 			})

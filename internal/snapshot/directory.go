@@ -14,6 +14,7 @@ import (
 
 const (
 	fileSuffix      = ".snap"
+	changeSuffix    = ".changes"
 	temporarySuffix = ".tmp"
 	directoryMode   = 0o750
 )
@@ -27,19 +28,29 @@ func getPath(fs vfs.FS, directory string, partition keyspace.Partition) string {
 	return fs.PathJoin(directory, fmt.Sprintf("partition-%05d%s", partition, fileSuffix))
 }
 
-// Remove deletes the file of partition. A missing file is not an error.
+func getChangePath(fs vfs.FS, directory string, partition keyspace.Partition) string {
+	return strings.TrimSuffix(getPath(fs, directory, partition), fileSuffix) + changeSuffix
+}
+
+// Remove deletes the files of partition. A missing file is not an error.
 func Remove(fs vfs.FS, directory string, partition keyspace.Partition) error {
-	err := fs.Remove(getPath(fs, directory, partition))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
+	hadSnapshot, snapshotErr := removeIfPresent(fs, getPath(fs, directory, partition))
+	_, changesErr := removeIfPresent(fs, getChangePath(fs, directory, partition))
+	err := errors.Join(snapshotErr, changesErr)
+	if err == nil && hadSnapshot {
 		err = syncDirectory(fs, directory)
 	}
 	if err != nil {
 		return fmt.Errorf("remove snapshot of partition %d: %w", partition, err)
 	}
 	return nil
+}
+
+func removeIfPresent(fs vfs.FS, path string) (wasPresent bool, err error) {
+	if err := fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return true, err
+	}
+	return false, nil
 }
 
 // Link replaces the snapshot of the stopped cache node in dataDirectory with

@@ -11,10 +11,12 @@
 // the previous frame's checksum. It therefore covers everything before it, and
 // a frame is valid only at its own position in its own file.
 //
-// Files may be hard links, so they are replaced by renaming and never modified.
+// These files may be hard links, so they are replaced by renaming and never
+// modified. A node appends later changes to a second file (changes.go).
 package snapshot
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/zeebo/xxh3"
@@ -43,10 +45,18 @@ const (
 	frameFilter
 	frameBlock
 	frameTrailer
+	frameChange
 )
 
 func computeChecksum(previous uint64, kind frameKind, payload []byte) uint64 {
 	return xxh3.HashSeed(payload, previous+uint64(kind))
+}
+
+// appendFrame appends the frame that follows the one with checksum, which it updates.
+func appendFrame(destination []byte, checksum *uint64, kind frameKind, payload []byte) []byte {
+	*checksum = computeChecksum(*checksum, kind, payload)
+	destination = binary.LittleEndian.AppendUint32(append(destination, byte(kind)), uint32(len(payload)))
+	return append(binary.LittleEndian.AppendUint64(destination, *checksum), payload...)
 }
 
 // Header describes one partition's file.

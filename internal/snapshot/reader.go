@@ -18,12 +18,19 @@ type Reader struct {
 	Header Header
 	// Filter is the encoded existence filter, or nil if the file has none.
 	Filter []byte
+	// Changes is the start of the snapshot's change file.
+	Changes ChangeFile
 
-	path     string
+	frameReader
+	path string
+	err  error // the final result of ReadBlock
+}
+
+// frameReader is a position in a file, after the frame with checksum.
+type frameReader struct {
 	file     vfs.File
 	position int64
 	checksum uint64
-	err      error // the final result of ReadBlock
 }
 
 // Open opens the file of partition and verifies its header and filter. The
@@ -34,7 +41,7 @@ func Open(fs vfs.FS, directory string, partition keyspace.Partition) (*Reader, e
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot of partition %d: %w", partition, err)
 	}
-	reader := &Reader{path: path, file: file}
+	reader := &Reader{path: path, frameReader: frameReader{file: file}, Changes: newChangeFile(fs, directory, partition, 0)}
 	if err := reader.readMetadata(partition); err != nil {
 		return nil, errors.Join(reader.wrapCorruption(err), file.Close())
 	}
@@ -62,6 +69,7 @@ func (r *Reader) readMetadata(partition keyspace.Partition) error {
 	if r.Header.Partition != partition {
 		return fmt.Errorf("header names partition %d, expected %d", r.Header.Partition, partition)
 	}
+	r.Changes.checksum = r.checksum
 	_, r.Filter, err = r.readFrame(nil, frameFilter)
 	return err
 }
@@ -87,7 +95,7 @@ func (r *Reader) ReadBlock(buffer []byte) ([]byte, error) {
 	return nil, r.err
 }
 
-func (r *Reader) readFrame(buffer []byte, expectedKinds ...frameKind) (frameKind, []byte, error) {
+func (r *frameReader) readFrame(buffer []byte, expectedKinds ...frameKind) (frameKind, []byte, error) {
 	var header [frameHeaderBytes]byte
 	if err := r.readFull(header[:]); err != nil {
 		return 0, nil, err
@@ -110,8 +118,8 @@ func (r *Reader) readFrame(buffer []byte, expectedKinds ...frameKind) (frameKind
 }
 
 // readFull never returns io.EOF, which callers would mistake for a valid end.
-func (r *Reader) readFull(buffer []byte) error {
-	size, err := io.ReadFull(r.file, buffer)
+func (r *frameReader) readFull(buffer []byte) error {
+	size, err := io.ReadFull(io.NewSectionReader(r.file, r.position, int64(len(buffer))), buffer)
 	r.position += int64(size)
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF

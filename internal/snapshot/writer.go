@@ -14,6 +14,9 @@ import (
 // Writer writes one partition's file. It is not safe for concurrent use, and a
 // directory must have at most one Writer per partition at a time.
 type Writer struct {
+	// Changes is the start of the snapshot's change file. It is usable after Commit.
+	Changes ChangeFile
+
 	fs              vfs.FS
 	directory, path string
 	file            vfs.File // nil after Commit or Abort
@@ -40,6 +43,7 @@ func Create(fs vfs.FS, directory string, header Header, filter []byte) (*Writer,
 	}
 	err = writer.writeFrame(frameHeader, wire.Append(nil, &header))
 	if err == nil {
+		writer.Changes = newChangeFile(fs, directory, header.Partition, writer.checksum)
 		err = writer.writeFrame(frameFilter, filter)
 	}
 	if err != nil {
@@ -65,10 +69,7 @@ func (w *Writer) writeFrame(kind frameKind, payload []byte) error {
 	if len(payload) > MaxBlockBytes {
 		return w.recordError(fmt.Errorf("payload has %d bytes, expected at most %d", len(payload), MaxBlockBytes))
 	}
-	w.checksum = computeChecksum(w.checksum, kind, payload)
-	frame := binary.LittleEndian.AppendUint32(append(w.pending, byte(kind)), uint32(len(payload)))
-	frame = binary.LittleEndian.AppendUint64(frame, w.checksum)
-	frame = append(frame, payload...)
+	frame := appendFrame(w.pending, &w.checksum, kind, payload)
 	w.pending = frame[:0]
 	if _, err := w.file.Write(frame); err != nil {
 		return w.recordError(err)
@@ -81,14 +82,18 @@ func (w *Writer) recordError(err error) error {
 	return w.err
 }
 
-// Commit durably and atomically replaces the partition's file. It releases the
-// Writer's resources, also when it fails.
+// Commit durably and atomically replaces the partition's file, and removes its
+// change file. It releases the Writer's resources, also when it fails.
 func (w *Writer) Commit() error {
 	if err := w.writeFrame(frameTrailer, nil); err != nil {
 		w.Abort()
 		return err
 	}
 	err := errors.Join(w.file.Sync(), w.closeFile())
+	if err == nil {
+		// The previous snapshot may have had the same header.
+		_, err = removeIfPresent(w.fs, w.Changes.path)
+	}
 	if err == nil {
 		err = w.fs.Rename(w.path+temporarySuffix, w.path)
 	}
