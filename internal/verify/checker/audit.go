@@ -29,12 +29,16 @@ type Audit struct {
 // FetchAudit returns the audit of the origin at httpAddr, a host and port, from
 // since on. The zero time selects all that the origin retains.
 func FetchAudit(ctx context.Context, httpAddr string, since time.Time) (Audit, error) {
+	return fetchAudit(ctx, http.DefaultClient, httpAddr, since)
+}
+
+func fetchAudit(ctx context.Context, client *http.Client, httpAddr string, since time.Time) (Audit, error) {
 	url := fmt.Sprintf("http://%s/v1/audit?since_ms=%d", httpAddr, max(since.UnixMilli(), 0))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
 	if err != nil {
 		return Audit{}, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return Audit{}, err
 	}

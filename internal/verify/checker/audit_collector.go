@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ const auditTimeout = 5 * time.Second
 // half of each one's shortest round trip, plus clock drift since that fetch.
 // It is safe for concurrent use.
 type AuditCollector struct {
+	// Client fetches the audits. Set it before the first call.
+	Client *http.Client
+
 	httpAddr string
 	// base anchors the local monotonic clock.
 	base time.Time
@@ -37,7 +41,7 @@ type auditedProcess struct {
 
 // NewAuditCollector returns a collector for the origin at httpAddr, a host and port.
 func NewAuditCollector(httpAddr string) *AuditCollector {
-	return &AuditCollector{httpAddr: httpAddr, base: time.Now()}
+	return &AuditCollector{Client: http.DefaultClient, httpAddr: httpAddr, base: time.Now()}
 }
 
 // FetchAudit collects the reads since the previous call. An audit ends with its
@@ -48,7 +52,7 @@ func (c *AuditCollector) FetchAudit(ctx context.Context) error {
 	started, sinceMillis := c.getResumePoint()
 	for {
 		requestedAt := time.Now()
-		audit, err := FetchAudit(ctx, c.httpAddr, time.UnixMilli(sinceMillis))
+		audit, err := fetchAudit(ctx, c.Client, c.httpAddr, time.UnixMilli(sinceMillis))
 		if err != nil {
 			return fmt.Errorf("fetch the origin's audit: %w", err)
 		}

@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestar/internal/dataset"
+)
 
 // Sampling makes a History score its operations as they arrive, and keep only a
 // sample of them. It suits a load that is too large to store.
@@ -41,4 +45,10 @@ func (h *History) GetTallies() []Tally {
 		s.mutex.Unlock()
 	}
 	return tallies
+}
+
+// IsWellFormed reports whether the fields of an operation from another process are in range for h.
+func (h *History) IsWellFormed(o *Operation) bool {
+	return int(o.Node) <= len(h.nodes) && int(o.Region) < len(h.regions) && int(o.Class) < len(ClassNames) && int(o.Source) < len(sourceNames) &&
+		o.Kind <= KindDelete && o.Outcome <= OutcomeUnknown && o.Key.FamilyIndex() < len(dataset.Families)
 }

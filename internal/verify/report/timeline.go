@@ -12,6 +12,16 @@ import (
 // middle of that second. The times of samples and events count from from.
 func BuildTimeline(operations *history.History, audits *checker.AuditCollector, from, to time.Time, events []plot.Event) *plot.Timeline {
 	timeline := &plot.Timeline{Regions: operations.Regions(), Events: events}
+	var scores []history.Score
+	for _, region := range timeline.Regions {
+		scores = append(scores, operations.Score(history.Filter{From: from, To: to, Regions: []string{region}}))
+	}
+	AddSamples(timeline, scores, audits, from, to)
+	return timeline
+}
+
+// AddSamples adds the samples of BuildTimeline. scores cover from-to, and are parallel to timeline.Regions.
+func AddSamples(timeline *plot.Timeline, scores []history.Score, audits *checker.AuditCollector, from, to time.Time) {
 	var budget int64
 	for _, audit := range audits.GetAudits() {
 		budget = audit.Budget
@@ -22,12 +32,10 @@ func BuildTimeline(operations *history.History, audits *checker.AuditCollector, 
 			OriginReads: audits.CountReads(start, start.Add(time.Second)), OriginBudget: budget,
 		})
 	}
-	for _, region := range timeline.Regions {
-		score := operations.Score(history.Filter{From: from, To: to, Regions: []string{region}})
+	for index, region := range timeline.Regions {
 		for second, sample := range timeline.Samples {
-			counts := score.CountSecond(second)
+			counts := scores[index].CountSecond(second)
 			sample.Regions[region] = plot.ReadCounts{Total: counts[history.Reads], Fresh: counts[history.Fresh], Local: counts[history.Local]}
 		}
 	}
-	return timeline
 }

@@ -13,6 +13,8 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
+const cpuSeries = "process_cpu_seconds_total"
+
 // outcome is a union of disjoint properties of an operation.
 type outcome []history.Metric
 
@@ -63,6 +65,7 @@ var measures = map[string]struct {
 	"time_to":      {unitSeconds, parseTimeTo},
 	"whole_pages":  {unitShare, bindNothing((*scoredWindow).measureWholePages)},
 	"p999":         {unitSeconds, bindNothing((*scoredWindow).measureTailLatency)},
+	"page_p99":     {unitSeconds, bindNothing((*scoredWindow).measurePageLatency)},
 
 	"fresh_replies": {unitNumber, bindNothing((*scoredWindow).countFreshReplies)},
 
@@ -74,6 +77,8 @@ var measures = map[string]struct {
 	"max":             {unitNumber, bindSeries((*scoredWindow).measureMax)},
 	"memory_use":      {unitShare, bindNothing((*scoredWindow).measureMemoryUse)},
 	"cpu_over_median": {unitNumber, bindNothing((*scoredWindow).measureCPUOverMedian)},
+	"max_cpu":         {unitShare, bindNothing((*scoredWindow).measureMaxCPU)},
+	"median_cpu":      {unitShare, bindNothing((*scoredWindow).measureMedianCPU)},
 	"log_lines":       {unitNumber, bindArgument(regexp.Compile, (*scoredWindow).countLogLines)},
 }
 
@@ -183,6 +188,14 @@ func (w *scoredWindow) measureTailLatency() (float64, error) {
 	return w.score.P999.Seconds(), err
 }
 
+func (w *scoredWindow) measurePageLatency() (float64, error) {
+	if w.score.PageP99 == history.Unbounded {
+		return 0, errors.New("no reply")
+	}
+	_, err := w.measureWholePages()
+	return w.score.PageP99.Seconds(), err
+}
+
 // countFreshReplies counts the reads that were both scheduled and answered fresh
 // in the window, so that a delay in the client cannot carry a read past its end.
 func (w *scoredWindow) countFreshReplies() (float64, error) {
@@ -273,18 +286,33 @@ func (w *scoredWindow) measureMemoryUse() (float64, error) {
 	return residentBytes / float64(w.scenario.Fleet.CacheMemory), err
 }
 
-func (w *scoredWindow) measureCPUOverMedian() (float64, error) {
-	cpuSeconds, err := w.getIncreases("process_cpu_seconds_total")
+// getCPUShares returns the median and the greatest of the processes' CPU times, over the window's length.
+func (w *scoredWindow) getCPUShares() (median, greatest float64, err error) {
+	cpuSeconds, err := w.getIncreases(cpuSeries)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	slices.Sort(cpuSeconds)
-	count := len(cpuSeconds)
-	median := (cpuSeconds[(count-1)/2] + cpuSeconds[count/2]) / 2
-	if median == 0 {
-		return 0, errors.New("the median CPU time is 0")
+	count, length := len(cpuSeconds), w.filter.To.Sub(w.filter.From).Seconds()
+	return (cpuSeconds[(count-1)/2] + cpuSeconds[count/2]) / 2 / length, cpuSeconds[count-1] / length, nil
+}
+
+func (w *scoredWindow) measureMaxCPU() (float64, error) {
+	_, greatest, err := w.getCPUShares()
+	return greatest, err
+}
+
+func (w *scoredWindow) measureMedianCPU() (float64, error) {
+	median, _, err := w.getCPUShares()
+	return median, err
+}
+
+func (w *scoredWindow) measureCPUOverMedian() (float64, error) {
+	median, greatest, err := w.getCPUShares()
+	if err == nil && median == 0 {
+		err = errors.New("the median CPU time is 0")
 	}
-	return cpuSeconds[count-1] / median, nil
+	return greatest / median, err
 }
 
 // countLogLines searches whole log files, whatever the window's interval.

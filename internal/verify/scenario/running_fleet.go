@@ -63,7 +63,7 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 	closeClients := sync.OnceValue(r.generator.Close)
 	defer func() { _ = closeClients() }()
 	r.history = r.generator.History()
-	r.monitor = startAuditMonitor(ctx, audits)
+	r.monitor = startAuditMonitor(ctx, audits, auditInterval)
 	defer r.monitor.stopPolling()
 
 	r.printer.printLine("Applying load for %v from %s.", options.Duration, time.Now().UTC().Format(time.RFC3339Nano))
@@ -112,11 +112,11 @@ func checkOriginIsUnwritten(ctx context.Context, httpAddr string) error {
 }
 
 // startAuditMonitor returns a monitor that collects audits and no metrics.
-func startAuditMonitor(ctx context.Context, audits *checker.AuditCollector) *monitor {
+func startAuditMonitor(ctx context.Context, audits *checker.AuditCollector, interval time.Duration) *monitor {
 	m := &monitor{audits: audits}
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.pollers.Go(func() {
-		for sleep(ctx, auditInterval) == nil {
+		for sleep(ctx, interval) == nil {
 			_ = audits.FetchAudit(ctx) // Faults cause failures, and a later fetch covers the interval.
 		}
 	})

@@ -5,14 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/history"
 )
 
 // maxSendDelay is the delay past which the report blames the load generator for a read.
-const maxSendDelay = 100 * time.Millisecond
+const maxSendDelay = history.LateSendDelay
 
 // scoredWindow is a Window, resolved against a finished run.
 type scoredWindow struct {
@@ -47,34 +46,38 @@ func (r *run) scoreWindow(ctx context.Context, window *Window) (WindowResult, er
 		return WindowResult{}, err
 	}
 	scored := &scoredWindow{run: r, filter: filter, processes: processes, score: r.history.Score(filter)}
-	counts := scored.score.Counts
+	return scored.buildResult(window)
+}
+
+func (w *scoredWindow) buildResult(window *Window) (WindowResult, error) {
+	counts, start := w.score.Counts, w.marks[markStart]
 	result := WindowResult{
 		Name:        window.Name,
-		FromSeconds: filter.From.Sub(r.marks[markStart]).Seconds(), ToSeconds: filter.To.Sub(r.marks[markStart]).Seconds(),
+		FromSeconds: w.filter.From.Sub(start).Seconds(), ToSeconds: w.filter.To.Sub(start).Seconds(),
 		Reads: counts[history.Reads], Writes: counts[history.Writes],
 		Late: counts[history.Late], Stale: counts[history.Stale], Refused: counts[history.Refused],
 		Failed:   counts[history.Failed] + counts[history.Unsent],
-		SentLate: scored.countReads(func(read *history.Operation) bool { return read.Sent-read.Scheduled > maxSendDelay }),
+		SentLate: w.score.SentLate,
 		Figures:  map[string]float64{},
 	}
 	for _, figure := range reportedFigures {
-		if value, err := figure.measure(scored); err == nil {
+		if value, err := figure.measure(w); err == nil {
 			result.Figures[figure.name] = value
 		}
 	}
 	for _, series := range window.Counters {
-		increase, err := scored.measureIncrease(series)
+		increase, err := w.measureIncrease(series)
 		if err != nil {
 			return WindowResult{}, err
 		}
 		result.Counters = append(result.Counters, CounterResult{Series: series, Increase: increase})
 	}
 	targets := window.Checks
-	if r.scenario.Size == SizeFull {
+	if w.scenario.Size == SizeFull {
 		targets = slices.Concat(window.Targets, targets)
 	}
 	for _, target := range targets {
-		result.Targets = append(result.Targets, target.evaluate(scored))
+		result.Targets = append(result.Targets, target.evaluate(w))
 	}
 	return result, nil
 }
@@ -82,19 +85,23 @@ func (r *run) scoreWindow(ctx context.Context, window *Window) (WindowResult, er
 func (r *run) buildFilter(ctx context.Context, window *Window) (history.Filter, error) {
 	filter := history.Filter{
 		From: r.marks[window.From.mark].Add(window.From.offset), To: r.marks[window.To.mark].Add(window.To.offset),
-		Regions: window.Regions, MatchKey: r.buildKeyMatcher(window),
+		Regions: window.Regions, Classes: window.getClasses(), MatchKey: r.buildKeyMatcher(window),
 	}
 	if !filter.From.Before(filter.To) {
 		return filter, fmt.Errorf("its length is %v, expected more than 0", filter.To.Sub(filter.From))
-	}
-	for _, class := range window.Classes {
-		filter.Classes = append(filter.Classes, history.Class(slices.Index(history.ClassNames[:], class)))
 	}
 	nodes, err := r.selectProcesses(ctx, window.RepliedBy)
 	for _, node := range nodes {
 		filter.Nodes = append(filter.Nodes, node.Name)
 	}
 	return filter, err
+}
+
+func (w *Window) getClasses() (classes []history.Class) {
+	for _, name := range w.Classes {
+		classes = append(classes, history.Class(slices.Index(history.ClassNames[:], name)))
+	}
+	return classes
 }
 
 func (r *run) buildKeyMatcher(window *Window) func(history.Key) bool {

@@ -1,0 +1,176 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/report"
+	"example.com/lodestar/internal/verify/workload"
+)
+
+// minOfferedShare is the share of the planned reads that the generators must have
+// recorded. The rest is room for the randomness of the send times.
+const minOfferedShare = 0.97
+
+// CPUSample is the time for which a machine has been busy, divided by its core count.
+type CPUSample struct {
+	At          time.Time
+	BusySeconds float64
+}
+
+// MergeParts judges a plan's run from the results of all its generators. cpuSamples
+// holds, by the name of a cache node, the samples of its machine in time order.
+func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*Report, error) {
+	total, err := sumParts(parts)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := parsePlan(layer{total.PlanName, []byte(total.PlanText)})
+	if err != nil {
+		return nil, err
+	}
+	filters, err := plan.listFilters(total.Start, total.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	if len(filters) != len(total.Tallies) || len(total.Audits) == 0 {
+		return nil, fmt.Errorf("the results have %d tallies and %d audits, expected %d and at least 1", len(total.Tallies), len(total.Audits), len(filters))
+	}
+	r, processes := restoreRun(total, total.Start.Add(plan.getOffset(instant{mark: markEnd})), cpuSamples)
+	merged := &Report{Scenario: total.PlanName, OriginBudget: r.scenario.Fleet.OriginBudget, Timeline: total.buildTimeline(plan, r)}
+	for index, window := range plan.Windows {
+		scored := &scoredWindow{run: r, filter: filters[index], score: total.Tallies[index].GetScore()}
+		names, _ := selectNodes(window.On, total.Nodes) // listFilters has checked it.
+		for _, p := range processes {
+			if len(names) == 0 || slices.Contains(names, p.Name) {
+				scored.processes = append(scored.processes, p)
+			}
+		}
+		result, err := scored.buildResult(&window)
+		if err != nil {
+			return nil, err
+		}
+		merged.Windows = append(merged.Windows, result)
+	}
+	merged.FinalChecks = total.listFinalChecks(plan)
+	total.Checked.CheckBudget(total.Audits)
+	merged.addVerdicts(total.Checked)
+	violatedCount, missedCount := merged.countFailures()
+	merged.IsPassed = violatedCount+missedCount == 0
+	return merged, nil
+}
+
+// sumParts requires exactly one result from each generator of one run.
+func sumParts(parts []*PartResult) (*PartResult, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("result count is 0, expected one from each generator")
+	}
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b *PartResult) int { return cmp.Compare(a.Index, b.Index) })
+	total := *parts[0]
+	total.Tallies, total.Checked, total.Replies, total.Failures = make([]history.Tally, len(total.Tallies)), checker.Report{}, workload.ReplyCheck{}, nil
+	for index, part := range parts {
+		switch {
+		case part.Format != partResultFormat:
+			return nil, fmt.Errorf("a result has format %d, expected %d", part.Format, partResultFormat)
+		case part.RunID != total.RunID || len(part.Tallies) != len(total.Tallies):
+			return nil, fmt.Errorf("the results are of runs %s and %s, expected one run", total.RunID, part.RunID)
+		case part.Index != index || len(parts) != len(total.Generators):
+			return nil, fmt.Errorf("result count is %d, expected one from each of the %d generators", len(parts), len(total.Generators))
+		}
+		for tallyIndex := range part.Tallies {
+			total.Tallies[tallyIndex].Merge(&part.Tallies[tallyIndex])
+		}
+		total.Checked.Merge(part.Checked)
+		total.Replies.CheckedCount += part.Replies.CheckedCount
+		total.Replies.WrongCount += part.Replies.WrongCount
+		total.Replies.FirstWrong = cmp.Or(total.Replies.FirstWrong, part.Replies.FirstWrong)
+		total.ClockUncertainty, total.StartSkew = max(total.ClockUncertainty, part.ClockUncertainty), max(total.StartSkew, part.StartSkew)
+		for _, failure := range part.Failures {
+			total.Failures = append(total.Failures, total.Generators[index].Name+": "+failure)
+		}
+	}
+	if replies := total.Replies; replies.WrongCount > 0 {
+		var wrong checker.Report
+		wrong.Verdicts[checker.Durability] = checker.Verdict{ViolationCount: replies.WrongCount, Examples: []checker.Violation{{
+			Description: "a read returned bytes that are no value of its key", Operations: []string{replies.FirstWrong},
+		}}}
+		total.Checked.Merge(wrong)
+	}
+	return &total, nil
+}
+
+// restoreRun returns as much of a run as the measures in tallyMeasures need, and the cache nodes.
+func restoreRun(total *PartResult, end time.Time, cpuSamples map[string][]CPUSample) (r *run, processes []*process) {
+	r = &run{
+		scenario: &Scenario{Size: SizeFull}, marks: map[string]time.Time{markStart: total.Start},
+		monitor: &monitor{audits: checker.NewAuditCollector(""), samples: map[*process][]sample{}},
+	}
+	for _, audit := range total.Audits {
+		at := time.UnixMilli(audit.NowUnixMillis)
+		r.monitor.audits.AddAudit(audit, at, at)
+		r.scenario.Fleet.OriginBudget = int(audit.Budget)
+	}
+	for _, node := range total.Nodes {
+		p := &process{Name: node.Name}
+		processes = append(processes, p)
+		samples := cpuSamples[node.Name]
+		if len(samples) == 0 || samples[0].At.After(total.Start) || samples[len(samples)-1].At.Before(end) {
+			continue // Samples that miss a part of the run would understate its CPU time.
+		}
+		for _, s := range samples {
+			r.monitor.samples[p] = append(r.monitor.samples[p], sample{at: s.At, pid: 1, metrics: localcluster.Metrics{cpuSeries: s.BusySeconds}})
+		}
+	}
+	return r, processes
+}
+
+func (total *PartResult) listFinalChecks(plan *Plan) []TargetResult {
+	var counts history.Counts
+	for _, tally := range total.Tallies[len(plan.Windows):] {
+		counts = counts.Add(tally.GetScore().Counts)
+	}
+	seconds := float64(plan.Marks[markEnd])
+	plannedRate, offeredRate := plan.Load.ReadRate*total.LoadScale, float64(counts[history.Reads])/seconds
+	return []TargetResult{
+		{
+			Target: "the planned load was offered", IsMet: offeredRate >= minOfferedShare*plannedRate,
+			Measured: fmt.Sprintf("reads/s: %.0f planned, %.0f offered, %.0f fresh; writes/s: %.0f planned, %.0f offered, %.0f acknowledged",
+				plannedRate, offeredRate, float64(counts[history.Fresh])/seconds,
+				plan.Load.WriteRate*total.LoadScale, float64(counts[history.Writes])/seconds, float64(counts[history.Acknowledged])/seconds),
+		},
+		{
+			Target: "every answer's bytes are right", IsMet: total.Replies.WrongCount == 0,
+			Measured: fmt.Sprintf("%d wrong of %d", total.Replies.WrongCount, total.Replies.CheckedCount),
+		},
+		{
+			Target: "every generator read back and checked its keys", IsMet: len(total.Failures) == 0,
+			Measured: cmp.Or(strings.Join(total.Failures, "; "), fmt.Sprintf("%d generators; clock error at most %v, start at most %v apart",
+				len(total.Generators), total.ClockUncertainty.Round(time.Millisecond), total.StartSkew.Round(time.Millisecond))),
+		},
+	}
+}
+
+func (total *PartResult) buildTimeline(plan *Plan, r *run) *plot.Timeline {
+	timeline := &plot.Timeline{Regions: history.New(total.Nodes).Regions()}
+	for _, mark := range slices.Sorted(maps.Keys(plan.Marks)) {
+		if mark != markStart && mark != markEnd {
+			timeline.Events = append(timeline.Events, plot.Event{Seconds: float64(plan.Marks[mark]), Label: cmp.Or(plan.Faults[mark], mark)})
+		}
+	}
+	slices.SortStableFunc(timeline.Events, func(a, b plot.Event) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	var scores []history.Score
+	for _, tally := range total.Tallies[len(plan.Windows):] {
+		scores = append(scores, tally.GetScore())
+	}
+	report.AddSamples(timeline, scores, r.monitor.audits, total.Start, total.Start.Add(plan.getOffset(instant{mark: markEnd})))
+	return timeline
+}
