@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/service"
 )
 
@@ -23,6 +22,9 @@ const (
 	// drainTimeout bounds the wait of Close for a client that does not read.
 	drainTimeout = 2 * time.Second
 )
+
+// processStart is the origin of activity times. Unlike clock.Now, time.Since needs no system call.
+var processStart = time.Now()
 
 type limitedListener struct {
 	net.Listener
@@ -98,7 +100,7 @@ func (l *limitedListener) admitConnection(connection *limitedConn) bool {
 
 func (l *limitedListener) evictIdleConnection() bool {
 	var oldest *limitedConn
-	oldestActiveAt := int64(clock.Now().Add(-minEvictionIdleTime))
+	oldestActiveAt := int64(time.Since(processStart) - minEvictionIdleTime)
 	l.mutex.Lock()
 	for connection := range l.connections {
 		if activeAt := connection.activeAt.Load(); activeAt < oldestActiveAt {
@@ -138,7 +140,7 @@ func (c *limitedConn) readInput(destination []byte) (int, error) {
 	return size, nil
 }
 
-func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(clock.Now())) }
+func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(time.Since(processStart))) }
 
 func (c *limitedConn) Read(destination []byte) (int, error) {
 	size, err := c.readWithinHeaderLimit(destination)
