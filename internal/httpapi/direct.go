@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ type directLoop struct {
 	// ctx has the values that http.Server gives to a request.
 	ctx    context.Context
 	writer directWriter
+	// lastRequest was parsed from a target followed by lastSuffix: the protocol version and the header lines.
+	lastRequest *http.Request
+	lastSuffix  []byte
 	// input is the unparsed part of buffer.
 	input  []byte
 	buffer [serverBufferBytes]byte
@@ -79,7 +83,7 @@ func startDirectLoop(connection *limitedConn, writer http.ResponseWriter, reques
 		server: request.Context().Value(http.ServerContextKey).(*http.Server), connection: connection, ctx: context.WithoutCancel(request.Context()),
 		writer: directWriter{connection: connection, header: http.Header{}, output: bufio.NewWriterSize(connection, directOutputBytes)},
 	}
-	go l.run(request, handler)
+	go l.run(request.WithContext(l.ctx), handler)
 	return true
 }
 
@@ -103,7 +107,7 @@ func (c *limitedConn) setDirect(isDirect bool) bool {
 func (l *directLoop) run(request *http.Request, handler http.Handler) {
 	c, isOpen := l.connection, true
 	for ; request != nil; handler = l.server.Handler {
-		handler.ServeHTTP(&l.writer, request.WithContext(l.ctx))
+		handler.ServeHTTP(&l.writer, request)
 		if isOpen = l.writer.finishResponse() && (len(l.input) > 0 || l.receiveInput()); !isOpen {
 			break
 		}
@@ -140,9 +144,22 @@ type headerParser struct {
 
 // parsePlainRead consumes a complete plain read, or returns nil and consumes nothing.
 func (l *directLoop) parsePlainRead() *http.Request {
+	if !bytes.HasPrefix(l.input, keysRequestPrefix) && !bytes.HasPrefix(l.input, batchRequestPrefix) {
+		return nil
+	}
+	// Most clients repeat their header lines, so only the target has to be parsed.
+	target, suffix, _ := bytes.Cut(l.input[len("GET "):], []byte{' '})
+	if l.lastRequest != nil && bytes.HasPrefix(suffix, l.lastSuffix) {
+		var err error
+		l.lastRequest.RequestURI = string(target)
+		if l.lastRequest.URL, err = url.ParseRequestURI(l.lastRequest.RequestURI); err != nil {
+			return nil
+		}
+		l.input = suffix[len(l.lastSuffix):]
+		return l.lastRequest
+	}
 	size := bytes.Index(l.input, headerEnd) + len(headerEnd)
-	isRead := bytes.HasPrefix(l.input, keysRequestPrefix) || bytes.HasPrefix(l.input, batchRequestPrefix)
-	if !isRead || size < len(headerEnd) || bytes.Count(l.input[:size], []byte{'\n'}) > maxHeaderLines {
+	if size < len(headerEnd) || bytes.Count(l.input[:size], []byte{'\n'}) > maxHeaderLines {
 		return nil
 	}
 	parser := parserPool.Get().(*headerParser)
@@ -155,7 +172,8 @@ func (l *directLoop) parsePlainRead() *http.Request {
 		return nil
 	}
 	l.input = l.input[size:]
-	return request
+	l.lastRequest, l.lastSuffix = request.WithContext(l.ctx), append(l.lastSuffix[:0], suffix[:len(suffix)-len(l.input)]...)
+	return l.lastRequest
 }
 
 // returnConnection lets the server accept the connection again, with its unparsed input.

@@ -72,6 +72,7 @@ func TestDirectLoopMatchesServer(t *testing.T) {
 		withTarget("/v1/keys/empty"), withTarget("/v1/keys/none"), withTarget("/v1/keys/busy"), withTarget("/v1/keys/large"),
 		withTarget("/v1/keys/a/../b"), withTarget("/v1/keys/old?allow_stale=true"), withTarget("/v1/keys/hit?x=1"), withTarget("/v1/keys/%zz"),
 		withTarget("/v1/batch?key=hit&key=busy"), withTarget("/v1/batch?key=large&key=hit"), withTarget("/other"),
+		withTarget("/v1/keys/a b"), withTarget("/v1/keys/a\r\nName:"), withTarget("/v1/keys/hit#a"),
 		withHeader(`If-None-Match: "1"`), withHeader("Connection: close"), withHeader("Connection: keep-alive"), withHeader("Expect: other"),
 		withHeader("Host: other"), withHeader("Cookie: " + strings.Repeat("c", 6000)), withHeader("Name: a\x00"), withHeader("Name: a\r\n folded"),
 		withHeader(fmt.Sprint("Content-Length: ", len(plainRead))) + plainRead,
@@ -84,7 +85,7 @@ func TestDirectLoopMatchesServer(t *testing.T) {
 		strings.Replace(plainRead, "GET", "DELETE", 1),
 		strings.Repeat(strings.Repeat(plainRead, 5)+withTarget("/other"), 40),
 	} {
-		input += plainRead
+		input = plainRead + input + plainRead
 		expected := f.connect().transcribe(input)
 		if actual := f.connectDirectly().transcribe(input); actual != expected || expected == "" {
 			t.Errorf("responses to %.150q are\n%.900s\nexpected\n%.900s", input, actual, expected)
