@@ -12,10 +12,10 @@ const defaultUser = "default"
 
 // Credential is one secret of a user. A user has two during a rotation.
 type Credential struct {
-	User   string `toml:"user"`
-	Access Access `toml:"access"`
+	User   string `json:"user"`
+	Access Access `json:"access"`
 	// Digest is the SHA-256 of the secret, in hexadecimal.
-	Digest string `toml:"sha256"`
+	Digest string `json:"sha256"`
 }
 
 // NewCredential returns the credential that accepts secret.
@@ -51,7 +51,8 @@ var rejectedGrant = newGrant(defaultUser, AccessNone)
 
 // Authenticator checks secrets. It is safe for concurrent use.
 type Authenticator struct {
-	anonymous *Grant
+	anonymous    *Grant
+	failureCount atomic.Uint64
 
 	mutex          sync.RWMutex
 	grantsByDigest map[string]*Grant
@@ -102,6 +103,7 @@ func (a *Authenticator) GetGrant(user, secret string) *Grant {
 	grant := a.grantsByDigest[digest]
 	a.mutex.RUnlock()
 	if grant == nil || user != "" && user != defaultUser && user != grant.user {
+		a.failureCount.Add(1)
 		return rejectedGrant
 	}
 	return grant
@@ -111,3 +113,6 @@ func (a *Authenticator) GetGrant(user, secret string) *Grant {
 func (a *Authenticator) Authenticate(user, secret string) Access {
 	return a.GetGrant(user, secret).GetAccess()
 }
+
+// GetFailureCount returns the number of wrong credentials that were presented.
+func (a *Authenticator) GetFailureCount() uint64 { return a.failureCount.Load() }

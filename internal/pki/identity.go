@@ -1,0 +1,104 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// Identity is the immutable content of a role's directory.
+type Identity struct {
+	// RPCServer accepts only the role certificates of the fleet.
+	RPCServer *tls.Config
+	// RPCClients holds, for each role, a configuration that accepts only that role as the server.
+	RPCClients map[Role]*tls.Config
+	// ClientServer serves RESP and HTTP. It asks for no certificate.
+	ClientServer *tls.Config
+	// ExpiresAt is the earliest expiry of the certificates and their authorities.
+	ExpiresAt time.Time
+}
+
+// LoadIdentity reads directory, and checks that its certificates are valid, are
+// signed by an authority that it trusts, and belong to role.
+func LoadIdentity(directory string, role Role) (*Identity, error) {
+	trust, err := LoadTrust(filepath.Join(directory, TrustFileName))
+	if err != nil {
+		return nil, err
+	}
+	return LoadIdentityWithTrust(directory, role, trust)
+}
+
+// LoadIdentityWithTrust is LoadIdentity with trust instead of the directory's ca.pem.
+func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*Identity, error) {
+	rolePair, roleExpiry, roleError := loadPair(filepath.Join(directory, RoleCertificateFileName), role.getDNSName(), trust)
+	serverPair, serverExpiry, serverError := loadPair(filepath.Join(directory, ServerCertificateFileName), ServerName, trust)
+	if err := errors.Join(roleError, serverError); err != nil {
+		return nil, err
+	}
+	identity := &Identity{
+		// A restarted process holds no session tickets, so they would only add work. Full-size
+		// records from the start save system calls. journal/transport-security.md has the figures.
+		RPCServer: &tls.Config{
+			MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
+			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+			Certificates: []tls.Certificate{rolePair}, RootCAs: trust, ClientCAs: trust, ClientAuth: tls.RequireAndVerifyClientCert,
+		},
+		ClientServer: &tls.Config{
+			MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+			Certificates: []tls.Certificate{serverPair},
+		},
+		RPCClients: map[Role]*tls.Config{},
+		ExpiresAt:  slices.MinFunc([]time.Time{roleExpiry, serverExpiry}, time.Time.Compare),
+	}
+	for _, serverRole := range Roles {
+		client := identity.RPCServer.Clone()
+		client.ServerName = serverRole.getDNSName()
+		identity.RPCClients[serverRole] = client
+	}
+	return identity, nil
+}
+
+func loadPair(path, dnsName string, trust *x509.CertPool) (pair tls.Certificate, expiresAt time.Time, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return pair, expiresAt, err
+	}
+	if pair, err = tls.X509KeyPair(content, content); err != nil {
+		return pair, expiresAt, fmt.Errorf("%s: %w", path, err)
+	}
+	chains, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: dnsName, Roots: trust})
+	if err != nil {
+		return pair, expiresAt, fmt.Errorf("%s: %w", path, err)
+	}
+	return pair, slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
+}
+
+// LoadTrust reads the authorities in path. A partly written file is an error.
+func LoadTrust(path string) (*x509.CertPool, error) {
+	remainder, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	trust := x509.NewCertPool()
+	for {
+		var block *pem.Block
+		if block, remainder = pem.Decode(remainder); block == nil {
+			return nil, fmt.Errorf("%s is empty or incomplete, expected PEM certificates", path)
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		trust.AddCert(certificate)
+		if len(bytes.TrimSpace(remainder)) == 0 {
+			return trust, nil
+		}
+	}
+}
