@@ -7,45 +7,45 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/httpapi"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/resp"
-	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/wire"
 )
 
 type cacheCommand struct {
 	daemon.Options `embed:""`
-	RESPAddr       string          `required:"" name:"resp-addr" help:"host:port to listen on for RESP and the Go client."`
-	Origin         rpc.Address     `required:"" help:"The origin, as region@host:port. A cache node sends it writes only."`
-	Logs           []rpc.Address   `required:"" help:"Log replicas, as region@host:port."`
-	Admissions     []rpc.Address   `required:"" help:"Admission servers, as region@host:port, in the same order on every node."`
-	Partitions     int             `default:"256" help:"Partition count of the log."`
-	Memory         daemon.ByteSize `default:"256MiB" help:"Limit on the resident memory of the process."`
-	StaleFamilies  []string        `default:"catalog" help:"Key families that allow marked-stale replies."`
-	MaxStale       time.Duration   `default:"10m" help:"Greatest age of a marked-stale reply."`
-	RequestTimeout time.Duration   `default:"1s" help:"Time within which every request is answered or refused."`
-	TransferRate   daemon.ByteSize `default:"64MiB" help:"Bytes per second that this node sends as a donor."`
+	Region         string `required:"" env:"LODESTAR_REGION" help:"Region of this node, one of the config file's regions."`
+	Host           string `env:"LODESTAR_HOST" default:"${hostname}" help:"Host name or IP address by which other nodes and clients reach this one."`
+	Name           string `env:"LODESTAR_NAME" default:"${hostname}" help:"Name of this node, unique in the fleet and the same at each start."`
+	RESPPort       uint16 `env:"LODESTAR_RESP_PORT" name:"resp-port" default:"7400" help:"Port for RESP and the Go client."`
+	HTTPPort       uint16 `env:"LODESTAR_HTTP_PORT" name:"http-port" default:"7401" help:"Port for HTTP."`
+	RPCPort        uint16 `env:"LODESTAR_RPC_PORT" name:"rpc-port" default:"7402" help:"Port for other cache nodes."`
 }
 
 // Run serves until ctx ends or, after SIGUSR1, until the node has handed over
 // its partitions. The client servers stop first, so pending requests are answered.
 func (c *cacheCommand) Run(ctx context.Context) error {
-	plan, err := cache.PlanMemory(int64(c.Memory))
+	fleet, err := c.LoadFleet()
 	if err != nil {
-		return fmt.Errorf("--memory: %w", err)
+		return err
 	}
-	member, err := c.buildMember()
+	member, err := c.buildMember(fleet)
+	if err != nil {
+		return err
+	}
+	plan, err := cache.PlanMemory(int64(fleet.Cache.Memory))
 	if err != nil {
 		return err
 	}
@@ -53,11 +53,15 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	debug.SetMemoryLimit(plan.HeapBytes)
 	debug.SetGCPercent(400)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
-	respListener, err := daemon.Listen("--resp-addr", c.RESPAddr)
+	budget := service.NewBufferBudget(plan.ClientBytes)
+	c.ClientBudget = budget
+	process, err := daemon.Start(c.Options, fleet, config.Process{
+		Name: c.Name, Role: pki.RoleCache, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,
+	})
 	if err != nil {
 		return err
 	}
-	process, err := daemon.Start(c.Options)
+	respListener, err := process.ListenRESP(member.RESPAddr)
 	if err != nil {
 		return err
 	}
@@ -68,14 +72,13 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 
 	var node *cache.Node
 	process.Loop.Do(func() {
-		options := c.makeOptions(process, member, plan)
+		options := makeCacheOptions(process, member, plan)
 		options.OnFatal = func(cause error) { stopProcess(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
 		node, err = cache.New(process.Loop, options)
 	})
 	if err != nil {
 		return err
 	}
-	budget := service.NewBufferBudget(plan.ClientBytes)
 	httpapi.Register(process.Mux, node, budget, process.Authenticator)
 	process.HTTPServer.Handler = httpapi.PreserveKeyPaths(process.Mux)
 	httpapi.LimitHeaderLines(process.HTTPServer)
@@ -103,29 +106,34 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *cacheCommand) buildMember() (member wire.Member, err error) {
-	member = wire.Member{Name: c.Name, Region: c.Region}
-	if member.RPCAddr, err = c.GetAdvertisedAddress("--rpc-addr", c.RPCAddr); err != nil {
-		return member, err
+func (c *cacheCommand) buildMember(fleet *config.Fleet) (member wire.Member, err error) {
+	switch {
+	case !slices.Contains(fleet.Regions, c.Region):
+		return member, fmt.Errorf("--region is %q, expected one of the config file's regions %q", c.Region, fleet.Regions)
+	case !config.IsValidName(c.Name):
+		return member, fmt.Errorf("--name is %q, expected %s", c.Name, config.ExpectedName)
+	case slices.ContainsFunc(fleet.ListServers(), func(server config.Process) bool { return server.Name == c.Name }):
+		return member, fmt.Errorf("--name is %q, which is the name of another role's process", c.Name)
+	case !config.IsValidHost(c.Host):
+		return member, fmt.Errorf("--host is %q, expected %s", c.Host, config.ExpectedHost)
+	case config.IsLoopback(c.Host) != config.IsLoopback(fleet.GetOrigin().Host):
+		return member, fmt.Errorf("--host is %q and origin.server.host is %q, expected both or neither to be a loopback address", c.Host, fleet.GetOrigin().Host)
+	case min(c.RESPPort, c.HTTPPort, c.RPCPort) == 0:
+		return member, fmt.Errorf("--resp-port, --http-port and --rpc-port are %d, %d and %d, expected each above 0", c.RESPPort, c.HTTPPort, c.RPCPort)
 	}
-	if member.RESPAddr, err = c.GetAdvertisedAddress("--resp-addr", c.RESPAddr); err != nil {
-		return member, err
-	}
-	member.HTTPAddr, err = c.GetAdvertisedAddress("--http-addr", c.HTTPAddr)
-	return member, err
+	return wire.Member{
+		Name: c.Name, Region: c.Region, RESPAddr: config.JoinHostPort(c.Host, int(c.RESPPort)),
+		HTTPAddr: config.JoinHostPort(c.Host, int(c.HTTPPort)), RPCAddr: config.JoinHostPort(c.Host, int(c.RPCPort)),
+	}, nil
 }
 
-func (c *cacheCommand) makeOptions(process *daemon.Process, member wire.Member, plan cache.MemoryPlan) cache.Options {
-	maxStaleByFamily := map[string]time.Duration{}
-	for _, family := range c.StaleFamilies {
-		maxStaleByFamily[family] = c.MaxStale
-	}
+func makeCacheOptions(process *daemon.Process, member wire.Member, plan cache.MemoryPlan) cache.Options {
+	fleet := process.Fleet
 	return cache.Options{
-		Member:         member,
-		PartitionCount: keyspace.PartitionCount(c.Partitions),
-		Origin:         c.Origin, Logs: c.Logs, Admissions: c.Admissions,
-		Memory: plan, MaxStaleByFamily: maxStaleByFamily,
-		RequestTimeout: c.RequestTimeout, TransferRate: int64(c.TransferRate),
-		FS: vfs.Default, DataDirectory: c.DataDir, Logger: process.Logger, Registerer: process.Registry,
+		Member: member, PartitionCount: fleet.GetPartitionCount(),
+		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog), Admissions: fleet.ListRPCAddresses(pki.RoleAdmission),
+		Memory: plan, MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
+		RequestTimeout: fleet.Cache.RequestTimeout.Duration, TransferRate: int64(fleet.Cache.TransferRate),
+		FS: vfs.Default, DataDirectory: process.DataDirectory, Logger: process.Logger, Registerer: process.Registry,
 	}
 }

@@ -1,46 +1,30 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 
-	"example.com/lodestar/internal/changelog"
-	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/provision"
 )
 
 type createLogCommand struct {
-	OriginDir  string   `required:"" type:"existingdir" help:"Data directory of the origin, which must be stopped."`
-	LogDirs    []string `required:"" xor:"replicas" help:"Empty data directory of each log replica, in the order of --logs."`
-	OriginOnly bool     `required:"" xor:"replicas" help:"Only bind the origin to the new log, and print the --start of create-log-replica."`
-	Partitions int      `default:"256" help:"Partition count, a power of two. Cache nodes need the same value."`
+	config.FileFlags `embed:""`
+	OriginDir        string `placeholder:"DIR" help:"Data directory of the origin, which must be stopped. The default is data/origin beside the config file."`
+	Output           string `placeholder:"DIR" help:"Directory in which to create log-0, log-1 and so on. The default is data beside the config file."`
 }
 
 func (c *createLogCommand) Run() error {
-	if c.OriginOnly {
-		start, err := localcluster.BindNewLog(c.OriginDir)
-		if err == nil {
-			_, err = fmt.Println(start)
-		}
-		return err
-	}
-	start, err := localcluster.CreateLog(c.OriginDir, c.LogDirs, keyspace.PartitionCount(c.Partitions))
+	fleet, err := c.LoadFleet()
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Created a log that starts after offset %v.\n", start)
+	output := cmp.Or(c.Output, fleet.GetDataRoot())
+	start, err := provision.CreateLog(fleet, cmp.Or(c.OriginDir, filepath.Join(fleet.GetDataRoot(), fleet.GetOrigin().Name)), output)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Created a log that starts after offset %v. Each replica's data directory is in %s.\n", start, output)
 	return nil
-}
-
-type createLogReplicaCommand struct {
-	DataDir      string                  `required:"" help:"Data directory of the replica; it must be empty or absent."`
-	Start        keyspace.Offset         `required:"" placeholder:"OFFSET" help:"The output of create-log --origin-only."`
-	ReplicaIndex int                     `required:"" help:"Index of the replica in --logs, from 0."`
-	ReplicaCount int                     `default:"3" help:"Number of replicas in --logs."`
-	Partitions   keyspace.PartitionCount `default:"256" help:"Partition count, a power of two. All replicas and cache nodes need the same value."`
-}
-
-func (c *createLogReplicaCommand) Run() error {
-	return localcluster.CreateLogReplica(c.DataDir, changelog.CreateOptions{
-		LogID: c.Start.LogID, Start: c.Start.Index, PartitionCount: c.Partitions, ReplicaIndex: c.ReplicaIndex, ReplicaCount: c.ReplicaCount,
-	})
 }

@@ -11,17 +11,22 @@ import (
 )
 
 type commandLine struct {
+	Version      kong.VersionFlag `help:"Print the version."`
+	PrintVersion versionCommand   `cmd:"" name:"version" help:"Print the version."`
+
 	Demo        demoCommand        `cmd:"" help:"Restart a region empty under load on a local fleet, and check the promises."`
 	Up          upCommand          `cmd:"" help:"Run a local fleet in the foreground."`
 	Verify      verifyCommand      `cmd:"" help:"Run a fault scenario on a local fleet, and check the promises."`
 	VerifyFleet verifyFleetCommand `cmd:"" help:"Apply load to a running test fleet, and check the promises."`
 	Simulate    simulateCommand    `cmd:"" help:"Run seeded simulations of a fleet under faults, and check the promises."`
 
-	CreateOrigin     createOriginCommand     `cmd:"" group:"Set-up" help:"Create the simulated origin's database."`
-	CreateLog        createLogCommand        `cmd:"" group:"Set-up" help:"Create a new log that starts after the origin's last commit."`
-	CreateLogReplica createLogReplicaCommand `cmd:"" group:"Set-up" help:"Create one replica of the log that create-log --origin-only began."`
-	Export           exportCommand           `cmd:"" group:"Set-up" help:"Write an export of the origin, from which cache nodes start warm."`
-	InstallExport    installExportCommand    `cmd:"" group:"Set-up" help:"Make an export the snapshot of a stopped cache node."`
+	Init          initCommand          `cmd:"" group:"Set-up" help:"Create a new fleet's certificates, origin and log, once."`
+	CheckConfig   checkConfigCommand   `cmd:"" group:"Set-up" help:"Check the config file, and list the processes that it describes."`
+	Certs         certsCommand         `cmd:"" group:"Set-up" help:"Issue and rotate certificates."`
+	Credentials   credentialsCommand   `cmd:"" group:"Set-up" help:"Add and remove the passwords and tokens of clients."`
+	CreateLog     createLogCommand     `cmd:"" group:"Set-up" help:"Replace a wholly lost log with one that starts after the origin's last commit."`
+	Export        exportCommand        `cmd:"" group:"Set-up" help:"Write an export of the origin, from which cache nodes start warm."`
+	InstallExport installExportCommand `cmd:"" group:"Set-up" help:"Make an export the snapshot of a stopped cache node."`
 
 	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the simulated origin."`
 	Log       logCommand       `cmd:"" group:"Roles" help:"Run a log replica."`
@@ -32,7 +37,9 @@ type commandLine struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	hostname, _ := os.Hostname() // Without one, a cache node asks for --name and --host.
 	parsed := kong.Parse(new(commandLine), kong.Name("lodestar"), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Vars{"hostname": hostname, "version": getVersionLine()},
 		kong.Description("A read-through cache fleet with bounded staleness and a hard origin budget."))
 	parsed.FatalIfErrorf(parsed.Run())
 }

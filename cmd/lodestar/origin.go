@@ -5,45 +5,47 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/pki"
 )
 
 type originCommand struct {
 	daemon.Options `embed:""`
-	Logs           []rpc.Address   `required:"" help:"Log replicas, as region@host:port."`
-	Budget         int             `default:"40000" help:"Key reads allowed in any second."`
-	Latency        time.Duration   `default:"1ms" help:"Delay between a read and its reply."`
-	SlowShare      float64         `help:"Share of read replies that use --slow-latency instead."`
-	SlowLatency    time.Duration   `help:"Delay of slow read replies."`
-	InlineLimit    daemon.ByteSize `default:"4KiB" help:"Largest value that a record carries; 0 makes every record a plain invalidation."`
 }
 
 func (c *originCommand) Run(ctx context.Context) error {
-	process, err := daemon.Start(c.Options)
+	process, err := daemon.StartServer(c.Options, pki.RoleOrigin, "origin")
 	if err != nil {
 		return err
 	}
+	settings := process.Fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	server, err := simulated.Start(process.Loop, simulated.Options{
 		Options: origin.Options{
-			Logs: c.Logs, Budget: c.Budget, Latency: c.Latency, SlowLatency: c.SlowLatency, SlowShare: c.SlowShare,
+			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
+			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,
 		},
-		FS: vfs.Default, Directory: c.DataDir, InlineLimit: int(c.InlineLimit), StartedAt: time.Now(),
+		FS: vfs.Default, Directory: process.DataDirectory, InlineLimit: int(settings.InlineLimit), StartedAt: time.Now(),
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", daemon.ErrFatal, err)
 	}
-	server.RegisterRoutes(process.Mux)
+	process.Registry.MustRegister(server.NewAuditCollector())
+	routes := http.NewServeMux()
+	server.RegisterRoutes(routes)
+	process.Handle(auth.AccessRead, "GET /v1/audit", routes)
+	process.Handle(auth.AccessAdmin, "/v1/", routes)
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	err = process.Serve(ctx, server, server.CheckReady)
 	stop(nil)

@@ -3,12 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
+	"log/slog"
 	"os"
 
-	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/statuspage"
 )
@@ -20,16 +20,25 @@ type statusPageFlags struct {
 
 // startStatusPage serves the page of fleet until ctx ends, and prints its address.
 func (f statusPageFlags) startStatusPage(ctx context.Context, fleet *localcluster.Fleet) error {
-	listener, err := daemon.Listen("--status-port", fmt.Sprintf("127.0.0.1:%d", f.StatusPort))
+	operator, err := fleet.LoadOperator()
 	if err != nil {
 		return err
 	}
-	client := &status.Client{HTTP: &http.Client{Transport: new(http.Transport)}}
-	for _, process := range fleet.GetProcesses() {
+	credentials, err := daemon.LoadCredentials(operator.Fleet, pki.RoleCache, slog.Default())
+	if err != nil {
+		return err
+	}
+	listener, err := credentials.Listen(fmt.Sprintf("127.0.0.1:%d", f.StatusPort))
+	if err != nil {
+		return fmt.Errorf("--status-port: %w", err)
+	}
+	client := operator.NewStatusClient()
+	for _, process := range fleet.GetProcesses(localcluster.RoleCache) {
 		client.Seeds = append(client.Seeds, status.Member{Name: process.Name, Role: status.Role(process.Role), Region: process.Region, HTTPAddr: process.HTTPAddr})
 	}
+	go credentials.Watch(ctx)
 	go func() {
-		if err := statuspage.Serve(ctx, listener, client, auth.NewAuthenticator(auth.AccessRead)); err != nil {
+		if err := statuspage.Serve(ctx, listener, client, credentials.Authenticator); err != nil {
 			fmt.Fprintln(os.Stderr, "The status page has stopped:", err)
 		}
 	}()

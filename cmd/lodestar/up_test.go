@@ -182,22 +182,17 @@ func TestCreateLogReplacesALostLog(t *testing.T) {
 	directory := t.TempDir()
 	up, processes := startUp(t, directory, "--nodes-per-region", "1", "--items", "1000", "--partitions", "8")
 	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/price:%7B1%7D", "before")
-	createLog := func(logDirectories ...string) *child {
-		return startLodestar(t, "create-log", "--origin-dir", processes["origin"].DataDir, "--partitions", "8",
-			"--log-dirs", strings.Join(logDirectories, ","))
-	}
-	createLog(t.TempDir()).expectExit("must be stopped")
+	startLodestar(t, "create-log", "--dir", directory, "--output", t.TempDir()).expectExit("must be stopped")
 	up.stopWithSignal(syscall.SIGTERM, "")
 
 	logDirectories := []string{processes["log-0"].DataDir, processes["log-1"].DataDir, processes["log-2"].DataDir}
-	createLog(logDirectories...).expectExit("is not empty")
+	startLodestar(t, "create-log", "--dir", directory).expectExit("is not empty")
 	for _, logDirectory := range logDirectories {
 		if err := os.RemoveAll(logDirectory); err != nil {
 			t.Fatal(err)
 		}
 	}
-	createLog(logDirectories[0], logDirectories[0]).expectExit("is listed twice")
-	createLog(logDirectories...).expectExit("")
+	startLodestar(t, "create-log", "--dir", directory).expectExit("")
 	up, processes = startUp(t, directory)
 	expectValue(t, processes["cache-r1-0"], "price:%7B1%7D", "before")
 	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/price:%7B1%7D", "after")

@@ -23,41 +23,39 @@ func runLodestar(t *testing.T, arguments ...string) string {
 // ports and the command lines from up.
 func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 	acquireFleetSlot(t)
-	up, processes := startUp(t, t.TempDir(), "--nodes-per-region", "1", "--items", "10", "--partitions", "8")
+	upDirectory, directory := t.TempDir(), t.TempDir()
+	up, processes := startUp(t, upDirectory, "--nodes-per-region", "1", "--items", "1000", "--value-sizes", "price=9", "--partitions", "8")
 	for name, process := range processes {
 		if err := syscall.Kill(process.PID, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
 		}
 		waitUntil(t, name+" is reaped", func() bool { return syscall.Kill(process.PID, 0) != nil })
-		if err := os.RemoveAll(process.DataDir); err != nil {
-			t.Fatal(err)
-		}
+	}
+	content, err := os.ReadFile(filepath.Join(upDirectory, "lodestar.toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	replacer := strings.NewReplacer(upDirectory, directory, "127.0.0.1", "localhost")
+	if err := os.WriteFile(filepath.Join(directory, "lodestar.toml"), []byte(replacer.Replace(string(content))), 0o600); err != nil {
+		t.Fatal(err)
 	}
 
 	origin, export := processes["origin"], filepath.Join(t.TempDir(), "export")
-	runLodestar(t, "create-origin", "--data-dir", origin.DataDir, "--items", "1000", "--value-sizes", "price=9")
-	startLodestar(t, "create-origin", "--data-dir", origin.DataDir).expectExit("already exists")
-	start := runLodestar(t, "create-log", "--origin-dir", origin.DataDir, "--origin-only")
-	runLodestar(t, "export", "--data-dir", origin.DataDir, "--output", export, "--partitions", "8", "--preload", "0.5")
+	runLodestar(t, "init", "--dir", directory)
+	startLodestar(t, "init", "--dir", directory).expectExit("already initialized")
+	runLodestar(t, "export", "--dir", directory, "--data-dir", replacer.Replace(origin.DataDir), "--output", export, "--preload", "0.5")
 	var nodes []string
 	children := map[string]*child{}
 	for name, process := range processes {
-		switch process.Role {
-		case "log":
-			arguments := []string{
-				"create-log-replica", "--data-dir", process.DataDir, "--start", start, "--partitions", "8", "--replica-index", name[len("log-"):],
-			}
-			runLodestar(t, arguments...)
-			startLodestar(t, arguments...).expectExit("is not empty")
-		case "cache":
-			runLodestar(t, "install-export", "--export", export, "--data-dir", process.DataDir)
+		if process.Role == "cache" {
+			runLodestar(t, "install-export", "--export", export, "--data-dir", replacer.Replace(process.DataDir))
 			nodes = append(nodes, name+"="+process.Region+"@"+process.RESPAddr)
 		}
 		argv := []string{}
 		for _, argument := range process.Argv {
-			argv = append(argv, strings.ReplaceAll(argument, "@127.0.0.1:", "@localhost:"))
+			argv = append(argv, replacer.Replace(argument))
 		}
-		children[name] = startChild(t, append(argv, "--advertise-host", "localhost")...)
+		children[name] = startChild(t, argv...)
 	}
 	for _, process := range processes {
 		fetchUntilOK(t, process, http.MethodGet, "/readyz", "")
@@ -86,18 +84,11 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 func TestSetUpCommandsRejectBadInput(t *testing.T) {
 	t.Parallel()
 	const verify = "verify-fleet --origin-http-addr 127.0.0.1:0 --nodes "
-	const role = " --name n --region r0 --data-dir DIR --rpc-addr :0 --http-addr :0"
 	for arguments, expectedError := range map[string]string{
-		"create-log --origin-dir DIR":                                                     "--log-dirs",
-		"create-log --origin-dir DIR --origin-only":                                       "no origin database",
-		"create-log-replica --data-dir DIR --replica-index 0 --start abc/0":               "16 hexadecimal digits",
-		"create-log-replica --data-dir DIR --replica-index 3 --start 00000000000000ab/0":  "replica index is 3",
-		"create-log-replica --data-dir DIR --replica-index 0 --start 00000000000000ab/-1": "offset is",
-		"install-export --export DIR --data-dir DIR":                                      "the export has no",
-		"log --logs r0@localhost:1" + role:                                                "--advertise-host",
-		verify + "127.0.0.1:0":                                                            "expected name=region@host:port",
-		verify + "a=r0@127.0.0.1:0,a=r1@127.0.0.1:0":                                      "listed twice",
-		verify + "a=r0@127.0.0.1:0 --duration 0s":                                         "duration is 0s",
+		"install-export --export DIR --data-dir DIR": "the export has no",
+		verify + "127.0.0.1:0":                       "expected name=region@host:port",
+		verify + "a=r0@127.0.0.1:0,a=r1@127.0.0.1:0": "listed twice",
+		verify + "a=r0@127.0.0.1:0 --duration 0s":    "duration is 0s",
 	} {
 		fields := strings.Fields(arguments)
 		directory := t.TempDir()

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,35 +12,47 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/logging"
 	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/transport"
 )
 
-// Options are the flags that every role takes.
+// ByteSize is config.ByteSize.
+type ByteSize = config.ByteSize
+
+// Options are the flags that every role takes. They describe this process; the config file describes the fleet.
 type Options struct {
-	Name          string        `required:"" help:"Name of this process, unique in the fleet."`
-	Region        string        `required:"" help:"Region of this process."`
-	DataDir       string        `required:"" help:"Directory for this process's state."`
-	RPCAddr       string        `required:"" name:"rpc-addr" help:"host:port to listen on for other roles."`
-	HTTPAddr      string        `required:"" name:"http-addr" help:"host:port to listen on for HTTP."`
-	AdvertiseHost string        `help:"Host by which other processes and clients reach this one. The default is the host of each listen address."`
-	RegionRTT     time.Duration `name:"region-rtt" help:"Round trip to add on connections to other regions."`
-	NetworkFaults string        `help:"File that lists the region pairs whose traffic is blocked, for fault tests."`
-	Profiling     bool          `help:"Serve Go profiles under /debug/pprof/."`
+	config.FileFlags `embed:""`
+	DataDir          string `env:"LODESTAR_DATA_DIR" placeholder:"DIR" help:"Directory for this process's state. The default is data/NAME beside the config file."`
+	ListenHost       string `env:"LODESTAR_LISTEN_HOST" placeholder:"HOST" help:"Address to listen on. The default is every interface or, if the process's host is a loopback address, that address."`
+	logging.Options  `embed:""`
+
+	// ClientBudget, if not nil, bounds the memory of the TLS connections of clients.
+	ClientBudget *service.BufferBudget `kong:"-"`
 }
 
 // Process is the plumbing of one running role.
 type Process struct {
+	Fleet         *config.Fleet
+	Self          config.Process
+	DataDirectory string
+
 	Loop     *rpc.Loop
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
@@ -51,45 +64,67 @@ type Process struct {
 	HTTPServer   *http.Server
 	HTTPListener net.Listener
 
-	options     Options
-	rpcListener net.Listener
-	network     *netem.Network
+	options        Options
+	credentials    *Credentials
+	rolesByAddress map[string]pki.Role
+	rpcListener    net.Listener
+	network        *netem.Network
+	dropCounts     *prometheus.CounterVec
+	// Roles and clients do not wait for each other's handshakes.
+	rpcHandshaker, clientHandshaker *transport.Handshaker
 }
 
-// Start binds the listeners. The caller builds its state machine in a turn of
-// Loop and then calls Serve.
-func Start(options Options) (*Process, error) {
-	if options.RegionRTT < 0 {
-		return nil, fmt.Errorf("--region-rtt is %v, expected at least 0", options.RegionRTT)
-	}
-	rpcListener, err := Listen("--rpc-addr", options.RPCAddr)
+// StartServer is Start for the process of role that the config file lists as name.
+func StartServer(options Options, role pki.Role, name string) (*Process, error) {
+	fleet, err := options.LoadFleet()
 	if err != nil {
 		return nil, err
 	}
-	httpListener, err := Listen("--http-addr", options.HTTPAddr)
+	self, err := fleet.FindServer(role, name)
 	if err != nil {
-		return nil, errors.Join(err, rpcListener.Close())
+		return nil, err
 	}
-	p := &Process{
-		Logger:        slog.New(slog.NewTextHandler(os.Stderr, nil)).With("process", options.Name),
-		Registry:      prometheus.NewRegistry(),
-		Authenticator: auth.NewAuthenticator(auth.AccessAdmin),
-		Mux:           http.NewServeMux(),
-		HTTPListener:  httpListener,
-		rpcListener:   rpcListener,
-		network:       netem.NewNetwork(options.Region, options.RegionRTT, options.NetworkFaults),
+	return Start(options, fleet, self)
+}
+
+// Start loads the credentials of self's role and binds the listeners. The caller
+// builds its state machine in a turn of Loop and then calls Serve.
+func Start(options Options, fleet *config.Fleet, self config.Process) (p *Process, err error) {
+	p = &Process{
+		Fleet: fleet, Self: self, DataDirectory: cmp.Or(options.DataDir, filepath.Join(fleet.GetDataRoot(), self.Name)),
+		Registry: prometheus.NewRegistry(), Mux: http.NewServeMux(), options: options, rolesByAddress: map[string]pki.Role{},
+		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
 	}
-	p.Loop = rpc.NewLoop(p.network.Dial, p.Logger)
+	p.Logger = logging.New(os.Stderr, options.Options, p.Registry).With("process", self.Name)
+	if p.credentials, err = LoadCredentials(fleet, self.Role, p.Logger); err != nil {
+		return nil, err
+	}
+	p.Authenticator = p.credentials.Authenticator
+	p.credentials.registerMetrics(p.Registry)
+	p.dropCounts = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "lodestar_listener_connections_dropped_total", Help: "Connections that a listener closed, by port and reason.",
+	}, []string{"port", "reason"})
+	for _, server := range fleet.ListServers() {
+		p.rolesByAddress[server.RPCAddr] = server.Role
+	}
+	if p.HTTPListener, err = p.listenHTTP(); err != nil {
+		return nil, err
+	}
+	if p.rpcListener, err = p.listenRPC(); err != nil {
+		return nil, errors.Join(err, p.HTTPListener.Close())
+	}
+	p.network = netem.NewNetwork(self.Region, fleet.Emulation.RegionRTT.Duration, fleet.ResolvePath(fleet.Emulation.NetworkFaults))
+	p.Loop = rpc.NewLoop(p.dialRole, p.Logger)
 	p.HTTPServer = &http.Server{
 		Handler: p.Mux, ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelWarn), MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 45 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	p.Mux.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{DisableCompression: true}))
-	p.Mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
-	if options.Profiling {
-		p.Mux.HandleFunc("/debug/pprof/", pprof.Index)
-		p.Mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	p.Handle(auth.AccessRead, "GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{DisableCompression: true}))
+	p.Handle(auth.AccessNone, "GET /healthz", newCheckHandler(func() error { return nil }))
+	if fleet.Profiling {
+		p.Handle(auth.AccessAdmin, "/debug/pprof/", http.HandlerFunc(pprof.Index))
+		p.Handle(auth.AccessAdmin, "/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	} else {
 		runtime.MemProfileRate = 0
 	}
@@ -99,15 +134,6 @@ func Start(options Options) (*Process, error) {
 // Handle serves pattern to the clients that have at least access.
 func (p *Process) Handle(access auth.Access, pattern string, handler http.Handler) {
 	p.Mux.Handle(pattern, p.Authenticator.Require(access, handler))
-}
-
-// Listen listens on address, and names flagName in its error.
-func Listen(flagName, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", flagName, err)
-	}
-	return listener, nil
 }
 
 // Role is the state machine of a process.
@@ -120,14 +146,19 @@ type Role interface {
 // checkReady runs in a turn; its error is the body of a failed /readyz. If ctx
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
-	p.Mux.Handle("GET "+status.Path, status.NewHandler(p.options.Name, p.options.Region, p.Loop, handler))
-	p.Mux.Handle("GET /readyz", newCheckHandler(func() error {
+	p.registerMetrics(checkReady)
+	p.Handle(auth.AccessRead, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler))
+	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
 		err := errors.New("process is stopping")
 		p.Loop.Do(func() { err = checkReady() })
 		return err
 	}))
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.Loop.Serve(p.rpcListener, handler) })
+	group.Go(func() error { return p.serveRPC(handler) })
+	group.Go(func() error {
+		p.credentials.Watch(groupContext)
+		return nil
+	})
 	group.Go(func() error {
 		if err := p.HTTPServer.Serve(p.HTTPListener); !errors.Is(err, http.ErrServerClosed) {
 			return err

@@ -3,26 +3,28 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 )
 
 const maxCacheNodeCount = 1000
 
-// BaseData describes the base data set.
-type BaseData struct {
-	Items      uint64     `toml:"items" json:"items" default:"100000" help:"Items in the base data set; each has a price, stock and catalog key."`
-	ValueSizes ValueSizes `toml:"value_sizes" json:"value_sizes" default:"price=32,stock=16,catalog=256" help:"Value size in bytes of each family of the base data set."`
-}
+// The types of settings that a config file has too.
+type (
+	// BaseData describes the base data set.
+	BaseData = config.BaseData
+	// ValueSizes holds the value size of each family of the base data set.
+	ValueSizes = config.ValueSizes
+	// Duration is a time.Duration that is spelled as text.
+	Duration = config.Duration
+)
 
 // Layout holds the settings that the stored data depends on. They are fixed
 // when a directory is set up.
@@ -44,24 +46,25 @@ type Config struct {
 	OriginSlowShare   float64         `toml:"origin_slow_share" default:"0" help:"Share of origin replies that use --origin-slow-latency instead."`
 	OriginSlowLatency Duration        `toml:"origin_slow_latency" default:"0ms" help:"Delay of slow origin replies."`
 	StaleFamilies     string          `toml:"stale_families" default:"catalog" help:"Comma-separated key families that allow marked-stale replies; empty for none."`
-	CacheMemory       daemon.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
-	TransferRate      daemon.ByteSize `toml:"transfer_rate" default:"64MiB" help:"Bytes per second that each cache node sends as a donor."`
+	CacheMemory       config.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
+	TransferRate      config.ByteSize `toml:"transfer_rate" default:"64MiB" help:"Bytes per second that each cache node sends as a donor."`
 	LogRetention      Duration        `toml:"log_retention" default:"15m" help:"Age at which log records are trimmed."`
 	FailureGrace      Duration        `toml:"failure_grace" default:"5m" help:"How long an unreachable cache node keeps its partitions."`
-	LogInlineLimit    daemon.ByteSize `toml:"log_inline_limit" default:"4KiB" help:"Largest value that a record carries; 0 makes every record a plain invalidation."`
+	LogInlineLimit    config.ByteSize `toml:"log_inline_limit" default:"4KiB" help:"Largest value that a record carries; 0 makes every record a plain invalidation."`
 	RegionRTT         Duration        `toml:"region_rtt" name:"region-rtt" default:"0ms" help:"Round trip to add between processes of different regions."`
 	BasePort          int             `toml:"-" default:"7400" help:"First of the consecutive loopback ports to use; 0 picks free ports."`
 	NetworkFaults     bool            `toml:"-" help:"Block the routes listed in DIR/network-faults, one per line, such as r1>r0."`
-	Profiling         bool            `toml:"-" help:"Serve Go profiles under /debug/pprof/ in every process."`
+	Profiling         bool            `toml:"-" help:"Serve Go profiles under /debug/pprof/ in every process, to the holder of DIR/secrets/operator/token."`
+	SecureClients     bool            `toml:"secure_clients" help:"Require TLS and credentials of clients, as a deployed fleet does. DIR/secrets/operator has the CA and a token."`
 }
 
 // NewConfig returns the defaults of `lodestar up`.
 func NewConfig() Config {
-	var config Config
-	if err := kong.ApplyDefaults(&config); err != nil {
+	var defaults Config
+	if err := kong.ApplyDefaults(&defaults); err != nil {
 		panic(fmt.Sprintf("default tags of Config: %v", err))
 	}
-	return config
+	return defaults
 }
 
 // Check returns an error that names each invalid setting by its flag.
@@ -101,13 +104,6 @@ func (c *Config) GetStaleFamilies() []string {
 	return strings.FieldsFunc(c.StaleFamilies, func(character rune) bool { return character == ',' })
 }
 
-// GetDataset returns the base data set.
-func (b BaseData) GetDataset() dataset.Dataset {
-	return dataset.Dataset{
-		Items: b.Items, PriceBytes: b.ValueSizes.Price, StockBytes: b.ValueSizes.Stock, CatalogBytes: b.ValueSizes.Catalog,
-	}
-}
-
 // GetRegionNames returns r0, r1 and so on.
 func (l Layout) GetRegionNames() []string {
 	names := make([]string, l.Regions)
@@ -115,44 +111,4 @@ func (l Layout) GetRegionNames() []string {
 		names[index] = "r" + strconv.Itoa(index)
 	}
 	return names
-}
-
-// Duration is a time.Duration that flags and files spell as text, such as 60ms.
-// It is a struct so that a TOML integer is an error instead of nanoseconds.
-type Duration struct{ time.Duration }
-
-// UnmarshalText parses a duration with a unit.
-func (d *Duration) UnmarshalText(text []byte) error {
-	duration, err := time.ParseDuration(string(text))
-	if err != nil {
-		return fmt.Errorf("duration is %q, expected a number with a unit, such as 60ms or 10s", text)
-	}
-	d.Duration = duration
-	return nil
-}
-
-// ValueSizes holds the value size in bytes of each family of the base data set.
-type ValueSizes struct{ Price, Stock, Catalog int }
-
-func (s ValueSizes) String() string {
-	return fmt.Sprintf("price=%d,stock=%d,catalog=%d", s.Price, s.Stock, s.Catalog)
-}
-
-// MarshalText returns the form that UnmarshalText parses.
-func (s ValueSizes) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
-
-// UnmarshalText parses family=bytes pairs. An omitted family has its default size.
-func (s *ValueSizes) UnmarshalText(text []byte) error {
-	sizes := []int{32, 16, 256}
-	for pair := range strings.SplitSeq(string(text), ",") {
-		family, sizeText, _ := strings.Cut(pair, "=")
-		familyIndex := slices.Index(dataset.Families[:], family)
-		size, err := strconv.Atoi(sizeText)
-		if familyIndex < 0 || err != nil || size < 0 || size > keyspace.MaxValueBytes {
-			return fmt.Errorf("value size is %q, expected price=N, stock=N or catalog=N with N from 0 to %d", pair, keyspace.MaxValueBytes)
-		}
-		sizes[familyIndex] = size
-	}
-	*s = ValueSizes{Price: sizes[0], Stock: sizes[1], Catalog: sizes[2]}
-	return nil
 }

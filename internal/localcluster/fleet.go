@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/netem"
 )
 
@@ -49,6 +51,10 @@ type Fleet struct {
 	executable string
 	lock       *os.File
 	ports      *portAllocator
+
+	// settings is the config file that the processes read, and httpClient has the operator's token.
+	settings   *config.Fleet
+	httpClient *http.Client
 
 	addedNodeRegions []string
 

@@ -18,8 +18,8 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-// httpClient uses no proxy, and keeps no connection to a process that may restart.
-var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+// newProbeTransport uses no proxy, and keeps no connection to a process that may restart.
+func newProbeTransport() *http.Transport { return &http.Transport{DisableKeepAlives: true} }
 
 // fetchPath returns the body of a 200 reply to a GET of path.
 func (p *Process) fetchPath(ctx context.Context, path string) ([]byte, error) {
@@ -28,6 +28,10 @@ func (p *Process) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTPAddr+path, http.NoBody)
 	if err != nil {
 		return nil, err
+	}
+	httpClient := &http.Client{Transport: newProbeTransport()}
+	if p.fleet != nil {
+		httpClient = p.fleet.httpClient
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
@@ -85,5 +89,5 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 
 // ExportOrigin makes the running origin write an export to a new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
-	return simulated.RequestExport(ctx, f.GetProcesses(RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
+	return simulated.RequestExport(ctx, f.httpClient, f.GetProcesses(RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
 }

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxPort = 65535
+	loopbackHost = "127.0.0.1"
+	maxPort      = 65535
 	// Free ports come from below the common ephemeral ranges (16384 is the lowest), so that
 	// no outgoing connection takes the port of a process that is down.
 	firstBlockPort = 10240
@@ -83,5 +84,5 @@ func (a *portAllocator) releaseBlocks() {
 }
 
 func listenOnLoopback(port int) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:"+strconv.Itoa(port))
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
 }

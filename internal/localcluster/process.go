@@ -38,6 +38,8 @@ type Process struct {
 	RPCAddr  string   `json:"rpc_addr"`
 	LogFile  string   `json:"log_file"`
 
+	// fleet is nil for a process outside a local fleet.
+	fleet  *Fleet
 	launch atomic.Pointer[launch]
 }
 

@@ -11,8 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/durable"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/provision"
 	"example.com/lodestar/internal/snapshot"
 )
 
@@ -81,13 +83,10 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 		}
 		directoriesByRole[process.Role] = append(directoriesByRole[process.Role], directory)
 	}
-	originDirectory := directoriesByRole[RoleOrigin][0]
-	if err := simulated.Create(vfs.Default, originDirectory, f.config.GetDataset()); err != nil {
-		return fmt.Errorf("create the origin: %w", err)
-	}
-	if _, err := CreateLog(originDirectory, directoriesByRole[RoleLog], keyspace.PartitionCount(f.config.Partitions)); err != nil {
+	if _, err := provision.CreateData(f.settings, staging); err != nil {
 		return err
 	}
+	originDirectory := directoriesByRole[RoleOrigin][0]
 	if f.config.Preload > 0 {
 		if err := f.preloadNodes(ctx, originDirectory, filepath.Join(staging, "export"), directoriesByRole[RoleCache]); err != nil {
 			return fmt.Errorf("preload the cache nodes: %w", err)
@@ -96,7 +95,7 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	if err := writeJSONFile(filepath.Join(staging, layoutFileName), layoutFile{layoutFormatVersion, f.config.Layout}); err != nil {
 		return err
 	}
-	return renameDurably(staging, filepath.Join(f.directory, dataDirectoryName))
+	return durable.Rename(staging, filepath.Join(f.directory, dataDirectoryName))
 }
 
 func (f *Fleet) newExportOptions(exportDirectory string) simulated.ExportOptions {
@@ -119,25 +118,9 @@ func (f *Fleet) preloadNodes(ctx context.Context, originDirectory, exportDirecto
 
 // writeJSONFile replaces path atomically and durably.
 func writeJSONFile(path string, value any) error {
-	file, err := os.Create(path + ".tmp")
+	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(file)
-	encoder.SetIndent("", "  ")
-	if err := errors.Join(encoder.Encode(value), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return renameDurably(file.Name(), path)
-}
-
-func renameDurably(oldPath, newPath string) error {
-	if err := os.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(newPath))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.WriteFile(path, append(content, '\n'))
 }

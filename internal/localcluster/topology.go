@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
-
-	"example.com/lodestar/internal/rpc"
+	"strconv"
 )
 
 const (
@@ -66,7 +64,7 @@ func (f *Fleet) planProcesses() error {
 	for _, process := range f.processes {
 		process.Argv = f.buildArgv(process)
 	}
-	return nil
+	return f.writeSettings()
 }
 
 // AddCacheNode adds a cache node with an empty disk to region; it joins when the
@@ -88,7 +86,7 @@ func (f *Fleet) AddCacheNode(region string) (*Process, error) {
 
 func (f *Fleet) addProcess(next Member) (*Process, error) {
 	process := &Process{
-		Name: next.Name, Role: next.Role, Region: next.Region,
+		Name: next.Name, Role: next.Role, Region: next.Region, fleet: f,
 		DataDir: filepath.Join(f.directory, dataDirectoryName, next.Name),
 		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}
@@ -109,54 +107,16 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 }
 
 func (f *Fleet) buildArgv(process *Process) []string {
-	config := &f.config
-	argv := []string{f.executable, string(process.Role)}
-	addFlag := func(name string, value any) { argv = append(argv, "--"+name, fmt.Sprint(value)) }
-	addFlag("name", process.Name)
-	addFlag("region", process.Region)
-	addFlag("data-dir", process.DataDir)
-	addFlag("rpc-addr", process.RPCAddr)
-	addFlag("http-addr", process.HTTPAddr)
-	addFlag("region-rtt", config.RegionRTT)
-	if config.NetworkFaults {
-		addFlag("network-faults", f.GetFaultsPath())
+	argv := []string{f.executable, string(process.Role), "--config", f.GetConfigPath(), "--data-dir", process.DataDir}
+	if process.Role != RoleOrigin {
+		argv = append(argv, "--name", process.Name)
 	}
-	if config.Profiling {
-		argv = append(argv, "--profiling")
-	}
-	switch process.Role {
-	case RoleOrigin:
-		addFlag("logs", f.joinAddresses(RoleLog))
-		addFlag("budget", config.OriginBudget)
-		addFlag("latency", config.OriginLatency)
-		addFlag("slow-share", config.OriginSlowShare)
-		addFlag("slow-latency", config.OriginSlowLatency)
-		addFlag("inline-limit", int64(config.LogInlineLimit))
-	case RoleLog:
-		addFlag("logs", f.joinAddresses(RoleLog))
-		addFlag("retention", config.LogRetention)
-		addFlag("failure-grace", config.FailureGrace)
-		addFlag("initial-nodes", config.NodesPerRegion)
-	case RoleAdmission:
-		addFlag("origin", f.joinAddresses(RoleOrigin))
-		addFlag("admissions", f.joinAddresses(RoleAdmission))
-	case RoleCache:
-		addFlag("resp-addr", process.RESPAddr)
-		addFlag("origin", f.joinAddresses(RoleOrigin))
-		addFlag("logs", f.joinAddresses(RoleLog))
-		addFlag("admissions", f.joinAddresses(RoleAdmission))
-		addFlag("partitions", config.Partitions)
-		addFlag("memory", int64(config.CacheMemory))
-		addFlag("transfer-rate", int64(config.TransferRate))
-		argv = append(argv, "--stale-families="+strings.Join(config.GetStaleFamilies(), ","))
+	if process.Role == RoleCache {
+		argv = append(argv, "--region", process.Region, "--host", loopbackHost)
+		addPort := func(flagName, address string) { argv = append(argv, flagName, strconv.Itoa(getPort(address))) }
+		addPort("--resp-port", process.RESPAddr)
+		addPort("--http-port", process.HTTPAddr)
+		addPort("--rpc-port", process.RPCAddr)
 	}
 	return argv
-}
-
-func (f *Fleet) joinAddresses(role Role) string {
-	var addresses []string
-	for _, process := range f.GetProcesses(role) {
-		addresses = append(addresses, rpc.Address{Region: process.Region, HostPort: process.RPCAddr}.String())
-	}
-	return strings.Join(addresses, ",")
 }

@@ -15,7 +15,7 @@ const maxErrorBytes = 4 << 10
 
 // RequestExport asks the running origin at httpAddr, a host:port, to write an
 // export on its own machine, and waits until it has.
-func RequestExport(ctx context.Context, httpAddr string, options ExportOptions) error {
+func RequestExport(ctx context.Context, client *http.Client, httpAddr string, options ExportOptions) error {
 	body, err := json.Marshal(options)
 	if err != nil {
 		return fmt.Errorf("encode the export options: %w", err)
@@ -25,7 +25,7 @@ func RequestExport(ctx context.Context, httpAddr string, options ExportOptions) 
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

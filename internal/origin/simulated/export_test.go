@@ -180,14 +180,14 @@ func TestExportEndpoint(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	address := server.Listener.Addr().String()
-	requireNoError(t, RequestExport(t.Context(), address, testExport))
+	requireNoError(t, RequestExport(t.Context(), http.DefaultClient, address, testExport))
 	for expectedError, options := range map[string]ExportOptions{
 		"has 4 files":     testExport,
 		"absolute path":   {OutputDirectory: "relative", PartitionCount: 4},
 		"partition count": {OutputDirectory: "/other", PartitionCount: 3},
 		"preload is 1.5":  {OutputDirectory: "/other", PartitionCount: 4, Preload: 1.5},
 	} {
-		if err := RequestExport(t.Context(), address, options); err == nil || !strings.Contains(err.Error(), expectedError) {
+		if err := RequestExport(t.Context(), http.DefaultClient, address, options); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("export with %+v returned %v, expected %q", options, err, expectedError)
 		}
 	}

@@ -1,0 +1,175 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/lodestar/internal/admission"
+	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/pki"
+)
+
+const (
+	// MaxPort is the largest TCP port.
+	MaxPort = 65535
+	// ExpectedName describes the names of regions and processes, for error messages.
+	ExpectedName = "1 to 128 letters, digits or characters of ._-"
+	// ExpectedHost describes the hosts that IsValidHost accepts, for error messages.
+	ExpectedHost = "a host name or an IP address that others can reach, without a port"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// IsValidName reports whether name can name a region or a process.
+func IsValidName(name string) bool { return namePattern.MatchString(name) }
+
+// IsValidHost reports whether host identifies one machine.
+func IsValidHost(host string) bool {
+	address, _ := netip.ParseAddr(host)
+	return pki.CheckHost(host) == nil && !strings.ContainsAny(host, "*/") && !address.IsUnspecified()
+}
+
+type checker struct {
+	*Fleet
+	lines    lineIndex
+	problems []problem
+	// settingsByAddress finds ports that are used twice.
+	settingsByAddress map[string]string
+}
+
+func (c *checker) require(isValid bool, setting string, value any, expected string, arguments ...any) {
+	if isValid {
+		return
+	}
+	if _, isText := value.(string); isText {
+		value = fmt.Sprintf("%q", value)
+	}
+	c.problems = append(c.problems, problem{
+		c.lines.findLine(setting), fmt.Sprintf("%s is %v, expected %s", setting, value, fmt.Sprintf(expected, arguments...)),
+	})
+}
+
+func (f *Fleet) findProblems(lines lineIndex) []problem {
+	c := &checker{Fleet: f, lines: lines, settingsByAddress: map[string]string{}}
+	c.checkTopology()
+	c.checkLimits()
+	c.checkFamilies()
+	slices.SortStableFunc(c.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	return c.problems
+}
+
+func (c *checker) checkTopology() {
+	c.require(len(c.Regions) > 0, "regions", c.Regions, "at least one name")
+	for index, region := range c.Regions {
+		setting := fmt.Sprintf("regions[%d]", index)
+		c.require(IsValidName(region), setting, region, ExpectedName)
+		c.require(slices.Index(c.Regions, region) == index, setting, region, "each region once")
+	}
+	replicaCount := len(c.Log.Replicas)
+	c.require(replicaCount >= 1 && replicaCount <= changelog.MaxReplicaCount, "log.replicas", listLength(replicaCount), "1 to %d", changelog.MaxReplicaCount)
+	c.require(len(c.Admission.Servers) >= 1, "admission.servers", listLength(0), "at least 1")
+	for _, process := range c.ListServers() {
+		c.checkLocation(process.setting, process.Region, process.Host)
+		c.checkAddress(process.setting+".http_port", process.HTTPAddr)
+		c.checkAddress(process.setting+".rpc_port", process.RPCAddr)
+	}
+	for index, address := range c.ListSeeds() {
+		setting := fmt.Sprintf("cache.seeds[%d]", index)
+		c.checkLocation(setting, address.Region, c.Cache.Seeds[index].Host)
+		c.checkAddress(setting+".resp_port", address.HostPort)
+	}
+	for index, host := range c.Cache.Hosts {
+		if err := pki.CheckHost(host); err != nil {
+			setting := fmt.Sprintf("cache.hosts[%d]", index)
+			c.problems = append(c.problems, problem{c.lines.findLine(setting), setting + ": " + err.Error()})
+		}
+	}
+}
+
+type listLength int
+
+func (n listLength) String() string { return "a list of " + strconv.Itoa(int(n)) }
+
+func (c *checker) checkLocation(setting, region, host string) {
+	c.require(slices.Contains(c.Regions, region), setting+".region", region, "one of regions %q", c.Regions)
+	c.require(IsValidHost(host), setting+".host", host, ExpectedHost)
+	if !IsValidHost(host) {
+		return
+	}
+	c.require(c.Clients.RequireCredentials || IsLoopback(host), setting+".host", host,
+		"a loopback address, because clients.require_credentials is false on line %d", c.lines.findLine("clients.require_credentials"))
+	originHost := c.Origin.Server.Host
+	c.require(!IsValidHost(originHost) || IsLoopback(host) == IsLoopback(originHost), setting+".host", host,
+		"all hosts or none to be loopback addresses, but origin.server.host is %q on line %d", originHost, c.lines.findLine("origin.server.host"))
+}
+
+func (c *checker) checkAddress(setting, address string) {
+	_, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return // The host is wrong, and has been reported.
+	}
+	c.require(port >= 1 && port <= MaxPort, setting, port, "1 to %d", MaxPort)
+	address = strings.ToLower(address)
+	other, isTaken := c.settingsByAddress[address]
+	c.require(!isTaken, setting, port, "a port that is free on its host, but %s on line %d has it", other, c.lines.findLine(other))
+	c.settingsByAddress[address] = setting
+}
+
+func (c *checker) checkLimits() {
+	requireAtLeast := func(setting string, value Duration, least time.Duration) {
+		c.require(value.Duration >= least, setting, value, "at least %v", least)
+	}
+	c.require(c.Partitions <= keyspace.SlotCount && c.Partitions > 0 && c.GetPartitionCount().Validate() == nil,
+		"partitions", c.Partitions, "a power of two from 1 to %d", keyspace.SlotCount)
+	c.require(c.SecretsDirectory != "", "secrets_directory", c.SecretsDirectory, "a path")
+
+	c.require(c.Origin.Budget >= 1, "origin.budget", c.Origin.Budget, "at least 1")
+	c.require(c.Origin.InlineLimit >= 0, "origin.inline_limit", c.Origin.InlineLimit, "at least 0")
+	simulated := c.Origin.Simulated
+	c.require(simulated.Items <= dataset.MaxItems, "origin.simulated.items", simulated.Items, "at most %d", uint64(dataset.MaxItems))
+	c.require(simulated.SlowShare >= 0 && simulated.SlowShare <= 1, "origin.simulated.slow_share", simulated.SlowShare, "0 to 1")
+	requireAtLeast("origin.simulated.latency", simulated.Latency, 0)
+	requireAtLeast("origin.simulated.slow_latency", simulated.SlowLatency, 0)
+
+	c.require(c.Log.Retention.Duration > 0, "log.retention", c.Log.Retention, "more than 0")
+	c.require(c.Log.RetentionBytes > 0, "log.retention_bytes", c.Log.RetentionBytes, "more than 0")
+
+	c.require(c.Cache.Memory >= cache.MinMemoryLimit, "cache.memory", c.Cache.Memory, "at least %dMiB", cache.MinMemoryLimit>>20)
+	c.require(c.Cache.TransferRate >= cache.MinTransferRate, "cache.transfer_rate", c.Cache.TransferRate, "at least %d", cache.MinTransferRate)
+	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, cache.MinRequestTimeout)
+	c.require(c.Cache.InitialNodes >= 0, "cache.initial_nodes", c.Cache.InitialNodes, "at least 0")
+	c.require(c.Cache.FailureGrace.Duration > 0, "cache.failure_grace", c.Cache.FailureGrace, "more than 0")
+
+	// A shorter timeout would close the connection of a client that waits for its reply.
+	c.require(c.Clients.IdleTimeout.Duration >= 2*c.Cache.RequestTimeout.Duration, "clients.idle_timeout", c.Clients.IdleTimeout,
+		"at least twice cache.request_timeout, which is %v", c.Cache.RequestTimeout)
+	c.require(c.Clients.MaxConnections >= 1, "clients.max_connections", c.Clients.MaxConnections, "at least 1")
+	requireAtLeast("emulation.region_rtt", c.Emulation.RegionRTT, 0)
+}
+
+func (c *checker) checkFamilies() {
+	for _, name := range slices.Sorted(maps.Keys(c.Families)) {
+		setting, family := "families."+name, c.Families[name]
+		c.require(name != "" && !strings.Contains(name, ":"), setting, name, "the text before a key's first colon")
+		if maxStale := family.MaxStale; maxStale != nil {
+			c.require(maxStale.Duration >= 0, setting+".max_stale", maxStale, "at least 0s")
+			c.require(maxStale.Duration <= 0 || cache.CanServeFamilyStale(name), setting+".max_stale", maxStale,
+				"0s, because price and stock are never served marked-stale")
+		}
+		if weight := family.Weight; weight != nil {
+			c.require(*weight >= 1 && *weight <= admission.MaxFamilyWeight, setting+".weight", *weight, "1 to %d", admission.MaxFamilyWeight)
+		}
+	}
+}

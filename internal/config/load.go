@@ -1,0 +1,68 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.com/lodestar/internal/durable"
+)
+
+// Load reads and checks the file at path. Its error names each wrong setting and its line.
+func Load(path string) (*Fleet, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	fleet := NewFleet(directory)
+	lines, problems := indexLines(content)
+	err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(fleet)
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		for _, setting := range unknown.Errors {
+			line, _ := setting.Position()
+			problems = append(problems, problem{line: line, text: "unknown setting " + lines.findName(line, setting.Key())})
+		}
+	} else if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
+		line, _ := malformed.Position()
+		text := strings.TrimPrefix(malformed.Error(), "toml: ")
+		if name := lines.findName(line, malformed.Key()); name != "" {
+			text = name + ": " + text
+		}
+		problems = []problem{{line: line, text: text}}
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(problems) == 0 {
+		problems = fleet.findProblems(lines)
+	}
+	var messages []error
+	for _, next := range problems {
+		messages = append(messages, fmt.Errorf("%s:%d: %s", path, next.line, next.text))
+	}
+	if len(messages) > 0 {
+		return nil, errors.Join(messages...)
+	}
+	return fleet, nil
+}
+
+// Save writes the fleet to path, after the comment header, and returns the result of Load.
+func (f *Fleet) Save(path, header string) (*Fleet, error) {
+	content, err := toml.Marshal(f)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(path, append([]byte("# "+header+"\n"), content...)); err != nil {
+		return nil, err
+	}
+	return Load(path)
+}

@@ -1,0 +1,135 @@
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/zeebo/xxh3"
+
+	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/pki"
+)
+
+// reloadInterval is the period at which the files of a role's directory are compared.
+const reloadInterval = time.Second
+
+// Credentials follows the certificates and client credentials in a role's directory.
+type Credentials struct {
+	Authenticator *auth.Authenticator
+
+	role             pki.Role
+	directory        string
+	isClientTLSOn    bool
+	logger           *slog.Logger
+	identity         atomic.Pointer[pki.Identity]
+	reloadErrorCount atomic.Uint64
+	// loadedDigest identifies the files that were last loaded without an error.
+	loadedDigest xxh3.Uint128
+}
+
+// LoadCredentials reads the directory of role. Watch keeps the result current.
+func LoadCredentials(fleet *config.Fleet, role pki.Role, logger *slog.Logger) (*Credentials, error) {
+	anonymousAccess := auth.AccessWrite
+	if fleet.Clients.RequireCredentials {
+		anonymousAccess = auth.AccessNone
+	}
+	c := &Credentials{
+		Authenticator: auth.NewAuthenticator(anonymousAccess),
+		role:          role, directory: fleet.GetSecrets().GetRolePath(role), isClientTLSOn: fleet.Clients.TLS, logger: logger,
+	}
+	if _, err := os.Stat(c.directory); err != nil {
+		return nil, fmt.Errorf("%w: copy it from the machine on which lodestar init ran", err)
+	}
+	if err := c.loadFiles(c.computeDigest()); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// GetClientTLSConfig returns the configuration for a new RESP or HTTP connection, or nil if clients.tls is false.
+func (c *Credentials) GetClientTLSConfig() *tls.Config {
+	if !c.isClientTLSOn {
+		return nil
+	}
+	return c.identity.Load().ClientServer
+}
+
+// Watch loads changed files until ctx ends. While a file is invalid, its previous content stays in force.
+func (c *Credentials) Watch(ctx context.Context) {
+	var loggedDigest xxh3.Uint128
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadInterval):
+		}
+		digest := c.computeDigest()
+		if digest == c.loadedDigest {
+			continue
+		}
+		err := c.loadFiles(digest)
+		if err == nil {
+			c.logger.Info("loaded new certificates or credentials", "expires_at", c.identity.Load().ExpiresAt)
+			continue
+		}
+		c.reloadErrorCount.Add(1)
+		if digest != loggedDigest {
+			loggedDigest = digest
+			c.logger.Error("cannot load certificates or credentials; the previous ones stay in force", "error", err)
+		}
+	}
+}
+
+func (c *Credentials) computeDigest() xxh3.Uint128 {
+	var hasher xxh3.Hasher
+	for _, name := range []string{pki.TrustFileName, pki.RoleCertificateFileName, pki.ServerCertificateFileName, auth.FileName} {
+		content, _ := os.ReadFile(filepath.Join(c.directory, name)) // loadFiles reports the error.
+		_, _ = hasher.Write(content)
+	}
+	return hasher.Sum128()
+}
+
+// loadFiles loads certificates and credentials independently, so that a bad
+// certificate does not hold up the removal of a credential.
+func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
+	identity, identityError := pki.LoadIdentity(c.directory, c.role)
+	if identityError == nil {
+		c.identity.Store(identity)
+	}
+	path := filepath.Join(c.directory, auth.FileName)
+	credentials, credentialError := auth.LoadCredentials(path)
+	if credentialError == nil && len(credentials) == 0 {
+		credentialError = fmt.Errorf("%s has no credential, expected at least one: see lodestar credentials add", path)
+	}
+	if credentialError == nil {
+		c.Authenticator.SetCredentials(credentials)
+	}
+	err := errors.Join(identityError, credentialError)
+	if c.loadedDigest = digest; err != nil {
+		c.loadedDigest = xxh3.Uint128{}
+	}
+	return err
+}
+
+func (c *Credentials) registerMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lodestar_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the loaded certificates and their authorities.",
+	}, func() float64 { return float64(c.identity.Load().ExpiresAt.Unix()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lodestar_auth_failures_total", Help: "Wrong passwords and tokens, on any port.",
+	}, func() float64 { return float64(c.Authenticator.GetFailureCount()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lodestar_credential_reload_errors_total", Help: "Checks, one a second, that found invalid certificates or credentials on disk.",
+	}, func() float64 { return float64(c.reloadErrorCount.Load()) })
+}

@@ -1,0 +1,138 @@
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/transport"
+)
+
+const (
+	handshakeTimeout  = 5 * time.Second
+	maxHandshakeCount = 1024
+	// budgetBytesPerHandshake scales that count to a cache node's memory. A handshake holds about 16 KiB.
+	budgetBytesPerHandshake = 64 << 10
+	// maxRPCConnectionCount leaves room for 1,000 peers that each redial several times.
+	maxRPCConnectionCount = 8192
+	// rpcIdleTimeout far exceeds the period of a link's pings, so only a dead peer reaches it.
+	rpcIdleTimeout = 2 * time.Minute
+	// maxAdminConnectionCount bounds the HTTP port of a role that serves no keys.
+	maxAdminConnectionCount = 2048
+
+	// dropRole is the reason for closing the connection of a role that has no business with this one.
+	dropRole = "role"
+
+	respPlaintextReply = "-ERR this port requires TLS\r\n"
+	httpPlaintextReply = "HTTP/1.1 400 Bad Request\r\nContent-Length: 25\r\nConnection: close\r\n\r\nthis port requires HTTPS\n"
+)
+
+// Listen binds address for clients. It fails if other machines could reach that
+// address and use it without credentials.
+func (c *Credentials) Listen(address string) (*net.TCPListener, error) {
+	listener, err := listenTCP(address)
+	if err == nil && !c.Authenticator.IsRequired() && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return nil, errors.Join(
+			fmt.Errorf("listen address is %s, expected a loopback address, because clients.require_credentials is false", address), listener.Close())
+	}
+	return listener, err
+}
+
+func listenTCP(address string) (*net.TCPListener, error) {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// getListenAddress returns the address to bind for an advertised one. Unless the
+// host is a loopback address, the default is every interface: a machine's own
+// name often resolves to an address that others cannot reach.
+func (p *Process) getListenAddress(advertisedAddress string) string {
+	host, port, _ := net.SplitHostPort(advertisedAddress)
+	if p.options.ListenHost != "" || !config.IsLoopback(host) {
+		host = p.options.ListenHost
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (p *Process) listenRPC() (net.Listener, error) {
+	tcp, err := listenTCP(p.getListenAddress(p.Self.RPCAddr))
+	if err != nil {
+		return nil, fmt.Errorf("RPC port: %w", err)
+	}
+	return p.newListener("rpc", tcp, transport.Options{
+		MaxConnectionCount: maxRPCConnectionCount, IdleTimeout: rpcIdleTimeout,
+		GetTLSConfig: func() *tls.Config { return p.credentials.identity.Load().RPCServer }, Handshaker: p.rpcHandshaker,
+	}), nil
+}
+
+// listenHTTP sets no idle timeout, because the HTTP server has its own.
+func (p *Process) listenHTTP() (net.Listener, error) {
+	options := transport.Options{MaxConnectionCount: maxAdminConnectionCount, PlaintextReply: httpPlaintextReply}
+	if p.Self.Role == pki.RoleCache {
+		options.MaxConnectionCount = p.Fleet.Clients.MaxConnections
+	}
+	return p.listenForClients("http", p.Self.HTTPAddr, options)
+}
+
+// ListenRESP returns the listener of the RESP port that is advertised as address.
+func (p *Process) ListenRESP(address string) (net.Listener, error) {
+	return p.listenForClients("resp", address, transport.Options{
+		MaxConnectionCount: p.Fleet.Clients.MaxConnections, IdleTimeout: p.Fleet.Clients.IdleTimeout.Duration, PlaintextReply: respPlaintextReply,
+	})
+}
+
+func (p *Process) listenForClients(portName, address string, options transport.Options) (net.Listener, error) {
+	tcp, err := p.credentials.Listen(p.getListenAddress(address))
+	if err != nil {
+		return nil, fmt.Errorf("%s port: %w", portName, err)
+	}
+	if p.Fleet.Clients.TLS {
+		options.GetTLSConfig, options.Handshaker, options.Budget = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBudget
+	}
+	return p.newListener(portName, tcp, options), nil
+}
+
+func (p *Process) newListener(portName string, tcp *net.TCPListener, options transport.Options) net.Listener {
+	options.HandshakeTimeout, options.MaxHandshakeCount = handshakeTimeout, maxHandshakeCount
+	if budget := p.options.ClientBudget; budget != nil {
+		options.MaxHandshakeCount = min(maxHandshakeCount, int(budget.GetLimitBytes()/budgetBytesPerHandshake))
+	}
+	options.OnDrop = func(reason string, peer net.Addr, cause error) { p.reportDrop(portName, reason, peer, cause) }
+	return transport.NewListener(tcp, options)
+}
+
+func (p *Process) reportDrop(portName, reason string, peer net.Addr, cause error) {
+	p.dropCounts.WithLabelValues(portName, reason).Inc()
+	if reason != transport.DropIdle {
+		p.Logger.Warn("rejected a connection", "port", portName, "reason", reason, "peer", peer, "error", cause)
+	}
+}
+
+// dialRole implements rpc.DialFunc. The peer must prove the role that the config
+// file gives its address, or the cache role if the file does not list it.
+func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Conn, error) {
+	role, isListed := p.rolesByAddress[hostPort]
+	if !isListed {
+		role = pki.RoleCache
+	}
+	stream, err := p.network.Dial(ctx, region, hostPort)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := p.rpcHandshaker.SecureClient(ctx, stream, p.credentials.identity.Load().RPCClients[role])
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		p.Logger.Warn("rejected the certificate of a peer", "address", hostPort, "expected_role", role, "error", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,81 @@
+package localcluster
+
+import (
+	"errors"
+	"io/fs"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/pki"
+)
+
+const (
+	maxStale = 10 * time.Minute
+	// priorityWeight is the admission weight of price and stock.
+	priorityWeight = 4
+)
+
+// GetConfigPath returns the config file that the processes read.
+func (f *Fleet) GetConfigPath() string { return filepath.Join(f.directory, config.FileName) }
+
+// GetSettings returns the content of that file.
+func (f *Fleet) GetSettings() *config.Fleet { return f.settings }
+
+// LoadOperator returns the seeds, the TLS configuration and the administrative token of the fleet.
+func (f *Fleet) LoadOperator() (*config.Operator, error) { return f.settings.LoadOperator("") }
+
+// writeSettings writes the config file, and creates or renews the certificates.
+func (f *Fleet) writeSettings() (err error) {
+	if f.settings, err = f.buildSettings().Save(f.GetConfigPath(), "lodestar up rewrites this file from its flags at each start."); err != nil {
+		return err
+	}
+	directory, hosts := f.settings.GetSecrets(), f.settings.ListCertificateHosts()
+	if err = directory.Create(hosts); errors.Is(err, fs.ErrExist) {
+		err = directory.RenewCertificates(hosts, pki.DefaultValidity)
+	}
+	if err != nil {
+		return err
+	}
+	operator, err := f.LoadOperator()
+	if err != nil {
+		return err
+	}
+	f.httpClient = operator.NewHTTPClient(newProbeTransport())
+	return nil
+}
+
+func (f *Fleet) buildSettings() *config.Fleet {
+	flags, settings := &f.config, config.NewFleet(f.directory)
+	settings.Regions, settings.Partitions, settings.Profiling = flags.GetRegionNames(), flags.Partitions, flags.Profiling
+	settings.Origin = config.Origin{Budget: flags.OriginBudget, InlineLimit: flags.LogInlineLimit, Simulated: config.SimulatedOrigin{
+		BaseData: flags.BaseData, Latency: flags.OriginLatency, SlowShare: flags.OriginSlowShare, SlowLatency: flags.OriginSlowLatency,
+	}}
+	settings.Log.Retention = flags.LogRetention
+	settings.Cache.Memory, settings.Cache.TransferRate = flags.CacheMemory, flags.TransferRate
+	settings.Cache.InitialNodes, settings.Cache.FailureGrace = flags.NodesPerRegion, flags.FailureGrace
+	settings.Clients.TLS, settings.Clients.RequireCredentials = flags.SecureClients, flags.SecureClients
+	settings.Emulation = config.Emulation{RegionRTT: flags.RegionRTT, NetworkFaults: f.GetFaultsPath()}
+	settings.Families = map[string]config.Family{"price": {Weight: new(priorityWeight)}, "stock": {Weight: new(priorityWeight)}}
+	for _, family := range flags.GetStaleFamilies() {
+		settings.Families[family] = config.Family{MaxStale: &Duration{Duration: maxStale}}
+	}
+	for _, process := range f.processes {
+		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
+		switch process.Role {
+		case RoleOrigin:
+			settings.Origin.Server = server
+		case RoleLog:
+			settings.Log.Replicas = append(settings.Log.Replicas, server)
+		case RoleAdmission:
+			settings.Admission.Servers = append(settings.Admission.Servers, server)
+		case RoleCache:
+			settings.Cache.Seeds = append(settings.Cache.Seeds, config.Seed{Region: process.Region, Host: loopbackHost, RESPPort: getPort(process.RESPAddr)})
+		}
+	}
+	return settings
+}
+
+// getPort returns the port of an address from allocateAddress.
+func getPort(address string) int { return int(netip.MustParseAddrPort(address).Port()) }

@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/pki"
+)
+
+// CreateLog binds the stopped origin to a new log that starts after its last
+// commit (I8), writes a data directory for each replica under dataRoot, and returns
+// that offset. The origin is unchanged unless each of those is empty or absent.
+func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
+	replicas := fleet.ListServers(pki.RoleLog)
+	for _, replica := range replicas {
+		if err := checkEmpty(filepath.Join(dataRoot, replica.Name)); err != nil {
+			return keyspace.Offset{}, err
+		}
+	}
+	logID := keyspace.LogID(1 + rand.Uint64N(math.MaxUint64))
+	lastCommit, err := simulated.BindLog(vfs.Default, originDirectory, logID)
+	if err != nil {
+		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
+	}
+	for _, replica := range replicas {
+		directory := filepath.Join(dataRoot, replica.Name)
+		if err := changelog.Create(vfs.Default, directory, changelog.CreateOptions{
+			LogID: logID, Start: lastCommit, PartitionCount: fleet.GetPartitionCount(), ReplicaIndex: replica.Index, ReplicaCount: len(replicas),
+		}); err != nil {
+			return keyspace.Offset{}, fmt.Errorf("create the log replica in %s: %w", directory, err)
+		}
+	}
+	return keyspace.Offset{LogID: logID, Index: lastCommit}, nil
+}
+
+func checkEmpty(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("log directory %s is not empty: stop the old log and empty its directories first", directory)
+	}
+	return nil
+}
