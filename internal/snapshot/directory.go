@@ -32,7 +32,7 @@ func getChangePath(fs vfs.FS, directory string, partition keyspace.Partition) st
 	return strings.TrimSuffix(getPath(fs, directory, partition), fileSuffix) + changeSuffix
 }
 
-// Remove deletes the files of partition. A missing file is not an error.
+// Remove deletes the files of partition. A missing file or directory is not an error.
 func Remove(fs vfs.FS, directory string, partition keyspace.Partition) error {
 	hadSnapshot, snapshotErr := removeIfPresent(fs, getPath(fs, directory, partition))
 	_, changesErr := removeIfPresent(fs, getChangePath(fs, directory, partition))
@@ -40,7 +40,7 @@ func Remove(fs vfs.FS, directory string, partition keyspace.Partition) error {
 	if err == nil && hadSnapshot {
 		err = syncDirectory(fs, directory)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("remove snapshot of partition %d: %w", partition, err)
 	}
 	return nil
