@@ -19,6 +19,7 @@ type commandLine struct {
 	Verify      verifyCommand      `cmd:"" help:"Run a fault scenario on a local fleet, and check the promises."`
 	VerifyFleet verifyFleetCommand `cmd:"" help:"Apply load to a running test fleet, and check the promises."`
 	Simulate    simulateCommand    `cmd:"" help:"Run seeded simulations of a fleet under faults, and check the promises."`
+	StatusPage  statusPageCommand  `cmd:"" help:"Serve the live status page of a fleet, and its list of Prometheus targets."`
 
 	Init          initCommand          `cmd:"" group:"Set-up" help:"Create a new fleet's certificates, origin and log, once."`
 	CheckConfig   checkConfigCommand   `cmd:"" group:"Set-up" help:"Check the config file, and list the processes that it describes."`

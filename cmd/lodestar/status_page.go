@@ -4,14 +4,82 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/logging"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/statuspage"
+	"example.com/lodestar/internal/transport"
 )
+
+const maxViewerConnectionCount = 512
+
+type statusPageCommand struct {
+	config.OperatorFlags `embed:""`
+	Listen               string   `default:"127.0.0.1:7441" placeholder:"HOST:PORT" help:"Address to listen on. The default is ${default}."`
+	Role                 pki.Role `default:"cache" enum:"cache,log,admission,origin" help:"Role whose secrets directory supplies the server certificate and the viewers' credentials."`
+	logging.Options      `embed:""`
+}
+
+func (c *statusPageCommand) Run(ctx context.Context) error {
+	operator, err := c.Load()
+	if err != nil {
+		return err
+	}
+	serve, err := c.listenForViewers(operator, "--listen")
+	if err != nil {
+		return err
+	}
+	return serve(ctx)
+}
+
+// listenForViewers prints the page's address, and returns the function that serves it until its context ends.
+func (c *statusPageCommand) listenForViewers(operator *config.Operator, flagName string) (func(context.Context) error, error) {
+	logger := logging.New(os.Stderr, c.Options, nil).With("process", "status-page")
+	credentials, err := daemon.LoadCredentials(operator.Fleet, c.Role, logger)
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := credentials.Listen(c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	scheme, options := "http", transport.Options{
+		MaxConnectionCount: maxViewerConnectionCount,
+		OnDrop: func(reason string, peer net.Addr, cause error) {
+			logger.Debug("rejected a connection", "reason", reason, "peer", peer, "error", cause)
+		},
+	}
+	if operator.Fleet.Clients.TLS {
+		scheme, options.GetTLSConfig, options.Handshaker = "https", credentials.GetClientTLSConfig, transport.NewHandshaker()
+		options.HandshakeTimeout, options.MaxHandshakeCount = 5*time.Second, maxViewerConnectionCount/2
+	}
+	fmt.Printf("Status page: %s://%s/\n", scheme, tcp.Addr())
+	return func(ctx context.Context) error {
+		go credentials.Watch(ctx)
+		return statuspage.Serve(ctx, transport.NewListener(tcp, options), followOperator(operator, c.TokenFile, logger), credentials.Authenticator)
+	}, nil
+}
+
+// followOperator returns a function that supplies a status client with the current
+// token and authorities. It keeps the client, with its connections, until those rotate.
+func followOperator(current *config.Operator, tokenPath string, logger *slog.Logger) func() *status.Client {
+	return func() *status.Client {
+		next, err := current.Fleet.LoadOperator(tokenPath)
+		if err != nil {
+			logger.Error("cannot load the token or the authorities; the previous ones stay in force", "error", err)
+		} else if next.Token != current.Token || next.TLS != nil && !next.TLS.RootCAs.Equal(current.TLS.RootCAs) {
+			current = next
+		}
+		return current.NewStatusClient()
+	}
+}
 
 // statusPageFlags configure the status page of a local fleet.
 type statusPageFlags struct {
@@ -24,24 +92,15 @@ func (f statusPageFlags) startStatusPage(ctx context.Context, fleet *localcluste
 	if err != nil {
 		return err
 	}
-	credentials, err := daemon.LoadCredentials(operator.Fleet, pki.RoleCache, slog.Default())
+	command := statusPageCommand{Listen: config.JoinHostPort("127.0.0.1", int(f.StatusPort)), Role: pki.RoleCache}
+	serve, err := command.listenForViewers(operator, "--status-port")
 	if err != nil {
 		return err
 	}
-	listener, err := credentials.Listen(fmt.Sprintf("127.0.0.1:%d", f.StatusPort))
-	if err != nil {
-		return fmt.Errorf("--status-port: %w", err)
-	}
-	client := operator.NewStatusClient()
-	for _, process := range fleet.GetProcesses(localcluster.RoleCache) {
-		client.Seeds = append(client.Seeds, status.Member{Name: process.Name, Role: status.Role(process.Role), Region: process.Region, HTTPAddr: process.HTTPAddr})
-	}
-	go credentials.Watch(ctx)
 	go func() {
-		if err := statuspage.Serve(ctx, listener, client, credentials.Authenticator); err != nil {
+		if err := serve(ctx); err != nil {
 			fmt.Fprintln(os.Stderr, "The status page has stopped:", err)
 		}
 	}()
-	fmt.Printf("Status page: http://%s/\n", listener.Addr())
 	return nil
 }

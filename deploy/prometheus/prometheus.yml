@@ -14,11 +14,13 @@ scrape_configs:
       credentials_file: lodestar-token
     tls_config:
       ca_file: lodestar-ca.pem
+      server_name: lodestar.internal
     # `lodestar status-page` lists every process, with the labels instance, role and region.
     http_sd_configs:
-      - url: https://localhost:7403/v1/targets
+      - url: https://localhost:7441/v1/targets
         refresh_interval: 20s
         authorization:
           credentials_file: lodestar-token
         tls_config:
           ca_file: lodestar-ca.pem
+          server_name: lodestar.internal

@@ -34,11 +34,11 @@ type server struct {
 	latest atomic.Pointer[recording]
 }
 
-// Serve polls the fleet through client and serves the page on listener until ctx
-// ends. Every request needs read access. It closes listener.
-func Serve(ctx context.Context, listener net.Listener, client *status.Client, authenticator *auth.Authenticator) error {
+// Serve polls the fleet and serves the page on listener until ctx ends. It calls
+// getClient for each poll. Every request needs read access. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, getClient func() *status.Client, authenticator *auth.Authenticator) error {
 	s := new(server)
-	s.latest.Store(&recording{fleet: collectFleet(ctx, client, nil)})
+	s.latest.Store(&recording{fleet: collectFleet(ctx, getClient(), nil)})
 	httpServer := &http.Server{
 		Handler: authenticator.Require(auth.AccessRead, s.newHandler()), MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute,
@@ -48,7 +48,7 @@ func Serve(ctx context.Context, listener net.Listener, client *status.Client, au
 	defer poller.Wait()
 	defer cancel()
 	poller.Go(func() {
-		s.pollFleet(ctx, client)
+		s.pollFleet(ctx, getClient)
 		_ = httpServer.Close()
 	})
 	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -57,7 +57,7 @@ func Serve(ctx context.Context, listener net.Listener, client *status.Client, au
 	return nil
 }
 
-func (s *server) pollFleet(ctx context.Context, client *status.Client) {
+func (s *server) pollFleet(ctx context.Context, getClient func() *status.Client) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for {
@@ -66,7 +66,7 @@ func (s *server) pollFleet(ctx context.Context, client *status.Client) {
 			return
 		case <-ticker.C:
 			previous := s.latest.Load()
-			s.latest.Store(previous.extend(collectFleet(ctx, client, previous.fleet)))
+			s.latest.Store(previous.extend(collectFleet(ctx, getClient(), previous.fleet)))
 		}
 	}
 }

@@ -45,7 +45,7 @@ func TestViewersAddNoRequestsToTheFleet(t *testing.T) {
 				fetchPath(s, "/")
 			}
 		}()
-		s.pollFleet(ctx, fleet.newClient())
+		s.pollFleet(ctx, fleet.newClient)
 		time.Sleep(time.Second)
 		for _, process := range fleet.processes {
 			if count := fleet.requestCounts[process.Name]; count != 10 {
