@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/snapshot"
+)
+
+type exportShareCommand struct {
+	config.FileFlags `embed:""`
+	LogStart         keyspace.Offset `required:"" placeholder:"OFFSET" help:"The offset that init printed."`
+	PreloadedItems   uint64          `required:"" help:"Number of items to export, from item 0."`
+	DataDir          string          `required:"" help:"Data directory of the node, which must have no snapshot."`
+	Name             string          `required:"" help:"Name of the node."`
+	Region           string          `required:"" help:"Region of the node."`
+	RegionNodes      []string        `required:"" help:"Names of all nodes that will join the region before its first assignment."`
+}
+
+func (c *exportShareCommand) Run(ctx context.Context) error {
+	fleet, err := c.LoadFleet()
+	if err != nil {
+		return err
+	}
+	base := fleet.Origin.Simulated.GetDataset()
+	switch {
+	case c.LogStart.Index != 0:
+		return fmt.Errorf("--log-start has index %d, expected 0: an origin that has had writes needs lodestar export", c.LogStart.Index)
+	case c.PreloadedItems == 0 || c.PreloadedItems > base.Items:
+		return fmt.Errorf("--preloaded-items is %d, expected 1 to %d", c.PreloadedItems, base.Items)
+	}
+	partitions, err := placement.ListFirstPartitions(c.Region, c.RegionNodes, c.Name, fleet.GetPartitionCount())
+	if err != nil || len(partitions) == 0 {
+		return err
+	}
+	return simulated.ExportBase(ctx, vfs.Default, base, c.LogStart.LogID, simulated.ExportOptions{
+		OutputDirectory: snapshot.GetDirectory(vfs.Default, c.DataDir), PartitionCount: fleet.GetPartitionCount(),
+		Preload: float64(c.PreloadedItems) / float64(base.Items), Only: partitions,
+	})
+}

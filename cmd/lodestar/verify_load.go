@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/scenario"
+)
+
+// generatorGCPercent spaces out the collections of a load generator, which delay its calls.
+const generatorGCPercent = 400
+
+type verifyLoadCommand struct {
+	config.OperatorFlags `embed:""`
+	Plan                 string        `required:"" type:"existingfile" help:"File with the load, the marks and the targets."`
+	Start                int64         `required:"" placeholder:"UNIX_TIME" help:"When the load starts on every generator."`
+	Nodes                []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
+	Generators           []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every generator, with the address at which it serves its sampled operations to the others."`
+	PreloadedItems       uint64        `required:"" help:"Number of items, from item 0, that the nodes hold."`
+	LoadScale            float64       `default:"1" help:"Factor on every rate in the plan."`
+	Seed                 uint64        `default:"1" help:"Seed of the keys' popularity."`
+
+	Name        string `required:"" group:"This generator" help:"Its name in --generators."`
+	Output      string `required:"" group:"This generator" type:"path" help:"File for its result, which verify-merge reads."`
+	Certificate string `group:"This generator" type:"existingfile" help:"Any server.pem of the fleet. It is required if clients.tls is true."`
+}
+
+func (c *verifyLoadCommand) Run(ctx context.Context) error {
+	operator, err := c.Load()
+	if err != nil {
+		return err
+	}
+	plan, err := scenario.LoadPlan(c.Plan)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(c.Generators, func(generator nodeAddress) bool { return generator.Name == c.Name })
+	if index < 0 {
+		return fmt.Errorf("--name is %q, expected a name in --generators", c.Name)
+	}
+	output, err := os.Create(c.Output)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	listener, err := c.listenForGenerators(c.Generators[index].Addr, operator.Fleet)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	debug.SetGCPercent(generatorGCPercent)
+	fleet := operator.Fleet
+	result, err := scenario.RunPart(ctx, scenario.PartOptions{
+		PlanRun: scenario.PlanRun{
+			Start: time.Unix(c.Start, 0), Nodes: convertNodes(c.Nodes), Generators: convertNodes(c.Generators),
+			Dataset: fleet.Origin.Simulated.GetDataset(), PreloadedItems: c.PreloadedItems,
+			StaleFamilies: slices.Sorted(maps.Keys(fleet.GetMaxStaleByFamily())), LoadScale: c.LoadScale, Seed: c.Seed,
+		},
+		Plan: plan, Index: index, Listener: listener, OriginHTTPAddr: fleet.GetOrigin().HTTPAddr,
+		TLS: operator.TLS, Token: operator.Token, HTTPClient: operator.HTTPClient, Progress: os.Stdout,
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(output).Encode(result), output.Close())
+}
+
+func (c *verifyLoadCommand) listenForGenerators(addr string, fleet *config.Fleet) (net.Listener, error) {
+	host, port, _ := net.SplitHostPort(addr) // nodeAddress has checked it.
+	if !config.IsLoopback(host) {
+		addr = ":" + port
+	}
+	if !fleet.Clients.TLS {
+		return net.Listen("tcp", addr)
+	}
+	certificate, err := tls.LoadX509KeyPair(c.Certificate, c.Certificate)
+	if err != nil {
+		return nil, fmt.Errorf("--certificate is %q, expected a server.pem: %w", c.Certificate, err)
+	}
+	return tls.Listen("tcp", addr, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13})
+}
+
+func convertNodes(addresses []nodeAddress) (nodes []history.Node) {
+	for _, address := range addresses {
+		nodes = append(nodes, history.Node(address))
+	}
+	return nodes
+}

@@ -1,0 +1,178 @@
+#!/bin/bash
+# Performs one step of a scale test for the processes of one host. It runs from the
+# directory that prepare.sh wrote. docs/scale-test.md describes the steps.
+set -euo pipefail
+if (($# < 4)); then
+	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR] | fetch PATH | stop" >&2
+	exit 2
+fi
+host=$1 data_directory=$2 output_directory=$3 step=$4
+shift 4
+fleet_directory=$(cd "$(dirname "$0")" && pwd)
+lodestar=$fleet_directory/lodestar
+config=$fleet_directory/lodestar.toml
+preloaded_items=$(<"$fleet_directory/preloaded-items")
+reference_node_count=400
+ready_timeout_seconds=300
+mkdir -p "$data_directory" "$output_directory"
+
+# select_processes CONDITION prints the lines of the process list for which the awk condition holds.
+select_processes() { awk -v host="$host" "$1" "$fleet_directory/processes"; }
+list_servers() { select_processes '$4 == host && $2 != "load"'; }
+format_addresses() { select_processes "\$2 == \"$1\" { print \$1 \"=\" \$3 \"@\" \$4 \":\" \$5 }" | paste -sd,; }
+
+# list_selected_nodes SELECTOR prints this host's cache nodes among all, REGION, or REGION:N, a region's first N.
+list_selected_nodes() {
+	awk -v host="$host" -v selector="$1" 'BEGIN { split(selector, parts, ":") }
+		$2 == "cache" && (selector == "all" || $3 == parts[1]) && (parts[2] == "" || ++count <= parts[2]) && $4 == host' "$fleet_directory/processes"
+}
+
+sleep_until() {
+	local milliseconds=$(($1 * 1000 - ${EPOCHREALTIME/./} / 1000))
+	if ((milliseconds > 0)); then sleep "${milliseconds}e-3"; fi
+}
+
+# send_signal SIGNAL NAME signals a process if it still runs. Its ID may have been reused after a reboot.
+send_signal() {
+	local pid_file=$output_directory/$2.pid
+	[[ -f $pid_file ]] && grep -qsF "$fleet_directory" "/proc/$(<"$pid_file")/cmdline" && kill "-$1" "$(<"$pid_file")"
+}
+
+# start_in_background NAME COMMAND... does nothing if that process runs.
+start_in_background() {
+	local name=$1
+	shift
+	if ! send_signal 0 "$name"; then
+		"$@" >>"$output_directory/$name.log" 2>&1 </dev/null &
+		echo $! >"$output_directory/$name.pid"
+	fi
+}
+
+# The functions below that take NAME ROLE REGION HOST PORT are called through visit_processes.
+visit_processes() {
+	local fields
+	while read -ra fields; do "$1" "${fields[@]}"; done
+}
+
+start_process() {
+	local flags=(--config "$config" --data-dir "$data_directory/$1")
+	case $2 in
+	cache) flags+=(--name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
+	log | admission) flags+=(--name "$1") ;;
+	esac
+	start_in_background "$1" "$lodestar" "$2" "${flags[@]}"
+}
+
+pause_process() { send_signal STOP "$1"; }
+resume_process() { send_signal CONT "$1"; }
+kill_process() { send_signal KILL "$1" || true; }
+await_exit() { while send_signal 0 "$1" 2>/dev/null; do sleep 0.05; done; }
+
+wipe_process() {
+	kill_process "$1"
+	await_exit "$1"
+	rm -rf "${data_directory:?}/$1"
+}
+
+install_process() {
+	wipe_process "$1"
+	case $2 in
+	origin | log) cp -r "$fleet_directory/data/$1" "$data_directory/$1" ;;
+	cache)
+		"$lodestar" export-share --config "$config" --log-start "$(<"$fleet_directory/log-start")" --data-dir "$data_directory/$1" \
+			--preloaded-items "$preloaded_items" --name "$1" --region "$3" \
+			--region-nodes "$(select_processes "\$2 == \"cache\" && \$3 == \"$3\" { print \$1 }" | paste -sd,)"
+		;;
+	esac
+}
+
+fetch_path() {
+	local port=$5
+	if [[ $2 == cache ]]; then port=$((port + 1)); fi
+	curl --silent --show-error --fail-with-body --max-time 60 --cacert "$fleet_directory/secrets/operator/ca.pem" --connect-to "::$4:$port" \
+		--header @<(printf 'Authorization: Bearer %s\n' "$(<"$fleet_directory/secrets/operator/token")") "https://localhost$url_path"
+}
+
+await_readiness() {
+	local url_path=/readyz reply
+	until reply=$(fetch_path "$@" 2>&1); do
+		if ((SECONDS > ready_timeout_seconds)) || ! send_signal 0 "$1"; then
+			echo "$1 is not ready: $reply" >&2
+			tail -n 3 "$output_directory/$1.log" >&2
+			return 1
+		fi
+		sleep 1
+	done
+}
+
+# sample_cpu prints, each second, the time and the milliseconds per core that this machine has been busy.
+sample_cpu() {
+	local user nice system interrupt soft_interrupt tick_divisor=$(($(getconf CLK_TCK) * $(getconf _NPROCESSORS_ONLN)))
+	while read -r _ user nice system _ _ interrupt soft_interrupt _ </proc/stat; do
+		echo "$EPOCHREALTIME $(((user + nice + system + interrupt + soft_interrupt) * 1000 / tick_divisor))"
+		sleep 1
+	done >>"$output_directory/$host.cpu"
+}
+
+# inject_faults performs this host's part of each entry in the plan's [faults] table, at its mark.
+inject_faults() {
+	local seconds action selector
+	while read -r seconds action selector; do
+		sleep_until $((start_time + seconds))
+		list_selected_nodes "$selector" | visit_processes "${action}_process"
+	done < <(tr -d '\r"' <"$plan" | awk '
+		/^\[/ { table = $1 }
+		table == "[marks]" && $2 == "=" { seconds[$1] = $3 }
+		table == "[faults]" && $2 == "=" && $3 ~ /^(wipe|start|pause|resume)$/ { print seconds[$1], $3, $4 }' | sort -n)
+}
+
+start_load() {
+	local name
+	name=$output_directory/$(basename "$plan" .toml)-$start_time-$1
+	"$lodestar" verify-load --config "$config" --plan "$plan" --start "$start_time" --name "$1" --output "$name.json" \
+		--nodes "$(format_addresses cache)" --generators "$(format_addresses load)" --preloaded-items "$preloaded_items" \
+		--load-scale "$(select_processes "\$2 == \"cache\" { count++ } END { print count * $load_factor / $reference_node_count }")" \
+		--certificate "$fleet_directory/secrets/cache/server.pem" >"$name.log" </dev/null &
+	load_pids+=($!)
+}
+
+case $step in
+install)
+	visit_processes install_process < <(list_servers)
+	;;
+start)
+	config=$fleet_directory/${2:-lodestar.toml}
+	start_in_background "$host-cpu" "$fleet_directory/host.sh" "$host" "$data_directory" "$output_directory" sample-cpu
+	sleep_until "${1:-0}"
+	visit_processes start_process < <(list_servers)
+	;;
+wait)
+	visit_processes await_readiness < <(list_servers)
+	;;
+run)
+	plan=$fleet_directory/plans/$1.toml start_time=$2 load_factor=${3:-1} load_pids=()
+	if [[ ! -f $plan ]] || ((start_time <= EPOCHSECONDS)); then
+		echo "plan is $plan and start time is $start_time, expected a file and a time after $EPOCHSECONDS" >&2
+		exit 1
+	fi
+	visit_processes start_load < <(select_processes '$4 == host && $2 == "load"')
+	inject_faults
+	for pid in "${load_pids[@]}"; do wait "$pid"; done
+	;;
+fetch)
+	url_path=$1
+	visit_processes fetch_path < <(list_servers)
+	;;
+stop)
+	visit_processes kill_process < <(list_servers)
+	visit_processes await_exit < <(list_servers)
+	kill_process "$host-cpu"
+	;;
+sample-cpu)
+	sample_cpu
+	;;
+*)
+	echo "step is $step, expected install, start, wait, run, fetch or stop" >&2
+	exit 2
+	;;
+esac
