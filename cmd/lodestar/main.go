@@ -18,6 +18,8 @@ type commandLine struct {
 	Up          upCommand          `cmd:"" help:"Run a local fleet in the foreground."`
 	Verify      verifyCommand      `cmd:"" help:"Run a fault scenario on a local fleet, and check the promises."`
 	VerifyFleet verifyFleetCommand `cmd:"" help:"Apply load to a running test fleet, and check the promises."`
+	VerifyLoad  verifyLoadCommand  `cmd:"" help:"Apply one generator's share of a plan's load to a running test fleet."`
+	VerifyMerge verifyMergeCommand `cmd:"" help:"Judge a plan's run from the results of its generators."`
 	Simulate    simulateCommand    `cmd:"" help:"Run seeded simulations of a fleet under faults, and check the promises."`
 	StatusPage  statusPageCommand  `cmd:"" help:"Serve the live status page of a fleet, and its list of Prometheus targets."`
 
@@ -27,6 +29,7 @@ type commandLine struct {
 	Credentials   credentialsCommand   `cmd:"" group:"Set-up" help:"Add and remove the passwords and tokens of clients."`
 	CreateLog     createLogCommand     `cmd:"" group:"Set-up" help:"Replace a wholly lost log with one that starts after the origin's last commit."`
 	Export        exportCommand        `cmd:"" group:"Set-up" help:"Write an export of the origin, from which cache nodes start warm."`
+	ExportShare   exportShareCommand   `cmd:"" group:"Set-up" help:"Compute one node's share of a new simulated origin's export, as its snapshot."`
 	InstallExport installExportCommand `cmd:"" group:"Set-up" help:"Make an export the snapshot of a stopped cache node."`
 
 	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the simulated origin."`
