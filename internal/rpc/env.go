@@ -22,8 +22,8 @@ type Env interface {
 	Now() clock.Instant
 	// After runs callback in a later turn, after at least delay.
 	After(delay time.Duration, callback func())
-	// Defer runs callback at the end of this turn. A turn delivers all the
-	// messages of one socket read, so Defer is the place to flush a batch.
+	// Defer runs callback at the end of this turn. A turn delivers the
+	// messages of one socket read, or hundreds of them, so Defer is the place to flush a batch.
 	Defer(callback func())
 	// Go runs work, which may block, outside the turns, and then runs done in
 	// a turn. Calls may run concurrently and finish in any order.
@@ -53,8 +53,8 @@ type Conn interface {
 
 // Handler receives the events of connections, in turns.
 type Handler interface {
-	// HandleMessage handles one message. The byte slices in message are valid
-	// only until it returns.
+	// HandleMessage handles one message. The byte slices in message, and a Fetch
+	// or FetchReply itself, are valid only until it returns.
 	HandleMessage(conn Conn, message wire.Message)
 	// HandleClose reports that conn failed or that the remote end closed it.
 	HandleClose(conn Conn, cause error)

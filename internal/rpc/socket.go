@@ -134,6 +134,7 @@ func (s *socket) readFrames(stream net.Conn) error {
 	if preamble := buffer[:len(wire.Preamble)]; string(preamble) != wire.Preamble {
 		return fmt.Errorf("%w: %s sent preamble %q, expected %q", wire.ErrMalformed, stream.RemoteAddr(), preamble, wire.Preamble)
 	}
+	var parser wire.Parser
 	var messages []wire.Message
 	deliverMessages := func() {
 		for _, message := range messages {
@@ -141,6 +142,12 @@ func (s *socket) readFrames(stream net.Conn) error {
 				Deliver(s, message, s.handler)
 			}
 		}
+	}
+	runTurn := func() {
+		s.loop.Do(deliverMessages)
+		clear(messages)
+		messages = messages[:0]
+		parser.Reset()
 	}
 	for filledBytes := 0; ; {
 		readBytes, err := stream.Read(buffer[filledBytes:])
@@ -152,18 +159,19 @@ func (s *socket) readFrames(stream net.Conn) error {
 		var neededBytes int
 		for {
 			var message wire.Message
-			if message, neededBytes, err = wire.ParseFrame(remainder); err != nil {
+			if message, neededBytes, err = parser.ParseFrame(remainder); err != nil {
 				return err
 			}
 			if message == nil {
 				break
 			}
 			messages, remainder = append(messages, message), remainder[neededBytes:]
+			if parser.IsFull() {
+				runTurn()
+			}
 		}
 		if len(messages) > 0 {
-			s.loop.Do(deliverMessages)
-			clear(messages)
-			messages = messages[:0]
+			runTurn()
 		}
 		if size := chooseReadBufferSize(len(buffer), filledBytes, neededBytes); size != len(buffer) {
 			buffer = make([]byte, size)

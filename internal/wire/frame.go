@@ -48,7 +48,45 @@ func AppendFrame(destination []byte, message Message) []byte {
 // ParseFrame decodes the first frame of data and returns its size. If the frame
 // is incomplete, the message is nil and the size is the least that data must
 // grow to. The byte slices in the message alias data.
-func ParseFrame(data []byte) (Message, int, error) {
+func ParseFrame(data []byte) (Message, int, error) { return parseFrame(data, newMessage) }
+
+// maxReusedMessages bounds the messages of each type that a Parser keeps.
+const maxReusedMessages = 256
+
+// Parser is ParseFrame without an allocation for each Fetch and FetchReply. They
+// are valid until Reset. The zero value is ready.
+type Parser struct {
+	fetches []Fetch
+	replies []FetchReply
+}
+
+// ParseFrame is as the function ParseFrame.
+func (p *Parser) ParseFrame(data []byte) (Message, int, error) { return parseFrame(data, p.newMessage) }
+
+// IsFull reports whether Reset is due.
+func (p *Parser) IsFull() bool { return len(p.fetches)+len(p.replies) >= maxReusedMessages }
+
+// Reset reuses the messages that ParseFrame has returned.
+func (p *Parser) Reset() {
+	clear(p.fetches)
+	clear(p.replies)
+	p.fetches, p.replies = p.fetches[:0], p.replies[:0]
+}
+
+func (p *Parser) newMessage(messageType Type) Message {
+	switch messageType {
+	case typeFetch:
+		p.fetches = append(p.fetches, Fetch{})
+		return &p.fetches[len(p.fetches)-1]
+	case typeFetchReply:
+		p.replies = append(p.replies, FetchReply{})
+		return &p.replies[len(p.replies)-1]
+	default:
+		return newMessage(messageType)
+	}
+}
+
+func parseFrame(data []byte, newMessage func(Type) Message) (Message, int, error) {
 	if len(data) < FrameHeaderBytes {
 		return nil, FrameHeaderBytes, nil
 	}

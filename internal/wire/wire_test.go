@@ -94,3 +94,24 @@ func FuzzParseRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestParserReusesMessagesOnlyAfterReset(t *testing.T) {
+	var parser Parser
+	for _, reply := range []FetchReply{{Status: FetchRefused, Reason: "busy", Value: []byte{}}, {Status: FetchHit, Value: []byte("v")}} {
+		var parsed []Message
+		for id := uint64(0); !parser.IsFull(); id++ {
+			reply.ID = id
+			message, _, err := parser.ParseFrame(AppendFrame(nil, &reply))
+			if err != nil {
+				t.Fatal(err)
+			}
+			parsed = append(parsed, message)
+		}
+		for id, message := range parsed {
+			if reply.ID = uint64(id); !reflect.DeepEqual(message, &reply) {
+				t.Fatalf("message = %+v, expected %+v", message, reply)
+			}
+		}
+		parser.Reset()
+	}
+}
