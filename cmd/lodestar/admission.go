@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"example.com/lodestar/internal/admission"
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/status"
 )
 
 type admissionCommand struct {
@@ -28,5 +30,8 @@ func (c *admissionCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
+		reply(server.ExplainKey(request), nil)
+	})
 	return process.Serve(ctx, server, server.CheckReady)
 }

@@ -3,16 +3,16 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"os/signal"
+	"net/http"
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
@@ -21,21 +21,23 @@ import (
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/resp"
 	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/wire"
 )
 
 type cacheCommand struct {
 	daemon.Options `embed:""`
-	Region         string `required:"" env:"LODESTAR_REGION" help:"Region of this node, one of the config file's regions."`
-	Host           string `env:"LODESTAR_HOST" default:"${hostname}" help:"Host name or IP address by which other nodes and clients reach this one."`
-	Name           string `env:"LODESTAR_NAME" default:"${hostname}" help:"Name of this node, unique in the fleet and the same at each start."`
-	RESPPort       uint16 `env:"LODESTAR_RESP_PORT" name:"resp-port" default:"7400" help:"Port for RESP and the Go client."`
-	HTTPPort       uint16 `env:"LODESTAR_HTTP_PORT" name:"http-port" default:"7401" help:"Port for HTTP."`
-	RPCPort        uint16 `env:"LODESTAR_RPC_PORT" name:"rpc-port" default:"7402" help:"Port for other cache nodes."`
+	Region         string        `required:"" env:"LODESTAR_REGION" help:"Region of this node, one of the config file's regions."`
+	Host           string        `env:"LODESTAR_HOST" default:"${hostname}" help:"Host name or IP address by which other nodes and clients reach this one."`
+	Name           string        `env:"LODESTAR_NAME" default:"${hostname}" help:"Name of this node, unique in the fleet and the same at each start."`
+	RESPPort       uint16        `env:"LODESTAR_RESP_PORT" name:"resp-port" default:"7400" help:"Port for RESP and the Go client."`
+	HTTPPort       uint16        `env:"LODESTAR_HTTP_PORT" name:"http-port" default:"7401" help:"Port for HTTP."`
+	RPCPort        uint16        `env:"LODESTAR_RPC_PORT" name:"rpc-port" default:"7402" help:"Port for other cache nodes."`
+	DrainDelay     time.Duration `env:"LODESTAR_DRAIN_DELAY" default:"0s" help:"Least time to keep serving after SIGTERM while /readyz fails, so that a load balancer can notice."`
 }
 
-// Run serves until ctx ends or, after SIGUSR1, until the node has handed over
-// its partitions. The client servers stop first, so pending requests are answered.
+// Run serves until ctx ends or, after lodestar drain, until the node has handed over
+// its partitions. It drains, and the client servers stop first, so pending requests are answered.
 func (c *cacheCommand) Run(ctx context.Context) error {
 	fleet, err := c.LoadFleet()
 	if err != nil {
@@ -88,22 +90,36 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		ServeNative: native.NewServer(node, budget, process.Logger).ServeAuthorizedConn,
 	})
 
-	leaveSignals := make(chan os.Signal, 1)
-	signal.Notify(leaveSignals, syscall.SIGUSR1)
-	group, groupContext := errgroup.WithContext(ctx)
-	context.AfterFunc(groupContext, func() { process.Loop.Do(node.BeginDrain) })
+	handleCacheOperations(process, node, stop)
+
+	group, groupContext := errgroup.WithContext(processContext)
+	clientContext, closeClients := context.WithCancel(groupContext)
+	defer closeClients()
+	context.AfterFunc(ctx, func() {
+		delay := time.After(c.DrainDelay)
+		process.Drain(node)
+		<-delay
+		closeClients()
+	})
 	group.Go(func() error { return process.Serve(processContext, node, node.CheckReady) })
 	group.Go(func() error {
 		defer stopProcess(nil)
-		return respServer.Serve(groupContext, respListener)
+		return respServer.Serve(clientContext, respListener)
 	})
-	select {
-	case <-leaveSignals:
-		process.Logger.Info("handing partitions over before leaving")
-		node.Leave(stop)
-	case <-groupContext.Done():
-	}
 	return group.Wait()
+}
+
+// handleCacheOperations adds the operator's routes. A drained node calls stop.
+func handleCacheOperations(process *daemon.Process, node *cache.Node, stop func()) {
+	process.HandleLogReplicas(node.SetLogReplicas)
+	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
+		reply(node.ExplainKey(request), nil)
+	})
+	for method, onLeft := range map[string]func(){http.MethodPost: stop, http.MethodDelete: nil} {
+		daemon.HandleOperation(process, auth.AccessAdmin, method+" "+status.DrainPath, func(request *struct{}, reply func(any, error)) {
+			reply(request, node.SetLeaving(onLeft))
+		})
+	}
 }
 
 func (c *cacheCommand) buildMember(fleet *config.Fleet) (member wire.Member, err error) {

@@ -2,12 +2,15 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/progress"
 )
 
 type exportCommand struct {
@@ -25,11 +28,26 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	options := simulated.ExportOptions{OutputDirectory: c.Output, PartitionCount: fleet.GetPartitionCount(), Preload: c.Preload, Only: c.Only}
 	if c.DataDir != "" {
-		return simulated.Export(ctx, vfs.Default, c.DataDir, options)
+		reporter := progress.NewReporter(os.Stderr)
+		options.OnProgress = func(doneCount, partitionCount int) {
+			reporter.ReportCount("Exporting", int64(doneCount), int64(partitionCount), "partitions")
+		}
+		err = simulated.Export(ctx, vfs.Default, c.DataDir, options)
+	} else {
+		err = c.exportRunningOrigin(ctx, fleet, options)
 	}
-	operator, err := fleet.LoadOperator(c.TokenFile)
+	if err == nil {
+		fmt.Printf("The export is in %s, on the origin's machine.\n", c.Output)
+	}
+	return err
+}
+
+func (c *exportCommand) exportRunningOrigin(ctx context.Context, fleet *config.Fleet, options simulated.ExportOptions) error {
+	loaded, err := fleet.LoadOperator(c.TokenFile)
 	if err != nil {
 		return err
 	}
-	return simulated.RequestExport(ctx, operator.HTTPClient, fleet.GetOrigin().HTTPAddr, options)
+	return newOperator(loaded).FollowExport(ctx, func() error {
+		return simulated.RequestExport(ctx, loaded.HTTPClient, fleet.GetOrigin().HTTPAddr, options)
+	})
 }

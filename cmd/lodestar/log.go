@@ -39,5 +39,6 @@ func (c *logCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	process.HandleLogReplicas(replica.SetLogReplicas)
 	return errors.Join(process.Serve(ctx, replica, replica.CheckReady), replica.Close())
 }

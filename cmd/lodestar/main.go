@@ -28,9 +28,18 @@ type commandLine struct {
 	Certs         certsCommand         `cmd:"" group:"Set-up" help:"Issue and rotate certificates."`
 	Credentials   credentialsCommand   `cmd:"" group:"Set-up" help:"Add and remove the passwords and tokens of clients."`
 	CreateLog     createLogCommand     `cmd:"" group:"Set-up" help:"Replace a wholly lost log with one that starts after the origin's last commit."`
-	Export        exportCommand        `cmd:"" group:"Set-up" help:"Write an export of the origin, from which cache nodes start warm."`
 	ExportShare   exportShareCommand   `cmd:"" group:"Set-up" help:"Compute one node's share of a new simulated origin's export, as its snapshot."`
 	InstallExport installExportCommand `cmd:"" group:"Set-up" help:"Make an export the snapshot of a stopped cache node."`
+
+	Status     statusCommand     `cmd:"" group:"Operate" help:"Show each region's nodes, proof age, log lag and warm-up, and the budget's use."`
+	Explain    explainCommand    `cmd:"" group:"Operate" help:"Show a key's owners and versions, and what a read of it would do."`
+	Get        getCommand        `cmd:"" group:"Operate" help:"Print a key's value."`
+	Set        setCommand        `cmd:"" group:"Operate" help:"Write a key, and print its new version."`
+	Del        deleteCommand     `cmd:"" group:"Operate" aliases:"delete" help:"Delete a key, and print its new version."`
+	Drain      drainCommand      `cmd:"" group:"Operate" help:"Move a cache node's partitions to its region's other nodes, after which it exits."`
+	Budget     budgetCommand     `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
+	ReplaceLog replaceLogCommand `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
+	Export     exportCommand     `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`
 
 	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the simulated origin."`
 	Log       logCommand       `cmd:"" group:"Roles" help:"Run a log replica."`

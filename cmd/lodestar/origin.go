@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/status"
 )
 
 type originCommand struct {
@@ -46,6 +47,10 @@ func (c *originCommand) Run(ctx context.Context) error {
 	server.RegisterRoutes(routes)
 	process.Handle(auth.AccessRead, "GET /v1/audit", routes)
 	process.Handle(auth.AccessAdmin, "/v1/", routes)
+	process.HandleLogReplicas(server.SetLogReplicas)
+	daemon.HandleOperation(process, auth.AccessAdmin, "PUT "+status.BudgetPath, func(request *status.BudgetRequest, reply func(any, error)) {
+		server.SetBudget(request.Budget, func(err error) { reply(request, err) })
+	})
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	err = process.Serve(ctx, server, server.CheckReady)
 	stop(nil)

@@ -29,7 +29,7 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	fleet, err := localcluster.Start(ctx, localcluster.Options{
-		Config: c.Config, Directory: c.Dir, Executable: executable,
+		Config: c.Config, Directory: c.Dir, Executable: executable, ProgressOutput: os.Stderr,
 		IsFlagOmitted: func(flagName string) bool {
 			return !slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
 				return element.Flag != nil && element.Flag.Name == flagName

@@ -11,7 +11,7 @@ const (
 	announcementTimeout = 2 * time.Second
 	// finalSnapshotTimeout bounds the wait for the last snapshot. A partition that
 	// it does not reach keeps its earlier file.
-	finalSnapshotTimeout = 5 * time.Second
+	finalSnapshotTimeout = 3 * time.Second
 )
 
 // BeginDrain makes clients move away while the node still answers: it reports
@@ -33,4 +33,14 @@ func (n *Node) IsDrained() bool {
 	isListedAlive := m.region != nil && m.self != placement.NoNode && n.GetPlacement().Nodes[m.self].IsAlive
 	isAnnouncing := isListedAlive && n.isSupplyingHeads(n.log.source) && elapsed < announcementTimeout
 	return !isAnnouncing && (!n.snapshots.isWriting || elapsed >= finalSnapshotTimeout)
+}
+
+// SetLeaving is Leave, or cancels it if onLeft is nil. It runs in a turn.
+func (n *Node) SetLeaving(onLeft func()) error {
+	if n.isDraining && onLeft == nil {
+		return errDraining
+	}
+	n.options.Logger.Info("the operator changed the node's membership", "is_leaving", onLeft != nil)
+	n.membership.onLeft = onLeft
+	return nil
 }

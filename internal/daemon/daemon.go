@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -66,7 +68,9 @@ type Process struct {
 
 	options        Options
 	credentials    *Credentials
-	rolesByAddress map[string]pki.Role
+	rolesByAddress sync.Map // host:port to pki.Role
+	drainOnce      sync.Once
+	isDraining     atomic.Bool
 	rpcListener    net.Listener
 	network        *netem.Network
 	dropCounts     *prometheus.CounterVec
@@ -92,7 +96,7 @@ func StartServer(options Options, role pki.Role, name string) (*Process, error) 
 func Start(options Options, fleet *config.Fleet, self config.Process) (p *Process, err error) {
 	p = &Process{
 		Fleet: fleet, Self: self, DataDirectory: cmp.Or(options.DataDir, filepath.Join(fleet.GetDataRoot(), self.Name)),
-		Registry: prometheus.NewRegistry(), Mux: http.NewServeMux(), options: options, rolesByAddress: map[string]pki.Role{},
+		Registry: prometheus.NewRegistry(), Mux: http.NewServeMux(), options: options,
 		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
 	}
 	p.Logger = logging.New(os.Stderr, options.Options, p.Registry).With("process", self.Name)
@@ -104,9 +108,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	p.dropCounts = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "lodestar_listener_connections_dropped_total", Help: "Connections that a listener closed, by port and reason.",
 	}, []string{"port", "reason"})
-	for _, server := range fleet.ListServers() {
-		p.rolesByAddress[server.RPCAddr] = server.Role
-	}
+	p.recordRoles(fleet.ListServers())
 	if p.HTTPListener, err = p.listenHTTP(); err != nil {
 		return nil, err
 	}
@@ -140,17 +142,22 @@ func (p *Process) Handle(access auth.Access, pattern string, handler http.Handle
 type Role interface {
 	rpc.Handler
 	status.Reporter
+	// BeginDrain starts a shutdown, and IsDrained reports when the process may exit.
+	BeginDrain()
+	IsDrained() bool
 }
 
-// Serve runs until ctx ends or a server fails, and then stops the loop.
+// Serve runs until ctx ends or a server fails, drains, and then stops the loop.
 // checkReady runs in a turn; its error is the body of a failed /readyz. If ctx
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
 	p.registerMetrics(checkReady)
 	p.Handle(auth.AccessRead, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler))
 	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
-		err := errors.New("process is stopping")
-		p.Loop.Do(func() { err = checkReady() })
+		err := errStopping
+		if !p.isDraining.Load() {
+			p.Loop.Do(func() { err = checkReady() })
+		}
 		return err
 	}))
 	group, groupContext := errgroup.WithContext(ctx)
@@ -167,11 +174,10 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 	})
 	group.Go(func() error {
 		<-groupContext.Done()
-		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-		defer cancel()
-		if err := p.HTTPServer.Shutdown(shutdownContext); err != nil {
-			p.Logger.Warn("HTTP connections were still open at shutdown", "error", err)
+		if !errors.Is(context.Cause(ctx), ErrFatal) {
+			p.Drain(handler)
 		}
+		p.stopHTTPServer()
 		defer p.network.Close()
 		defer p.Loop.Close()
 		return p.rpcListener.Close()
@@ -181,6 +187,20 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 		return cause
 	}
 	return err
+}
+
+// stopHTTPServer lets a cache node answer its clients. Another role has none, and
+// an idle connection must not delay its restart.
+func (p *Process) stopHTTPServer() {
+	timeout := 20 * time.Millisecond
+	if p.Self.Role == pki.RoleCache {
+		timeout = 2 * time.Second
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if err := p.HTTPServer.Shutdown(ctx); err != nil {
+		p.Logger.Info("closing the HTTP connections that are still open", "error", errors.Join(err, p.HTTPServer.Close()))
+	}
 }
 
 // ErrFatal marks an error after which a role must not continue.

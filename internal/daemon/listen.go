@@ -119,9 +119,9 @@ func (p *Process) reportDrop(portName, reason string, peer net.Addr, cause error
 // dialRole implements rpc.DialFunc. The peer must prove the role that the config
 // file gives its address, or the cache role if the file does not list it.
 func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Conn, error) {
-	role, isListed := p.rolesByAddress[hostPort]
-	if !isListed {
-		role = pki.RoleCache
+	role := pki.RoleCache
+	if listed, isListed := p.rolesByAddress.Load(hostPort); isListed {
+		role, _ = listed.(pki.Role)
 	}
 	stream, err := p.network.Dial(ctx, region, hostPort)
 	if err != nil {

@@ -3,9 +3,11 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -17,6 +19,8 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/progress"
+	"example.com/lodestar/internal/status"
 )
 
 const (
@@ -42,6 +46,8 @@ type Options struct {
 	// IsFlagOmitted, if not nil, names the Layout settings that hold only a default.
 	// When Directory has been set up, they take their stored values.
 	IsFlagOmitted func(flagName string) bool
+	// ProgressOutput, if not nil, receives the progress of a start that takes long.
+	ProgressOutput io.Writer
 }
 
 // Fleet is a set of running processes that has exclusive use of a directory.
@@ -51,6 +57,7 @@ type Fleet struct {
 	executable string
 	lock       *os.File
 	ports      *portAllocator
+	progress   *progress.Reporter
 
 	// settings is the config file that the processes read, and httpClient has the operator's token.
 	settings   *config.Fleet
@@ -79,6 +86,7 @@ func Start(ctx context.Context, options Options) (*Fleet, error) {
 	fleet := &Fleet{
 		config: options.Config, directory: directory, executable: options.Executable,
 		lock: lock, ports: newPortAllocator(options.Config.BasePort, directory),
+		progress: progress.NewReporter(cmp.Or(options.ProgressOutput, io.Discard)),
 	}
 	if err := fleet.startProcesses(ctx, options.IsFlagOmitted); err != nil {
 		return nil, errors.Join(err, fleet.Close())
@@ -138,7 +146,7 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
 	defer cancel()
-	if err := f.WaitUntilReady(ctx, f.processes); err != nil {
+	if err := f.waitForStart(ctx); err != nil {
 		return err
 	}
 	if stored == nil && f.config.Preload > 0 {
@@ -147,6 +155,30 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 		}
 	}
 	return writeJSONFile(filepath.Join(f.directory, ManifestFileName), Manifest{f.processes})
+}
+
+// waitForStart is WaitUntilReady for every process, with progress. Loading the
+// nodes' snapshots takes most of the time.
+func (f *Fleet) waitForStart(ctx context.Context) error {
+	client := status.Client{HTTP: f.httpClient}
+	for index, process := range f.processes {
+		if err := f.WaitUntil(ctx, func() error {
+			err := process.CheckReady(ctx)
+			if err == nil {
+				return nil
+			}
+			if node := client.FetchProcess(ctx, status.Member{HTTPAddr: process.HTTPAddr}, false).Cache; node != nil && node.FollowedPartitions > 0 {
+				loadedCount := int64(node.WarmFraction * float64(node.FollowedPartitions))
+				f.progress.ReportCount("Loading "+process.Name, loadedCount, int64(node.FollowedPartitions), "partitions")
+			} else {
+				f.progress.ReportCount("Starting", int64(index), int64(len(f.processes)), "processes")
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetProcesses returns the processes of each role in turn, or all of them if no

@@ -128,12 +128,6 @@ func (p *Process) Kill(ctx context.Context) error { return p.endWithSignal(ctx, 
 // Stop ends the process with SIGTERM, and waits for its exit. A cache node keeps its partitions.
 func (p *Process) Stop(ctx context.Context) error { return p.endWithSignal(ctx, syscall.SIGTERM) }
 
-// Leave makes a cache node hand its partitions over, and waits for its exit.
-func (p *Process) Leave(ctx context.Context) error { return p.endWithSignal(ctx, syscall.SIGUSR1) }
-
-// BeginLeave is Leave without the wait.
-func (p *Process) BeginLeave() error { return p.requestExit(syscall.SIGUSR1) }
-
 // Pause suspends the process with SIGSTOP.
 func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
 
@@ -168,6 +162,10 @@ func (p *Process) endWithSignal(ctx context.Context, signal syscall.Signal) erro
 	if err := p.requestExit(signal); err != nil {
 		return err
 	}
+	return p.waitForExit(ctx)
+}
+
+func (p *Process) waitForExit(ctx context.Context) error {
 	select {
 	case <-p.launch.Load().exited:
 		return nil

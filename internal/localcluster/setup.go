@@ -105,7 +105,11 @@ func (f *Fleet) newExportOptions(exportDirectory string) simulated.ExportOptions
 }
 
 func (f *Fleet) preloadNodes(ctx context.Context, originDirectory, exportDirectory string, nodeDirectories []string) error {
-	if err := simulated.Export(ctx, vfs.Default, originDirectory, f.newExportOptions(exportDirectory)); err != nil {
+	options := f.newExportOptions(exportDirectory)
+	options.OnProgress = func(doneCount, partitionCount int) {
+		f.progress.ReportCount("Preloading", int64(doneCount), int64(partitionCount), "partitions")
+	}
+	if err := simulated.Export(ctx, vfs.Default, originDirectory, options); err != nil {
 		return err
 	}
 	for _, nodeDirectory := range nodeDirectories {

@@ -1,6 +1,9 @@
 package status
 
-import "example.com/lodestar/internal/wire"
+import (
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/wire"
+)
 
 // The paths of the operator's requests. All take and return JSON.
 const (
@@ -33,6 +36,9 @@ type ExplainRequest struct {
 	// Declined holds the RPC addresses of the admission servers that would decline.
 	Declined []string `json:"declined,omitempty"`
 }
+
+// Check returns an error if the key is past the size limit.
+func (r *ExplainRequest) Check() error { return keyspace.CheckKeySize(len(r.Key)) }
 
 // Lookup is a node's answer to the owner in another region.
 type Lookup string

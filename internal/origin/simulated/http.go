@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/status"
 )
 
 const (
@@ -71,6 +72,11 @@ func (o *Origin) serveExport(writer http.ResponseWriter, request *http.Request) 
 	controller := http.NewResponseController(writer)
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 
+	options.OnProgress = func(doneCount, partitionCount int) {
+		o.exportProgress.Store(&status.Export{DonePartitions: doneCount, Partitions: partitionCount})
+	}
+	options.OnProgress(0, len(options.listPartitions()))
+	defer o.exportProgress.Store(nil)
 	view := o.database.pebble.NewSnapshot()
 	defer view.Close()
 	committed, err := readMarker(view, committedKey)

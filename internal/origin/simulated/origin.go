@@ -3,12 +3,14 @@ package simulated
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // Options configure Start.
@@ -34,6 +36,8 @@ type Origin struct {
 	database *Database
 	// exportMutex is held during an export, and forever after Close.
 	exportMutex sync.Mutex
+	// exportProgress is nil unless an export is in progress.
+	exportProgress atomic.Pointer[status.Export]
 }
 
 // Start opens the database and starts the server in env. It is called outside

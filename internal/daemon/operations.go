@@ -1,0 +1,116 @@
+package daemon
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/status"
+)
+
+const (
+	drainPollInterval = 2 * time.Millisecond
+	// drainTimeout exceeds every role's own bounds on its drain.
+	drainTimeout        = 10 * time.Second
+	maxRequestBodyBytes = 64 << 10
+)
+
+var errStopping = errors.New("process is stopping")
+
+// Drain makes role finish or hand over its work, and returns when it has. The
+// process keeps serving meanwhile. Calls after the first only wait for that one.
+func (p *Process) Drain(role Role) {
+	p.drainOnce.Do(func() {
+		startedAt := time.Now()
+		p.Logger.Info("draining")
+		p.isDraining.Store(true)
+		p.Loop.Do(role.BeginDrain)
+		for isDrained := false; !isDrained && time.Since(startedAt) < drainTimeout; {
+			time.Sleep(drainPollInterval)
+			isDrained = true // unless the loop still runs
+			p.Loop.Do(func() { isDrained = role.IsDrained() })
+		}
+		p.Logger.Info("drained", "duration", time.Since(startedAt))
+	})
+}
+
+// HandleOperation serves an operator's request, whose body is the JSON form of a
+// Request, or empty. A Request may have a Check method. perform runs in a turn, and calls reply once, in any turn.
+func HandleOperation[Request any](p *Process, access auth.Access, pattern string, perform func(request *Request, reply func(any, error))) {
+	type result struct {
+		body any
+		err  error
+	}
+	p.Handle(access, pattern, http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		request := new(Request)
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBodyBytes))
+		decoder.DisallowUnknownFields()
+		if httpRequest.ContentLength != 0 {
+			if err := decoder.Decode(request); err != nil {
+				http.Error(writer, "decode the request body: "+err.Error(), http.StatusBadRequest)
+				return
+			}
+		}
+		if checker, hasCheck := any(request).(interface{ Check() error }); hasCheck && checker.Check() != nil {
+			http.Error(writer, checker.Check().Error(), http.StatusBadRequest)
+			return
+		}
+		results := make(chan result, 1)
+		p.Loop.Do(func() { perform(request, func(body any, err error) { results <- result{body, err} }) })
+		select {
+		case done := <-results:
+			if done.err != nil {
+				http.Error(writer, done.err.Error(), http.StatusConflict)
+			} else {
+				status.WriteJSON(writer, done.body)
+			}
+		case <-httpRequest.Context().Done():
+			http.Error(writer, errStopping.Error(), http.StatusServiceUnavailable)
+		}
+	}))
+}
+
+// HandleLogReplicas serves status.LogReplicasPath. setAddresses runs in a turn,
+// with as many addresses as the process started with.
+func (p *Process) HandleLogReplicas(setAddresses func([]rpc.Address) error) {
+	p.Handle(auth.AccessAdmin, "POST "+status.LogReplicasPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		addresses, err := p.reloadLogReplicas(setAddresses)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+			return
+		}
+		var hostPorts []string
+		for _, address := range addresses {
+			hostPorts = append(hostPorts, address.HostPort)
+		}
+		status.WriteJSON(writer, hostPorts)
+	}))
+}
+
+func (p *Process) reloadLogReplicas(setAddresses func([]rpc.Address) error) ([]rpc.Address, error) {
+	fleet, err := p.options.LoadFleet()
+	if err != nil {
+		return nil, err
+	}
+	addresses := fleet.ListRPCAddresses(pki.RoleLog)
+	if expected := len(p.Fleet.Log.Replicas); len(addresses) != expected {
+		return nil, fmt.Errorf("log.replicas has %d replicas, expected the %d that the process started with", len(addresses), expected)
+	}
+	p.recordRoles(fleet.ListServers(pki.RoleLog))
+	err = errStopping
+	p.Loop.Do(func() { err = setAddresses(addresses) })
+	return addresses, err
+}
+
+// recordRoles notes which certificate to expect at the address of each server.
+func (p *Process) recordRoles(servers []config.Process) {
+	for _, server := range servers {
+		p.rolesByAddress.Store(server.RPCAddr, server.Role)
+	}
+}
