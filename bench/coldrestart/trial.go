@@ -48,7 +48,8 @@ func (t *trial) getNodeCoresUsed() float64 {
 }
 
 func (t *trial) String() string {
-	text := fmt.Sprintf("%.0f keys/s: nodes used %.2f cores, %d reads were sent late", t.readRate, t.getNodeCoresUsed(), t.fleet.SentLate)
+	text := fmt.Sprintf("%.0f keys/s: nodes used %.2f cores, %d reads late (%d sent late), %d refused, %d failed",
+		t.readRate, t.getNodeCoresUsed(), t.fleet.Late, t.fleet.SentLate, t.fleet.Refused, t.fleet.Failed)
 	for _, target := range slices.Concat(t.restarted.Targets, t.fleet.Targets[:len(t.fleet.Targets)-1]) {
 		text += fmt.Sprintf("; %s: %s", target.Target, target.Measured)
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	minReadBufferBytes = 4 << 10
-	// maxIdleBufferBytes is the largest buffer that a socket keeps for reuse.
+	// maxIdleBufferBytes is the largest buffer that a socket keeps after a small read or write.
 	maxIdleBufferBytes = 512 << 10
 )
 
@@ -115,7 +115,7 @@ func (s *socket) writeFrames(stream net.Conn) error {
 			}
 			s.bufferedBytes.Add(-int64(len(batch)))
 		}
-		if cap(batch) > maxIdleBufferBytes {
+		if cap(batch) > maxIdleBufferBytes && len(batch) < minReadBufferBytes {
 			batch = nil
 		}
 		select {
