@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/rawsocket"
 )
 
 const (
@@ -60,7 +61,8 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.Dial == nil {
 		o.Dial = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+			return rawsocket.Wrap(conn), err
 		}
 	}
 	return errors.Join(

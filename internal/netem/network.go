@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/lodestar/internal/rawsocket"
 )
 
 const faultPollInterval = 10 * time.Millisecond
@@ -81,7 +83,7 @@ func (n *Network) Dial(ctx context.Context, region, hostPort string) (net.Conn, 
 		}
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
-	if err != nil || !isEmulated {
+	if conn = rawsocket.Wrap(conn); err != nil || !isEmulated {
 		return conn, err
 	}
 	return n.wrapConn(conn, outbound, inbound), nil

@@ -2,8 +2,9 @@ package transport
 
 import (
 	"errors"
-	"net"
 	"sync/atomic"
+
+	"example.com/lodestar/internal/rawsocket"
 )
 
 // tlsStateBytes is what crypto/tls holds for a connection, apart from its input buffer.
@@ -13,7 +14,7 @@ var errBudgetExhausted = errors.New("buffer memory of client connections is exha
 
 // socket is an accepted connection that its listener tracks.
 type socket struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	listener *Listener
 	// silentCheckCount counts the idle checks since the last read.
 	silentCheckCount atomic.Int32
@@ -30,7 +31,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		}
 		s.largestReadBytes = len(destination)
 	}
-	size, err := s.TCPConn.Read(destination)
+	size, err := s.Conn.Read(destination)
 	if size > 0 && s.silentCheckCount.Load() != 0 {
 		s.silentCheckCount.Store(0)
 	}
@@ -62,5 +63,5 @@ func (s *socket) Close() error {
 		s.reservedBytes = 0
 	}
 	l.mutex.Unlock()
-	return s.TCPConn.Close()
+	return s.Conn.Close()
 }
