@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/multiplex"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/quota"
 )
@@ -28,14 +29,17 @@ const (
 	phaseBroken
 )
 
-// connection is one client. Only mailbox and account are shared with other goroutines.
+// connection is one client. It belongs to its goroutine or, while that is parked, to
+// a hitLoop. Only mailbox and account are shared with other goroutines.
 type connection struct {
-	server  *Server
-	socket  net.Conn
-	account quota.Account
-	session service.Session
-	mailbox mailbox
-	phase   phase
+	server *Server
+	socket net.Conn
+	// multiplexed is the stream under socket, or nil if the connection cannot park.
+	multiplexed *multiplex.Conn
+	account     quota.Account
+	session     service.Session
+	mailbox     mailbox
+	phase       phase
 
 	authentication authenticationState
 
@@ -72,7 +76,9 @@ type mailbox struct {
 	// isReading is true while the goroutine is in a socket read. A sender wakes it
 	// with an expired read deadline, and sets isInterrupted.
 	isReading, isInterrupted bool
-	isStopping               bool
+	// parked is set once the goroutine may be parked.
+	parked     *multiplex.Conn
+	isStopping bool
 	// isExpired is true once the drain timeout has passed. Later results are ignored.
 	isExpired bool
 }
@@ -80,7 +86,7 @@ type mailbox struct {
 var expiredDeadline = time.Unix(1, 0)
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, id: server.lastConnectionID.Add(1), protocol: resp2}
+	c := &connection{server: server, socket: socket, multiplexed: multiplex.FindConn(socket), id: server.lastConnectionID.Add(1), protocol: resp2}
 	c.account.Budget = server.options.Budget
 	c.mailbox.condition.L = &c.mailbox.mutex
 	c.input.buffer = c.input.inlineBuffer[:0]
@@ -96,6 +102,9 @@ func (c *connection) serve(ctx context.Context) (isNative bool) {
 	defer close(finished)
 	defer c.stopAuthenticationTimer()
 	for c.runTurn() {
+	}
+	if c.multiplexed != nil {
+		c.multiplexed.Leave()
 	}
 	// The node owns the memory of in-flight requests until they complete.
 	for c.inFlightCount > 0 {
@@ -163,6 +172,9 @@ func (c *connection) raiseSignal(flag *bool) {
 	c.mailbox.mutex.Lock()
 	defer c.mailbox.mutex.Unlock()
 	*flag = true
+	if c.mailbox.parked != nil {
+		c.mailbox.parked.Interrupt()
+	}
 	c.wakeLocked()
 }
 

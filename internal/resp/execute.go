@@ -59,46 +59,62 @@ func (c *connection) executeCommands() executionStatus {
 
 // executeNext executes a run of consecutive reads as one batch, or else one other command.
 func (c *connection) executeNext(w *workspace) executionStatus {
-	var (
-		f          frame
-		definition *command
-		lastName   []byte
-	)
 	w.keys, w.batch = w.keys[:0], w.batch[:0]
-	canBatch := c.transaction == nil && !c.expectsMulti
-	for input := c.input.getUnexecuted(); len(input) > 0 && len(w.keys) < batchKeyCount; input = input[f.size:] {
-		keys, protocolErr := f.parse(input, w.keys)
-		arguments := keys[len(w.keys):]
-		if !bytes.Equal(f.name, lastName) {
-			definition, lastName = findCommand(f.name), f.name
-		}
-		var options readOptions
-		err := validateFrame(definition, &f, arguments)
-		isValid := protocolErr == nil && err == nil && f.isComplete && f.name != nil
-		if isValid && len(arguments) > 1 {
-			options, err = definition.parseOptions(arguments)
-		}
-		switch {
-		case isValid && err == nil && canBatch && definition.isRead() && !options.isStrict:
-			keyCount := len(definition.getKeys(arguments))
-			w.keys = keys[:len(w.keys)+keyCount]
-			w.batch = append(w.batch, batchedRead{definition: definition, minVersion: options.minVersion, keyCount: keyCount, size: f.size})
-		case len(w.batch) > 0:
-			return c.executeBatch(w)
-		case protocolErr != nil:
-			return c.failProtocol(protocolErr)
-		case !f.isComplete:
-			return c.handleIncomplete(&f, err)
-		case f.name == nil:
-			c.input.consume(f.size)
-			return statusContinue
-		case err != nil:
-			return c.rejectCommand(f.size, appendErrorf(nil, "ERR %v", err))
-		default:
-			return c.executeCommand(w, definition, arguments, options, f.size)
-		}
+	next := c.collectReads(w)
+	switch {
+	case len(w.batch) > 0:
+		return c.executeBatch(w)
+	case next.protocolErr != nil:
+		return c.failProtocol(next.protocolErr)
+	case !next.isComplete:
+		return c.handleIncomplete(&next.frame, next.err)
+	case next.name == nil:
+		c.input.consume(next.size)
+		return statusContinue
+	case next.err != nil:
+		return c.rejectCommand(next.size, appendErrorf(nil, "ERR %v", next.err))
+	default:
+		return c.executeCommand(w, next.definition, next.arguments, next.options, next.size)
 	}
-	return c.executeBatch(w)
+}
+
+// parsedCommand is a command that may be incomplete or invalid.
+type parsedCommand struct {
+	frame
+	definition *command
+	arguments  [][]byte
+	options    readOptions
+	// protocolErr is fatal to the connection, and err rejects only this command.
+	protocolErr, err error
+}
+
+func (c *connection) canBatch() bool { return c.transaction == nil && !c.expectsMulti }
+
+// collectReads appends the reads at the start of the input to w.batch, without consuming
+// them. If it appends none, and there is input, it returns the first command.
+func (c *connection) collectReads(w *workspace) (next parsedCommand) {
+	var lastName []byte
+	for input := c.input.getUnexecuted(); len(input) > 0 && len(w.keys) < batchKeyCount; {
+		var keys [][]byte
+		keys, next.protocolErr = next.parse(input, w.keys)
+		next.arguments, next.options = keys[len(w.keys):], readOptions{}
+		if !bytes.Equal(next.name, lastName) {
+			next.definition, lastName = findCommand(next.name), next.name
+		}
+		next.err = validateFrame(next.definition, &next.frame, next.arguments)
+		isValid := next.protocolErr == nil && next.err == nil && next.isComplete && next.name != nil
+		if isValid && len(next.arguments) > 1 {
+			next.options, next.err = next.definition.parseOptions(next.arguments)
+		}
+		if isRead := isValid && next.err == nil && next.definition.isRead(); !isRead || !c.canBatch() || next.options.isStrict {
+			break
+		}
+		keyCount := len(next.definition.getKeys(next.arguments))
+		w.keys = keys[:len(w.keys)+keyCount]
+		w.batch = append(w.batch, batchedRead{definition: next.definition, minVersion: next.options.minVersion, keyCount: keyCount, size: next.size})
+		input = input[next.size:]
+	}
+	return next
 }
 
 func (c *connection) executeCommand(w *workspace, definition *command, arguments [][]byte, options readOptions, size int) executionStatus {

@@ -38,6 +38,11 @@ type fixture struct {
 
 func startFixture(t testing.TB, budgetBytes int64, adjustments ...func(*Options)) *fixture {
 	t.Helper()
+	return startListeningFixture(t, budgetBytes, func(listener net.Listener) net.Listener { return listener }, adjustments...)
+}
+
+func startListeningFixture(t testing.TB, budgetBytes int64, wrap func(net.Listener) net.Listener, adjustments ...func(*Options)) *fixture {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +59,7 @@ func startFixture(t testing.TB, budgetBytes int64, adjustments ...func(*Options)
 	f.cancel = cancel
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := f.server.Serve(ctx, listener); err != nil {
+		if err := f.server.Serve(ctx, wrap(listener)); err != nil {
 			t.Errorf("Serve error = %v, expected nil", err)
 		}
 	})
@@ -82,6 +87,7 @@ type testClient struct {
 	t      testing.TB
 	socket *net.TCPConn
 	reader *bufio.Reader
+	writer io.Writer
 }
 
 func (f *fixture) connect() *testClient {
@@ -92,7 +98,7 @@ func (f *fixture) connect() *testClient {
 	}
 	f.t.Cleanup(func() { _ = socket.Close() })
 	_ = socket.SetDeadline(time.Now().Add(testTimeout))
-	return &testClient{t: f.t, socket: socket.(*net.TCPConn), reader: bufio.NewReaderSize(socket, 256)}
+	return &testClient{t: f.t, socket: socket.(*net.TCPConn), writer: socket, reader: bufio.NewReaderSize(socket, 256)}
 }
 
 func encodeCommand(words ...string) string {
@@ -101,7 +107,7 @@ func encodeCommand(words ...string) string {
 
 func (c *testClient) sendRaw(data string) {
 	c.t.Helper()
-	if _, err := io.WriteString(c.socket, data); err != nil {
+	if _, err := io.WriteString(c.writer, data); err != nil {
 		c.t.Fatalf("write: %v", err)
 	}
 }

@@ -56,6 +56,8 @@ func (c *connection) receiveInput() {
 		size = c.readBacklog(free)
 	case input.isAtEOF:
 		c.phase = phaseClosing
+	case c.canPark():
+		size = c.readOrPark(free)
 	default:
 		size = c.readSocket(free)
 	}

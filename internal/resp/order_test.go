@@ -68,9 +68,15 @@ func TestBatchCostsOneLookupAndOneSubmit(t *testing.T) {
 
 func TestReceivedAtFollowsTheSend(t *testing.T) {
 	f, client := startHoldingFixture(t)
-	for range 2 {
+	// The loop receives a whole command, and the goroutine the rest of a split one.
+	for _, splitIndex := range []int{0, 0, 5, 5} {
+		command := encodeCommand("GET", "k")
+		if splitIndex > 0 {
+			client.sendRaw(encodeCommand("PING") + command[:splitIndex])
+			client.expect("+PONG")
+		}
 		sentAt := clock.Now()
-		client.send("GET k")
+		client.sendRaw(command[splitIndex:])
 		request := f.takeExpected("read k")[0]
 		if request.ReceivedAt < sentAt || request.Session == nil {
 			t.Errorf("ReceivedAt = %d and Session = %v, expected at least %d and a session", request.ReceivedAt, request.Session, sentAt)

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -16,6 +17,9 @@ type outputState struct {
 	buffer []byte
 	// reserved backs buffer, unless it is nil and inlineBuffer does.
 	reserved *buffer
+
+	// overdrawnBytes is reserved for the output that a hitLoop could not send.
+	overdrawnBytes int
 
 	stallTimer *time.Timer
 	// isStallOver is guarded by the mailbox's mutex.
@@ -69,7 +73,10 @@ func (c *connection) flushOutput() {
 	}
 }
 
-func (c *connection) writeSocket(data []byte) {
+func (c *connection) writeSocket(data []byte) { c.writeStream(c.socket, data) }
+
+// writeStream writes to the socket, or to the stream under it.
+func (c *connection) writeStream(stream io.Writer, data []byte) {
 	output := &c.output
 	if c.phase == phaseBroken {
 		return
@@ -79,7 +86,7 @@ func (c *connection) writeSocket(data []byte) {
 		output.stallTimer = time.AfterFunc(time.Hour, c.readAhead)
 	}
 	output.stallTimer.Reset(stallDelay)
-	_, err := c.socket.Write(data)
+	_, err := stream.Write(data)
 	if !output.stallTimer.Stop() {
 		c.stopReadAhead()
 	}

@@ -7,19 +7,24 @@ import (
 )
 
 // executeBatch executes the reads in w.batch.
+func (c *connection) executeBatch(w *workspace) executionStatus {
+	w.lookup.reset(c.input.receivedAt, w.keys)
+	return c.executeReads(w.batch, w.keys, &w.lookup)
+}
+
+// executeReads executes reads, whose keys are the next ones of lookup.
 //
 // No result is collected between a lookup and the start of its operation, so an
 // earlier operation on the same key that the lookup may have overtaken is still
 // in lastOperations. If execution pauses, the remaining lookups are discarded.
-func (c *connection) executeBatch(w *workspace) executionStatus {
-	w.lookup.reset(c.input.receivedAt, w.keys)
-	keys, status, localCount := w.keys, statusContinue, 0
-	for index := 0; index < len(w.batch) && status == statusContinue; index++ {
-		read := &w.batch[index]
+func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *localLookup) executionStatus {
+	status, localCount := statusContinue, 0
+	for index := 0; index < len(reads) && status == statusContinue; index++ {
+		read := &reads[index]
 		var progress localProgress
 		start := len(c.output.buffer)
 		if c.replies.head == nil {
-			progress = c.appendLocalResults(read, &w.lookup)
+			progress = c.appendLocalResults(read, lookup)
 		}
 		switch {
 		case progress.keyCount == read.keyCount:
@@ -30,10 +35,10 @@ func (c *connection) executeBatch(w *workspace) executionStatus {
 		default:
 			encoded := c.output.buffer[start:]
 			c.output.buffer = c.output.buffer[:start]
-			status = c.queueRead(read, keys[progress.keyCount:read.keyCount], encoded, progress.existingCount, &w.lookup)
+			status = c.queueRead(read, keys[progress.keyCount:read.keyCount], encoded, progress.existingCount, lookup)
 		}
 		keys = keys[read.keyCount:]
-		if status == statusContinue && w.lookup.isExhausted() {
+		if status == statusContinue && lookup.isExhausted() {
 			status = statusYield
 		}
 	}

@@ -6,7 +6,8 @@
 //
 // One goroutine owns each connection, and alternates between executing buffered
 // commands (execute.go), sending finished replies (reply.go) and waiting for
-// input or results (input.go).
+// input or results (input.go). While it waits only for a new command, a loop that
+// many connections share answers its hits (hit_loop.go).
 package resp
 
 import (
@@ -24,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/multiplex"
 	"example.com/lodestar/internal/service"
 )
 
@@ -66,7 +68,10 @@ type Server struct {
 	options   Options
 	startedAt time.Time
 	// workspaces is a bounded pool. No goroutine blocks while it holds one.
-	workspaces         chan *workspace
+	workspaces chan *workspace
+	// loops is empty where the system has none.
+	loops              []*hitLoop
+	loopCount          int
 	maxConnectionCount int64
 	connectionCount    atomic.Int64
 	lastConnectionID   atomic.Int64
@@ -95,12 +100,13 @@ func NewServer(options Options) *Server {
 	}
 	limitBytes := options.Budget.GetLimitBytes()
 	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
-	if !options.Budget.Reserve(workspaceCount * workspaceBytes) {
-		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold %d workspaces of %d bytes", limitBytes, workspaceCount, workspaceBytes))
+	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/16/loopBytes)))
+	if fixedBytes := workspaceCount*workspaceBytes + loopCount*loopBytes; !options.Budget.Reserve(fixedBytes) {
+		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its workspaces and loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
-		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount),
+		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount), loopCount: loopCount,
 		maxConnectionCount: limitBytes * 3 / 4 / connectionBytes,
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
@@ -123,6 +129,11 @@ func NewServer(options Options) *Server {
 // Serve accepts connections until ctx ends, and closes listener. It then answers
 // the commands that it has received, and returns once all connections are closed.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	stopLoops, err := s.startLoops()
+	defer stopLoops()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -130,6 +141,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		socket, err := listener.Accept()
+		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+			socket = multiplex.NewConn(tcp)
+		}
 		switch {
 		case err == nil && s.admitConnection(socket):
 			connections.Go(func() { s.serveConnection(ctx, socket) })
@@ -143,6 +157,29 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// startLoops starts the hit loops. The caller calls stop after the last connection has ended.
+func (s *Server) startLoops() (stop func(), err error) {
+	var running sync.WaitGroup
+	stop = func() {
+		for _, loop := range s.loops {
+			_ = loop.Close()
+		}
+		running.Wait()
+	}
+	for range s.loopCount {
+		multiplexer, err := multiplex.NewLoop()
+		if errors.Is(err, errors.ErrUnsupported) {
+			break
+		} else if err != nil {
+			return stop, fmt.Errorf("start a RESP loop: %w", err)
+		}
+		loop := newHitLoop(s, multiplexer)
+		s.loops = append(s.loops, loop)
+		running.Go(func() { loop.Run(loop.serveConnections) })
+	}
+	return stop, nil
 }
 
 // admitConnection reserves a connection's memory, or answers with an error and closes socket.

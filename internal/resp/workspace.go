@@ -54,9 +54,9 @@ func (s *Server) acquireWorkspace() *workspace {
 type localLookup struct {
 	reader     service.LocalReader
 	receivedAt clock.Instant
-	// unreadKeys follow the keys of results[index:count].
-	unreadKeys   [][]byte
-	index, count int
+	// keys[readCount:] follow the keys of results[index:count].
+	keys                    [][]byte
+	readCount, index, count int
 	// copiedBytes is the size of the values read since the workspace was acquired.
 	copiedBytes int
 	results     [2 * batchKeyCount]service.Result
@@ -65,7 +65,13 @@ type localLookup struct {
 }
 
 func (l *localLookup) reset(receivedAt clock.Instant, keys [][]byte) {
-	l.receivedAt, l.unreadKeys, l.index, l.count = receivedAt, keys, 0, 0
+	l.receivedAt, l.keys, l.readCount, l.index, l.count = receivedAt, keys, 0, 0, 0
+}
+
+// seek skips to keys[keyIndex], which must not precede the current key.
+func (l *localLookup) seek(keyIndex int) {
+	l.index = l.count - max(l.readCount-keyIndex, 0)
+	l.readCount = max(l.readCount, keyIndex)
 }
 
 // peekResult returns the current key's result, which is valid until the call after advance.
@@ -84,9 +90,9 @@ func (l *localLookup) isExhausted() bool {
 func (l *localLookup) advance() { l.index++ }
 
 func (l *localLookup) readKeys() {
-	keys := l.unreadKeys[:min(len(l.unreadKeys), len(l.results))]
+	keys := l.keys[l.readCount:min(len(l.keys), l.readCount+len(l.results))]
 	l.index, l.count = 0, l.reader.ReadLocal(l.receivedAt, keys, l.results[:])
-	l.unreadKeys = l.unreadKeys[l.count:]
+	l.readCount += l.count
 	for index := range l.count {
 		l.copiedBytes += len(l.results[index].Value)
 	}

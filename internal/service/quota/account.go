@@ -57,6 +57,9 @@ func (a *Account) ReserveWaiting(size int) bool {
 	return true
 }
 
+// Overdraw takes memory that is already in use, even past the budget's limit.
+func (a *Account) Overdraw(size int) { a.Release(-size) }
+
 // Release returns size bytes to the budget.
 func (a *Account) Release(size int) {
 	if size != 0 {
