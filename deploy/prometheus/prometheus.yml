@@ -11,6 +11,7 @@ scrape_configs:
   - job_name: lodestar
     scheme: https
     authorization:
+      type: Bearer
       credentials_file: lodestar-token
     tls_config:
       ca_file: lodestar-ca.pem
@@ -20,6 +21,7 @@ scrape_configs:
       - url: https://localhost:7441/v1/targets
         refresh_interval: 20s
         authorization:
+          type: Bearer
           credentials_file: lodestar-token
         tls_config:
           ca_file: lodestar-ca.pem

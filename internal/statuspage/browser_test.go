@@ -119,7 +119,7 @@ func TestPageFollowsARegionRestart(t *testing.T) {
 			s.recordSeconds(fleet, 1)
 			b.expectCount(".tile.warming", nodeCount/3)
 			b.expectCount("svg .event", 3)
-			b.waitUntilEqual(`document.querySelectorAll(".series")[4].getBBox().height > 100`, true)
+			b.waitUntilEqual(`document.querySelectorAll(".series")[4].getBBox().height > 80`, true)
 			// Every node is on the first screen.
 			b.waitUntilEqual(`document.querySelector("#regions").getBoundingClientRect().bottom < innerHeight`, true)
 

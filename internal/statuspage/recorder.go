@@ -45,7 +45,7 @@ func getUnixSeconds(fleet *status.Fleet) float64 { return float64(fleet.Collecte
 // extend returns r followed by fleet.
 func (r *recording) extend(fleet *status.Fleet) *recording {
 	now := getUnixSeconds(fleet)
-	sample := plot.Sample{Seconds: now, Regions: map[string]plot.ReadCounts{}}
+	sample := plot.Sample{Seconds: now, DurationSeconds: max(now-getUnixSeconds(r.fleet), 0), Regions: map[string]plot.ReadCounts{}}
 	for region, reads := range fleet.CountReadsSince(r.fleet) {
 		sample.Regions[region] = plot.ReadCounts{Total: int64(reads.CountAll()), Fresh: int64(reads.CountFresh()), Local: int64(reads.Local)}
 	}
@@ -124,15 +124,12 @@ func (r *recording) buildTimeline() *plot.Timeline {
 // countRecentReads returns the reads of the last seconds by region, and the length of that interval.
 func (r *recording) countRecentReads() (counts map[string]plot.ReadCounts, seconds float64) {
 	const sampleCount = 3
-	recent := r.samples[max(len(r.samples)-sampleCount-1, 0):]
 	counts = map[string]plot.ReadCounts{}
-	if len(recent) < 2 {
-		return counts, 0
-	}
-	for _, sample := range recent[1:] {
+	for _, sample := range r.samples[max(len(r.samples)-sampleCount, 0):] {
+		seconds += sample.DurationSeconds
 		for region, reads := range sample.Regions {
 			counts[region] = counts[region].Add(reads)
 		}
 	}
-	return counts, recent[len(recent)-1].Seconds - recent[0].Seconds
+	return counts, seconds
 }

@@ -1,6 +1,7 @@
 package plot
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -11,9 +12,9 @@ import (
 // Dimensions, in SVG user units.
 const (
 	figureWidth  = 1200
-	plotLeft     = 64
+	plotLeft     = 80
 	plotRight    = figureWidth - 24
-	panelHeight  = 104
+	panelHeight  = 90
 	titleHeight  = 38
 	axisHeight   = 26
 	legendHeight = 22
@@ -96,6 +97,7 @@ func layOutFigure(timeline *Timeline) *figure {
 	f.addSharePanel(timeline, "Local share", "answered from a node's own memory",
 		[]float64{0, 0.25, 0.5, 0.75, 1}, func(share float64) float64 { return share }, func(c ReadCounts) int64 { return c.Local })
 	f.addOriginPanel(timeline)
+	f.addLoadPanel(timeline)
 	f.layOutTimeAxis()
 	return f
 }
@@ -116,7 +118,7 @@ func scaleToNines(share float64) float64 {
 		return 1
 	}
 	// Any failed read keeps the line visibly below 100%.
-	return min(-math.Log10(1-share), maxNines-0.4) / maxNines
+	return min(-math.Log10(1-share), maxNines-0.5) / maxNines
 }
 
 // shortenLabel returns text within maxLabelCharacters, and its width.
@@ -208,12 +210,7 @@ func (f *figure) addOriginPanel(timeline *Timeline) {
 		peakReads, peakBudget = max(peakReads, sample.OriginReads), max(peakBudget, sample.OriginBudget)
 	}
 	p := f.addPanel("Origin reads per second", "peak "+humanize.Comma(peakReads)+"; the dashed line is the budget")
-	top := float64(max(peakReads, peakBudget, 1))
-	step := findTickStep(top, 4)
-	top = math.Ceil(top/step) * step
-	for value := 0.0; value <= top; value += step {
-		p.Ticks = append(p.Ticks, tick{p.getY(value / top), humanize.Comma(int64(value))})
-	}
+	top := p.addCountTicks(float64(max(peakReads, peakBudget)))
 	addLine := func(name string, style stroke, getValue func(*Sample) int64) {
 		p.Lines = append(p.Lines, line{name, f.buildPath(p, timeline.Samples, func(sample *Sample) (float64, bool) {
 			return float64(getValue(sample)) / top, sample.OriginBudget > 0
@@ -221,6 +218,35 @@ func (f *figure) addOriginPanel(timeline *Timeline) {
 	}
 	addLine("budget", budgetStyle, func(sample *Sample) int64 { return sample.OriginBudget })
 	addLine("origin reads", originStyle, func(sample *Sample) int64 { return sample.OriginReads })
+}
+
+// addLoadPanel shows what the shares cannot: clients that move between regions.
+func (f *figure) addLoadPanel(timeline *Timeline) {
+	getRate := func(sample *Sample, region string) float64 {
+		return float64(sample.Regions[region].Total) / cmp.Or(sample.DurationSeconds, 1)
+	}
+	var peakRate float64
+	for index := range timeline.Samples {
+		for _, region := range timeline.Regions {
+			peakRate = max(peakRate, getRate(&timeline.Samples[index], region))
+		}
+	}
+	p := f.addPanel("Client reads per second", "")
+	top := p.addCountTicks(peakRate)
+	for index, region := range timeline.Regions {
+		path := f.buildPath(p, timeline.Samples, func(sample *Sample) (float64, bool) { return getRate(sample, region) / top, sample.Regions != nil })
+		p.Lines = append(p.Lines, line{region, path, f.Legend[index].Stroke})
+	}
+}
+
+// addCountTicks adds a linear scale that includes peak, and returns its top.
+func (p *panel) addCountTicks(peak float64) float64 {
+	step := findTickStep(peak, 4)
+	top := max(math.Ceil(peak/step), 1) * step
+	for value := 0.0; value <= top; value += step {
+		p.Ticks = append(p.Ticks, tick{p.getY(value / top), humanize.Comma(int64(value))})
+	}
+	return top
 }
 
 // layOutTimeAxis labels the end "now" if the timeline counts up to 0.

@@ -27,10 +27,21 @@ func TestLinesFollowTheSamples(t *testing.T) {
 		for index, label := range test.expectedTicks {
 			y[index] = p.Ticks[slices.IndexFunc(p.Ticks, func(t tick) bool { return t.Label == label })].Position
 		}
-		expected := fmt.Sprintf("M64 %gh0L342 %gM1176 %gh0", y[0], y[1], y[2])
+		expected := fmt.Sprintf("M80 %gh0L354 %gM1176 %gh0", y[0], y[1], y[2])
 		if actual := p.Lines[test.lineIndex]; actual.Path != expected {
 			t.Errorf("%s, %s: path is %s, expected %s", p.Title, actual.Name, actual.Path, expected)
 		}
+	}
+}
+
+func TestClientReadsAreARate(t *testing.T) {
+	p := layOutFigure(&Timeline{Regions: []string{"r0"}, Samples: []Sample{
+		{Seconds: 0, DurationSeconds: 2, Regions: map[string]ReadCounts{"r0": {Total: 800}}},
+		{Seconds: 1, Regions: map[string]ReadCounts{}},
+	}}).Panels[3]
+	top := p.Ticks[len(p.Ticks)-1]
+	if expected := fmt.Sprintf("M80 %gh0L1176 %g", top.Position, p.Ticks[0].Position); top.Label != "400" || p.Lines[0].Path != expected {
+		t.Fatalf("path is %s on a scale to %s, expected %s on a scale to 400", p.Lines[0].Path, top.Label, expected)
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package plot draws a fleet's history as SVG: fresh share, local share, and
-// origin reads against the budget. The live page and the report file both use it.
+// Package plot draws a fleet's history as SVG: fresh share, local share, origin
+// reads against the budget, and client reads. The live page and the report file both use it.
 package plot
 
 // Timeline is a fleet's history.
@@ -15,6 +15,8 @@ type Timeline struct {
 type Sample struct {
 	// Seconds is the time at which the sample is drawn.
 	Seconds float64 `json:"seconds"`
+	// DurationSeconds is the length of the interval. 0 stands for 1.
+	DurationSeconds float64 `json:"duration_seconds,omitempty"`
 	// Regions holds the client reads by region. A region without reads has a gap in its lines.
 	Regions map[string]ReadCounts `json:"regions"`
 	// OriginReads and OriginBudget are per second. A budget of 0 means that neither is known.

@@ -25,10 +25,12 @@ func TestTimelineCountsEachSecond(t *testing.T) {
 	addRead(time.Second, 0, history.SourceOrigin)
 	addRead(time.Second, time.Second, history.SourceLocal)
 	audits := checker.NewAuditCollector("")
-	audits.AddAudit(checker.Audit{Budget: 50, NowUnixMillis: 9000, ReadsPerMillisecond: [][2]int64{{7500, 3}, {8500, 4}}}, from.Add(2*time.Second), from.Add(2*time.Second))
+	audits.AddAudit(checker.Audit{
+		Budget: 50, BudgetChanges: [][2]int64{{0, 80}, {8500, 50}}, NowUnixMillis: 9000, ReadsPerMillisecond: [][2]int64{{7500, 3}, {8500, 4}},
+	}, from.Add(2*time.Second), from.Add(2*time.Second))
 
 	expected := []plot.Sample{
-		{Seconds: 0.5, Regions: map[string]plot.ReadCounts{"r0": {Total: 1, Fresh: 1, Local: 1}}, OriginReads: 3, OriginBudget: 50},
+		{Seconds: 0.5, Regions: map[string]plot.ReadCounts{"r0": {Total: 1, Fresh: 1, Local: 1}}, OriginReads: 3, OriginBudget: 80},
 		{Seconds: 1.5, Regions: map[string]plot.ReadCounts{"r0": {Total: 2, Fresh: 1}}, OriginReads: 4, OriginBudget: 50},
 	}
 	if samples := BuildTimeline(operations, audits, from, from.Add(2500*time.Millisecond), nil).Samples; !reflect.DeepEqual(samples, expected) {

@@ -22,14 +22,11 @@ func BuildTimeline(operations *history.History, audits *checker.AuditCollector, 
 
 // AddSamples adds the samples of BuildTimeline. scores cover from-to, and are parallel to timeline.Regions.
 func AddSamples(timeline *plot.Timeline, scores []history.Score, audits *checker.AuditCollector, from, to time.Time) {
-	var budget int64
-	for _, audit := range audits.GetAudits() {
-		budget = audit.Budget
-	}
+	collected := audits.GetAudits()
 	for start := from; !start.Add(time.Second).After(to); start = start.Add(time.Second) {
 		timeline.Samples = append(timeline.Samples, plot.Sample{
 			Seconds: start.Sub(from).Seconds() + 0.5, Regions: map[string]plot.ReadCounts{},
-			OriginReads: audits.CountReads(start, start.Add(time.Second)), OriginBudget: budget,
+			OriginReads: audits.CountReads(start, start.Add(time.Second)), OriginBudget: checker.FindBudget(collected, start.Add(time.Second)),
 		})
 	}
 	for index, region := range timeline.Regions {
