@@ -29,11 +29,12 @@ func (index lineIndex) findLine(setting string) int {
 }
 
 // findName returns the path of the setting on line that the decoder calls key.
+// Without a key, it returns the outermost setting on that line.
 func (index lineIndex) findName(line int, key []string) string {
 	name := strings.Join(key, ".")
 	var candidates []string
 	for setting, settingLine := range index {
-		if settingLine == line && len(key) > 0 && strings.HasSuffix("."+setting, "."+key[len(key)-1]) {
+		if settingLine == line && (len(key) == 0 || strings.HasSuffix("."+setting, "."+key[len(key)-1])) {
 			candidates = append(candidates, setting)
 		}
 	}

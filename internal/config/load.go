@@ -40,7 +40,8 @@ func Load(path string) (*Fleet, error) {
 		}
 		problems = []problem{{line: line, text: text}}
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		line := findFailingLine(content, err)
+		problems = []problem{{line: line, text: lines.findName(line, nil) + ": " + err.Error()}}
 	}
 	if len(problems) == 0 {
 		problems = fleet.findProblems(lines)
@@ -53,6 +54,19 @@ func Load(path string) (*Fleet, error) {
 		return nil, errors.Join(messages...)
 	}
 	return fleet, nil
+}
+
+// findFailingLine locates an error that the decoder reports without a position,
+// such as that of a duration without quotes and a unit.
+func findFailingLine(content []byte, cause error) (lineCount int) {
+	size := 0
+	for line := range bytes.Lines(content) {
+		lineCount, size = lineCount+1, size+len(line)
+		if err := toml.Unmarshal(content[:size], new(Fleet)); err != nil && err.Error() == cause.Error() {
+			break
+		}
+	}
+	return lineCount
 }
 
 // Save writes the fleet to path, after the comment header, and returns the result of Load.

@@ -37,6 +37,20 @@ func newPortAllocator(basePort int, directory string) *portAllocator {
 	return &portAllocator{basePort: basePort, nextPort: basePort, nextBlock: int(xxh3.HashString(directory) % blockCount)}
 }
 
+// ReservePorts returns count free loopback ports that no other fleet takes until release is called.
+func ReservePorts(count int, directory string) (ports []int, release func(), err error) {
+	allocator := newPortAllocator(0, directory)
+	for range count {
+		address, err := allocator.allocateAddress()
+		if err != nil {
+			allocator.releaseBlocks()
+			return nil, nil, err
+		}
+		ports = append(ports, getPort(address))
+	}
+	return ports, allocator.releaseBlocks, nil
+}
+
 // allocateAddress returns a host:port on which nothing listens.
 func (a *portAllocator) allocateAddress() (string, error) {
 	for {

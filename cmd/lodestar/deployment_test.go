@@ -1,0 +1,268 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
+)
+
+const deploymentTemplate = `regions = ["us", "eu", "ap"]
+partitions = 8
+profiling = true
+[origin]
+server = { region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }
+simulated.items = 100
+[log]
+replicas = [
+  { region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d },
+  { region = "eu", host = "127.0.0.1", http_port = %d, rpc_port = %d },
+  { region = "ap", host = "127.0.0.1", http_port = %d, rpc_port = %d },
+]
+[admission]
+servers = [{ region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }]
+[cache]
+initial_nodes = 1
+[families]
+reviews = { max_stale = "1h", weight = 2 }
+banner = { max_stale = "1ms" }
+`
+
+// machine is one process with its own copy of the config file and of its role's secrets.
+type machine struct {
+	config.Process
+	respAddr, directory string
+	arguments           []string
+	child               *child
+}
+
+// deployment is a secured fleet that was set up as docs/deployment.md says.
+type deployment struct {
+	t         *testing.T
+	directory string
+	fleet     *config.Fleet
+	machines  []*machine
+	// issuedSecrets holds every token that the fleet has had.
+	issuedSecrets []string
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func copyFile(t *testing.T, source, destination string) {
+	t.Helper()
+	content, err := os.ReadFile(source)
+	requireSuccess(t, err)
+	requireSuccess(t, os.MkdirAll(filepath.Dir(destination), 0o700))
+	requireSuccess(t, os.WriteFile(destination, content, 0o600))
+}
+
+// newDeployment runs init, and prepares the machines without starting them.
+func newDeployment(t *testing.T) *deployment {
+	t.Helper()
+	const serverPortCount, nodePortCount = 10, 3
+	d := &deployment{t: t, directory: t.TempDir()}
+	ports, release, err := localcluster.ReservePorts(serverPortCount+3*nodePortCount, d.directory)
+	requireSuccess(t, err)
+	t.Cleanup(release)
+	var serverPorts []any
+	for _, port := range ports[:serverPortCount] {
+		serverPorts = append(serverPorts, port)
+	}
+	path := filepath.Join(d.directory, config.FileName)
+	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, deploymentTemplate, serverPorts...), 0o600))
+	d.run("init")
+	d.fleet, err = config.Load(path)
+	requireSuccess(t, err)
+
+	for _, server := range d.fleet.ListServers() {
+		m := &machine{Process: server, arguments: []string{"--name", server.Name}}
+		if server.Role == pki.RoleOrigin {
+			m.arguments = nil
+		}
+		d.machines = append(d.machines, m)
+	}
+	for index, region := range d.fleet.Regions {
+		own, name := ports[serverPortCount+index*nodePortCount:], "node-"+region
+		d.machines = append(d.machines, &machine{
+			Process: config.Process{
+				Name: name, Role: pki.RoleCache, HTTPAddr: config.JoinHostPort("127.0.0.1", own[1]), RPCAddr: config.JoinHostPort("127.0.0.1", own[2]),
+			},
+			respAddr: config.JoinHostPort("127.0.0.1", own[0]),
+			arguments: []string{
+				"--name", name, "--region", region, "--host", "127.0.0.1",
+				"--resp-port", strconv.Itoa(own[0]), "--http-port", strconv.Itoa(own[1]), "--rpc-port", strconv.Itoa(own[2]),
+			},
+		})
+	}
+	for _, m := range d.machines {
+		m.directory = t.TempDir()
+		m.arguments = append([]string{string(m.Role), "--dir", m.directory}, m.arguments...)
+		copyFile(t, path, filepath.Join(m.directory, config.FileName))
+		if m.Role == pki.RoleOrigin || m.Role == pki.RoleLog {
+			requireSuccess(t, os.Mkdir(filepath.Join(m.directory, "data"), 0o700))
+			requireSuccess(t, os.Rename(filepath.Join(d.fleet.GetDataRoot(), m.Name), filepath.Join(m.directory, "data", m.Name)))
+		}
+	}
+	d.distributeSecrets()
+	return d
+}
+
+func (d *deployment) run(arguments ...string) string {
+	d.t.Helper()
+	return runLodestar(d.t, append(arguments, "--dir", d.directory)...)
+}
+
+func (d *deployment) addCredential(user, access string) string {
+	token := d.run("credentials", "add", user, "--access", access)
+	d.issuedSecrets = append(d.issuedSecrets, token)
+	return token
+}
+
+// distributeSecrets overwrites the files in place, as scp does.
+func (d *deployment) distributeSecrets() {
+	for _, m := range d.machines {
+		paths, err := filepath.Glob(filepath.Join(d.fleet.GetSecrets().GetRolePath(m.Role), "*"))
+		requireSuccess(d.t, err)
+		for _, path := range paths {
+			copyFile(d.t, path, filepath.Join(m.directory, "secrets", string(m.Role), filepath.Base(path)))
+		}
+	}
+}
+
+func (d *deployment) startMachines(machines ...*machine) {
+	d.t.Helper()
+	for _, m := range machines {
+		m.child = startLodestar(d.t, m.arguments...)
+	}
+	for _, m := range machines {
+		waitUntil(d.t, m.Name+" is ready", func() bool {
+			if m.child.hasExited() {
+				d.t.Fatalf("%s exited:\n%s", m.Name, &m.child.stderr)
+			}
+			status, _ := d.sendRequest(m, "GET /readyz", "")
+			return status == http.StatusOK
+		})
+	}
+}
+
+func (d *deployment) listMachines(role pki.Role) (machines []*machine) {
+	for _, m := range d.machines {
+		if m.Role == role {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+func (d *deployment) loadTrust() *x509.CertPool {
+	trust, err := pki.LoadTrust(d.fleet.GetSecrets().GetTrustPath())
+	requireSuccess(d.t, err)
+	return trust
+}
+
+// sendRequest sends "METHOD PATH" over HTTPS on a new connection. It returns status 0 if there is no reply.
+func (d *deployment) sendRequest(m *machine, methodAndPath, token string) (status int, content string) {
+	method, path, _ := strings.Cut(methodAndPath, " ")
+	request, err := http.NewRequestWithContext(d.t.Context(), method, "https://"+m.HTTPAddr+path, http.NoBody)
+	requireSuccess(d.t, err)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: d.loadTrust()}, DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport, Timeout: time.Minute}).Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(body)
+}
+
+func (d *deployment) waitForStatus(m *machine, methodAndPath, token string, expectedStatus int) {
+	d.t.Helper()
+	waitUntil(d.t, fmt.Sprintf("%s at %s returns %d", methodAndPath, m.Name, expectedStatus), func() bool {
+		status, _ := d.sendRequest(m, methodAndPath, token)
+		return status == expectedStatus
+	})
+}
+
+func TestEachFamilyHasItsOwnMaxStale(t *testing.T) {
+	acquireFleetSlot(t)
+	d := newDeployment(t)
+	token := d.addCredential("app", "write")
+	d.distributeSecrets()
+	d.startMachines(d.machines...)
+	node := d.listMachines(pki.RoleCache)[0]
+	waitUntil(t, "the node owns its partitions", func() bool {
+		_, metrics := d.sendRequest(node, "GET /metrics", token)
+		return strings.Contains(metrics, `lodestar_partitions{state="warm"} 8`)
+	})
+	for _, key := range []string{"reviews:1", "banner:1", "catalog:1"} {
+		d.waitForStatus(node, "PUT /v1/keys/"+key, token, http.StatusOK)
+		d.waitForStatus(node, "GET /v1/keys/"+key+"?strict=true", token, http.StatusOK)
+	}
+	for _, m := range d.machines {
+		if m != node {
+			requireSuccess(t, m.child.command.Process.Kill())
+		}
+	}
+	for _, key := range []string{"reviews:1", "banner:1?allow_stale=true", "catalog:1?allow_stale=true"} {
+		d.waitForStatus(node, "GET /v1/keys/"+key, token, http.StatusServiceUnavailable)
+	}
+	d.waitForStatus(node, "GET /v1/keys/reviews:1?allow_stale=true", token, http.StatusOK)
+}
+
+func TestRolesRefuseToStartUnsafely(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	origin, node := d.machines[0], d.listMachines(pki.RoleCache)[0]
+	expectRefusal := func(m *machine, expectedError string, flags ...string) {
+		t.Helper()
+		startLodestar(t, append(m.arguments[:len(m.arguments):len(m.arguments)], flags...)...).expectExit(expectedError)
+	}
+	startLodestar(t, "init", "--dir", d.directory).expectExit("already initialized")
+	startLodestar(t, "init", "--dir", node.directory).expectExit("already initialized")
+	expectRefusal(origin, "no origin database", "--data-dir", t.TempDir())
+	expectRefusal(d.machines[1], "expected one of log-0, log-1, log-2", "--name", "log-3")
+	expectRefusal(node, `--region is "mars"`, "--region", "mars")
+	expectRefusal(node, `--host is "0.0.0.0"`, "--host", "0.0.0.0")
+	expectRefusal(node, `--name is "origin"`, "--name", "origin")
+
+	path := filepath.Join(node.directory, config.FileName)
+	content, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	requireSuccess(t, os.WriteFile(path, append(content, "[clients]\nrequire_credentials = false\n"...), 0o600))
+	expectRefusal(node, "expected a loopback address", "--listen-host", "0.0.0.0")
+
+	ownSecrets := filepath.Join(node.directory, "secrets", "cache")
+	requireSuccess(t, os.WriteFile(filepath.Join(ownSecrets, "credentials.json"), []byte(`{"format_version": 1}`), 0o600))
+	expectRefusal(node, "has no credential")
+	d.distributeSecrets()
+	copyFile(t, filepath.Join(d.fleet.GetSecrets().GetRolePath(pki.RoleLog), "role.pem"), filepath.Join(ownSecrets, "role.pem"))
+	expectRefusal(node, "valid for log.role")
+	requireSuccess(t, os.RemoveAll(ownSecrets))
+	expectRefusal(node, "on which lodestar init ran")
+}
+
+func TestVersionNamesTheBuild(t *testing.T) {
+	t.Parallel()
+	if line := runLodestar(t, "version"); len(strings.Fields(line)) != 4 || line != runLodestar(t, "--version") {
+		t.Fatalf("version = %q, expected a name, a version, a toolchain and a platform, as from --version", line)
+	}
+}
