@@ -65,8 +65,12 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 		for _, nodeCount := range []int{1, regionNodeCount} {
 			if err := env.RunScoped(func() error {
 				after := keyspace.Offset{LogID: written.last.LogID, Index: written.last.Index - keyspace.Index(written.acknowledgedCount)}
-				replicaMeter, nodes := startMeter(replica), startSubscribers(env, fleet, replica, nodeCount, after)
-				err := nodes.waitUntilThrough(ctx, written.last.Index, written.acknowledgedCount)
+				replicaMeter := startMeter(replica)
+				nodes, err := startSubscribers(env, fleet, replica, nodeCount, after)
+				if err != nil {
+					return err
+				}
+				err = nodes.waitUntilThrough(ctx, written.last.Index, written.acknowledgedCount)
 				nodes.loop.Do(func() {
 					results.Add(fmt.Sprintf("%d of %d nodes", nodeCount, regionNodeCount), append(describeReplay(replicaMeter()),
 						harness.Figure{Name: "Slowest head reply, ms", Value: getMilliseconds(nodes.maxHeadLatency)})...)

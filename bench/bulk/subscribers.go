@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
@@ -31,9 +32,12 @@ type subscribers struct {
 
 // startSubscribers subscribes the first nodeCount nodes of a region from after. They
 // stop when the scope of env ends.
-func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.Server, nodeCount int, after keyspace.Offset) *subscribers {
-	s := &subscribers{loop: newNodeLoop(fleet), throughs: make([]keyspace.Index, nodeCount)}
-	env.AddCleanup(func() error { s.loop.Close(); return nil })
+func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.Server, nodeCount int, after keyspace.Offset) (*subscribers, error) {
+	loop, err := startNodeLoop(env, fleet, pki.RoleLog)
+	if err != nil {
+		return nil, err
+	}
+	s := &subscribers{loop: loop, throughs: make([]keyspace.Index, nodeCount)}
 	s.loop.Do(func() {
 		for node := range nodeCount {
 			s.throughs[node] = after.Index
@@ -55,7 +59,7 @@ func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.S
 			})
 		}
 	})
-	return s
+	return s, nil
 }
 
 func (s *subscribers) handleMessage(node int, message wire.Message) (err error) {

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/verify/workload"
 	"example.com/lodestar/internal/wire"
@@ -31,32 +29,10 @@ const (
 	// The last acknowledged value of one in sampleDivisor keys is kept for a read-back.
 	sampleDivisor  = 256
 	valuePoolBytes = 1 << 20
-	replyTimeout   = 30 * time.Second
 
 	latencyResolution  = 100 * time.Microsecond
 	latencyBucketCount = int(replyTimeout / latencyResolution)
 )
-
-// newNodeLoop returns an event loop that connects as a cache node in the origin's region.
-func newNodeLoop(*harness.Fleet) *rpc.Loop {
-	return rpc.NewLoop(func(ctx context.Context, _, hostPort string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
-	}, slog.New(slog.DiscardHandler))
-}
-
-func getRPCAddress(server *harness.Server) rpc.Address {
-	return rpc.Address{Region: server.Region, HostPort: server.RPCAddr}
-}
-
-// waitInLoop waits until check, which runs in a turn of loop, returns nil.
-func waitInLoop(ctx context.Context, loop *rpc.Loop, check func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
-	defer cancel()
-	return localcluster.Poll(ctx, func() (err error) {
-		loop.Do(func() { err = check() })
-		return err
-	}, func() error { return nil })
-}
 
 // writeResult describes the writes of one run. Latency counts from the scheduled send time.
 type writeResult struct {
@@ -103,12 +79,15 @@ type writeWorker struct {
 func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
 	load, drawKey := new(writeLoad), workload.NewZipfSampler(countKeys(base), zipfExponent, rand.Uint64())
 	for range writeWorkerCount {
+		loop, err := startNodeLoop(env, fleet, pki.RoleOrigin)
+		if err != nil {
+			return nil, err
+		}
 		w := &writeWorker{
-			loop: newNodeLoop(fleet), base: base, drawKey: drawKey, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+			loop: loop, base: base, drawKey: drawKey, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 			values: make([]byte, valuePoolBytes+keyspace.MaxValueBytes), pendingSamples: map[uint64]keyspace.Entry{}, samples: map[string]keyspace.Entry{},
 		}
 		_, _ = rand.NewChaCha8([32]byte{}).Read(w.values) // never fails
-		env.AddCleanup(func() error { w.loop.Close(); return nil })
 		w.loop.Do(func() {
 			for range max(connectionCount/writeWorkerCount, 1) {
 				w.links = append(w.links, rpc.NewLink(w.loop, getRPCAddress(fleet.GetServer("origin")), rpc.LinkCallbacks{OnMessage: w.handleReply}))

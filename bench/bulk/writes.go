@@ -58,7 +58,10 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 	for _, rate := range writesFlags.Rates {
 		contenders = append(contenders, harness.Contender{Name: fmt.Sprint(rate), Measure: func(ctx context.Context) (figures []harness.Figure, err error) {
 			err = env.RunScoped(func() error {
-				region := startSubscribers(env, fleet, leader, regionNodeCount, result.last)
+				region, err := startSubscribers(env, fleet, leader, regionNodeCount, result.last)
+				if err != nil {
+					return err
+				}
 				originMeter, leaderMeter := startMeter(origin), startMeter(leader)
 				if result, err = load.sendWrites(ctx, rate, writesFlags.Duration); err != nil {
 					return err
