@@ -65,7 +65,7 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 			kind, version, value = keyspace.KindAbsent, 0, nil
 		}
 		if kind == keyspace.KindValue || kind == keyspace.KindAbsent {
-			results[index] = service.Result{Status: service.StatusOK, Exists: kind == keyspace.KindValue, Version: version, Value: value}
+			results[index] = service.Result{Status: service.StatusOK, Exists: kind == keyspace.KindValue, KeyHash: uint32(lookup.Hash), Version: version, Value: value}
 			hitCount++
 		} else {
 			results[index] = service.Result{}

@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 )
@@ -44,26 +45,48 @@ func (c PartitionCount) GetSlotRange(partition Partition) (first, last Slot) {
 // GetSlot returns the slot of key. If key contains a non-empty {hash tag},
 // only the first tag is hashed.
 func GetSlot(key []byte) Slot {
-	if start := bytes.IndexByte(key, '{'); start >= 0 {
-		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
-			key = key[start+1 : start+1+length]
+	start, end := 0, len(key)
+	if tagStart := bytes.IndexByte(key, '{') + 1; tagStart > 0 {
+		if length := bytes.IndexByte(key[tagStart:], '}'); length > 0 {
+			start, end = tagStart, tagStart+length
 		}
 	}
-	var checksum uint16
-	for _, octet := range key {
-		checksum = checksum<<8 ^ crc16Table[byte(checksum>>8)^octet]
-	}
-	return Slot(checksum % SlotCount)
+	return Slot(computeCRC16(key, start, end) % SlotCount)
 }
 
-// crc16Table is the table of CRC-16/XMODEM (polynomial 0x1021).
-var crc16Table = func() (table [256]uint16) {
-	for index := range table {
-		remainder := uint16(index) << 8
-		for range 8 {
-			remainder = remainder<<1 ^ 0x1021*(remainder>>15)
+// computeCRC16 returns the CRC-16/XMODEM of text[start:end], eight bytes at a time.
+func computeCRC16(text []byte, start, end int) uint16 {
+	// Leading zeros do not change this CRC, so the first block is padded with them.
+	headEnd := start + (end-start)%8
+	var block uint64
+	if headEnd >= 8 {
+		block = binary.BigEndian.Uint64(text[headEnd-8:]) & (1<<(8*(headEnd-start)&63) - 1)
+	} else {
+		for _, octet := range text[start:headEnd] {
+			block = block<<8 | uint64(octet)
 		}
-		table[index] = remainder
 	}
-	return table
+	for offset := headEnd; ; offset += 8 {
+		t := &crc16Tables
+		checksum := t[0][byte(block)] ^ t[1][byte(block>>8)] ^ t[2][byte(block>>16)] ^ t[3][byte(block>>24)] ^
+			t[4][byte(block>>32)] ^ t[5][byte(block>>40)] ^ t[6][byte(block>>48)] ^ t[7][byte(block>>56)]
+		if offset == end {
+			return checksum
+		}
+		block = binary.BigEndian.Uint64(text[offset:]) ^ uint64(checksum)<<48
+	}
+}
+
+// crc16Tables[n][b] is the CRC (polynomial 0x1021) of byte b followed by n zero bytes.
+var crc16Tables = func() (tables [8][256]uint16) {
+	for octet := range 256 {
+		remainder := uint16(octet) << 8
+		for zeroCount := range tables {
+			for range 8 {
+				remainder = remainder<<1 ^ 0x1021*(remainder>>15)
+			}
+			tables[zeroCount][octet] = remainder
+		}
+	}
+	return tables
 }()

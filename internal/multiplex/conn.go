@@ -8,13 +8,14 @@
 package multiplex
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/lodestar/internal/rawsocket"
 )
 
 // ErrWouldBlock is the result of a non-blocking Read without input. It is a
@@ -35,7 +36,7 @@ const (
 // Conn is a TCP connection. Close and Interrupt are safe for concurrent use. Read
 // and Write are as those of net.TCPConn unless SetNonblocking is in effect.
 type Conn struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	// Context is for the loop's handler.
 	Context any
 
@@ -58,7 +59,7 @@ type Conn struct {
 }
 
 // NewConn takes over tcp.
-func NewConn(tcp *net.TCPConn) *Conn { return &Conn{TCPConn: tcp} }
+func NewConn(tcp *net.TCPConn) *Conn { return &Conn{Conn: rawsocket.NewConn(tcp)} }
 
 func (c *Conn) getConn() *Conn { return c }
 
@@ -85,7 +86,7 @@ func (c *Conn) GetUnsentBytes() int { return len(c.unsent) }
 
 func (c *Conn) Read(destination []byte) (int, error) {
 	if !c.isNonblocking || len(destination) == 0 {
-		return c.TCPConn.Read(destination)
+		return c.Conn.Read(destination)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -95,18 +96,18 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	case !c.isReadable:
 		return 0, ErrWouldBlock
 	}
-	size, err := readSocket(c.descriptor, destination)
+	size, errno := rawsocket.Read(c.descriptor, destination)
 	switch {
-	case err == nil && size == 0:
+	case errno == 0 && size == 0:
 		return 0, io.EOF
-	case err == nil:
+	case errno == 0:
 		c.isReadable = size == len(destination) || c.hasHungUp
 		return size, nil
-	case errors.Is(err, unix.EAGAIN):
+	case errno == unix.EAGAIN:
 		c.isReadable, c.hasHungUp = false, false
 		return 0, ErrWouldBlock
 	default:
-		return 0, os.NewSyscallError("read", err)
+		return 0, os.NewSyscallError("read", errno)
 	}
 }
 
@@ -116,11 +117,11 @@ func (c *Conn) Write(data []byte) (int, error) {
 	}
 	if unsent := c.unsent; unsent != nil {
 		c.unsent = nil
-		if _, err := c.TCPConn.Write(unsent); err != nil || len(data) == 0 {
+		if _, err := c.Conn.Write(unsent); err != nil || len(data) == 0 {
 			return 0, err
 		}
 	}
-	return c.TCPConn.Write(data)
+	return c.Conn.Write(data)
 }
 
 func (c *Conn) writeWithoutBlocking(data []byte) (int, error) {
@@ -131,11 +132,11 @@ func (c *Conn) writeWithoutBlocking(data []byte) (int, error) {
 	}
 	sentBytes := 0
 	if c.unsent == nil {
-		size, err := writeSocket(c.descriptor, data)
-		if err != nil && !errors.Is(err, unix.EAGAIN) {
-			return 0, os.NewSyscallError("write", err)
+		size, errno := rawsocket.Write(c.descriptor, data)
+		if errno != 0 && errno != unix.EAGAIN {
+			return 0, os.NewSyscallError("write", errno)
 		}
-		sentBytes = max(size, 0)
+		sentBytes = size
 	}
 	c.unsent = append(c.unsent, data[sentBytes:]...)
 	return len(data), nil
@@ -148,7 +149,7 @@ func (c *Conn) Close() error {
 	c.leaveLocked()
 	c.mutex.Unlock()
 	c.Interrupt()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }
 
 // Leave undoes Join, if that succeeded. Only the connection's goroutine calls it.
@@ -211,8 +212,3 @@ func (c *Conn) markReadable(hasHungUp bool) bool {
 	c.owner = ownedByLoop
 	return true
 }
-
-func readSocket(descriptor int, destination []byte) (int, error) {
-	return unix.Read(descriptor, destination)
-}
-func writeSocket(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }

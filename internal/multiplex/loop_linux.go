@@ -52,7 +52,7 @@ func (l *Loop) Run(handle func(ready []*Conn)) {
 	// One Read spans all waits, because each Read starts by discarding earlier notifications.
 	_ = raw.Read(func(uintptr) bool {
 		for {
-			count, err := pollEvents(l.descriptor, events)
+			count, err := unix.EpollWait(l.descriptor, events, 0)
 			if errors.Is(err, unix.EINTR) {
 				continue
 			} else if err != nil {
@@ -68,10 +68,6 @@ func (l *Loop) Run(handle func(ready []*Conn)) {
 			runtime.Gosched()
 		}
 	})
-}
-
-func pollEvents(descriptor int, events []unix.EpollEvent) (int, error) {
-	return unix.EpollWait(descriptor, events, 0)
 }
 
 // acquireConns returns, in conns, the connections of events that were parked. An event

@@ -111,7 +111,7 @@ func (l *localLookup) reconcileDuplicates(keys [][]byte) {
 		if l.results[index].Status != service.StatusOK {
 			continue
 		}
-		bucket := int(keyspace.HashKey(key)) & mask
+		bucket := int(l.results[index].KeyHash) & mask
 		for positions[bucket] != 0 && !bytes.Equal(keys[positions[bucket]-1], key) {
 			bucket = (bucket + 1) & mask
 		}

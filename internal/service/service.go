@@ -127,6 +127,8 @@ type Result struct {
 	// Exists is true if a read found a value, or if a delete removed one.
 	Exists  bool
 	IsStale bool
+	// KeyHash is set by ReadLocal. Equal keys have equal hashes.
+	KeyHash uint32
 	Version keyspace.Version
 	Value   []byte
 

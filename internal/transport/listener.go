@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/rawsocket"
+	"example.com/lodestar/internal/multiplex"
 	"example.com/lodestar/internal/service"
 )
 
@@ -94,7 +94,7 @@ func (l *Listener) acceptSockets() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		s := &socket{Conn: rawsocket.NewConn(tcp), listener: l}
+		s := &socket{Conn: multiplex.NewConn(tcp), listener: l}
 		switch err := l.admitSocket(s); {
 		case err != nil:
 			l.dropSocket(s, DropLimit, err)

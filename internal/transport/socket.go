@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"example.com/lodestar/internal/rawsocket"
+	"example.com/lodestar/internal/multiplex"
 )
 
 // tlsStateBytes is what crypto/tls holds for a connection, apart from its input buffer.
@@ -14,7 +14,7 @@ var errBudgetExhausted = errors.New("buffer memory of client connections is exha
 
 // socket is an accepted connection that its listener tracks.
 type socket struct {
-	*rawsocket.Conn
+	*multiplex.Conn
 	listener *Listener
 	// silentCheckCount counts the idle checks since the last read.
 	silentCheckCount atomic.Int32

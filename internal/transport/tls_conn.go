@@ -25,6 +25,9 @@ type recordStream struct {
 	handshake *handshake
 }
 
+// NetConn lets multiplex.FindConn reach the socket.
+func (s *recordStream) NetConn() net.Conn { return s.Conn }
+
 func (s *recordStream) Read(destination []byte) (int, error) {
 	if s.handshake == nil {
 		return s.Conn.Read(destination)
