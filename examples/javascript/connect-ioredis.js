@@ -23,5 +23,10 @@ export function createIoredis(settings) {
   if (!settings.isCluster) {
     return new Redis({ ...seeds[0], ...redisOptions });
   }
-  return new Cluster(seeds, { redisOptions, retryDelayOnFailover: 0, slotsRefreshInterval: 2000 });
+  return new Cluster(seeds, {
+    redisOptions,
+    retryDelayOnFailover: 0,
+    slotsRefreshInterval: 2000,
+    commandTimeoutIncludesOfflineQueue: true,
+  });
 }

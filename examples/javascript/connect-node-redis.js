@@ -33,7 +33,7 @@ export class NodeRedis {
     try {
       return await Promise.race([current.connected.then(() => operation(current.client)), timeout]);
     } catch (error) {
-      if (this.#current === current && !(error instanceof ErrorReply && current.client.isReady)) {
+      if (this.#current === current && !(error instanceof ErrorReply)) {
         this.close();
       }
       throw error;
@@ -62,9 +62,13 @@ export class NodeRedis {
     const client = isCluster
       ? createCluster({ RESP, rootNodes, minimizeConnections: true, defaults: { username, password, socket } })
       : createClient({ RESP, username, password, socket: { ...seeds[0], ...socket } });
-    // The failed operations report each error.
-    client.on("error", () => {});
-    return { client, connected: client.connect() };
+    // A cluster client reports why it cannot connect, such as a wrong password, only as an event.
+    let lastError = "";
+    client.on("error", (error) => (lastError = String(error)));
+    const connected = client.connect().catch((cause) => {
+      throw new Error(`cannot connect: ${lastError || cause}`, { cause });
+    });
+    return { client, connected };
   }
 }
 

@@ -5,6 +5,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 func TestCommands(t *testing.T) {
@@ -25,6 +27,9 @@ func checkCommands(t *testing.T, v variant, client driver) {
 	client.expectReply(t, nil, "get", makeKey(0))
 	client.expectReply(t, "OK", "set", makeKey(0), value)
 	client.expectReply(t, value, "get", makeKey(0))
+	largestValue := strings.Repeat("v", keyspace.MaxValueBytes)
+	client.expectReply(t, "OK", "set", makeKey(0), largestValue)
+	client.expectReply(t, largestValue, "get", makeKey(0))
 	client.callUntilAnswered(t, "del", makeKey(0))
 	client.expectReply(t, nil, "get", makeKey(0))
 

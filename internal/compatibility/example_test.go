@@ -14,9 +14,9 @@ var exampleOutput = regexp.MustCompile(`^price 19\.99 is fresh at version \d+\n$
 
 func TestExamples(t *testing.T) {
 	runOnEachFleet(t, func(t *testing.T, f *fleet) {
-		environment := append(os.Environ(), "LODESTAR_ADDRESSES="+strings.Join(f.writer.Addresses, ","), "LODESTAR_URL=http://"+f.nodes[0].HTTPAddr)
+		environment := append(os.Environ(), "LODESTAR_ADDRESSES="+strings.Join(f.writer.Addresses, ","), "LODESTAR_URL="+f.getURL())
 		if f.writer.CAFile != "" {
-			environment = append(environment, "LODESTAR_URL=https://"+f.nodes[0].HTTPAddr, "LODESTAR_CA_FILE="+f.writer.CAFile,
+			environment = append(environment, "LODESTAR_CA_FILE="+f.writer.CAFile,
 				"NODE_EXTRA_CA_CERTS="+f.writer.CAFile, "LODESTAR_USERNAME="+f.writer.Username, "LODESTAR_PASSWORD="+f.writer.Password)
 		}
 		for pattern, getArgv := range map[string]func(*testing.T) []string{

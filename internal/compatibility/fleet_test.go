@@ -7,8 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/localcluster"
 )
+
+const readerPassword, writerPassword = "password-of-the-reader", "password-of-the-writer"
 
 // executable is a build of cmd/lodestar.
 var executable string
@@ -37,6 +40,7 @@ type fleet struct {
 func startFleet(t *testing.T, isSecured bool) *fleet {
 	config := localcluster.NewConfig()
 	config.Regions, config.NodesPerRegion, config.Items, config.BasePort = 1, 3, 100, 0
+	config.SecureClients = isSecured
 	started, err := localcluster.Start(t.Context(), localcluster.Options{Config: config, Directory: t.TempDir(), Executable: executable})
 	requireNoError(t, err)
 	t.Cleanup(func() {
@@ -45,13 +49,34 @@ func startFleet(t *testing.T, isSecured bool) *fleet {
 	})
 	f := &fleet{Fleet: started, nodes: started.GetProcesses(localcluster.RoleCache)}
 	f.writer.Addresses = []string{f.nodes[0].RESPAddr, f.nodes[1].RESPAddr}
+	if !isSecured {
+		return f
+	}
+	secrets := started.GetSettings().GetSecrets()
+	requireNoError(t, secrets.AddCredential(auth.NewCredential("reader", auth.AccessRead, readerPassword)))
+	requireNoError(t, secrets.AddCredential(auth.NewCredential("writer", auth.AccessWrite, writerPassword)))
+	f.writer.Username, f.writer.Password, f.writer.CAFile = "writer", writerPassword, secrets.GetTrustPath()
+	// Each node loads the new credentials by itself.
+	for _, node := range f.nodes {
+		target := f.writer
+		target.Addresses = []string{node.RESPAddr}
+		startGoRedis(t, variant{Protocol: 3, Profile: profileDocumented}, target).expectReply(t, "PONG", "raw", "PING")
+	}
 	return f
+}
+
+// getURL returns the HTTP address of the first node.
+func (f *fleet) getURL() string {
+	if f.writer.CAFile != "" {
+		return "https://" + f.nodes[0].HTTPAddr
+	}
+	return "http://" + f.nodes[0].HTTPAddr
 }
 
 // runOnEachFleet runs test on a fleet without credentials, and on one with TLS and passwords.
 func runOnEachFleet(t *testing.T, test func(t *testing.T, f *fleet)) {
 	t.Parallel()
-	for _, name := range []string{"open"} {
+	for _, name := range []string{"open", "secured"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, startFleet(t, name == "secured"))

@@ -47,7 +47,7 @@ func init() {
 		"ls.mget": {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true},
 		"set":     {minArguments: 2, maxArguments: unlimited, format: formatOK, operation: service.OperationSet},
 		"del":     {minArguments: 1, maxArguments: unlimited, format: formatCount, operation: service.OperationDelete, isMultiKey: true},
-		"ls.set":  {minArguments: 2, maxArguments: 2, format: formatVersion, operation: service.OperationSet},
+		"ls.set":  {minArguments: 2, maxArguments: unlimited, format: formatVersion, operation: service.OperationSet},
 		"ls.del":  {minArguments: 1, maxArguments: 1, format: formatVersion, operation: service.OperationDelete},
 
 		"multi":     {handle: (*connection).handleMulti},

@@ -39,7 +39,7 @@ var commandScripts = map[string][]string{
 	},
 	"unsupported": {
 		"SET k v EX 10", "-ERR SET option 'EX' is not supported: keys do not expire...", "SET k v nx", "-ERR SET option 'nx' ...",
-		"LS.SET k v EX 1", "-ERR wrong number ...", "GET k", "nil", "GET", "-ERR wrong number of arguments for 'get' command",
+		"LS.SET k v EX 1", "-ERR SET option 'EX' ...", "GET k", "nil", "GET", "-ERR wrong number of arguments for 'get' command",
 		"FLUSHALL", "-ERR unknown command 'FLUSHALL'...", "A\r\n+OK", `-ERR unknown command 'A\x0d\x0a+OK'...`, "", "-ERR unknown command ''...",
 		"setex k 10 v", "-ERR unknown command 'setex': keys do not expire...", "MSET k v", "-ERR unknown command 'MSET': ...one SET per key...",
 		"HGETALL k", "-ERR unknown command 'HGETALL': values are strings only...", "NOPE", "-ERR unknown command 'NOPE': COMMAND LIST ...",
