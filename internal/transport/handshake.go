@@ -10,17 +10,31 @@ import (
 	"time"
 )
 
-// closeNotifyTimeout bounds the write of the alert that ends a TLS connection.
-const closeNotifyTimeout = 50 * time.Millisecond
+const (
+	// closeNotifyTimeout bounds the write of the alert that ends a TLS connection.
+	closeNotifyTimeout = 50 * time.Millisecond
+	// A slot pauses for handshakePause after each handshakeQuantum of computation.
+	// Go polls the network promptly only when no goroutine is runnable, so without
+	// the pause, requests wait behind a whole burst of handshakes.
+	handshakeQuantum = 3 * time.Millisecond
+	handshakePause   = time.Millisecond
+)
 
 // Handshaker performs TLS handshakes. Any number may wait for the network, but
 // they compute on at most half of the threads, one step at a time. The rest wait
-// outside the run queue, so a burst of them does not delay requests.
-type Handshaker struct{ slots chan struct{} }
+// outside the run queue.
+type Handshaker struct {
+	// slots holds each free slot, as the time that it has computed since its last pause.
+	slots chan time.Duration
+}
 
 // NewHandshaker returns a handshaker for the present GOMAXPROCS.
 func NewHandshaker() *Handshaker {
-	return &Handshaker{slots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+	h := &Handshaker{slots: make(chan time.Duration, max(runtime.GOMAXPROCS(0)/2, 1))}
+	for range cap(h.slots) {
+		h.slots <- 0
+	}
+	return h
 }
 
 // SecureClient performs the client's handshake on stream. It closes stream on failure.
@@ -37,7 +51,10 @@ func (h *Handshaker) performHandshake(
 ) (*TLSConn, error) {
 	records := &recordStream{Conn: stream, handshake: &handshake{ctx: ctx, slots: h.slots}}
 	conn := &TLSConn{Conn: newConn(records, config), records: records}
-	err := conn.HandshakeContext(ctx)
+	err := records.handshake.acquireSlot()
+	if err == nil {
+		err = conn.HandshakeContext(ctx)
+	}
 	records.handshake.releaseSlot()
 	records.handshake = nil
 	if err != nil {
@@ -48,15 +65,17 @@ func (h *Handshaker) performHandshake(
 
 type handshake struct {
 	ctx     context.Context
-	slots   chan struct{}
+	slots   chan time.Duration
 	hasSlot bool
+	// computingSince is the time of acquireSlot, less the slot's earlier computation.
+	computingSince time.Time
 }
 
-// acquireSlot returns without a slot once the handshake has been abandoned.
+// acquireSlot fails once the handshake has been abandoned.
 func (h *handshake) acquireSlot() error {
 	select {
-	case h.slots <- struct{}{}:
-		h.hasSlot = true
+	case computeTime := <-h.slots:
+		h.hasSlot, h.computingSince = true, time.Now().Add(-computeTime)
 		return nil
 	case <-h.ctx.Done():
 		return h.ctx.Err()
@@ -64,8 +83,13 @@ func (h *handshake) acquireSlot() error {
 }
 
 func (h *handshake) releaseSlot() {
-	if h.hasSlot {
-		h.hasSlot = false
-		<-h.slots
+	if !h.hasSlot {
+		return
+	}
+	h.hasSlot = false
+	if computeTime := time.Since(h.computingSince); computeTime < handshakeQuantum {
+		h.slots <- computeTime
+	} else {
+		time.AfterFunc(handshakePause, func() { h.slots <- 0 })
 	}
 }
