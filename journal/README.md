@@ -19,4 +19,5 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |
+| [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
 | [audit.md](audit.md) | Independent reviews of the promises |

@@ -118,3 +118,12 @@ func TestShareNeverRoundsUpToTheTarget(t *testing.T) {
 		t.Fatalf("shares are %s, expected 99.98%% 99.99%%", text)
 	}
 }
+
+func BenchmarkPageOf400Nodes(b *testing.B) {
+	fleet := newMockFleet(400, "r0", "r1", "r2")
+	s := newServer(fleet.advanceSecond())
+	s.recordSeconds(fleet, 300)
+	for b.Loop() {
+		b.ReportMetric(float64(fetchPath(s, "/").Body.Len()), "bytes/page")
+	}
+}
