@@ -56,15 +56,19 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 		p.transfer.request.fences.Raise(o.hash, o.Version)
 	}
 	hadCopy := n.hotCopies.Invalidate(o.hash, o.Key, o.Version)
-	if filter := p.filter.Load(); filter != nil && o.Version > 0 {
-		filter.Add(o.hash)
-	}
 
 	if p.state != stateUnfollowed {
 		if !isCovered || o.Kind == keyspace.KindInvalidated {
 			mode = store.PutUpdate
 		}
-		if result := n.store.Put(p.id, o.hash, &o.Entry, mode); p.changes.isRecording {
+		result, previous := n.store.Exchange(p.id, o.hash, &o.Entry, mode)
+		// The filter has the key of an older written version, or will when that
+		// version's record is replayed. Skipping it saves a cache miss.
+		isInFilter := 0 < previous && previous < o.Version
+		if filter := p.filter.Load(); filter != nil && o.Version > 0 && !isInFilter {
+			filter.Add(o.hash)
+		}
+		if p.changes.isRecording {
 			n.recordChange(p, o.Entry, result == store.PutStored)
 		}
 	}

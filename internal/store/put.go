@@ -40,6 +40,12 @@ const (
 // To bound its time, Put may skip a value of 64 KiB or more in any mode if the
 // store is full of small entries. Repeating it makes progress.
 func (s *Store) Put(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
+	result, _ := s.Exchange(partition, hash, entry, mode)
+	return result
+}
+
+// Exchange is Put, and also returns the version that was resident, or 0 if none was.
+func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) (_ PutResult, previous keyspace.Version) {
 	if entry.Kind < keyspace.KindValue || entry.Kind > keyspace.KindInvalidated {
 		panic(fmt.Sprintf("store: Put of key %q with invalid kind %d", entry.Key, entry.Kind))
 	}
@@ -51,16 +57,17 @@ func (s *Store) Put(partition keyspace.Partition, hash keyspace.Hash, entry *key
 			if mode == PutDemanded || mode == PutHot {
 				found.recordRead()
 			}
+			previous = resident.version
 			if resident.version > entry.Version || resident.version == entry.Version && resident.kind != keyspace.KindInvalidated {
-				return PutSuperseded
+				return PutSuperseded, previous
 			}
-			return s.replaceEntry(root, hash, found, &resident, entry)
+			return s.replaceEntry(root, hash, found, &resident, entry), previous
 		}
 	}
 	if mode == PutUpdate || !isWithinLimits(entry) || s.readers.isClosed.Load() {
-		return PutSkipped
+		return PutSkipped, 0
 	}
-	return s.createEntry(partition, hash, entry, mode)
+	return s.createEntry(partition, hash, entry, mode), 0
 }
 
 func isWithinLimits(entry *keyspace.Entry) bool {

@@ -1,0 +1,111 @@
+package cache
+
+import (
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/rpc/rpctest"
+	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/wire"
+)
+
+var bulkItemCount = flag.Uint64("bulk-items", 5_000_000, "item count of BenchmarkBulk")
+
+const bulkPartitionCount keyspace.PartitionCount = 32
+
+// startBulkNode returns a node that follows every partition and has no peer.
+func startBulkNode(b *testing.B) (n *Node) {
+	plan, err := PlanMemory(4 << 30)
+	process := rpctest.NewWorld(1).Start(backendAddress)
+	if process.Do(func() {
+		n, err = New(process, Options{
+			PartitionCount: bulkPartitionCount, Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
+			Memory: plan, RequestTimeout: time.Second, TransferRate: MinTransferRate,
+			FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+		})
+	}); err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(n.Close)
+	for index := range n.partitions {
+		n.partitions[index].state = stateVisible
+		n.partitions[index].filter.Store(existence.New(int(3 * *bulkItemCount) / len(n.partitions)))
+	}
+	return n
+}
+
+// BenchmarkBulk times the loop's part of a transfer and of a replay. Run it with -benchtime 1x.
+func BenchmarkBulk(b *testing.B) {
+	base := dataset.Dataset{Items: *bulkItemCount, PriceBytes: 32, StockBytes: 16, CatalogBytes: 256}
+	n, items, keyCount := startBulkNode(b), dataset.NewPartitionIndex(bulkPartitionCount), 3*base.Items
+	var elapsed time.Duration
+	addTime := func(work func()) {
+		startedAt := time.Now()
+		work()
+		elapsed += time.Since(startedAt)
+	}
+	reportTime := func(count uint64, unit string) {
+		b.ReportMetric(float64(elapsed)/float64(count), unit)
+		elapsed = 0
+	}
+	var data []byte
+	record := keyspace.Record{Entry: keyspace.Entry{Version: dataset.BaseVersion, Kind: keyspace.KindValue}}
+	buildEntry := func(familyIndex int, item uint64) {
+		record.Key = dataset.AppendKey(record.Key[:0], familyIndex, item)
+		record.Value = slices.Grow(record.Value, base.CatalogBytes)[:base.GetValueSize(familyIndex)]
+	}
+
+	for index := range n.partitions {
+		p := &n.partitions[index]
+		installData := func() {
+			if err := n.installEntries(p, data, 0, observation{validAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
+				b.Fatal(err)
+			}
+			data = data[:0]
+		}
+		for key := range items.ListKeysByHash(p.id, base.Items) {
+			buildEntry(key.GetFamilyIndex(), key.GetItem())
+			p.filter.Load().Add(keyspace.HashKey(record.Key))
+			if data = wire.AppendEntry(data, &record.Entry); len(data) > maxChunkBytes {
+				addTime(installData)
+			}
+		}
+		addTime(installData)
+	}
+	reportTime(keyCount, "install-ns/entry")
+
+	for partition := range keyspace.Partition(bulkPartitionCount) {
+		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
+			addTime(func() { data, cursor, isLast = n.store.Scan(partition, cursor, false, maxChunkBytes, data[:0]) })
+		}
+	}
+	reportTime(keyCount, "scan-ns/entry")
+
+	drawKey, random := workload.NewZipfSampler(keyCount, 0.99, 1), rand.New(rand.NewPCG(1, 2))
+	for data, record.Version = data[:0], 1<<24; record.Index < keyspace.Index(keyCount); {
+		keyIndex := drawKey(random)
+		buildEntry(int(keyIndex%3), keyIndex/3)
+		record.Index, record.Version, record.Slot = record.Index+1, record.Version+1, keyspace.GetSlot(record.Key)
+		if data = wire.AppendRecord(data, &record); len(data) > maxChunkBytes {
+			addTime(func() { n.applyRecords(&wire.Records{Through: record.Index, Records: data}) })
+			data = data[:0]
+		}
+	}
+	reportTime(uint64(n.log.through), "replay-ns/record")
+	if entryCount := n.store.GetStats().EntryCount; uint64(entryCount) != keyCount {
+		b.Fatalf("the node has %d entries, expected %d", entryCount, keyCount)
+	}
+}
