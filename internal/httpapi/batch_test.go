@@ -22,6 +22,8 @@ func interceptByKey(request *service.Request) (service.Result, bool) {
 		return service.Result{Status: service.StatusOK, Exists: true, IsStale: true, Version: 3, Value: []byte("o")}, true
 	case key == "old", key == "busy":
 		return servicetest.Refuse(40*time.Millisecond, `"over" budget`), true
+	case key == "huge":
+		return service.Result{Status: service.StatusOK, Exists: true, Value: make([]byte, maxBatchValueBytes+1)}, true
 	case key == "lost":
 		return service.Result{Status: service.StatusUnknown, Reason: "no acknowledgement"}, true
 	}
@@ -90,8 +92,9 @@ func TestBatchMissesWaitConcurrentlyAndRepeatsAreReadOnce(t *testing.T) {
 	go func() { replies <- f.readBatch("a", "b", "a") }()
 	held := f.node.TakeHeld(t, 2)
 	f.node.Complete(held[1], held[0])
-	if len(held) != f.node.GetCounts().SubmittedRequests {
-		t.Fatalf("counts = %+v, expected one request per distinct key", f.node.GetCounts())
+	if extraCount := f.node.GetHeldCount(); extraCount > 0 {
+		f.node.Complete(f.node.TakeHeld(t, extraCount)...)
+		t.Errorf("counts = %+v, expected one request per distinct key", f.node.GetCounts())
 	}
 	if results := <-replies; fmt.Sprint(results) != fmt.Sprint([]batchResult{{200, []byte("old")}, {404, nil}, {200, []byte("old")}}) {
 		t.Errorf("results = %v, expected old, absent and old", results)

@@ -117,7 +117,9 @@ func TestCloseWaitsForDirectResponse(t *testing.T) {
 		t.Errorf("idle connection: output = %q, error = %v, expected EOF", rest, err)
 	}
 	f.node.Complete(held...)
-	busy.expect(exchange{request: "GET", expectedStatus: 404})
+	if response, _ := io.ReadAll(busy.reader); !strings.HasPrefix(string(response), "HTTP/1.1 404") || !strings.Contains(string(response), "Connection: close") {
+		t.Errorf("busy connection: output = %q, expected a 404 that closes it", response)
+	}
 	if count := <-loopCounts; count != 0 {
 		t.Errorf("direct loop count after Close = %d, expected 0", count)
 	}

@@ -56,6 +56,9 @@ func (w *directWriter) Write(body []byte) (int, error) {
 
 func (w *directWriter) sendHeader() {
 	w.WriteHeader(http.StatusOK)
+	if w.connection.listener.isClosed.Load() {
+		w.header.Set("Connection", "close")
+	}
 	now := time.Now()
 	_ = w.connection.SetWriteDeadline(now.Add(writeTimeout))
 	if now.Unix() != w.dateSeconds {

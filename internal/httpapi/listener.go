@@ -82,7 +82,6 @@ func (l *limitedListener) Close() error {
 
 // writeRejection sends a response outside net/http. Each line of extraHeader ends with CRLF.
 func writeRejection(socket net.Conn, status int, extraHeader, body string) {
-	// A write to a TLS socket first reads the handshake.
 	_ = socket.SetDeadline(time.Now().Add(rejectionTimeout))
 	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\n%sCache-Control: no-store\r\nContent-Type: text/plain; charset=utf-8\r\n"+
 		"Content-Length: %d\r\nConnection: close\r\n\r\n%s", status, http.StatusText(status), extraHeader, len(body), body)

@@ -38,9 +38,6 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	f := startFixtureWith(t, newTestAuthenticator())
 	f.node.SetInterceptor(interceptByKey)
 	f.node.Put("hit", "\x00\xff")
-	for _, key := range strings.Split("abcde", "") {
-		f.node.Put(key, strings.Repeat("v", keyspace.MaxValueBytes))
-	}
 	check := func(expectedStatus int, method, target, body string, headerPairs ...string) {
 		t.Helper()
 		request, _ := http.NewRequestWithContext(t.Context(), method, "http://"+f.listener.Addr().String()+target, strings.NewReader(body))
@@ -101,7 +98,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		check(expectedStatus, http.MethodGet, batchPath+"?"+form, "", headerPairs...)
 		check(expectedStatus, http.MethodPost, batchPath, form, headerPairs...)
 	}
-	checkBatch(200, "key=hit&key=none&key=busy&key=old&key=a&key=b&key=c&key=d&key=e&allow_stale=true&strict=false")
+	checkBatch(200, "key=hit&key=none&key=busy&key=old&key=huge&allow_stale=true&strict=false")
 	checkBatch(400, "key=")
 	checkBatch(401, "key=hit", "Authorization", "")
 	check(413, http.MethodPost, batchPath, strings.Repeat("key=k&", 5000))
