@@ -70,13 +70,9 @@ func runRecovery(ctx context.Context, env *harness.Env) error {
 		if err != nil {
 			return err
 		}
-		contenders = append(contenders, harness.Contender{Name: "Valkey", Measure: func(ctx context.Context) (figures []harness.Figure, err error) {
-			err = env.RunScoped(func() error {
-				figures, err = r.measureValkey(ctx, primary)
-				return err
-			})
-			return figures, err
-		}})
+		contenders = append(contenders, newScopedContender(env, "Valkey", func(ctx context.Context) ([]harness.Figure, error) {
+			return r.measureValkey(ctx, primary)
+		}))
 	}
 	_, err = env.Compare(ctx, fmt.Sprintf("%d entries", countKeys(r.base)), contenders...)
 	return err

@@ -11,16 +11,27 @@ import (
 	"example.com/lodestar/internal/localcluster"
 )
 
-var replayFlags struct {
-	Records   int `default:"13000000" help:"Records that are written while the node is paused."`
-	WriteRate int `default:"500000" help:"Writes per second meanwhile."`
+// backlogFlags describe the writes that a node misses.
+type backlogFlags struct {
+	Records   int `default:"13000000" help:"Records to replay."`
+	WriteRate int `default:"500000" help:"Writes per second that produce them."`
 }
+
+var replayFlags, logReplayFlags backlogFlags
 
 func init() {
 	harness.Register(harness.Benchmark{
-		Name: "replay", Summary: "A paused node that owns every key replays the log on one core; then nodes of the reference fleet replay their shares",
+		Name: "replay", Summary: "A node on one core resumes from a pause, and replays records at Zipf 0.99 that are all its own",
 		Flags: &replayFlags, IsLong: true, Run: runReplay,
 	})
+	harness.Register(harness.Benchmark{
+		Name: "logreplay", Summary: "A log replica serves their shares of a backlog to one node of the reference fleet, and to a whole region",
+		Flags: &logReplayFlags, IsLong: true, Run: runLogReplay,
+	})
+}
+
+func (f *backlogFlags) getDuration() time.Duration {
+	return time.Duration(f.Records) * time.Second / time.Duration(max(f.WriteRate, 1))
 }
 
 func runReplay(ctx context.Context, env *harness.Env) error {
@@ -29,9 +40,7 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 		return err
 	}
 	config := env.NewFleetConfig()
-	config.Partitions = int(fleetPartitionCount)
-	duration := time.Duration(replayFlags.Records) * time.Second / time.Duration(replayFlags.WriteRate)
-	config.LogRetention.Duration = duration + time.Minute
+	config.Partitions, config.LogRetention.Duration = nodePartitionCount, replayFlags.getDuration()+time.Minute
 	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": cores})
 	if err != nil {
 		return err
@@ -40,54 +49,63 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	node, replica := fleet.GetServer("cache-r0-0"), getLogReplica(fleet)
-	var results harness.Results
-	for range env.Repeats {
+	node := fleet.GetServer("cache-r0-0")
+	measure := func(ctx context.Context) ([]harness.Figure, error) {
 		before, err := node.ScrapeMetrics(ctx)
 		if err := errors.Join(err, node.Pause()); err != nil {
-			return err
+			return nil, err
 		}
-		written, err := load.sendWrites(ctx, replayFlags.WriteRate, duration)
+		written, err := load.sendWrites(ctx, replayFlags.WriteRate, replayFlags.getDuration())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		nodeMeter, replicaMeter := startMeter(node), startMeter(replica)
+		meter := startMeter(node)
 		err = errors.Join(node.Resume(), waitForMetrics(ctx, node, func(metrics localcluster.Metrics) bool {
 			const received = "lodestar_log_received_bytes_total"
 			return metrics[received] > before[received] && metrics["lodestar_log_lag_records"] == 0 && metrics["lodestar_proof_age_seconds"] < 1
 		}))
-		nodeUsage := nodeMeter()
-		results.Add("A node with every key", append(describeReplay(replicaMeter()),
-			harness.Figure{Name: "Million records per node CPU-second", Value: float64(written.acknowledgedCount) / 1e6 / nodeUsage.cpuTime.Seconds()})...)
-		if err := errors.Join(err, checkNode(ctx, node, config.GetDataset(), load.getSample())); err != nil {
-			return err
-		}
-		for _, nodeCount := range []int{1, regionNodeCount} {
-			if err := env.RunScoped(func() error {
-				after := keyspace.Offset{LogID: written.last.LogID, Index: written.last.Index - keyspace.Index(written.acknowledgedCount)}
-				replicaMeter := startMeter(replica)
-				nodes, err := startSubscribers(env, fleet, replica, nodeCount, after)
-				if err != nil {
-					return err
-				}
-				err = nodes.waitUntilThrough(ctx, written.last.Index, written.acknowledgedCount)
-				nodes.loop.Do(func() {
-					results.Add(fmt.Sprintf("%d of %d nodes", nodeCount, regionNodeCount), append(describeReplay(replicaMeter()),
-						harness.Figure{Name: "Slowest head reply, ms", Value: getMilliseconds(nodes.maxHeadLatency)})...)
-				})
-				return err
-			}); err != nil {
-				return err
-			}
-		}
+		used := meter()
+		return []harness.Figure{
+			{Name: "Resume to local, s", Value: used.elapsed.Seconds()},
+			{Name: "Million records per CPU-second", Value: float64(written.acknowledgedCount) / 1e6 / used.cpuTime.Seconds()},
+		}, errors.Join(err, checkNode(ctx, node, config.GetDataset(), load.getSample()))
 	}
-	results.Print(env.Output, fmt.Sprintf("%d records behind", replayFlags.Records))
-	return nil
+	_, err = env.Compare(ctx, fmt.Sprintf("%d records", replayFlags.Records), harness.Contender{Name: "Lodestar", Measure: measure})
+	return err
 }
 
-func describeReplay(replicaUsage usage) []harness.Figure {
-	return []harness.Figure{
-		{Name: "Time, s", Value: replicaUsage.elapsed.Seconds()},
-		{Name: "Log replica CPU, s", Value: replicaUsage.cpuTime.Seconds()},
+func runLogReplay(ctx context.Context, env *harness.Env) error {
+	config := newReferenceConfig(env, 1)
+	fleet, err := startFleetWithoutNodes(ctx, env, config, nil)
+	if err != nil {
+		return err
 	}
+	load, err := startWriteLoad(ctx, env, fleet, config.GetDataset(), 1)
+	if err != nil {
+		return err
+	}
+	written, err := load.sendWrites(ctx, logReplayFlags.WriteRate, logReplayFlags.getDuration())
+	if err != nil {
+		return err
+	}
+	replica := getLogReplica(fleet)
+	var contenders []harness.Contender
+	for _, nodeCount := range []int{1, regionNodeCount} {
+		contenders = append(contenders, newScopedContender(env, fmt.Sprint(nodeCount), func(ctx context.Context) ([]harness.Figure, error) {
+			meter := startMeter(replica)
+			nodes, err := startSubscribers(env, fleet, replica, nodeCount, keyspace.Offset{LogID: written.last.LogID})
+			if err != nil {
+				return nil, err
+			}
+			err = nodes.waitUntilThrough(ctx, written.last.Index, written.acknowledgedCount)
+			used := meter()
+			return []harness.Figure{
+				{Name: "Slowest head reply, ms", Value: getMilliseconds(nodes.getMaxHeadLatency())},
+				{Name: "Replica CPU, s", Value: used.cpuTime.Seconds()},
+				{Name: "Time, s", Value: used.elapsed.Seconds()},
+			}, err
+		}))
+	}
+	_, err = env.Compare(ctx, fmt.Sprintf("Nodes that are %d records behind", written.acknowledgedCount), contenders...)
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
@@ -17,17 +18,39 @@ import (
 const (
 	fleetPartitionCount keyspace.PartitionCount = 4096
 	regionNodeCount                             = 135
+	fleetItemCount                              = 667_000_000
 	headQueryInterval                           = 100 * time.Millisecond
 )
+
+// newReferenceConfig returns a fleet with the reference fleet's key space and partitions.
+func newReferenceConfig(env *harness.Env, regionCount int) localcluster.Config {
+	config := env.NewFleetConfig()
+	config.Regions, config.Items, config.Preload, config.Partitions = regionCount, fleetItemCount, 0, int(fleetPartitionCount)
+	return config
+}
+
+// startFleetWithoutNodes starts a fleet and kills its cache nodes, for which subscribers stand in.
+func startFleetWithoutNodes(ctx context.Context, env *harness.Env, config localcluster.Config, coresByName map[string]harness.Cores) (*harness.Fleet, error) {
+	fleet, err := env.StartFleet(ctx, config, coresByName)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range fleet.GetProcesses(localcluster.RoleCache) {
+		if err := node.Kill(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return fleet, nil
+}
 
 // subscribers follow a log replica as cache nodes of the reference fleet do, and check their records.
 type subscribers struct {
 	loop *rpc.Loop
 	// throughs holds each subscriber's position.
-	throughs                []keyspace.Index
-	recordCount, frameCount uint64
-	maxHeadLatency          time.Duration
-	err                     error
+	throughs       []keyspace.Index
+	recordCount    uint64
+	maxHeadLatency time.Duration
+	err            error
 }
 
 // startSubscribers subscribes the first nodeCount nodes of a region from after. They
@@ -78,11 +101,15 @@ func (s *subscribers) handleMessage(node int, message wire.Message) (err error) 
 			s.throughs[node] = record.Index
 		}
 		s.throughs[node] = message.Through
-		s.frameCount++
 	default:
 		return fmt.Errorf("subscriber %d received %T", node, message)
 	}
 	return nil
+}
+
+func (s *subscribers) getMaxHeadLatency() (latency time.Duration) {
+	s.loop.Do(func() { latency = s.maxHeadLatency })
+	return latency
 }
 
 // waitUntilThrough waits until every subscriber has passed last. If they are a whole

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -40,3 +41,14 @@ func getNanosecondsEach(duration time.Duration, count uint64) float64 {
 }
 
 func getMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// newScopedContender returns a contender that stops whatever each run has started.
+func newScopedContender(env *harness.Env, name string, measure func(context.Context) ([]harness.Figure, error)) harness.Contender {
+	return harness.Contender{Name: name, Measure: func(ctx context.Context) (figures []harness.Figure, err error) {
+		err = env.RunScoped(func() error {
+			figures, err = measure(ctx)
+			return err
+		})
+		return figures, err
+	}}
+}
