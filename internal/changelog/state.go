@@ -144,11 +144,8 @@ type cachedEntry struct {
 	confChange *raftpb.ConfChange
 	// directory locates the records. It is built once for all subscriptions.
 	directory []recordLocation
-}
-
-type recordLocation struct {
-	end  uint32 // in payload
-	slot keyspace.Slot
+	// groups is nil unless the directory is large.
+	groups *groupIndex
 }
 
 func decodeEntry(raftEntry *raftpb.Entry, replicaCount int) (*cachedEntry, error) {
@@ -168,24 +165,4 @@ func decodeEntry(raftEntry *raftpb.Entry, replicaCount int) (*cachedEntry, error
 		return nil, fmt.Errorf("%w: entry %d: %w", errCorrupt, raftEntry.GetIndex(), err)
 	}
 	return entry, nil
-}
-
-func (e *cachedEntry) buildDirectory() error {
-	if e.kind != commandRecords || e.directory != nil {
-		return nil
-	}
-	directory := make([]recordLocation, 0, min(int(e.count), len(e.payload)))
-	var record keyspace.Record
-	for remainder := e.payload; len(remainder) > 0; {
-		var err error
-		if remainder, err = wire.ParseRecord(remainder, &record); err != nil {
-			return fmt.Errorf("%w: entry %d: %w", errCorrupt, e.GetIndex(), err)
-		}
-		directory = append(directory, recordLocation{end: uint32(len(e.payload) - len(remainder)), slot: record.Slot})
-	}
-	if len(directory) != int(e.count) {
-		return fmt.Errorf("%w: entry %d has %d records, expected %d", errCorrupt, e.GetIndex(), len(directory), e.count)
-	}
-	e.directory = directory
-	return nil
 }

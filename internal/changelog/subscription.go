@@ -13,6 +13,11 @@ import (
 const (
 	// deliveryInterval is the least time between the frames of a live subscription.
 	deliveryInterval = 5 * time.Millisecond
+	// A frame costs far more than its records, so the interval grows with the
+	// subscriptions. maxDeliveryInterval is below the time for which a cache node
+	// lets a lookup wait for the log.
+	deliveryIntervalPerSubscription = 150 * time.Microsecond
+	maxDeliveryInterval             = 30 * time.Millisecond
 	// progressInterval is the least time between frames without records.
 	progressInterval = 50 * time.Millisecond
 	// frameTargetBytes ends a frame. With one more entry a frame has at most
@@ -41,13 +46,6 @@ const (
 	subscriptionScheduled
 	subscriptionEnded
 )
-
-// slotSet is a bitmap of slots.
-type slotSet [keyspace.SlotCount / 64]uint64
-
-func (s *slotSet) add(slot keyspace.Slot) { s[slot/64] |= 1 << (slot % 64) }
-
-func (s *slotSet) contains(slot keyspace.Slot) bool { return s[slot/64]&(1<<(slot%64)) != 0 }
 
 type subscription struct {
 	client *client
@@ -80,7 +78,10 @@ func (r *Replica) endSubscription(c *client) {
 	}
 }
 
-func (r *Replica) deliverToAll() { r.deliverInState(subscriptionLive) }
+func (r *Replica) deliverToAll() {
+	r.delivery.interval = min(max(time.Duration(len(r.subscriptions))*deliveryIntervalPerSubscription, deliveryInterval), maxDeliveryInterval)
+	r.deliverInState(subscriptionLive)
+}
 
 func (r *Replica) resumeSubscriptions() { r.deliverInState(subscriptionLoading) }
 
@@ -176,21 +177,10 @@ func (r *Replica) collectRecords(s *subscription) (isLoading bool) {
 	return isLoading
 }
 
-// appendSubscribedRecords tests one bit per record and parses none.
 func appendSubscribedRecords(destination []byte, entry *cachedEntry, s *subscription) []byte {
 	if err := entry.buildDirectory(); err != nil {
 		panic(fmt.Sprintf("the leader committed invalid records: %v", err))
 	}
 	skippedCount := int(s.through + 1 - entry.first)
-	var start uint32
-	if skippedCount > 0 {
-		start = entry.directory[skippedCount-1].end
-	}
-	for _, location := range entry.directory[skippedCount:] {
-		if s.slots.contains(location.slot) {
-			destination = append(destination, entry.payload[start:location.end]...)
-		}
-		start = location.end
-	}
-	return destination
+	return entry.appendRecords(destination, &s.slots, skippedCount)
 }
