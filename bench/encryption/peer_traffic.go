@@ -142,12 +142,18 @@ func comparePeerTraffic(ctx context.Context, env *harness.Env, identity *pki.Ide
 // measureHandshakeBurst gives one thread as many handshakes in each direction as a
 // node of the reference fleet has peers, while it answers peer reads.
 func measureHandshakeBurst(ctx context.Context, env *harness.Env, identity *pki.Identity) error {
-	p, err := startPeers(ctx, env, identity, 100)
-	if err != nil {
+	plain, plainError := startPeers(ctx, env, nil, 100)
+	secure, secureError := startPeers(ctx, env, identity, 100)
+	if err := errors.Join(plainError, secureError); err != nil {
 		return err
 	}
-	title := fmt.Sprintf("%d handshakes in and %[1]d out, at once", burstConnectionCount)
-	_, err = env.Compare(ctx, title, harness.Contender{Name: "One thread", Measure: func(ctx context.Context) ([]harness.Figure, error) {
+	title := fmt.Sprintf("%d connections in and %[1]d out, at once", burstConnectionCount)
+	_, err := env.Compare(ctx, title, plain.newBurstContender("TCP"), secure.newBurstContender("Mutual TLS"))
+	return err
+}
+
+func (p *peers) newBurstContender(name string) harness.Contender {
+	return harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
 		var startedAt time.Time
 		burstErrors := make(chan error, 1)
 		latencies, err := p.runRequester(1, func() bool {
@@ -164,8 +170,7 @@ func measureHandshakeBurst(ctx context.Context, env *harness.Env, identity *pki.
 			{Name: "ms for all", Value: time.Since(startedAt).Seconds() * 1e3},
 			{Name: "slowest peer read, ms", Value: slices.Max(latencies).Seconds() * 1e3},
 		}, <-burstErrors
-	}})
-	return err
+	}}
 }
 
 func (p *peers) dialBurst(ctx context.Context) error {

@@ -50,7 +50,7 @@ func (h *Handshaker) performHandshake(
 	ctx context.Context, stream net.Conn, config *tls.Config, newConn func(net.Conn, *tls.Config) *tls.Conn,
 ) (*TLSConn, error) {
 	records := &recordStream{Conn: stream, handshake: &handshake{ctx: ctx, slots: h.slots}}
-	conn := &TLSConn{Conn: newConn(records, config), records: records}
+	conn := &TLSConn{Conn: newConn(records, config), records: records, canBatch: true}
 	err := records.handshake.acquireSlot()
 	if err == nil {
 		err = conn.HandshakeContext(ctx)
@@ -64,9 +64,10 @@ func (h *Handshaker) performHandshake(
 }
 
 type handshake struct {
-	ctx     context.Context
-	slots   chan time.Duration
-	hasSlot bool
+	ctx           context.Context
+	slots         chan time.Duration
+	hasSlot       bool
+	receivedBytes int
 	// computingSince is the time of acquireSlot, less the slot's earlier computation.
 	computingSince time.Time
 }

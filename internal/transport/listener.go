@@ -144,6 +144,7 @@ func (l *Listener) secureSocket(s *socket, element *list.Element) {
 	}
 	switch {
 	case err == nil:
+		conn.canBatch = l.options.Budget == nil
 		l.Push(conn)
 	case errors.Is(err, io.EOF): // A load balancer's TCP check.
 		_ = s.Close()

@@ -113,6 +113,15 @@ func TestSilentHandshakeTimesOut(t *testing.T) {
 	server.expectDrop(server.dialTCP(), DropHandshake, "")
 }
 
+func TestOversizedHandshakeIsClosed(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.HandshakeTimeout = time.Hour })
+	conn := server.dialTCP()
+	// The records hold the first 48 KiB of a ClientHello that announces 60 KiB.
+	record := append([]byte{22, 3, 1, 4, 0, 1, 0, 0xf0, 0}, make([]byte, 1020)...)
+	_, _ = conn.Write(bytes.Repeat(record, 48))
+	server.expectDrop(conn, DropHandshake, "")
+}
+
 func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
 	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 2 })
 	oldest := server.dialTCP()

@@ -1,15 +1,51 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"slices"
+	"sync"
 	"time"
 )
+
+const (
+	maxRecordBytes = 16 << 10
+	maxBatchBytes  = 8 * maxRecordBytes
+	// maxHandshakeBytes bounds the input of a peer that has proved nothing. crypto/tls allows 256 KiB.
+	maxHandshakeBytes = 16 << 10
+)
+
+var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // TLSConn is a connection whose handshake has completed.
 type TLSConn struct {
 	*tls.Conn
 	records *recordStream
+	// canBatch is false for a connection whose memory has a budget.
+	canBatch   bool
+	writeMutex sync.Mutex
+}
+
+// Write sends large data in one system call per batch, instead of one per record.
+func (c *TLSConn) Write(data []byte) (writtenBytes int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(data) <= maxRecordBytes || !c.canBatch {
+		return c.Conn.Write(data)
+	}
+	batch := batchPool.Get().(*[]byte)
+	defer batchPool.Put(batch)
+	for part := range slices.Chunk(data, maxBatchBytes) {
+		c.records.beginBatch(batch)
+		_, err := c.Conn.Write(part)
+		if err = cmp.Or(err, c.records.sendBatch()); err != nil {
+			return writtenBytes, err
+		}
+		writtenBytes += len(part)
+	}
+	return writtenBytes, nil
 }
 
 // Close differs from that of tls.Conn in that a peer that does not read cannot hold it for 5 s.
@@ -23,6 +59,24 @@ type recordStream struct {
 	net.Conn
 	// handshake is nil once the handshake has ended.
 	handshake *handshake
+
+	// mutex orders a batch and the alerts that a concurrent Read or Close sends.
+	mutex sync.Mutex
+	batch *[]byte
+}
+
+func (s *recordStream) beginBatch(batch *[]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*batch, s.batch = (*batch)[:0], batch
+}
+
+func (s *recordStream) sendBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.Conn.Write(*s.batch)
+	s.batch = nil
+	return err
 }
 
 // NetConn lets multiplex.FindConn reach the socket.
@@ -33,8 +87,11 @@ func (s *recordStream) Read(destination []byte) (int, error) {
 		return s.Conn.Read(destination)
 	}
 	s.handshake.releaseSlot()
+	if s.handshake.receivedBytes > maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake has %d bytes, expected at most %d", s.handshake.receivedBytes, maxHandshakeBytes)
+	}
 	size, err := s.Conn.Read(destination)
-	if err == nil {
+	if s.handshake.receivedBytes += size; err == nil {
 		err = s.handshake.acquireSlot()
 	}
 	return size, err
@@ -44,6 +101,12 @@ func (s *recordStream) Write(data []byte) (int, error) {
 	if s.handshake != nil {
 		// Each side computes between a read and its next write.
 		s.handshake.releaseSlot()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch != nil {
+		*s.batch = append(*s.batch, data...)
+		return len(data), nil
 	}
 	return s.Conn.Write(data)
 }
