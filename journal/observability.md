@@ -29,7 +29,8 @@ when the list matters most, and lists itself so that its own death raises an ale
 ## One implementation of the plots
 
 The server renders SVG with `html/template`. A report is then a file without a script, names are escaped in one place, and the geometry is tested in
-Go. The browser only fetches the page again and patches the differences, which keeps focus and clicks. The price is 96 kB a second for each viewer at 400 nodes.
+Go. The browser only fetches the page again and patches the differences, which keeps focus and clicks. The price is 96 kB a second for each viewer at 400 nodes, and 0.75 MB of executable, which every
+cache node reserves memory for.
 
 The screenshots changed these things:
 
