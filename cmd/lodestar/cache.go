@@ -33,7 +33,7 @@ type cacheCommand struct {
 	RESPPort       uint16        `env:"LODESTAR_RESP_PORT" name:"resp-port" default:"7400" help:"Port for RESP and the Go client."`
 	HTTPPort       uint16        `env:"LODESTAR_HTTP_PORT" name:"http-port" default:"7401" help:"Port for HTTP."`
 	RPCPort        uint16        `env:"LODESTAR_RPC_PORT" name:"rpc-port" default:"7402" help:"Port for other cache nodes."`
-	DrainDelay     time.Duration `env:"LODESTAR_DRAIN_DELAY" default:"0s" help:"Least time to keep serving after SIGTERM while /readyz fails, so that a load balancer can notice."`
+	DrainDelay     time.Duration `env:"LODESTAR_DRAIN_DELAY" default:"3s" help:"Time to keep serving after a drain, in which load balancers notice /readyz and cluster clients refresh their slot maps."`
 }
 
 // Run serves until ctx ends or, after lodestar drain, until the node has handed over
@@ -96,9 +96,8 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	clientContext, closeClients := context.WithCancel(groupContext)
 	defer closeClients()
 	context.AfterFunc(ctx, func() {
-		delay := time.After(c.DrainDelay)
 		process.Drain(node)
-		<-delay
+		time.Sleep(c.DrainDelay)
 		closeClients()
 	})
 	group.Go(func() error { return process.Serve(processContext, node, node.CheckReady) })

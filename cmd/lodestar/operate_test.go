@@ -118,6 +118,11 @@ func TestOperatorCommands(t *testing.T) {
 			f.checkDrain()
 			up.stopWithSignal(syscall.SIGTERM, "")
 			f.expectResult(false, "--reply-timeout is 0s", "status", "--reply-timeout", "0")
+			for _, name := range []string{"origin", "log-0", "log-1"} {
+				f.stopProcess(name)
+			}
+			f.expectResult(false, "no process of the fleet answered", "status")
+			f.expectResult(true, `r1 +1 draining`, "status", "--seed", f.processes["cache-r1-1"].HTTPAddr)
 		})
 	}
 }
@@ -218,7 +223,7 @@ func (f *operatedFleet) checkHungAndDeadNodes() {
 	f.expectResult(false, "needs every other replica, but log-.* is unreachable", "replace-log", "log-1", "--reply-timeout", "1s")
 	f.signalProcess("cache-r1-0", syscall.SIGCONT)
 	f.signalProcess("log-2", syscall.SIGCONT)
-	f.startProcess("cache-r1-1")
+	f.startProcess("cache-r1-1", "--drain-delay", "1h")
 	f.waitUntilReady()
 }
 
@@ -259,4 +264,9 @@ func (f *operatedFleet) checkDrain() {
 	f.waitForExit("cache-r1-0")
 	f.waitForOutput(`cache-r1-1 +r1 +ready +8 .* 100% +1,5`, "status", "--nodes")
 	f.expectResult(false, "no other ready node", "drain", "cache-r1-1")
+
+	// During its drain delay, a node is not ready and still answers.
+	f.signalProcess("cache-r1-1", syscall.SIGTERM)
+	f.waitForOutput(`r1 +1 draining`, "status")
+	f.waitForOutput("^after the move$", "get", "price:{3}", "--node", "cache-r1-1")
 }

@@ -29,8 +29,8 @@ type route struct {
 	// sawRestoring does the same, unless sawWarmMiss shows that the key is new
 	// to the fleet. Otherwise one restart would refuse every miss of its partitions.
 	sawRestoring, sawWarmMiss bool
-	// declinedCount is the number of admission servers to skip, in the key's order.
-	declinedCount int
+	// admissionPosition is the number of admission servers to skip, in the key's order.
+	admissionPosition int
 }
 
 // recordLookup notes an owner's answer to a lookup.
@@ -57,6 +57,8 @@ type step struct {
 	kind   stepKind
 	target *peer
 	reason string
+	// position is that of an admission server in the key's order.
+	position int
 }
 
 // The reasons for another round.
@@ -186,17 +188,14 @@ func (n *Node) hasBrieflyStalledOwner(p *partition) bool {
 	return false
 }
 
-// getAdmission returns the server at position in the order of the key of f.
-func (n *Node) getAdmission(f *fill, position int) *peer {
-	servers := n.reads.admissions
-	return servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]
-}
-
 // planOriginFetch chooses the key's admission server, or the next responsive one.
+// The first is also the last, because it may be ready by the time that the others
+// have declined, as in a rolling restart.
 func (n *Node) planOriginFetch(f *fill) step {
-	for position := f.route.declinedCount; position < len(n.reads.admissions); position++ {
-		if server := n.getAdmission(f, position); server.isUp() {
-			return step{kind: stepFetchFromOrigin, target: server}
+	servers := n.reads.admissions
+	for position := f.route.admissionPosition; position <= len(servers); position++ {
+		if server := servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]; server.isUp() {
+			return step{kind: stepFetchFromOrigin, target: server, position: position}
 		} else if server.isBrieflyStalled() {
 			// It may hold the key's fill lease, which the next server would duplicate.
 			return step{kind: stepRestartRound, reason: reasonServerSilent}
@@ -208,14 +207,12 @@ func (n *Node) planOriginFetch(f *fill) step {
 // skipAdmission moves the round of f past a server that has declined it, and
 // reports whether another remains.
 func (n *Node) skipAdmission(f *fill, declining *peer) bool {
-	for position := f.route.declinedCount; position < len(n.reads.admissions); position++ {
-		if n.getAdmission(f, position) == declining {
-			f.route.declinedCount = position + 1
-		}
+	if current := n.planOriginFetch(f); current.target == declining {
+		f.route.admissionPosition = current.position + 1
 	}
 	if n.planOriginFetch(f).kind != stepRefuse {
 		return true
 	}
-	f.route.declinedCount = 0
+	f.route.admissionPosition = 0
 	return false
 }

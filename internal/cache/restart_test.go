@@ -1,10 +1,15 @@
 package cache
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/status"
 )
 
 // restartIntoSlowRestore restarts a node that has a snapshot, and keeps it restoring.
@@ -37,4 +42,45 @@ func TestRestoringOwnerDelaysOnlyKeysThatItMayHold(t *testing.T) {
 		f.nodes[name].get(priceKey).expectStatus(service.StatusRefused)
 	}
 	f.expectOriginReads(4)
+}
+
+func TestDrainSavesFilledKeysAndNeverRemovesASnapshot(t *testing.T) {
+	f := startFleet(t, 1)
+	f.writeUnseen(priceKey)
+	node := f.nodes["r0-0"]
+	node.get(priceKey).expectFresh(1, service.SourceOrigin)
+	// The second drain begins before the node has a map.
+	for range 2 {
+		node.process.Do(node.BeginDrain)
+		if f.waitUntil(5*time.Second, "the drain", node.IsDrained); node.IsReady() {
+			t.Fatal("a drained node is ready")
+		}
+		node.process.Kill()
+		node = f.startNode("r0-0", node.disk)
+	}
+	f.waitUntil(2*time.Second, "the restore", node.isWarm)
+	node.get(priceKey).expectFresh(1, service.SourceLocal)
+}
+
+func TestStatusPredictsTheEndOfWarmUp(t *testing.T) {
+	f := startFleet(t, 2)
+	f.transferRate = 256 << 10
+	for item := range 8000 {
+		f.backend.commit(fmt.Sprintf("price:{%d}", item), make([]byte, 512))
+	}
+	f.run(time.Second)
+	donor := f.nodes["r0-0"]
+	donor.options.TransferRate = f.transferRate
+	f.nodes["r1-0"].process.Kill()
+	node := f.startNode("r1-0", vfs.NewMem())
+	f.waitUntil(time.Minute, "half of the transfer", func() bool { return node.isStarted && node.GetStatus(false).Cache.WarmFraction >= 0.5 })
+	process, startedAt := node.GetStatus(false), f.world.GetElapsed()
+	f.waitUntil(time.Minute, "the transfer", node.isWarm)
+	actual, predicted := (f.world.GetElapsed() - startedAt).Seconds(), process.Cache.WarmRemainingSeconds
+	if process.State != status.StateWarming || predicted == nil || math.Abs(*predicted-actual) > 0.3*actual {
+		t.Fatalf("state = %s and status = %+v, expected warming with about %v s left", process.State, process.Cache, actual)
+	}
+	if process = node.GetStatus(false); process.State != status.StateReady || process.Cache.WarmRemainingSeconds != nil || process.Cache.EntryCount != 8000 {
+		t.Fatalf("state = %s and status = %+v, expected ready with 8000 entries", process.State, process.Cache)
+	}
 }

@@ -112,7 +112,7 @@ func (f *Fleet) buildArgv(process *Process) []string {
 		argv = append(argv, "--name", process.Name)
 	}
 	if process.Role == RoleCache {
-		argv = append(argv, "--region", process.Region, "--host", loopbackHost)
+		argv = append(argv, "--region", process.Region, "--host", loopbackHost, "--drain-delay", "0s")
 		addPort := func(flagName, address string) { argv = append(argv, flagName, strconv.Itoa(getPort(address))) }
 		addPort("--resp-port", process.RESPAddr)
 		addPort("--http-port", process.HTTPAddr)

@@ -146,7 +146,9 @@ func (e *explainer) traceRead(ctx context.Context, name string) Read {
 			}
 			if decision.Action == status.ActionDecline {
 				// The node has no other server to ask.
-				decision.Action, declines = status.ActionRefuse, declines[:len(declines)-2]
+				if decision.Action = status.ActionRefuse; declines[len(declines)-1].Process == decision.Process {
+					declines = declines[:len(declines)-2]
+				}
 			}
 			steps = slices.Concat(steps[:len(steps)-1], declines, []status.Step{*last, decision})
 		}

@@ -48,8 +48,9 @@ func newShard(name, address string) *shard {
 }
 
 // newTopology builds the topology from placementMap, which may be nil.
-// localAddress is used if this node's own address is a wildcard.
-func newTopology(placementMap *placement.Map, self wire.Member, localAddress string) *topology {
+// localAddress is used if this node's own address is a wildcard. A node that the
+// map lists as dead keeps its slots only if it is ready, which a draining one is not.
+func newTopology(placementMap *placement.Map, self wire.Member, localAddress string, isReady bool) *topology {
 	ownShard := newShard(self.Name, self.RESPAddr)
 	if ownShard == nil {
 		ownShard = newShard(self.Name, localAddress)
@@ -73,6 +74,8 @@ func newTopology(placementMap *placement.Map, self wire.Member, localAddress str
 				continue
 			}
 			t.shards = append(t.shards, candidate)
+		} else if !node.IsAlive && !isReady {
+			continue
 		}
 		live, liveByIndex[placement.NodeIndex(index)] = append(live, candidate), candidate
 	}
@@ -117,7 +120,7 @@ func (t *topology) getShardsWithSlots() (shards []*shard) {
 func (c *connection) handleCluster(arguments [][]byte) []byte {
 	node, subcommand := c.server.options.Node, arguments[0]
 	getTopology := func() *topology {
-		return newTopology(node.GetPlacement(), node.GetMember(), c.socket.LocalAddr().String())
+		return newTopology(node.GetPlacement(), node.GetMember(), c.socket.LocalAddr().String(), node.IsReady())
 	}
 	switch {
 	case isKeyword(subcommand, "KEYSLOT") && len(arguments) == 2:

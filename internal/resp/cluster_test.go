@@ -31,6 +31,7 @@ func TestTopologyMapsEverySlotToLiveNode(t *testing.T) {
 		"wildcard address": {nil, wire.Member{RESPAddr: "0.0.0.0:2"}, "0-16383 local:9"},
 		"no region":        {makeMap(noSuccessors, noSuccessors), nodes[0].Member, "0-16383 h:1"},
 		"merged ranges":    {makeMap([]placement.NodeIndex{1, 1, 2, 1}, noSuccessors), nodes[1].Member, "0-8191 h:2, 8192-12287 h:3, 12288-16383 h:2"},
+		"draining":         {makeMap([]placement.NodeIndex{1, 1, 2, 1}, noSuccessors), nodes[1].Member, "0-16383 h:3"},
 		"dead owners": {
 			makeMap([]placement.NodeIndex{3, 3, none, 0}, []placement.NodeIndex{2, none, none, 3}), nodes[1].Member,
 			"0-4095 h:3, 4096-8191 h:2, 8192-12287 h:3, 12288-16383 h:2",
@@ -39,7 +40,7 @@ func TestTopologyMapsEverySlotToLiveNode(t *testing.T) {
 	}
 	for name, test := range tests {
 		var ranges []string
-		for _, slots := range newTopology(test.placementMap, test.self, "local:9").ranges {
+		for _, slots := range newTopology(test.placementMap, test.self, "local:9", name != "draining").ranges {
 			ranges = append(ranges, fmt.Sprintf("%d-%d %s:%d", slots.first, slots.last, slots.shard.host, slots.shard.port))
 		}
 		if actual := strings.Join(ranges, ", "); actual != test.expected {

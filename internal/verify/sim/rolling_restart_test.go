@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/verify/history"
+)
+
+// restartCleanly restarts m as after SIGTERM, and waits until it is ready.
+func (s *simulation) restartCleanly(m *machine, downtime time.Duration) {
+	p := m.process
+	p.isDraining = true
+	p.Do(p.drainer.BeginDrain)
+	s.waitUntil(10*time.Second, drainPollInterval, p.drainer.IsDrained)
+	// The client servers answer what is pending before the node stops.
+	if m.role == roleCache {
+		s.world.Run(s.RequestTimeout)
+	}
+	s.restartMachine(m, downtime)
+	s.world.Run(downtime)
+	s.waitUntil(recoveryTimeout, drainPollInterval, m.isReady)
+}
+
+func TestRollingRestartRefusesNoRead(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	const itemCount = 100_000
+	for seed := range uint64(3) {
+		c := config{
+			Regions: 3, NodesPerRegion: 2, Replicas: 3, Admissions: 2, Partitions: 16, Preload: 0.001, HotItems: 2,
+			Dataset: dataset.Dataset{Items: itemCount, PriceBytes: 8, StockBytes: 8, CatalogBytes: 8},
+			Budget:  400, InlineLimit: 4096, OriginLatency: time.Millisecond, FailureGrace: time.Minute,
+			Memory: planMemory(), TransferRate: 64 << 20, RequestTimeout: time.Second, MaxStale: time.Minute,
+			RegionDelay: 30 * time.Millisecond, Jitter: time.Millisecond, DiskLatency: time.Millisecond,
+		}
+		var reads []history.Operation
+		result := newSimulation(seed, c, nil).execute(func(s *simulation) {
+			s.world.Run(pollInterval)
+			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.machines) && len(s.listColdNodes()) == 0 })
+			s.faults.endsAt = time.Hour
+			s.repeatDuringFaults(100, func() {
+				node := choose(s.random, filter(s.caches, (*machine).isReady)...).process.node
+				node.startCall(newRead(history.NewKey(0, s.random.Uint64N(itemCount))))
+			})
+			s.world.Run(3 * time.Second)
+			for _, m := range s.machines {
+				if m.role == roleCache {
+					m.extraDiskLatency = 100 * time.Millisecond // The restore outlasts the request timeout.
+				}
+				s.restartCleanly(m, 300*time.Millisecond)
+				m.extraDiskLatency = 0
+			}
+			s.faults.endsAt = 0
+			s.world.Run(s.RequestTimeout)
+			reads = slices.Clone(s.clients.finished)
+		})
+		failed := filter(reads, func(o history.Operation) bool { return o.Outcome != history.OutcomeOK })
+		missCount := len(filter(reads, func(o history.Operation) bool { return o.Source == history.SourceOrigin }))
+		if len(result.Violations) > 0 || len(failed) > 0 || missCount < 2000 {
+			t.Fatalf("%d of %d reads failed and %d missed, expected 0 and at least 2000: %+v\n%v", len(failed), len(reads), missCount, failed[:min(len(failed), 3)], result)
+		}
+	}
+}
