@@ -13,14 +13,14 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
 )
 
 var recoveryFlags struct {
 	Cores        int             `default:"1" help:"Cores of the sender, and of the recipient."`
-	TransferRate daemon.ByteSize `default:"16GiB" help:"The donor's --transfer-rate. The default does not limit it, as Valkey has no limit."`
+	TransferRate config.ByteSize `default:"16GiB" help:"The donor's cache.transfer_rate. The default does not limit it, as Valkey has no limit."`
 	RegionRTT    time.Duration   `name:"region-rtt" help:"Round trip between Lodestar's donor and recipient."`
 	Peer         bool            `default:"true" negatable:"" help:"Measure Valkey too."`
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
 
@@ -131,11 +131,11 @@ type Fleet struct{ *localcluster.Fleet }
 // NewFleetConfig returns a fleet of one region and one warm node that holds all of --items.
 func (e *Env) NewFleetConfig() localcluster.Config {
 	const bytesPerItem, fixedBytes = 640, 256 << 20
-	config := localcluster.NewConfig()
-	config.Regions, config.NodesPerRegion, config.Items, config.BasePort = 1, 1, e.Items, 0
-	config.CacheMemory = daemon.ByteSize(fixedBytes + e.Items*bytesPerItem)
-	config.Profiling = e.Profiling
-	return config
+	fleetConfig := localcluster.NewConfig()
+	fleetConfig.Regions, fleetConfig.NodesPerRegion, fleetConfig.Items, fleetConfig.BasePort = 1, 1, e.Items, 0
+	fleetConfig.CacheMemory = config.ByteSize(fixedBytes + e.Items*bytesPerItem)
+	fleetConfig.Profiling = e.Profiling
+	return fleetConfig
 }
 
 // StartFleet starts a fleet and waits until it is ready. At every start, a process

@@ -7,7 +7,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
 
@@ -113,14 +113,14 @@ func compareValueSizes(ctx context.Context, env *harness.Env) error {
 		if !strings.Contains(title, flags.Only) {
 			continue
 		}
-		config := env.NewFleetConfig()
-		config.Items = max(env.Items*100/uint64(3*(valueBytes+entryOverheadBytes)), 1)
-		config.ValueSizes = localcluster.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
-		config.CacheMemory += daemon.ByteSize(3 * valueBytes)
-		traffic := request.makeTraffic(load.NewTrace(config.GetDataset(), zipfExponent), connectionsPerCore)
+		fleetConfig := env.NewFleetConfig()
+		fleetConfig.Items = max(env.Items*100/uint64(3*(valueBytes+entryOverheadBytes)), 1)
+		fleetConfig.ValueSizes = localcluster.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
+		fleetConfig.CacheMemory += config.ByteSize(3 * valueBytes)
+		traffic := request.makeTraffic(load.NewTrace(fleetConfig.GetDataset(), zipfExponent), connectionsPerCore)
 		// The written bytes per second stay the same from 256 B up.
 		traffic.WriteRate = flags.WriteRate * min(256/float64(valueBytes), 1)
-		err := runTestbed(ctx, env, 1, config, func(b *testbed) error {
+		err := runTestbed(ctx, env, 1, fleetConfig, func(b *testbed) error {
 			_, err := b.compareThroughput(ctx, title, traffic)
 			return err
 		})

@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 )
@@ -33,9 +33,9 @@ type verifyCommand struct {
 	Items          *uint64                  `group:"Overrides" help:"As for up."`
 	Partitions     *int                     `group:"Overrides" help:"As for up."`
 	OriginBudget   *int                     `group:"Overrides" help:"As for up."`
-	CacheMemory    *daemon.ByteSize         `group:"Overrides" help:"As for up."`
-	TransferRate   *daemon.ByteSize         `group:"Overrides" help:"As for up."`
-	LogInlineLimit *daemon.ByteSize         `group:"Overrides" help:"As for up."`
+	CacheMemory    *config.ByteSize         `group:"Overrides" help:"As for up."`
+	TransferRate   *config.ByteSize         `group:"Overrides" help:"As for up."`
+	LogInlineLimit *config.ByteSize         `group:"Overrides" help:"As for up."`
 	LogRetention   *localcluster.Duration   `group:"Overrides" help:"As for up."`
 	ValueSizes     *localcluster.ValueSizes `group:"Overrides" help:"As for up."`
 	RegionRTT      *localcluster.Duration   `group:"Overrides" name:"region-rtt" help:"As for up."`

@@ -35,9 +35,6 @@ import (
 	"example.com/lodestar/internal/transport"
 )
 
-// ByteSize is config.ByteSize.
-type ByteSize = config.ByteSize
-
 // Options are the flags that every role takes. They describe this process; the config file describes the fleet.
 type Options struct {
 	config.FileFlags `embed:""`

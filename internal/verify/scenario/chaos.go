@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
 
@@ -53,10 +53,10 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 	fleet.OriginBudget = choose(random, 500, 2000)
 	fleet.OriginSlowShare = choose(random, 0, 0.1)
 	fleet.OriginSlowLatency.Duration = choose(random, 300*time.Millisecond, 3*time.Second)
-	fleet.LogInlineLimit = choose[daemon.ByteSize](random, 0, 4<<10, 4<<10)
+	fleet.LogInlineLimit = choose[config.ByteSize](random, 0, 4<<10, 4<<10)
 	fleet.LogRetention.Duration = choose(random, time.Second, 5*time.Second, 15*time.Minute)
 	fleet.FailureGrace.Duration = choose(random, time.Second, 5*time.Minute)
-	fleet.TransferRate = choose[daemon.ByteSize](random, 256<<10, 64<<20)
+	fleet.TransferRate = choose[config.ByteSize](random, 256<<10, 64<<20)
 	s.Load.LargeKeyShare = choose(random, 0, 0.3)
 	if isEvicting := random.IntN(4) == 0; isEvicting {
 		fleet.Items, fleet.CacheMemory, fleet.TransferRate, fleet.OriginBudget = 1000, cache.MinMemoryLimit, 8<<20, 2000
@@ -67,7 +67,7 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 // addSurges puts thousands of pipelined commands in flight just before some
 // faults. On a small node they exhaust the client buffers, so replies are read again.
 func (s *Scenario) addSurges(random *rand.Rand) {
-	s.Fleet.CacheMemory = min(s.Fleet.CacheMemory, choose[daemon.ByteSize](random, cache.MinMemoryLimit, 256<<20))
+	s.Fleet.CacheMemory = min(s.Fleet.CacheMemory, choose[config.ByteSize](random, cache.MinMemoryLimit, 256<<20))
 	var steps []Step
 	for _, step := range s.Steps {
 		if slices.Contains([]string{"kill", "pause", "cut"}, step.Do.name) && random.IntN(12) == 0 {
