@@ -28,29 +28,52 @@ func (n *Node) NewLocalReader() service.LocalReader {
 	return &localReader{node: n, buffer: make([]byte, 0, localBufferBytes)}
 }
 
-// ReadLocal implements service.LocalReader.
+// ReadLocal implements service.LocalReader. A turn may run between its stages.
 func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []service.Result) int {
 	if len(keys) == 0 {
 		return 0
 	}
+	lookups := r.readEntries(r.checkProofs(receivedAt, keys))
+	r.buildResults(receivedAt, lookups, results)
+	return len(lookups)
+}
+
+// checkProofs returns the lookups of a prefix of keys. I4: it precedes readEntries.
+func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []store.Lookup {
 	n := r.node
-	lookups, buffer := r.lookups[:min(len(keys), localBatchSize)], r.buffer
+	lookups := r.lookups[:min(len(keys), localBatchSize)]
 	if r.largeBuffer != nil {
-		lookups, buffer = lookups[:1], r.largeBuffer
+		lookups = lookups[:1]
 	}
 	for index := range lookups {
 		lookup, key := &lookups[index], keys[index]
-		p := n.locateKey(key)
-		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), p.id
-		// I4: the proof is loaded before the entry.
+		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), n.options.PartitionCount.LocateKey(key)
+	}
+	// A short loop overlaps its cache misses.
+	for index := range lookups {
+		p := &n.partitions[lookups[index].Partition]
 		r.isProved[index] = freshness.IsFresh(p.getProof(), receivedAt)
 	}
-	count, buffer := n.store.GetBatch(lookups, buffer)
+	return lookups
+}
+
+// readEntries returns the prefix of lookups that it has read from the store.
+func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
+	buffer := r.buffer
+	if r.largeBuffer != nil {
+		buffer = r.largeBuffer
+	}
+	count, buffer := r.node.store.GetBatch(lookups, buffer)
 	if r.largeBuffer = nil; len(lookups[0].Value) > localBufferBytes {
 		r.largeBuffer = buffer
 	}
-	hitCount := 0
-	for index := range count {
+	return lookups[:count]
+}
+
+// buildResults answers each lookup from its entry, a hot copy or the existence filter, if any may.
+func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []service.Result) {
+	n, hitCount := r.node, 0
+	for index := range lookups {
 		lookup := &lookups[index]
 		kind, version, value := lookup.Kind, lookup.Version, lookup.Value
 		if !r.isProved[index] {
@@ -64,15 +87,16 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 		} else if kind == 0 && isNeverWritten(&n.partitions[lookup.Partition], lookup.Hash) {
 			kind, version, value = keyspace.KindAbsent, 0, nil
 		}
+		// A composite literal would be built on the stack and copied, which stalls store forwarding.
+		result := &results[index]
+		*result = service.Result{}
 		if kind == keyspace.KindValue || kind == keyspace.KindAbsent {
-			results[index] = service.Result{Status: service.StatusOK, Exists: kind == keyspace.KindValue, KeyHash: uint32(lookup.Hash), Version: version, Value: value}
+			result.Status, result.Exists, result.KeyHash = service.StatusOK, kind == keyspace.KindValue, uint32(lookup.Hash)
+			result.Version, result.Value = version, value
 			hitCount++
-		} else {
-			results[index] = service.Result{}
 		}
 	}
 	n.metrics.readsBySource[service.SourceLocal].Add(float64(hitCount))
-	return count
 }
 
 // isNeverWritten reports whether the partition's existence filter excludes the key.

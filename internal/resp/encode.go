@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strconv"
 
@@ -24,12 +25,27 @@ const (
 
 var okReply = []byte("+OK\r\n")
 
+// numberLines[n] holds the digits of n and CRLF, little-endian, and their length in the last byte.
+var numberLines = func() (lines [1000]uint64) {
+	for number := range lines {
+		var line [8]byte
+		line[7] = byte(len(fmt.Appendf(line[:0], "%d\r\n", number)))
+		lines[number] = binary.LittleEndian.Uint64(line[:])
+	}
+	return lines
+}()
+
+// putHeader writes the header of a number in numberLines, with no branch on its
+// length, which it returns. It overwrites 8 bytes of destination.
+func putHeader(destination []byte, marker byte, number int) int {
+	line := numberLines[number]
+	binary.LittleEndian.PutUint64(destination, line<<8|uint64(marker))
+	return 1 + int(line>>56)
+}
+
 func appendHeader(output []byte, marker byte, number int) []byte {
-	switch {
-	case uint(number) < 10:
-		return append(output, marker, '0'+byte(number), '\r', '\n')
-	case uint(number) < 100:
-		return append(output, marker, '0'+byte(number/10), '0'+byte(number%10), '\r', '\n')
+	if free := output[len(output):cap(output)]; uint(number) < uint(len(numberLines)) && len(free) >= 8 {
+		return output[:len(output)+putHeader(free, marker, number)]
 	}
 	return append(strconv.AppendInt(append(output, marker), int64(number), 10), '\r', '\n')
 }
@@ -134,6 +150,22 @@ const (
 
 func (f resultFormat) includesValue() bool { return f == formatValue || f == formatVersioned }
 
+// appendSmallValues appends results as formatValue, up to the first that is not a small
+// value or does not fit. It is the common case of appendResultStart and appendResultEnd.
+func appendSmallValues(output []byte, results []service.Result) (extended []byte, count int) {
+	size, output := len(output), output[:cap(output)]
+	for ; count < len(results); count++ {
+		result := &results[count]
+		if result.Status != service.StatusOK || !result.Exists || len(result.Value) >= min(len(numberLines), len(output)-size-resultFramingBytes) {
+			break
+		}
+		size += putHeader(output[size:], '$', len(result.Value))
+		size += copy(output[size:], result.Value) + 2
+		binary.BigEndian.PutUint16(output[size-2:], '\r'<<8|'\n')
+	}
+	return output[:size], count
+}
+
 // appendResultStart appends what precedes the value's bytes.
 func (p protocolVersion) appendResultStart(output []byte, format resultFormat, result *service.Result, valueBytes int) []byte {
 	switch format {
@@ -168,6 +200,9 @@ func appendResultEnd(output []byte, format resultFormat, result *service.Result)
 	}
 	if format != formatVersioned {
 		return output
+	}
+	if !result.IsStale && result.Source == service.SourceLocal {
+		return append(appendVersion(output, result), "$5\r\nfresh\r\n$5\r\nlocal\r\n"...)
 	}
 	state := "fresh"
 	if result.IsStale {

@@ -112,9 +112,28 @@ func (c *connection) collectReads(w *workspace) (next parsedCommand) {
 		keyCount := len(next.definition.getKeys(next.arguments))
 		w.keys = keys[:len(w.keys)+keyCount]
 		w.batch = append(w.batch, batchedRead{definition: next.definition, minVersion: next.options.minVersion, keyCount: keyCount, size: next.size})
-		input = input[next.size:]
+		command := input[:next.size]
+		if input = input[next.size:]; len(input) > 0 && next.argumentCount == 1 && !next.isInline {
+			keyStart := len(command) - len(next.arguments[0]) - len("\r\n")
+			input = w.collectRepeats(input, command[:bytes.LastIndexByte(command[:keyStart], '$')], next.definition)
+		}
 	}
 	return next
+}
+
+// collectRepeats appends the reads at the start of input that differ from the last
+// one only in their key, as those of a pipeline do. It returns the rest of input.
+func (w *workspace) collectRepeats(input, prefix []byte, definition *command) []byte {
+	keys, batch := w.keys, w.batch
+	for len(keys) < batchKeyCount {
+		key, size := parseRepeat(input, prefix)
+		if size == 0 {
+			break
+		}
+		keys, batch, input = append(keys, key), append(batch, batchedRead{definition: definition, keyCount: 1, size: size}), input[size:]
+	}
+	w.keys, w.batch = keys, batch
+	return input
 }
 
 func (c *connection) executeCommand(w *workspace, definition *command, arguments [][]byte, options readOptions, size int) executionStatus {

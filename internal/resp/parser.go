@@ -58,12 +58,13 @@ func (f *frame) parse(input []byte, arguments [][]byte) ([][]byte, error) {
 	f.argumentCount = count - 1
 	remainingCount := count
 	for ; remainingCount > 0 && count <= keyspace.MaxKeysPerCommand+1; remainingCount-- {
-		size, start, err := parseHeader(input, offset, '$', maxDiscardedBytes)
-		if err != nil {
-			return arguments, err
-		}
+		size, start := parseShortHeader(input, offset)
 		if start == 0 {
-			break
+			if size, start, err = parseHeader(input, offset, '$', maxDiscardedBytes); err != nil {
+				return arguments, err
+			} else if start == 0 {
+				break
+			}
 		}
 		end := start + size
 		if end+2 > len(input) {
@@ -82,6 +83,32 @@ func (f *frame) parse(input []byte, arguments [][]byte) ([][]byte, error) {
 	}
 	f.size, f.remainingCount, f.isComplete = offset, remainingCount, remainingCount == 0
 	return arguments, nil
+}
+
+// parseShortHeader is parseHeader for a bulk length of two digits, which most keys
+// have. It is small enough to be inlined. For any other input, nextOffset is 0.
+func parseShortHeader(input []byte, offset int) (length, nextOffset int) {
+	if header := input[offset:]; len(header) >= 5 && header[0] == '$' && string(header[3:5]) == "\r\n" && header[1]-'0' <= 9 && header[2]-'0' <= 9 {
+		return int(header[1]-'0')*10 + int(header[2]-'0'), offset + 5
+	}
+	return 0, 0
+}
+
+// parseRepeat parses a command that consists of prefix and one key. It returns a
+// size of 0 unless the command is complete, valid and within the limits.
+func parseRepeat(input, prefix []byte) (key []byte, size int) {
+	if !bytes.HasPrefix(input, prefix) {
+		return nil, 0
+	}
+	keyBytes, start := parseShortHeader(input, len(prefix))
+	if start == 0 {
+		keyBytes, start, _ = parseHeader(input, len(prefix), '$', keyspace.MaxKeyBytes) // The full parser reports an error.
+	}
+	end := start + keyBytes
+	if start == 0 || end+2 > len(input) || input[end] != '\r' || input[end+1] != '\n' {
+		return nil, 0
+	}
+	return input[start:end:end], end + 2
 }
 
 // parseHeader reads a marker, a length and CRLF at offset. The offset of what

@@ -62,6 +62,10 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 	if read.definition.hasArrayReply() {
 		output = appendArrayHeader(output, read.keyCount)
 	}
+	if format == formatValue && read.minVersion == 0 && !lookup.isExhausted() {
+		output, progress.keyCount = appendSmallValues(output, lookup.peekResults(read.keyCount))
+		lookup.index += progress.keyCount
+	}
 	for ; progress.keyCount < read.keyCount && !lookup.isExhausted(); progress.keyCount++ {
 		result := lookup.peekResult()
 		if result.Status != service.StatusOK || result.Version < read.minVersion {

@@ -21,6 +21,7 @@ type constantReader struct{ result service.Result }
 func (r *constantReader) ReadLocal(_ clock.Instant, keys [][]byte, results []service.Result) int {
 	for index := range keys {
 		results[index] = r.result
+		results[index].KeyHash = uint32(index)
 	}
 	return len(keys)
 }

@@ -61,7 +61,7 @@ type localLookup struct {
 	copiedBytes int
 	results     [2 * batchKeyCount]service.Result
 	// positions is a hash table of indexes in results, plus one.
-	positions [8 * batchKeyCount]uint16
+	positions [16 * batchKeyCount]uint16
 }
 
 func (l *localLookup) reset(receivedAt clock.Instant, keys [][]byte) {
@@ -75,11 +75,14 @@ func (l *localLookup) seek(keyIndex int) {
 }
 
 // peekResult returns the current key's result, which is valid until the call after advance.
-func (l *localLookup) peekResult() *service.Result {
+func (l *localLookup) peekResult() *service.Result { return &l.peekResults(1)[0] }
+
+// peekResults returns the results of the current key and of up to maxCount-1 later ones.
+func (l *localLookup) peekResults(maxCount int) []service.Result {
 	if l.index == l.count {
 		l.readKeys()
 	}
-	return &l.results[l.index]
+	return l.results[l.index:min(l.index+maxCount, l.count)]
 }
 
 // isExhausted reports whether the next peekResult would copy past maxCopiedBytes.
@@ -104,19 +107,23 @@ func (l *localLookup) readKeys() {
 // reconcileDuplicates enforces I5 within one ReadLocal call, whose lookups are
 // concurrent: a repeated key never gets a lower version than it had before.
 func (l *localLookup) reconcileDuplicates(keys [][]byte) {
-	positions := l.positions[:4<<bits.Len(uint(len(keys)-1))]
+	positions := l.positions[:8<<bits.Len(uint(len(keys)-1))]
 	clear(positions)
 	mask := len(positions) - 1
-	for index, key := range keys {
-		if l.results[index].Status != service.StatusOK {
+	for index := range keys {
+		result := &l.results[index]
+		if result.Status != service.StatusOK {
 			continue
 		}
-		bucket := int(l.results[index].KeyHash) & mask
-		for positions[bucket] != 0 && !bytes.Equal(keys[positions[bucket]-1], key) {
-			bucket = (bucket + 1) & mask
-		}
-		if position := positions[bucket]; position != 0 && l.results[position-1].Version > l.results[index].Version {
-			l.results[index] = l.results[position-1]
+		bucket := int(result.KeyHash) & mask
+		for ; positions[bucket] != 0; bucket = (bucket + 1) & mask {
+			earlierIndex := positions[bucket] - 1
+			if earlier := &l.results[earlierIndex]; earlier.KeyHash == result.KeyHash && bytes.Equal(keys[earlierIndex], keys[index]) {
+				if earlier.Version > result.Version {
+					*result = *earlier
+				}
+				break
+			}
 		}
 		positions[bucket] = uint16(index + 1)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"runtime"
+	"sync/atomic"
 	"unsafe"
 
 	"example.com/lodestar/internal/keyspace"
@@ -117,41 +118,82 @@ func (s *Store) locateLeaf(lookup *Lookup, p *probe) {
 }
 
 // prefetchGroup requests every lookup's bucket, and then every likely cell.
+//
+// A lookup is a chain of six dependent loads, and between two batches the kernel
+// and the values displace even the small tables from the cache. Each link has a
+// short loop of its own, so that the processor overlaps its misses for all lookups.
 func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 	probes, ranges := state.probes[:len(group)], state.ranges[:len(group)]
-	// A lookup with nothing to load prefetches the Store, which is in the cache.
-	nothing := memoryRange{unsafe.Pointer(s), 1}
-	for index := range group {
-		s.locateLeaf(&group[index], &probes[index])
-		ranges[index] = nothing
-		if l := probes[index].leaf; l != nil {
-			ranges[index].address = unsafe.Pointer(l.getBucket(s.getHomeBucket(group[index].Hash)))
-		}
-	}
+	s.locateBuckets(group, state)
 	prefetchLines(ranges)
+	// The lookups whose home bucket has overflowed and lacks their tag.
+	var overflowed [groupSize]uint8
+	overflowedCount := 0
 	for index := range group {
-		p, hash := &probes[index], group[index].Hash
-		tag := getTag(hash)
+		p, tag := &probes[index], getTag(group[index].Hash)
 		p.sequence, p.candidate = s.locks[tag].sequence.Load(), slot{} // before the bucket
 		if p.leaf == nil {
 			continue
 		}
 		b := (*bucket)(ranges[index].address)
-		matches := b.matchTag(tag)
-		if matches == 0 && b.overflowCount != 0 {
-			b = p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(hash)))
-			matches = b.matchTag(tag)
+		if matches := b.matchTag(tag); matches != 0 {
+			s.selectCandidate(p, b, matches)
+		} else if b.overflowCount != 0 {
+			ranges[index].address = unsafe.Pointer(p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(group[index].Hash))))
+			prefetchLines(ranges[index : index+1])
+			overflowed[overflowedCount] = uint8(index)
+			overflowedCount++
 		}
-		if matches == 0 {
-			continue
-		}
-		p.candidate = slot{b, matches.getFirst()}
-		ranges[index].address, ranges[index].size = s.getCell(p.candidate.getCell())
-		if matches = matches.removeFirst(); matches != 0 {
-			prefetchCell(s.getCell(b.cells[matches.getFirst()]))
+	}
+	for index := range probes {
+		if candidate := probes[index].candidate; candidate.bucket != nil {
+			ranges[index].address, ranges[index].size = s.getCell(candidate.getCell())
 		}
 	}
 	prefetchRanges(ranges)
+	for _, index := range overflowed[:overflowedCount] {
+		p, b := &probes[index], (*bucket)(ranges[index].address)
+		if matches := b.matchTag(getTag(group[index].Hash)); matches != 0 {
+			s.selectCandidate(p, b, matches)
+			ranges[index].address, ranges[index].size = s.getCell(p.candidate.getCell())
+			prefetchRanges(ranges[index : index+1])
+		}
+	}
+}
+
+// locateBuckets does what locateLeaf does for each lookup, and sets its range to its home bucket.
+func (s *Store) locateBuckets(group []Lookup, state *probeGroup) {
+	probes, ranges := state.probes[:len(group)], state.ranges[:len(group)]
+	for index := range group {
+		root := &s.partitions[group[index].Partition]
+		probes[index].epoch = root.epoch.Load() // before the directory
+		ranges[index] = memoryRange{unsafe.Pointer(root.directory.Load()), 1}
+	}
+	prefetchLines(ranges)
+	for index := range group {
+		if d := (*directory)(ranges[index].address); d != nil {
+			ranges[index].address = unsafe.Pointer(d.getElement(getPosition(group[index].Hash)))
+		}
+	}
+	prefetchLines(ranges)
+	for index := range group {
+		// A lookup with nothing to load prefetches the Store, which is in the cache.
+		var l *leaf
+		address := unsafe.Pointer(s)
+		if element := (*atomic.Uint32)(ranges[index].address); element != nil {
+			l = s.getLeaf(cellID(element.Load()))
+			address = unsafe.Pointer(l.getBucket(s.getHomeBucket(group[index].Hash)))
+		}
+		probes[index].leaf, ranges[index].address = l, address
+	}
+}
+
+// selectCandidate takes the first of matches, and requests the cell of the second.
+func (s *Store) selectCandidate(p *probe, b *bucket, matches slotSet) {
+	p.candidate = slot{b, matches.getFirst()}
+	if matches = matches.removeFirst(); matches != 0 {
+		prefetchCell(s.getCell(b.cells[matches.getFirst()]))
+	}
 }
 
 // readEntry makes one optimistic attempt; cell is that of p.candidate. It sets

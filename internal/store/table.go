@@ -38,9 +38,11 @@ type directory struct {
 
 func (d *directory) getIndex(target uint64) uint64 { return target >> ((positionBits - d.depth) & 63) }
 
-func (d *directory) getLeafID(target position) cellID {
-	return cellID(d.leaves[d.getIndex(uint64(target))].Load())
+func (d *directory) getElement(target position) *atomic.Uint32 {
+	return &d.leaves[d.getIndex(uint64(target))]
 }
+
+func (d *directory) getLeafID(target position) cellID { return cellID(d.getElement(target).Load()) }
 
 // table is the writer's state of one partition's index.
 type table struct {
