@@ -134,6 +134,13 @@ func (d *deployment) addCredential(user, access string) string {
 	return token
 }
 
+func (d *deployment) appendSettings(m *machine, text string) {
+	path := filepath.Join(m.directory, config.FileName)
+	content, err := os.ReadFile(path)
+	requireSuccess(d.t, err)
+	requireSuccess(d.t, os.WriteFile(path, append(content, text...), 0o600))
+}
+
 // distributeSecrets overwrites the files in place, as scp does.
 func (d *deployment) distributeSecrets() {
 	for _, m := range d.machines {
@@ -244,10 +251,7 @@ func TestRolesRefuseToStartUnsafely(t *testing.T) {
 	expectRefusal(node, `--host is "0.0.0.0"`, "--host", "0.0.0.0")
 	expectRefusal(node, `--name is "origin"`, "--name", "origin")
 
-	path := filepath.Join(node.directory, config.FileName)
-	content, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(path, append(content, "[clients]\nrequire_credentials = false\n"...), 0o600))
+	d.appendSettings(node, "[clients]\nrequire_credentials = false\n")
 	expectRefusal(node, "expected a loopback address", "--listen-host", "0.0.0.0")
 
 	ownSecrets := filepath.Join(node.directory, "secrets", "cache")

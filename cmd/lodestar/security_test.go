@@ -81,11 +81,10 @@ func (d *deployment) isPingAnswered(m *machine, certificates []tls.Certificate, 
 }
 
 func (d *deployment) newRESPClient(m *machine, tlsConfig *tls.Config, user, password string) *redis.Client {
-	client := redis.NewClient(&redis.Options{
+	return redis.NewClient(&redis.Options{
 		Addr: m.respAddr, TLSConfig: tlsConfig, Username: user, Password: password,
 		MaxRetries: -1, DialerRetries: 1, PoolSize: 1, DialTimeout: waitTimeout, ReadTimeout: waitTimeout,
 	})
-	return client
 }
 
 func (d *deployment) checkRPCPort(m *machine, otherFleet secrets.Directory) {
@@ -321,4 +320,32 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 	for _, node := range nodes {
 		d.waitForStatus(node, "PUT /v1/keys/price:1", newToken, http.StatusOK)
 	}
+}
+
+func TestIdleConnectionIsClosedAndItsSlotIsFreed(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	token, node := d.addCredential("app", "read"), d.listMachines(pki.RoleCache)[0]
+	d.distributeSecrets()
+	d.appendSettings(node, "[clients]\nidle_timeout = \"2s\"\nmax_connections = 1\n")
+	node.child = startLodestar(t, node.arguments...)
+	var conn *tls.Conn
+	connect := func() bool {
+		var err error
+		conn, err = tls.Dial("tcp", node.respAddr, &tls.Config{RootCAs: d.loadTrust()})
+		return err == nil
+	}
+	waitUntil(t, "the node accepts a connection", connect)
+	defer conn.Close()
+	requireSuccess(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	_, _ = fmt.Fprintf(conn, "AUTH %s\r\nPING\r\n", token)
+	if reply, err := io.ReadAll(conn); string(reply) != "+OK\r\n+PONG\r\n" || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("reply = %q, %v, expected OK, PONG and a close", reply, err)
+	}
+	waitUntil(t, "the RESP server has released the connection", func() bool {
+		_, metrics := d.sendRequest(node, "GET /metrics", token)
+		return strings.Contains(metrics, "lodestar_resp_connections 0\n") && strings.Contains(metrics, `{port="resp",reason="idle"} 1`)
+	})
+	waitUntil(t, "the node accepts another connection", connect)
+	_ = conn.Close()
 }
