@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/native"
@@ -18,7 +19,6 @@ import (
 )
 
 const (
-	keysPerPage  = 24
 	replyTimeout = 10 * time.Second
 	familyCount  = uint64(len(dataset.Families))
 )
@@ -65,9 +65,9 @@ func (d *driver) appendKey(destination []byte, key uint64) []byte {
 }
 
 // offerReads sends one socket write per page, open loop, and checks every value.
-func (d *driver) offerReads(rate int, duration time.Duration) (result runResult, err error) {
-	interval := time.Second * keysPerPage / time.Duration(rate)
-	keys := make([]uint64, (duration/interval+1)*keysPerPage)
+func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration) (result runResult, err error) {
+	interval := time.Second * time.Duration(keysPerPage) / time.Duration(rate)
+	keys := make([]uint64, uint64(duration/interval+1)*keysPerPage)
 	var key []byte
 	for index := 0; index < len(keys); d.nextKey++ {
 		if key = d.appendKey(key[:0], d.nextKey); d.selectsKey(key) {
@@ -84,7 +84,7 @@ func (d *driver) offerReads(rate int, duration time.Duration) (result runResult,
 	sender.Go(func() (err error) {
 		var page []byte
 		for request := (native.Request{}); err == nil && request.ID < uint64(len(keys)); {
-			time.Sleep(time.Until(getScheduledTime(request.ID)))
+			sleepUntil(getScheduledTime(request.ID))
 			page = page[:0]
 			for range keysPerPage {
 				request.Key = d.appendKey(request.Key[:0], keys[request.ID])
@@ -123,4 +123,12 @@ func (d *driver) offerReads(rate int, duration time.Duration) (result runResult,
 	slices.Sort(latencies)
 	result.p99 = latencies[len(latencies)*99/100]
 	return result, sender.Wait()
+}
+
+// sleepUntil uses a system call, because time.Sleep would round up to a
+// millisecond and so batch the pages.
+func sleepUntil(deadline time.Time) {
+	for delay := time.Until(deadline); delay > 0; delay = time.Until(deadline) {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(delay)))) // The loop repeats after a signal.
+	}
 }

@@ -85,10 +85,10 @@ func measurePeerReads(ctx context.Context, env *harness.Env, cores harness.Cores
 }
 
 func compareRates(ctx context.Context, env *harness.Env, title string, d *driver, asking, answering *harness.Server) error {
-	newContender := func(rate int) harness.Contender {
-		return harness.Contender{Name: fmt.Sprintf("%d keys/s offered", rate), Measure: func(context.Context) ([]harness.Figure, error) {
+	newContender := func(rate int, keysPerPage uint64) harness.Contender {
+		return harness.Contender{Name: fmt.Sprintf("%d keys/s offered, %d at a time", rate, keysPerPage), Measure: func(context.Context) ([]harness.Figure, error) {
 			before := [...]usage{readUsage(asking), readUsage(answering)}
-			result, err := d.offerReads(rate, env.Duration)
+			result, err := d.offerReads(rate, keysPerPage, env.Duration)
 			after := [...]usage{readUsage(asking), readUsage(answering)}
 			keyCount := float64(result.fetchedCount)
 			return []harness.Figure{
@@ -101,8 +101,8 @@ func compareRates(ctx context.Context, env *harness.Env, title string, d *driver
 			}, errors.Join(err, before[0].err, before[1].err, after[0].err, after[1].err)
 		}}
 	}
-	// The lower rate is that of a node of the reference fleet.
-	_, err := env.Compare(ctx, title, newContender(15_000), newContender(flags.Rate))
+	// The lower rate is that of a node of the reference fleet, whose share of a page is one item.
+	_, err := env.Compare(ctx, title, newContender(15_000, 3), newContender(flags.Rate, 24))
 	return err
 }
 
