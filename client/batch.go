@@ -35,7 +35,7 @@ func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
 		return 0
 	case l.pending.count > 0:
 		return delay
-	case c.concurrency.isAtPeak(c.calls.count):
+	case c.callPeak.Record(c.calls.count):
 		return 0
 	case !l.isAwaitingCallers:
 		l.isAwaitingCallers, c.awaitingLinks = true, append(c.awaitingLinks, l)
@@ -43,23 +43,10 @@ func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
 	return delay
 }
 
-// concurrencyTracker remembers the most calls that were unfinished at once, in this
-// tick and the previous one.
-//
-// A fixed set of callers, each of which waits for its reply, reaches that peak
-// again as soon as all have called, and a delay would then add nothing to a batch.
-// Independent arrivals keep raising the peak until the batch interval limits it.
-type concurrencyTracker struct{ peak, previousPeak int }
-
-func (t *concurrencyTracker) isAtPeak(callCount int) bool {
-	return callCount >= max(t.peak, t.previousPeak)
-}
-
-func (t *concurrencyTracker) startTick(callCount int) { t.previousPeak, t.peak = t.peak, callCount }
-
-// recordConcurrency follows the start of a call. It requires Client.mutex.
+// recordConcurrency follows the start of a call, and ends the wait for further
+// callers once all have called. It requires Client.mutex.
 func (c *Client) recordConcurrency() {
-	if c.concurrency.peak = max(c.concurrency.peak, c.calls.count); !c.concurrency.isAtPeak(c.calls.count) {
+	if !c.callPeak.Record(c.calls.count) {
 		return
 	}
 	for _, l := range c.awaitingLinks {

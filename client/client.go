@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/batching"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/service"
@@ -47,7 +48,7 @@ type Client struct {
 	pendingWriteBytes int
 	callCount         uint
 	hedgeCredit       int
-	concurrency       concurrencyTracker
+	callPeak          batching.PeakTracker
 	// awaitingLinks have nothing in flight, and hold a batch back for further calls.
 	awaitingLinks []*link
 	calls         callList

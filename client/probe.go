@@ -33,7 +33,7 @@ func (c *Client) runTicker() {
 		}
 		c.mutex.Lock()
 		now := time.Now()
-		c.concurrency.startTick(c.calls.count)
+		c.callPeak.StartPeriod()
 		c.expireCalls(now)
 		c.rotateCredentials()
 		// A late tick means that this process did not run, so it could not read its

@@ -42,7 +42,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	b.Cleanup(n.Close)
 	for index := range n.partitions {
 		n.partitions[index].state = stateVisible
-		n.partitions[index].filter.Store(existence.New(int(3 * *bulkItemCount) / len(n.partitions)))
+		n.partitions[index].filter.Store(existence.New(int(3**bulkItemCount) / len(n.partitions)))
 	}
 	return n
 }

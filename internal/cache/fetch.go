@@ -46,9 +46,11 @@ type fetch struct {
 	fill   *fill
 	peer   *peer
 	sentAt clock.Instant
+	// isHeld is true while the fetch is in the forwardBatch.
+	isHeld bool
 }
 
-func (f *fetch) isInFlight() bool { return f.peer.link.HasSent(f.sentAt) }
+func (f *fetch) isInFlight() bool { return !f.isHeld && f.peer.link.HasSent(f.sentAt) }
 
 func (n *Node) connectPeer(address rpc.Address) *peer {
 	p := new(peer)
@@ -85,7 +87,11 @@ func (n *Node) sendFetch(f *fill, target *peer, mode wire.FetchMode) {
 		sent.Region, sent.Timeout = n.options.Member.Region, n.options.RequestTimeout-replyMargin
 	}
 	n.reads.fetches.add(sent)
-	target.link.SendBatched(&sent.Fetch)
+	if mode == wire.FetchForward {
+		n.holdForward(sent)
+	} else {
+		target.link.SendBatched(&sent.Fetch)
+	}
 	f.fetches, f.route.asked = append(f.fetches, sent), append(f.route.asked, target)
 }
 

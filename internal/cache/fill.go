@@ -101,6 +101,7 @@ func (n *Node) joinFill(w *waiter, key []byte) {
 	}
 	n.hotCopies.CountRead(f.hash)
 	n.reads.waiterCount++
+	n.deferForwards()
 	f.waiters = append(f.waiters, *w)
 	wasForwarded := f.demand.isForwarded
 	f.demand.add(w)
@@ -181,6 +182,7 @@ func (n *Node) refuseFill(f *fill, refusal service.Result, fetched *observation)
 
 func (n *Node) tickFills() {
 	n.publishWarmingPartitions()
+	n.reads.forwards.waiterPeak.StartPeriod()
 	now := n.env.Now()
 	n.reads.activeFills = removeIf(n.reads.activeFills, func(element **fill) bool {
 		f := *element

@@ -18,6 +18,7 @@ type reads struct {
 	// fillsBehindLog wait for the log to reach an index that a waiter requires.
 	fillsBehindLog []*fill
 	fetches        fetchTable
+	forwards       forwardBatch
 	strictReads    []strictRead
 	waiterCount    int
 	// warming is read outside the turns. It is nil while no partition is warming.
