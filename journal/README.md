@@ -20,4 +20,6 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
+| [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
+| [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
 | [audit.md](audit.md) | Independent reviews of the promises |

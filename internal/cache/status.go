@@ -96,5 +96,6 @@ func (n *Node) sampleWarmUp() {
 	for len(samples) > 0 && n.env.Now().Sub(samples[0].takenAt) > warmUpRateWindow {
 		samples = samples[1:]
 	}
-	n.warmUpSamples = append(samples, warmUpSample{n.env.Now(), remainingPartitions})
+	samples = append(samples, warmUpSample{n.env.Now(), remainingPartitions})
+	n.warmUpSamples = samples
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -39,9 +38,8 @@ type Process struct {
 	RPCAddr  string   `json:"rpc_addr"`
 	LogFile  string   `json:"log_file"`
 
-	// HTTPClient has the credentials for HTTPAddr. CheckReady and ScrapeMetrics require it.
-	HTTPClient *http.Client `json:"-"`
-
+	// fleet is nil for a process outside a local fleet.
+	fleet  *Fleet
 	launch atomic.Pointer[launch]
 }
 

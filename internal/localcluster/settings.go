@@ -3,7 +3,6 @@ package localcluster
 import (
 	"errors"
 	"io/fs"
-	"net/http"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -43,11 +42,7 @@ func (f *Fleet) writeSettings() (err error) {
 	if err != nil {
 		return err
 	}
-	// The client keeps no connection to a process that may restart.
-	f.httpClient = operator.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
-	for _, process := range f.processes {
-		process.HTTPClient = f.httpClient
-	}
+	f.httpClient = operator.NewHTTPClient(newProbeTransport())
 	return nil
 }
 

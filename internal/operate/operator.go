@@ -72,10 +72,14 @@ func findNode(placement *status.Placement, name string) (status.Member, error) {
 }
 
 func describeState(process *status.Process) string {
-	if process.Reason == "" {
-		return fmt.Sprintf("%s is %s", process.Name, formatState(process.State))
+	text := fmt.Sprintf("%s is %s", process.Name, formatState(process.State))
+	if process.Reason != "" {
+		text += ": " + process.Reason
 	}
-	return fmt.Sprintf("%s is %s: %s", process.Name, formatState(process.State), process.Reason)
+	if c := process.Cache; c != nil && c.WarmFraction < 1 {
+		text += " (" + formatWarmUp(c.WarmFraction, c.WarmRemainingSeconds) + ")"
+	}
+	return text
 }
 
 // waitUntil polls check until it returns no obstacle. If ctx ends, the error names the last one.

@@ -122,12 +122,13 @@ func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error
 			return "", nil
 		}
 		leader, err := o.findFirst(ctx, o.listSeeds(status.RoleLog), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
-		if replica.Log == nil {
+		switch {
+		case replica.Log == nil:
 			o.Progress.ReportText(fmt.Sprintf("Waiting: start %s at %s, on an empty directory.", member.Name, o.RPCAddresses[member.Name]))
-		} else if err == nil && replica.Log.Head < leader.Log.Head {
+		case err == nil && replica.Log.Head < leader.Log.Head:
 			first := leader.Log.TrimPoint
 			o.Progress.ReportCount("Copying the log to "+member.Name, int64(max(replica.Log.Head, first)-first), int64(leader.Log.Head-first), "records")
-		} else {
+		default:
 			o.Progress.ReportText("Waiting: " + describeState(&replica) + ".")
 		}
 		return describeState(&replica), nil

@@ -97,11 +97,15 @@ func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
 }
 
 func formatFigures(proofAgeSeconds *float64, logLag uint64, warmFraction float64, warmRemainingSeconds *float64, entryCount, storeBytes uint64) []string {
-	warm := fmt.Sprintf("%d%%", int(100*warmFraction))
-	if warmRemainingSeconds != nil {
-		warm += ", " + progress.FormatRemaining(*warmRemainingSeconds)
+	return []string{formatAge(proofAgeSeconds), formatCount(logLag), formatWarmUp(warmFraction, warmRemainingSeconds), formatCount(entryCount), humanize.IBytes(storeBytes)}
+}
+
+func formatWarmUp(fraction float64, remainingSeconds *float64) string {
+	text := fmt.Sprintf("%d%%", int(100*fraction))
+	if remainingSeconds != nil {
+		text += ", " + progress.FormatRemaining(*remainingSeconds)
 	}
-	return []string{formatAge(proofAgeSeconds), formatCount(logLag), warm, formatCount(entryCount), humanize.IBytes(storeBytes)}
+	return text
 }
 
 func describeServer(process *status.Process) string {

@@ -70,7 +70,8 @@ func (a *Audit) SetBudget(now clock.Instant, budget int) {
 	for len(changes) > 1 && changes[1][0] < a.getUnixMS(now)-retentionMilliseconds {
 		changes = changes[1:]
 	}
-	a.report.Budget, a.report.BudgetChanges = budget, append(changes, [2]int64{a.getUnixMS(now), int64(budget)})
+	changes = append(changes, [2]int64{a.getUnixMS(now), int64(budget)})
+	a.report.Budget, a.report.BudgetChanges = budget, changes
 }
 
 // GetReport returns the totals, and the counts from sinceUnixMS on.

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
@@ -25,8 +23,11 @@ const auditInterval = 25 * time.Millisecond
 // FleetOptions describe a running fleet and the load to apply to it.
 type FleetOptions struct {
 	// Nodes lists every cache node.
-	Nodes    []history.Node
-	Operator *config.Operator
+	Nodes          []history.Node
+	OriginHTTPAddr string
+	BaseData       localcluster.BaseData
+	// StaleFamilies are the families that allow marked-stale replies.
+	StaleFamilies []string
 	// RegionRTT is added between each region's clients and the nodes of other regions.
 	RegionRTT time.Duration
 	Load      workload.Mix
@@ -44,11 +45,8 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	operator := options.Operator
-	origin := &process{Name: "origin", HTTPAddr: operator.Fleet.GetOrigin().HTTPAddr, HTTPClient: operator.HTTPClient}
-	audits := checker.NewAuditCollector(origin.HTTPAddr)
-	audits.Client = origin.HTTPClient
-	if err := errors.Join(checkOriginIsUnwritten(ctx, origin), audits.FetchAudit(ctx)); err != nil {
+	audits := checker.NewAuditCollector(options.OriginHTTPAddr)
+	if err := errors.Join(checkOriginIsUnwritten(ctx, options.OriginHTTPAddr), audits.FetchAudit(ctx)); err != nil {
 		return nil, err
 	}
 	r := &run{
@@ -57,8 +55,7 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 	}
 	var err error
 	r.generator, err = workload.New(ctx, workload.Options{
-		Nodes: options.Nodes, Dataset: r.scenario.Fleet.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
-		TLS: operator.TLS, Token: operator.Token,
+		Nodes: options.Nodes, Dataset: options.BaseData.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
 	})
 	if err != nil {
 		return nil, err
@@ -96,21 +93,20 @@ func (o *FleetOptions) buildScenario(originBudget int) *Scenario {
 	return &Scenario{
 		Name: "the running fleet", TimeScale: 1, LoadScale: 1, Load: o.Load,
 		Fleet: localcluster.Config{
-			Layout: localcluster.Layout{BaseData: o.Operator.Fleet.Origin.Simulated.BaseData}, OriginBudget: originBudget,
-			StaleFamilies: strings.Join(slices.Sorted(maps.Keys(o.Operator.Fleet.GetMaxStaleByFamily())), ","),
+			Layout: localcluster.Layout{BaseData: o.BaseData}, OriginBudget: originBudget, StaleFamilies: strings.Join(o.StaleFamilies, ","),
 		},
 		Steps:   []Step{{After: localcluster.Duration{Duration: o.Duration}}},
 		Overall: Window{Name: "Whole run", From: instant{mark: markStart}, To: instant{mark: markEnd}},
 	}
 }
 
-func checkOriginIsUnwritten(ctx context.Context, origin *process) error {
-	metrics, err := origin.ScrapeMetrics(ctx)
+func checkOriginIsUnwritten(ctx context.Context, httpAddr string) error {
+	metrics, err := (&process{Name: "origin", HTTPAddr: httpAddr}).ScrapeMetrics(ctx)
 	if err != nil {
 		return err
 	}
 	if writeCount := metrics["lodestar_origin_committed_index"]; writeCount > 0 {
-		return fmt.Errorf("the origin at %s holds %.0f writes, expected a new fleet: the checker must see every write", origin.HTTPAddr, writeCount)
+		return fmt.Errorf("the origin at %s holds %.0f writes, expected a new fleet: the checker must see every write", httpAddr, writeCount)
 	}
 	return nil
 }
