@@ -61,7 +61,7 @@ func (n *Node) startWrite(request *service.Request) {
 }
 
 func (n *Node) completeWrite(request *service.Request, result service.Result) {
-	n.metrics.writesByStatus[result.Status].Inc()
+	n.countWrite(request, result.Status)
 	request.Done(result)
 }
 
