@@ -15,6 +15,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [placement.md](placement.md) | Assigning and moving partitions |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](client.md) | The Go client's protocol, routes and batching |
+| [stock-clients.md](stock-clients.md) | Testing client settings, client-side caches, and authentication on RESP |
+| [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy and CPU cost |
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
