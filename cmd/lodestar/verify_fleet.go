@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scenario"
@@ -15,11 +15,9 @@ import (
 )
 
 type verifyFleetCommand struct {
-	Nodes                 []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
-	OriginHTTPAddr        string        `required:"" name:"origin-http-addr" help:"HTTP host:port of the origin, which must never have had a write."`
-	localcluster.BaseData `embed:""`
-	StaleFamilies         []string `default:"catalog" help:"Key families for which the cache nodes allow marked-stale replies."`
-	JSON                  bool     `name:"json" help:"Print the report as JSON, and progress to standard error."`
+	Nodes                []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
+	config.OperatorFlags `embed:""`
+	JSON                 bool `name:"json" help:"Print the report as JSON, and progress to standard error."`
 
 	Duration       time.Duration `group:"Load" default:"1m" help:"How long the load lasts."`
 	Seed           uint64        `group:"Load" default:"1" help:"Seed of the keys and send times."`
@@ -47,9 +45,12 @@ func (n *nodeAddress) UnmarshalText(text []byte) error {
 }
 
 func (c *verifyFleetCommand) Run(ctx context.Context) error {
+	operator, err := c.Load()
+	if err != nil {
+		return err
+	}
 	options := scenario.FleetOptions{
-		OriginHTTPAddr: c.OriginHTTPAddr, BaseData: c.BaseData, StaleFamilies: c.StaleFamilies,
-		RegionRTT: c.RegionRTT, Duration: c.Duration, Seed: c.Seed, Progress: getProgressWriter(c.JSON),
+		Operator: operator, RegionRTT: c.RegionRTT, Duration: c.Duration, Seed: c.Seed, Progress: getProgressWriter(c.JSON),
 		Load: workload.Mix{
 			ReadRate: c.ReadRate, WriteRate: c.WriteRate, RESPRate: c.RESPRate, LargeKeyShare: c.LargeKeyShare,
 			ChurnReadRate: c.ChurnReadRate, ChurnWriteRate: c.ChurnWriteRate, MaxRetries: c.MaxRetries,

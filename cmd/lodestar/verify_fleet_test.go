@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,7 +23,7 @@ func runLodestar(t *testing.T, arguments ...string) string {
 func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 	acquireFleetSlot(t)
 	upDirectory, directory := t.TempDir(), t.TempDir()
-	up, processes := startUp(t, upDirectory, "--nodes-per-region", "1", "--items", "1000", "--value-sizes", "price=9", "--partitions", "8")
+	up, processes := startUp(t, upDirectory, "--nodes-per-region", "1", "--items", "1000", "--value-sizes", "price=9", "--partitions", "8", "--secure-clients")
 	for name, process := range processes {
 		if err := syscall.Kill(process.PID, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
@@ -57,13 +56,11 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 		}
 		children[name] = startChild(t, argv...)
 	}
-	for _, process := range processes {
-		fetchUntilOK(t, process, http.MethodGet, "/readyz", "")
-	}
+	runLodestar(t, "status", "--dir", directory, "--wait", waitTimeout.String())
 
 	arguments := []string{
-		"verify-fleet", "--nodes", strings.Join(nodes, ","), "--origin-http-addr", origin.HTTPAddr, "--items", "1000",
-		"--value-sizes", "price=9", "--duration", "3s", "--read-rate", "1000", "--write-rate", "50", "--resp-rate", "50", "--json",
+		"verify-fleet", "--nodes", strings.Join(nodes, ","), "--dir", directory,
+		"--duration", "3s", "--read-rate", "1000", "--write-rate", "50", "--resp-rate", "50", "--json",
 	}
 	verify := startLodestar(t, arguments...)
 	waitUntil(t, "the load has run for 1 s", func() bool { return verify.hasExited() || strings.Contains(verify.stderr.String(), "r1 fresh") })
@@ -83,7 +80,8 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 
 func TestSetUpCommandsRejectBadInput(t *testing.T) {
 	t.Parallel()
-	const verify = "verify-fleet --origin-http-addr 127.0.0.1:0 --nodes "
+	const verify = "verify-fleet --dir FLEET --nodes "
+	fleetDirectory := newDeployment(t).directory
 	for arguments, expectedError := range map[string]string{
 		"install-export --export DIR --data-dir DIR": "the export has no",
 		verify + "127.0.0.1:0":                       "expected name=region@host:port",
@@ -93,7 +91,7 @@ func TestSetUpCommandsRejectBadInput(t *testing.T) {
 		fields := strings.Fields(arguments)
 		directory := t.TempDir()
 		for index := range fields {
-			fields[index] = strings.ReplaceAll(fields[index], "DIR", directory)
+			fields[index] = strings.NewReplacer("DIR", directory, "FLEET", fleetDirectory).Replace(fields[index])
 		}
 		startLodestar(t, fields...).expectExit(expectedError)
 	}

@@ -18,9 +18,6 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-// newProbeTransport uses no proxy, and keeps no connection to a process that may restart.
-func newProbeTransport() *http.Transport { return &http.Transport{DisableKeepAlives: true} }
-
 // fetchPath returns the body of a 200 reply to a GET of path.
 func (p *Process) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -29,11 +26,7 @@ func (p *Process) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := &http.Client{Transport: newProbeTransport()}
-	if p.fleet != nil {
-		httpClient = p.fleet.httpClient
-	}
-	response, err := httpClient.Do(request)
+	response, err := p.HTTPClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", p.Name, err)
 	}

@@ -28,7 +28,7 @@ func (p *Process) BeginLeave() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveRequestTimeout)
 	defer cancel()
-	client := status.Client{HTTP: p.fleet.httpClient, Timeout: probeTimeout}
+	client := status.Client{HTTP: p.HTTPClient, Timeout: probeTimeout}
 	return Poll(ctx, func() error {
 		// A node that owns nothing may exit before it replies.
 		if err := client.Call(ctx, http.MethodPost, p.HTTPAddr, status.DrainPath, nil, new(struct{})); err != nil && p.IsRunning() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -38,8 +39,9 @@ type Process struct {
 	RPCAddr  string   `json:"rpc_addr"`
 	LogFile  string   `json:"log_file"`
 
-	// fleet is nil for a process outside a local fleet.
-	fleet  *Fleet
+	// HTTPClient has the credentials for HTTPAddr. CheckReady and ScrapeMetrics require it.
+	HTTPClient *http.Client `json:"-"`
+
 	launch atomic.Pointer[launch]
 }
 

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -42,7 +43,11 @@ func (f *Fleet) writeSettings() (err error) {
 	if err != nil {
 		return err
 	}
-	f.httpClient = operator.NewHTTPClient(newProbeTransport())
+	// The client keeps no connection to a process that may restart.
+	f.httpClient = operator.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
+	for _, process := range f.processes {
+		process.HTTPClient = f.httpClient
+	}
 	return nil
 }
 

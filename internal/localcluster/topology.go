@@ -86,7 +86,7 @@ func (f *Fleet) AddCacheNode(region string) (*Process, error) {
 
 func (f *Fleet) addProcess(next Member) (*Process, error) {
 	process := &Process{
-		Name: next.Name, Role: next.Role, Region: next.Region, fleet: f,
+		Name: next.Name, Role: next.Role, Region: next.Region, HTTPClient: f.httpClient,
 		DataDir: filepath.Join(f.directory, dataDirectoryName, next.Name),
 		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}

@@ -37,6 +37,7 @@ type monitor struct {
 func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
 	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(localcluster.RoleOrigin)[0], samples: map[*process][]sample{}}
 	m.audits = checker.NewAuditCollector(m.origin.HTTPAddr)
+	m.audits.Client = m.origin.HTTPClient
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.sampleFleet(ctx)
 	for _, p := range fleet.GetProcesses() {

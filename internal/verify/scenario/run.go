@@ -120,6 +120,13 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
 	}
+	if r.scenario.Fleet.SecureClients {
+		operator, err := r.fleet.LoadOperator()
+		if err != nil {
+			return err
+		}
+		options.TLS, options.Token = operator.TLS, operator.Token
+	}
 	for _, node := range r.fleet.GetProcesses(localcluster.RoleCache) {
 		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr})
 	}

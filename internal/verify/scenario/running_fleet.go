@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
@@ -23,11 +25,8 @@ const auditInterval = 25 * time.Millisecond
 // FleetOptions describe a running fleet and the load to apply to it.
 type FleetOptions struct {
 	// Nodes lists every cache node.
-	Nodes          []history.Node
-	OriginHTTPAddr string
-	BaseData       localcluster.BaseData
-	// StaleFamilies are the families that allow marked-stale replies.
-	StaleFamilies []string
+	Nodes    []history.Node
+	Operator *config.Operator
 	// RegionRTT is added between each region's clients and the nodes of other regions.
 	RegionRTT time.Duration
 	Load      workload.Mix
@@ -45,8 +44,11 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	audits := checker.NewAuditCollector(options.OriginHTTPAddr)
-	if err := errors.Join(checkOriginIsUnwritten(ctx, options.OriginHTTPAddr), audits.FetchAudit(ctx)); err != nil {
+	operator := options.Operator
+	origin := &process{Name: "origin", HTTPAddr: operator.Fleet.GetOrigin().HTTPAddr, HTTPClient: operator.HTTPClient}
+	audits := checker.NewAuditCollector(origin.HTTPAddr)
+	audits.Client = origin.HTTPClient
+	if err := errors.Join(checkOriginIsUnwritten(ctx, origin), audits.FetchAudit(ctx)); err != nil {
 		return nil, err
 	}
 	r := &run{
@@ -55,7 +57,8 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 	}
 	var err error
 	r.generator, err = workload.New(ctx, workload.Options{
-		Nodes: options.Nodes, Dataset: options.BaseData.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
+		Nodes: options.Nodes, Dataset: r.scenario.Fleet.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
+		TLS: operator.TLS, Token: operator.Token,
 	})
 	if err != nil {
 		return nil, err
@@ -93,20 +96,21 @@ func (o *FleetOptions) buildScenario(originBudget int) *Scenario {
 	return &Scenario{
 		Name: "the running fleet", TimeScale: 1, LoadScale: 1, Load: o.Load,
 		Fleet: localcluster.Config{
-			Layout: localcluster.Layout{BaseData: o.BaseData}, OriginBudget: originBudget, StaleFamilies: strings.Join(o.StaleFamilies, ","),
+			Layout: localcluster.Layout{BaseData: o.Operator.Fleet.Origin.Simulated.BaseData}, OriginBudget: originBudget,
+			StaleFamilies: strings.Join(slices.Sorted(maps.Keys(o.Operator.Fleet.GetMaxStaleByFamily())), ","),
 		},
 		Steps:   []Step{{After: localcluster.Duration{Duration: o.Duration}}},
 		Overall: Window{Name: "Whole run", From: instant{mark: markStart}, To: instant{mark: markEnd}},
 	}
 }
 
-func checkOriginIsUnwritten(ctx context.Context, httpAddr string) error {
-	metrics, err := (&process{Name: "origin", HTTPAddr: httpAddr}).ScrapeMetrics(ctx)
+func checkOriginIsUnwritten(ctx context.Context, origin *process) error {
+	metrics, err := origin.ScrapeMetrics(ctx)
 	if err != nil {
 		return err
 	}
 	if writeCount := metrics["lodestar_origin_committed_index"]; writeCount > 0 {
-		return fmt.Errorf("the origin at %s holds %.0f writes, expected a new fleet: the checker must see every write", httpAddr, writeCount)
+		return fmt.Errorf("the origin at %s holds %.0f writes, expected a new fleet: the checker must see every write", origin.HTTPAddr, writeCount)
 	}
 	return nil
 }
