@@ -21,7 +21,7 @@ const (
 	measuredNodeName = "cache-r0-0"
 	lodestarName     = "Lodestar"
 	warmUpDuration   = 300 * time.Millisecond
-	resumeTimeout    = time.Minute
+	resumeTimeout    = 10 * time.Minute
 	// maxSupportCoreCount bounds the cores of the origin, the log, admission and other cache nodes.
 	maxSupportCoreCount = 6
 )
@@ -44,8 +44,8 @@ type target struct {
 	protocol load.Protocol
 	// fleet is nil for a peer.
 	fleet *harness.Fleet
-	// prepare is nil, or runs before each timed run.
-	prepare func(ctx context.Context) error
+	// prepare and finish, unless nil, run before and after each timed run.
+	prepare, finish func(ctx context.Context) error
 }
 
 // testbed holds servers that share their cores and hold the same data. All but the
@@ -152,7 +152,19 @@ func (t *target) runResumed(ctx context.Context, function func() error) (err err
 			return err
 		}
 	}
-	return function()
+	if err := function(); err != nil || t.finish == nil {
+		return err
+	}
+	return t.finish(ctx)
+}
+
+// getMetric returns a metric of a running Lodestar node, or else 0.
+func (t *target) getMetric(ctx context.Context, name string) float64 {
+	if t.fleet == nil {
+		return 0
+	}
+	metrics, _ := t.ScrapeMetrics(ctx) // A node that does not answer fails the run.
+	return metrics[name]
 }
 
 // sample is one timed run.
@@ -160,7 +172,8 @@ type sample struct {
 	load.Result
 	cpuTime time.Duration
 	// diskBytes is what the server wrote to files: Lodestar's snapshots.
-	diskBytes uint64
+	diskBytes    uint64
+	donatedBytes float64
 }
 
 // runLoad warms the target up, and makes one timed run.
@@ -175,9 +188,11 @@ func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) 
 		if _, err := generator.Run(ctx, warmUpDuration); err != nil {
 			return err
 		}
+		donatedBytes := t.getMetric(ctx, sentBytesMetric)
 		cpuTime, diskBytes := t.GetCPUTime(), t.GetDiskWriteBytes()
 		s.Result, err = generator.Run(ctx, b.env.Duration)
 		s.cpuTime, s.diskBytes = t.GetCPUTime()-cpuTime, t.GetDiskWriteBytes()-diskBytes
+		s.donatedBytes = t.getMetric(ctx, sentBytesMetric) - donatedBytes
 		return err
 	})
 	return s, err

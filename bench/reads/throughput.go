@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
@@ -41,11 +42,7 @@ func (b *testbed) compareThroughput(ctx context.Context, title string, traffic l
 	addContender := func(name string, t *target, traffic load.Options) {
 		contenders = append(contenders, harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
 			s, err := b.runLoad(ctx, t, traffic)
-			return []harness.Figure{
-				{Name: rateFigure, Value: float64(s.KeyCount) / 1e3 / s.Elapsed.Seconds()},
-				{Name: efficiencyFigure, Value: float64(s.KeyCount) / 1e3 / s.cpuTime.Seconds()},
-				s.getDiskFigure(),
-			}, err
+			return append(getThroughputFigures(float64(s.KeyCount), s.Elapsed, s.cpuTime), s.getDiskFigure()), err
 		}})
 	}
 	for _, t := range b.targets {
@@ -57,12 +54,22 @@ func (b *testbed) compareThroughput(ctx context.Context, title string, traffic l
 		}
 	}
 	results, err := b.env.Compare(ctx, title, contenders...)
-	if err == nil && flags.Peers {
+	if err == nil {
+		b.printRatios(results)
+	}
+	return results, err
+}
+
+func getThroughputFigures(keyCount float64, elapsed, cpuTime time.Duration) []harness.Figure {
+	return []harness.Figure{{Name: rateFigure, Value: keyCount / 1e3 / elapsed.Seconds()}, {Name: efficiencyFigure, Value: keyCount / 1e3 / cpuTime.Seconds()}}
+}
+
+func (b *testbed) printRatios(results *harness.Results) {
+	if flags.Peers {
 		fmt.Fprintf(b.env.Output, "Lodestar / best peer: %.2f in keys/s, %.2f in keys per CPU-second.\n\n",
 			results.GetMedian(lodestarName, rateFigure)/b.getBestPeer(results, rateFigure),
 			results.GetMedian(lodestarName, efficiencyFigure)/b.getBestPeer(results, efficiencyFigure))
 	}
-	return results, err
 }
 
 // shape is a kind of request.
