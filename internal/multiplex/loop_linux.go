@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/lodestar/internal/rawsocket"
 )
 
 // maxEventCount bounds the connections that are served before other goroutines get the processor.
@@ -52,11 +54,11 @@ func (l *Loop) Run(handle func(ready []*Conn)) {
 	// One Read spans all waits, because each Read starts by discarding earlier notifications.
 	_ = raw.Read(func(uintptr) bool {
 		for {
-			count, err := unix.EpollWait(l.descriptor, events, 0)
-			if errors.Is(err, unix.EINTR) {
+			count, errno := rawsocket.PollEvents(l.descriptor, events)
+			if errno == unix.EINTR {
 				continue
-			} else if err != nil {
-				panic(os.NewSyscallError("epoll_wait", err))
+			} else if errno != 0 {
+				panic(os.NewSyscallError("epoll_wait", errno))
 			}
 			if ready := l.acquireConns(events[:count], conns); len(ready) > 0 {
 				handle(ready)
