@@ -29,7 +29,7 @@ type batch struct {
 func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
 	interval := max(minBatchInterval, writeSpacing*time.Duration(len(c.routes.localLinks[healthUnusable])))
 	// The deadlines of all links fall on the same instants, and share a wake-up.
-	delay := (l.batchSentAt+interval/2)/interval*interval + interval - now
+	delay := l.batchSentAt.Round(interval) + interval - now
 	switch {
 	case delay <= 0 || len(l.queue) >= maxBatchOperations:
 		return 0

@@ -159,3 +159,16 @@ func TestReadsAvoidWarmingOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRegionFailsOverToTheRemoteOwner(t *testing.T) {
+	for nodesPerRegion, expectedRegion := range map[int]string{maxSubstituteRegionSize: "r0", maxSubstituteRegionSize + 2: "r1"} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet := startFleet(t, 2, nodesPerRegion)
+			key := fleet.putKey("price", fleet.nodes[1], "1")
+			fleet.nodes[1].crash()
+			if result, err := fleet.connectClient(Options{}).Get(t.Context(), key); err != nil || !strings.HasPrefix(result.Node, expectedRegion) {
+				t.Errorf("Get = %+v, %v with %d nodes per region, expected an answer from %s", result, err, nodesPerRegion, expectedRegion)
+			}
+		})
+	}
+}
