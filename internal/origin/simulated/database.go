@@ -139,8 +139,8 @@ func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, e
 	options := &pebble.Options{
 		FS: fs, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 256 << 20,
 		// These sizes absorb bursts without a write stall; see journal/origin.md.
-		MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
+		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 24, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
 			logger.Warn("Pebble stalled writes", "reason", stall.Reason)
