@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ func (c *originCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Pebble keeps its memory off the heap, which is so small that it would be collected 17 times a second.
+	debug.SetGCPercent(400)
 	settings := process.Fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
