@@ -9,6 +9,9 @@ import (
 // maxBatchBytes is the size past which a Batch takes no further record.
 const maxBatchBytes = 1 << 20
 
+// typicalRecordOverhead is what encoding adds to most keys and values.
+const typicalRecordOverhead = 20
+
 // Backend is the authoritative store. Its methods may block, and they run
 // concurrently, except that calls of one of Commit and TrimOutbox never overlap
 // with another call of the same method.
@@ -77,6 +80,10 @@ type Batch struct {
 // of 0 every write does, deletes included.
 func BuildBatches(writes []Write, inlineLimit int) []Batch {
 	var batches []Batch
+	remainingBytes := 0
+	for index := range writes {
+		remainingBytes += len(writes[index].Key) + min(len(writes[index].Value), inlineLimit) + typicalRecordOverhead
+	}
 	for index := range writes {
 		write := &writes[index]
 		record := keyspace.Record{Index: write.Index, Slot: keyspace.GetSlot(write.Key)}
@@ -90,7 +97,8 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 			record.Kind, record.Value = keyspace.KindValue, write.Value
 		}
 		if len(batches) == 0 || len(batches[len(batches)-1].Records) >= maxBatchBytes {
-			batches = append(batches, Batch{First: write.Index})
+			size := min(max(remainingBytes, 0), maxBatchBytes+maxBatchBytes/8)
+			batches, remainingBytes = append(batches, Batch{First: write.Index, Records: make([]byte, 0, size)}), remainingBytes-maxBatchBytes
 		}
 		batch := &batches[len(batches)-1]
 		batch.Last, batch.Records = write.Index, wire.AppendRecord(batch.Records, &record)

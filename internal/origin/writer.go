@@ -17,9 +17,13 @@ const (
 	// commitInterval is the least time between the starts of two commits while an
 	// earlier one awaits the log. It bounds the rate of fsyncs and of log entries.
 	commitInterval = 5 * time.Millisecond
+	// A commit costs a socket write per connection, so many connections lengthen the interval.
+	commitIntervalPerBurst = 30 * time.Microsecond
+	maxCommitInterval      = 12 * time.Millisecond
 	// A group that reaches either size takes no further write.
 	maxGroupWrites = 16 << 10
 	maxGroupBytes  = 4 << 20
+	slabBytes      = 32 << 10
 	// writeRetryAfter is the mean delay that a refusal asks for.
 	writeRetryAfter = 200 * time.Millisecond
 )
@@ -37,6 +41,8 @@ type group struct {
 	writes     []Write
 	requesters []requester
 	byteCount  int
+	// burstCount is the number of runs of writes from one connection.
+	burstCount int
 	openedAt   clock.Instant
 	// isSealed is set when the commit starts. The backend owns writes from then
 	// until the commit ends.
@@ -56,6 +62,10 @@ type writer struct {
 	isCommitting    bool
 	isTimerSet      bool
 	commitStartedAt clock.Instant
+	// slab is unused memory for keys and values.
+	slab []byte
+	// spareGroup is an acknowledged group, whose slices the next one reuses.
+	spareGroup *group
 }
 
 func newWriter(server *Server) *writer { return &writer{server: server, commitStartedAt: clock.Never} }
@@ -71,13 +81,30 @@ func (w *writer) handleWrite(conn rpc.Conn, request *wire.Write) {
 	if request.IsDelete {
 		value = nil
 	}
-	data, keySize := slices.Concat(request.Key, value), len(request.Key)
+	data, keySize := w.copyWrite(request.Key, value), len(request.Key)
 	open := w.getOpenGroup()
 	open.writes = append(open.writes, Write{Key: data[:keySize], Value: data[keySize:], IsDelete: request.IsDelete})
+	if count := len(open.requesters); count == 0 || open.requesters[count-1].conn != conn {
+		open.burstCount++
+	}
 	open.requesters = append(open.requesters, requester{conn: conn, id: request.ID})
 	open.byteCount += len(data)
 	w.backlog.addWrite(len(data))
 	w.scheduleCommit()
+}
+
+// copyWrite returns key followed by value. Small writes share an allocation.
+func (w *writer) copyWrite(key, value []byte) []byte {
+	size := len(key) + len(value)
+	if size > slabBytes/8 {
+		return slices.Concat(key, value)
+	}
+	if size > len(w.slab) {
+		w.slab = make([]byte, slabBytes)
+	}
+	data := append(append(w.slab[:0:size], key...), value...)
+	w.slab = w.slab[size:]
+	return data
 }
 
 func (w *writer) checkWrite(request *wire.Write) error {
@@ -100,6 +127,9 @@ func (w *writer) getOpenGroup() *group {
 		}
 	}
 	open := &group{openedAt: w.server.env.Now()}
+	if spare := w.spareGroup; spare != nil {
+		open.writes, open.requesters, w.spareGroup = spare.writes[:0], spare.requesters[:0], nil
+	}
 	w.groups = append(w.groups, open)
 	return open
 }
@@ -109,7 +139,8 @@ func (w *writer) scheduleCommit() {
 		return
 	}
 	env := w.server.env
-	if delay := w.commitStartedAt.Add(commitInterval).Sub(env.Now()); delay <= 0 || w.committedGroupCount == 0 {
+	interval := min(max(time.Duration(w.groups[w.committedGroupCount].burstCount)*commitIntervalPerBurst, commitInterval), maxCommitInterval)
+	if delay := w.commitStartedAt.Add(interval).Sub(env.Now()); delay <= 0 || w.committedGroupCount == 0 {
 		w.isCommitting = true
 		env.Defer(w.startCommit)
 	} else if !w.isTimerSet {
@@ -161,6 +192,9 @@ func (w *writer) acknowledgeWrites() {
 		}
 		w.backlog.removeWrites(len(oldest.writes), oldest.byteCount)
 		w.server.metrics.sequencedWrites.Add(float64(len(oldest.writes)))
+		clear(oldest.writes)
+		clear(oldest.requesters)
+		w.spareGroup = oldest
 		groupCount++
 	}
 	w.groups = slices.Delete(w.groups, 0, groupCount)

@@ -2,7 +2,6 @@ package simulated
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +13,9 @@ import (
 	"example.com/lodestar/internal/origin"
 )
 
+// maxRetainedBatchBytes lets Pebble reuse the buffer of a commit under load.
+const maxRetainedBatchBytes = 8 << 20
+
 // Commit implements origin.Backend.
 func (d *Database) Commit(writes []origin.Write) ([]origin.Batch, error) {
 	d.isCommitting.Store(true)
@@ -23,7 +25,7 @@ func (d *Database) Commit(writes []origin.Write) ([]origin.Batch, error) {
 		writes[index].Index, writes[index].Version = d.committed, getVersion(d.committed)
 	}
 	outboxBatches := origin.BuildBatches(writes, d.inlineLimit)
-	batch := d.pebble.NewBatch()
+	batch := d.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
 	err := batch.Set(committedKey, appendIndex(nil, d.committed), nil)
 	for _, records := range outboxBatches {
 		err = errors.Join(err, batch.Set(buildOutboxKey(records), records.Records, nil))
@@ -31,23 +33,35 @@ func (d *Database) Commit(writes []origin.Write) ([]origin.Batch, error) {
 	return outboxBatches, commitBatch(batch, pebble.Sync, errors.Join(err, d.addRows(batch, writes)))
 }
 
+// slottedWrite is a write with the first part of its row key.
+type slottedWrite struct {
+	*origin.Write
+	slot keyspace.Slot
+}
+
+// sortWrites orders writes by row key, and the writes of one key by index.
+func sortWrites(writes []origin.Write) []slottedWrite {
+	// Integers sort several times faster, and few keys share a slot.
+	order := make([]uint64, len(writes))
+	for index := range writes {
+		order[index] = uint64(keyspace.GetSlot(writes[index].Key))<<32 | uint64(index)
+	}
+	slices.Sort(order)
+	sorted, slotStart := make([]slottedWrite, len(writes)), 0
+	for index, packed := range order {
+		sorted[index] = slottedWrite{&writes[uint32(packed)], keyspace.Slot(packed >> 32)}
+		if index+1 == len(order) || order[index+1]>>32 != packed>>32 {
+			slices.SortStableFunc(sorted[slotStart:index+1], func(a, b slottedWrite) int { return bytes.Compare(a.Key, b.Key) })
+			slotStart = index + 1
+		}
+	}
+	return sorted
+}
+
 // addRows adds each key's last write to batch, and sets Existed. Sorting by row
 // key makes the writes of a key adjacent, and shortens the memtable's searches.
 func (d *Database) addRows(batch *pebble.Batch, writes []origin.Write) error {
-	type slottedWrite struct {
-		*origin.Write
-		slot keyspace.Slot
-	}
-	sorted := make([]slottedWrite, len(writes))
-	for index := range writes {
-		sorted[index] = slottedWrite{&writes[index], keyspace.GetSlot(writes[index].Key)}
-	}
-	slices.SortFunc(sorted, func(a, b slottedWrite) int {
-		if a.slot != b.slot {
-			return cmp.Compare(a.slot, b.slot)
-		}
-		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Index, b.Index))
-	})
+	sorted := sortWrites(writes)
 	var rowKey, row []byte
 	for index, write := range sorted {
 		switch {

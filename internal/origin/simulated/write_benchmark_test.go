@@ -69,7 +69,7 @@ func startDiskOrigin(b *testing.B, base dataset.Dataset) (*Origin, rpc.Address) 
 // BenchmarkWrites offers writes open loop, at Zipf 0.99, for the duration of
 // -benchtime. Latency counts from the scheduled send time.
 func BenchmarkWrites(b *testing.B) {
-	for _, test := range []struct{ rate, items int }{{150e3, 1e6}, {150e3, 667e6}, {600e3, 667e6}} {
+	for _, test := range []struct{ rate, items int }{{150e3, 1e6}, {150e3, 667e6}, {300e3, 667e6}, {600e3, 667e6}} {
 		b.Run(fmt.Sprintf("rate=%d/items=%d", test.rate, test.items), func(b *testing.B) {
 			base := testDataset
 			base.Items = uint64(test.items)
