@@ -1,6 +1,7 @@
 package main
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -32,7 +33,7 @@ type verifyLoadCommand struct {
 	Seed                 uint64        `default:"1" help:"Seed of the keys' popularity."`
 
 	Name        string `required:"" group:"This generator" help:"Its name in --generators."`
-	Output      string `required:"" group:"This generator" type:"path" help:"File for its result, which verify-merge reads."`
+	Output      string `required:"" group:"This generator" type:"path" help:"File for its result, as gzipped JSON, which verify-merge reads."`
 	Certificate string `group:"This generator" type:"existingfile" help:"Any server.pem of the fleet. It is required if clients.tls is true."`
 }
 
@@ -73,7 +74,8 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(output).Encode(result), output.Close())
+	compressor := gzip.NewWriter(output)
+	return errors.Join(json.NewEncoder(compressor).Encode(result), compressor.Close(), output.Close())
 }
 
 func (c *verifyLoadCommand) listenForGenerators(addr string, fleet *config.Fleet) (net.Listener, error) {

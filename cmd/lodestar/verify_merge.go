@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +36,7 @@ func (c *verifyMergeCommand) Run() error {
 			samplesByHost[host], err = parseCPUSamples(string(content))
 		} else {
 			parts = append(parts, new(scenario.PartResult))
-			err = json.Unmarshal(content, parts[len(parts)-1])
+			err = decodePartResult(content, parts[len(parts)-1])
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -55,6 +57,14 @@ func (c *verifyMergeCommand) Run() error {
 		err = os.WriteFile(string(c.Plot), []byte(plot.RenderSVG(report.Timeline)), 0o666)
 	}
 	return errors.Join(err, printReport(report, c.JSON), c.writeReportFile(report))
+}
+
+func decodePartResult(content []byte, result *scenario.PartResult) error {
+	decompressor, err := gzip.NewReader(bytes.NewReader(content))
+	if err != nil {
+		return fmt.Errorf("expected the output of a verify-load that completed: %w", err)
+	}
+	return json.NewDecoder(decompressor).Decode(result)
 }
 
 // parseCPUSamples parses lines of a Unix time and the busy milliseconds per core so far.

@@ -129,7 +129,7 @@ inject_faults() {
 start_load() {
 	local name
 	name=$output_directory/$(basename "$plan" .toml)-$start_time-$1
-	"$lodestar" verify-load --config "$config" --plan "$plan" --start "$start_time" --name "$1" --output "$name.json" \
+	"$lodestar" verify-load --config "$config" --plan "$plan" --start "$start_time" --name "$1" --output "$name.json.gz" \
 		--nodes "$(format_addresses cache)" --generators "$(format_addresses load)" --preloaded-items "$preloaded_items" \
 		--load-scale "$(select_processes "\$2 == \"cache\" { count++ } END { print count * $load_factor / $reference_node_count }")" \
 		--certificate "$fleet_directory/secrets/cache/server.pem" >"$name.log" </dev/null &
