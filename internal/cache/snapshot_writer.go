@@ -14,6 +14,9 @@ const (
 	snapshotBlockBytes  = 256 << 10
 	// snapshotRate, in bytes per second, leaves the disk to other processes.
 	snapshotRate = 64 << 20
+	// snapshotPartitionPause lets a process with one thread poll its sockets, which
+	// it does only every 10 ms or so while one disk operation follows another.
+	snapshotPartitionPause = 2 * time.Millisecond
 )
 
 // snapshots is the state of the node's disk. A round brings the files of each
@@ -73,7 +76,7 @@ func (n *Node) snapshotFrom(index int) {
 		if err != nil {
 			n.finishSnapshot(err)
 		} else {
-			n.snapshotFrom(index + 1)
+			n.env.After(snapshotPartitionPause, func() { n.snapshotFrom(index + 1) })
 		}
 	}
 	switch {
@@ -89,7 +92,7 @@ func (n *Node) snapshotFrom(index int) {
 			done(err)
 		})
 	default:
-		done(nil)
+		n.snapshotFrom(index + 1)
 	}
 }
 
