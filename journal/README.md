@@ -24,4 +24,6 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
 | [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
+| [configuration.md](configuration.md) | One config file, and what `init` creates |
+| [transport-security.md](transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
 | [audit.md](audit.md) | Independent reviews of the promises |
