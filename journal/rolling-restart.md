@@ -58,3 +58,8 @@ Three nodes, each down for 2 s, with cluster clients reading every 5 to 10 ms:
 
 The wrong guess was that the map was enough: a node always counted itself as live, and go-redis asks a random node. `MOVED` would move clients at
 once, but the data connections of a cluster client look like a standalone client's, which would fail on it.
+
+## Writes
+
+The origin refuses writes for 150 ms before it exits, and yet 9 writes of a simulated restart ended as unknown: they were sent in the last round trip. The refusal now says that
+the connection is closing, and the node refuses later writes itself. None is unknown in 12 seeds. A node that sent no write in those 150 ms is not told, and can still lose one.

@@ -15,6 +15,8 @@ const (
 	reasonWriteDisconnected = "the connection to the origin closed before the acknowledgement"
 )
 
+const reasonOriginClosing = "the origin is shutting down"
+
 // maxBatchedValueBytes bounds the value of a write that waits for a batch, where
 // the limit on unsent bytes does not count it.
 const maxBatchedValueBytes = 1 << 10
@@ -26,6 +28,8 @@ type writes struct {
 	// pending[i] has the ID firstID+i. A completed write has a nil request.
 	pending []pendingWrite
 	firstID uint64
+	// isOriginClosing refuses the writes that the origin's exit would leave unknown.
+	isOriginClosing bool
 }
 
 type pendingWrite struct {
@@ -50,6 +54,8 @@ func (n *Node) startWrite(request *service.Request) {
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case len(w.pending) >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
+	case w.isOriginClosing:
+		n.completeWrite(request, n.makeRefusal(reasonOriginClosing, 0))
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):
 		n.completeWrite(request, n.makeRefusal(reasonNoOrigin, 0))
 	default:
@@ -76,6 +82,7 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 	switch {
 	case request == nil:
 	case reply.Status == wire.WriteRefused:
+		n.writes.isOriginClosing = reply.IsClosing
 		n.completeWrite(request, n.makeRefusal(reply.Reason, reply.RetryAfter))
 	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.id:
 		// The node cannot raise its floor to another log's offset, so it must not
@@ -101,6 +108,7 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 
 // abandonWrites ends every pending write with an unknown result.
 func (n *Node) abandonWrites() {
+	n.writes.isOriginClosing = false
 	n.endWrites(reasonWriteDisconnected, func(*service.Request) bool { return true })
 }
 

@@ -74,7 +74,7 @@ func (w *writer) handleWrite(conn rpc.Conn, request *wire.Write) {
 	if err := w.checkWrite(request); err != nil {
 		w.server.metrics.refusedWrites.Inc()
 		retryAfter := writeRetryAfter/2 + time.Duration(w.server.env.Random().Int64N(int64(writeRetryAfter)))
-		conn.Send(&wire.WriteReply{ID: request.ID, Status: wire.WriteRefused, RetryAfter: retryAfter, Reason: err.Error()})
+		conn.Send(&wire.WriteReply{ID: request.ID, Status: wire.WriteRefused, IsClosing: w.server.drain.isStarted, RetryAfter: retryAfter, Reason: err.Error()})
 		return
 	}
 	value := request.Value

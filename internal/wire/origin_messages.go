@@ -76,8 +76,11 @@ type WriteReply struct {
 	// IsInvalidation tells the node to cache the written value only if a read
 	// already waits for it.
 	IsInvalidation bool
-	RetryAfter     time.Duration
-	Reason         string
+	// IsClosing means that the origin refuses every later write on this connection,
+	// and is about to close it.
+	IsClosing  bool
+	RetryAfter time.Duration
+	Reason     string
 }
 
 // Type implements Message.
@@ -91,6 +94,7 @@ func (m *WriteReply) Code(c *Codec) {
 	Offset(c, &m.WrittenAt)
 	Bool(c, &m.Existed)
 	Bool(c, &m.IsInvalidation)
+	Bool(c, &m.IsClosing)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)
 }

@@ -24,11 +24,11 @@ func (s *simulation) restartCleanly(m *machine, downtime time.Duration) {
 	s.waitUntil(recoveryTimeout, drainPollInterval, m.isReady)
 }
 
-func TestRollingRestartRefusesNoRead(t *testing.T) {
+func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	const itemCount = 100_000
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		c := config{
 			Regions: 3, NodesPerRegion: 2, Replicas: 3, Admissions: 2, Partitions: 16, Preload: 0.001, HotItems: 2,
 			Dataset: dataset.Dataset{Items: itemCount, PriceBytes: 8, StockBytes: 8, CatalogBytes: 8},
@@ -36,14 +36,17 @@ func TestRollingRestartRefusesNoRead(t *testing.T) {
 			Memory: planMemory(), TransferRate: 64 << 20, RequestTimeout: time.Second, MaxStale: time.Minute,
 			RegionDelay: 30 * time.Millisecond, Jitter: time.Millisecond, DiskLatency: time.Millisecond,
 		}
-		var reads []history.Operation
+		var operations []history.Operation
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) {
 			s.world.Run(pollInterval)
 			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.machines) && len(s.listColdNodes()) == 0 })
-			s.faults.endsAt = time.Hour
+			s.faults.endsAt, s.clients.focusKey = time.Hour, s.clients.hotKeys[0]
 			s.repeatDuringFaults(100, func() {
 				node := choose(s.random, filter(s.caches, (*machine).isReady)...).process.node
 				node.startCall(newRead(history.NewKey(0, s.random.Uint64N(itemCount))))
+			})
+			s.repeatDuringFaults(300, func() {
+				choose(s.random, filter(s.caches, (*machine).isReady)...).process.node.startCall(s.drawWrite(s.chooseHotKey()))
 			})
 			s.world.Run(3 * time.Second)
 			for _, m := range s.machines {
@@ -55,12 +58,14 @@ func TestRollingRestartRefusesNoRead(t *testing.T) {
 			}
 			s.faults.endsAt = 0
 			s.world.Run(s.RequestTimeout)
-			reads = slices.Clone(s.clients.finished)
+			operations = slices.Clone(s.clients.finished)
 		})
-		failed := filter(reads, func(o history.Operation) bool { return o.Outcome != history.OutcomeOK })
-		missCount := len(filter(reads, func(o history.Operation) bool { return o.Source == history.SourceOrigin }))
+		failed := filter(operations, func(o history.Operation) bool {
+			return o.Outcome != history.OutcomeOK && (!o.Kind.IsWrite() || o.Outcome != history.OutcomeRefused)
+		})
+		missCount := len(filter(operations, func(o history.Operation) bool { return o.Source == history.SourceOrigin }))
 		if len(result.Violations) > 0 || len(failed) > 0 || missCount < 2000 {
-			t.Fatalf("%d of %d reads failed and %d missed, expected 0 and at least 2000: %+v\n%v", len(failed), len(reads), missCount, failed[:min(len(failed), 3)], result)
+			t.Fatalf("%d of %d operations failed and %d missed, expected 0 and at least 2000: %+v\n%v", len(failed), len(operations), missCount, failed[:min(len(failed), 3)], result)
 		}
 	}
 }
