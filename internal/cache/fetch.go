@@ -115,6 +115,9 @@ func (n *Node) abandonFetches(closed *peer) {
 }
 
 func (n *Node) handleFetchReply(reply *wire.FetchReply) {
+	if reply.ID%replyGroupSize == 0 && n.reads.fetches.count >= replyGroupSize {
+		n.prefetchFills(reply.ID)
+	}
 	sent := n.takeFetch(reply.ID)
 	if sent == nil {
 		return

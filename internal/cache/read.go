@@ -19,8 +19,10 @@ type reads struct {
 	fillsBehindLog []*fill
 	fetches        fetchTable
 	forwards       forwardBatch
-	strictReads    []strictRead
-	waiterCount    int
+	// loadSink keeps the compiler from removing the loads of prefetchFills.
+	loadSink    int
+	strictReads []strictRead
+	waiterCount int
 	// warming is read outside the turns. It is nil while no partition is warming.
 	warming atomic.Pointer[service.PartitionSet]
 }
