@@ -18,7 +18,7 @@ func (n *Node) GetWarmingPartitions() service.PartitionSet {
 func (n *Node) publishWarmingPartitions() {
 	var partitions []keyspace.Partition
 	for _, t := range n.recipient.transfers {
-		if t.partition.transfer == t && t.isHotPass {
+		if t.partition.transfer == t {
 			partitions = append(partitions, t.partition.id)
 		}
 	}
