@@ -9,8 +9,9 @@ import (
 const (
 	// minBatchInterval is the least time between the socket writes of a busy link.
 	minBatchInterval = 3 * time.Millisecond
-	// writeSpacing, times the nodes of the client's region, is the batch interval
-	// in a large fleet. It keeps the client near 16,000 socket writes per second.
+	// writeSpacing, times the nodes of the client's region or the busy links if they
+	// are more, is the batch interval in a large fleet. It keeps the client near
+	// 16,000 socket writes per second.
 	writeSpacing = 60 * time.Microsecond
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
@@ -27,7 +28,7 @@ type batch struct {
 // getBatchDelay returns how long l must wait before its next socket write. It
 // requires Client.mutex.
 func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
-	interval := max(minBatchInterval, writeSpacing*time.Duration(len(c.routes.localLinks[healthUnusable])))
+	interval := max(minBatchInterval, (writeSpacing * time.Duration(max(len(c.routes.localLinks[healthUnusable]), c.busyLinkCount))).Truncate(time.Millisecond))
 	// The deadlines of all links fall on the same instants, and share a wake-up.
 	delay := l.batchSentAt.Round(interval) + interval - now
 	switch {
@@ -93,6 +94,7 @@ func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
 			})
 		}
 	}
+	c.hotKeys.batchCount += min(takenCount, 1)
 	clear(l.queue[:takenCount])
 	if takenCount == len(l.queue) {
 		l.queue = l.queue[:0]

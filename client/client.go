@@ -42,6 +42,8 @@ type Client struct {
 	links   []*link
 	routes  routeTable
 	hotKeys hotKeyDetector
+	// busyLinkCount counts the links that had requests at the last tick.
+	busyLinkCount int
 	// parked holds the operations that wait because every connected node is stalled.
 	parked            []*operation
 	pendingKeyCount   int

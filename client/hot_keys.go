@@ -11,6 +11,10 @@ const (
 	// reads. Three keys with one hash tag that all stay below that add at most one
 	// fair share to their owner.
 	hotShareDivisor = 3
+	// maxSpreadBatchReads is the mean number of reads per batch from which no key is
+	// hot. A batch carries a key once, so no key is then much of a node's load, and
+	// spreading it would only add forwards.
+	maxSpreadBatchReads = 16
 )
 
 // hotKeyDetector finds the keys that take a large share of the client's reads.
@@ -22,8 +26,8 @@ type hotKeyDetector struct {
 		// hotKey was hot in the previous window, or is 0.
 		hotKey uint32
 	}
-	readCount       int
-	windowStartedAt time.Time
+	readCount, batchCount int
+	windowStartedAt       time.Time
 }
 
 // recordRead counts a read, and reports whether its key is hot.
@@ -47,15 +51,16 @@ func (d *hotKeyDetector) advanceWindow(now time.Time, nodeCount int) {
 		return
 	}
 	threshold := int32(max(minHotReadCount, d.readCount/(hotShareDivisor*max(nodeCount, 1))))
+	isWorthSpreading := d.readCount < maxSpreadBatchReads*d.batchCount
 	for index := range d.buckets {
 		bucket := &d.buckets[index]
 		// A hot key stays hot down to half the threshold, so that its copies stay in use.
-		if bucket.voteCount >= threshold || bucket.candidate == bucket.hotKey && 2*bucket.voteCount >= threshold {
+		if isWorthSpreading && (bucket.voteCount >= threshold || bucket.candidate == bucket.hotKey && 2*bucket.voteCount >= threshold) {
 			bucket.hotKey = bucket.candidate
 		} else {
 			bucket.hotKey = 0
 		}
 		bucket.voteCount = 0
 	}
-	d.readCount, d.windowStartedAt = 0, now
+	d.readCount, d.batchCount, d.windowStartedAt = 0, 0, now
 }

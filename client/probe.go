@@ -59,8 +59,10 @@ func (c *Client) checkLinks(now time.Time, elapsed time.Duration) {
 			hasNewStall = true
 		}
 	}
+	c.busyLinkCount = 0
 	for _, l := range c.links {
 		c.updateHealth(l, now)
+		c.busyLinkCount += min(len(l.queue)+l.pending.count, 1)
 	}
 	for _, l := range c.links {
 		if l.isRetired && l.pending.count == 0 {
