@@ -168,9 +168,9 @@ func (d *deployment) startMachines(machines ...*machine) {
 	}
 }
 
-func (d *deployment) listMachines(role pki.Role) (machines []*machine) {
+func (d *deployment) listCacheNodes() (machines []*machine) {
 	for _, m := range d.machines {
-		if m.Role == role {
+		if m.Role == pki.RoleCache {
 			machines = append(machines, m)
 		}
 	}
@@ -215,7 +215,7 @@ func TestEachFamilyHasItsOwnMaxStale(t *testing.T) {
 	token := d.addCredential("app", "write")
 	d.distributeSecrets()
 	d.startMachines(d.machines...)
-	node := d.listMachines(pki.RoleCache)[0]
+	node := d.listCacheNodes()[0]
 	waitUntil(t, "the node owns its partitions", func() bool {
 		_, metrics := d.sendRequest(node, "GET /metrics", token)
 		return strings.Contains(metrics, `lodestar_partitions{state="warm"} 8`)
@@ -238,7 +238,7 @@ func TestEachFamilyHasItsOwnMaxStale(t *testing.T) {
 func TestRolesRefuseToStartUnsafely(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
-	origin, node := d.machines[0], d.listMachines(pki.RoleCache)[0]
+	origin, node := d.machines[0], d.listCacheNodes()[0]
 	expectRefusal := func(m *machine, expectedError string, flags ...string) {
 		t.Helper()
 		startLodestar(t, append(m.arguments[:len(m.arguments):len(m.arguments)], flags...)...).expectExit(expectedError)

@@ -223,7 +223,7 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 	reader, oldToken := d.addCredential("reader", "read"), d.addCredential("app", "write")
 	d.distributeSecrets()
 	d.startMachines(d.machines...)
-	nodes := d.listMachines(pki.RoleCache)
+	nodes := d.listCacheNodes()
 	oldIdentity := loadIdentity(t, d.fleet.GetSecrets(), pki.RoleCache)
 	var settings atomic.Pointer[clientSettings]
 	settings.Store(&clientSettings{&tls.Config{RootCAs: d.loadTrust()}, oldToken})
@@ -325,7 +325,7 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 func TestIdleConnectionIsClosedAndItsSlotIsFreed(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
-	token, node := d.addCredential("app", "read"), d.listMachines(pki.RoleCache)[0]
+	token, node := d.addCredential("app", "read"), d.listCacheNodes()[0]
 	d.distributeSecrets()
 	d.appendSettings(node, "[clients]\nidle_timeout = \"2s\"\nmax_connections = 1\n")
 	node.child = startLodestar(t, node.arguments...)
