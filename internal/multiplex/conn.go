@@ -84,6 +84,12 @@ func (c *Conn) SetNonblocking(isNonblocking bool) { c.isNonblocking = isNonblock
 // GetUnsentBytes returns the size of the output that non-blocking writes have kept.
 func (c *Conn) GetUnsentBytes() int { return len(c.unsent) }
 
+// TakeUnsent returns that output, which the caller must write before any other.
+func (c *Conn) TakeUnsent() (unsent []byte) {
+	unsent, c.unsent = c.unsent, nil
+	return unsent
+}
+
 func (c *Conn) Read(destination []byte) (int, error) {
 	if !c.isNonblocking || len(destination) == 0 {
 		return c.Conn.Read(destination)
@@ -115,9 +121,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.isNonblocking {
 		return c.writeWithoutBlocking(data)
 	}
-	if unsent := c.unsent; unsent != nil {
-		c.unsent = nil
-		if _, err := c.Conn.Write(unsent); err != nil || len(data) == 0 {
+	if c.unsent != nil {
+		if _, err := c.Conn.Write(c.TakeUnsent()); err != nil {
 			return 0, err
 		}
 	}

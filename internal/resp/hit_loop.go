@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/multiplex"
 )
 
@@ -11,8 +12,10 @@ const (
 	// loopReadBytes is the most input that the loop takes from a connection at once.
 	loopReadBytes  = 8 << 10
 	loopInputBytes = 4 * loopReadBytes
-	// loopBytes covers a hitLoop.
-	loopBytes = workspaceBytes + loopInputBytes + maxPooledBytes + 8<<10
+	// loopBytes covers a hitLoop without its output buffer.
+	loopBytes = workspaceBytes + loopInputBytes + 8<<10
+	// maxLoopOutputBytes lets the loop send the largest value without an allocation.
+	maxLoopOutputBytes = keyspace.MaxValueBytes + maxPooledBytes
 	// A group is executed once it has this many keys or connections. Larger
 	// groups overlap no more cache misses, and delay their first reply.
 	groupKeyCount        = 64
@@ -39,7 +42,7 @@ type groupMember struct {
 func newHitLoop(server *Server, loop *multiplex.Loop) *hitLoop {
 	return &hitLoop{
 		Loop: loop, server: server, workspace: newWorkspace(server.options.Node.NewLocalReader()),
-		input: make([]byte, 0, loopInputBytes), output: make([]byte, 0, maxPooledBytes),
+		input: make([]byte, 0, loopInputBytes), output: make([]byte, 0, server.loopOutputBytes),
 	}
 }
 
@@ -136,11 +139,9 @@ func (c *connection) readOrPark(destination []byte) int {
 		c.startDeferredOperations()
 		c.submitRequests()
 	}
-	if c.multiplexed.GetUnsentBytes() > 0 {
-		c.writeStream(c.multiplexed, nil)
-		c.account.Release(c.output.overdrawnBytes)
-		c.output.overdrawnBytes = 0
-	}
+	c.writeInPieces(c.multiplexed, c.multiplexed.TakeUnsent())
+	c.account.Release(c.output.overdrawnBytes)
+	c.output.overdrawnBytes = 0
 	return size
 }
 

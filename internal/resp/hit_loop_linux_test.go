@@ -152,9 +152,9 @@ func TestLoopServesTLS(t *testing.T) {
 	exerciseClients(f, clients)
 
 	// Each command arrives alone, so the loop writes until the socket is full.
-	value := strings.Repeat("v", 30_000)
+	value := strings.Repeat("v", 200_000)
 	f.node.Put("large", value)
-	const commandCount = 300
+	const commandCount = 100
 	for range commandCount {
 		clients[0].send("GET large")
 		time.Sleep(100 * time.Microsecond)

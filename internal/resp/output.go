@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -51,12 +52,18 @@ func (c *connection) writeOutput(data []byte) {
 	if len(data) > c.output.getFreeBytes() {
 		c.flushOutput()
 	}
-	for len(data) > cap(c.output.buffer) {
-		size := min(len(data), 4*maxPooledBytes)
-		c.writeSocket(data[:size])
-		data = data[size:]
+	if len(data) > cap(c.output.buffer) {
+		c.writeInPieces(c.socket, data)
+	} else {
+		c.output.buffer = append(c.output.buffer, data...)
 	}
-	c.output.buffer = append(c.output.buffer, data...)
+}
+
+// writeInPieces gives each piece of data a stall timeout of its own.
+func (c *connection) writeInPieces(stream io.Writer, data []byte) {
+	for piece := range slices.Chunk(data, 4*maxPooledBytes) {
+		c.writeStream(stream, piece)
+	}
 }
 
 // makeOutputRoom flushes unless size bytes, at most inlineBufferBytes, are free.
@@ -68,12 +75,10 @@ func (c *connection) makeOutputRoom(size int) {
 
 func (c *connection) flushOutput() {
 	if len(c.output.buffer) > 0 {
-		c.writeSocket(c.output.buffer)
+		c.writeStream(c.socket, c.output.buffer)
 		c.output.buffer = c.output.buffer[:0]
 	}
 }
-
-func (c *connection) writeSocket(data []byte) { c.writeStream(c.socket, data) }
 
 // writeStream writes to the socket, or to the stream under it.
 func (c *connection) writeStream(stream io.Writer, data []byte) {

@@ -70,11 +70,11 @@ type Server struct {
 	// workspaces is a bounded pool. No goroutine blocks while it holds one.
 	workspaces chan *workspace
 	// loops is empty where the system has none.
-	loops              []*hitLoop
-	loopCount          int
-	maxConnectionCount int64
-	connectionCount    atomic.Int64
-	lastConnectionID   atomic.Int64
+	loops                      []*hitLoop
+	loopCount, loopOutputBytes int
+	maxConnectionCount         int64
+	connectionCount            atomic.Int64
+	lastConnectionID           atomic.Int64
 
 	commandCounter         prometheus.Counter
 	closeCounters          *prometheus.CounterVec
@@ -101,12 +101,14 @@ func NewServer(options Options) *Server {
 	limitBytes := options.Budget.GetLimitBytes()
 	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/16/loopBytes)))
-	if fixedBytes := workspaceCount*workspaceBytes + loopCount*loopBytes; !options.Budget.Reserve(fixedBytes) {
+	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxLoopOutputBytes)
+	if fixedBytes := workspaceCount*workspaceBytes + loopCount*(loopBytes+loopOutputBytes); !options.Budget.Reserve(fixedBytes) {
 		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its workspaces and loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
-		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount), loopCount: loopCount,
+		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount),
+		loopCount: loopCount, loopOutputBytes: loopOutputBytes,
 		maxConnectionCount: limitBytes * 3 / 4 / connectionBytes,
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
