@@ -144,7 +144,8 @@ func compareConnectionCounts(ctx context.Context, env *harness.Env) error {
 	trace := load.NewTrace(config.GetDataset(), zipfExponent)
 	return runTestbed(ctx, env, 1, config, func(b *testbed) error {
 		for _, request := range []shape{singleGet, pipelinedGet} {
-			for _, connectionCount := range []int{1, 1000, 10_000} {
+			// With the one that writes, the last count is a node's default limit.
+			for _, connectionCount := range []int{1, 1000, 9999} {
 				title := fmt.Sprintf("%s, %d connections", request.name, connectionCount)
 				if _, err := b.compareThroughput(ctx, title, request.makeTraffic(trace, connectionCount)); err != nil {
 					return err
