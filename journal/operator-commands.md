@@ -40,3 +40,8 @@ An empty replica already rejoined by itself, but addresses were fixed at start.
 
 A returning old host is a danger to I8: a restarted replica that hears from "every other replica" would take its old position for that of the replacement. A status now
 carries its sender's address, and one from an unlisted address is rejected. That does not cover a replica that restarts with both an old disk and an old file while the old host runs too.
+
+## Timing large fleets
+
+102 nodes with TLS keep about 27 of 32 cores busy without any load, so their timings mostly measure the machine. On 10 cores, healthy processes missed the 1 s reply timeout and a
+returning node stayed at 33% warm for 30 s; neither happened on 32. 399 nodes drove the load average to 900 and gave no figure in 130 s. The 400-node status is therefore tested only against mocks.
