@@ -18,7 +18,7 @@ const (
 	maxLoopOutputBytes = keyspace.MaxValueBytes + maxPooledBytes
 	// A group is executed once it has this many keys or connections. Larger
 	// groups overlap no more cache misses, and delay their first reply.
-	groupKeyCount        = 64
+	groupKeyCount        = 96
 	groupConnectionCount = 32
 )
 

@@ -172,7 +172,7 @@ func TestMovingAnEntryInvalidatesAReadInProgressAndKeepsItsPin(t *testing.T) {
 			}
 		}
 		lookups, buffer := []Lookup{makeLookup(s, makeKey(index))}, make([]byte, 0, 100)
-		var state probeGroup
+		state := probeGroup{make([]probe, 1), make([]memoryRange, 1)}
 		s.prefetchGroup(lookups, &state)
 		p := &state.probes[0]
 		oldCell := p.candidate.getCell()

@@ -129,9 +129,13 @@ func (g *geometry) getAddress(id cellID, cellBytes int) unsafe.Pointer {
 	return unsafe.Add(g.base, min(id.getPageIndex(), g.pageCount-1)<<shift+id.getCellIndex()*cellBytes&(1<<shift-1))
 }
 
+func (g *geometry) getCellSizeElement(id cellID) *uint16 {
+	return &g.cellSizes[min(id.getPageIndex(), g.pageCount-1)]
+}
+
 // getCell returns the address and size of a cell.
 func (g *geometry) getCell(id cellID) (unsafe.Pointer, int) {
-	size := int(g.cellSizes[min(id.getPageIndex(), g.pageCount-1)])
+	size := int(*g.getCellSizeElement(id))
 	return g.getAddress(id, size), size
 }
 

@@ -24,6 +24,9 @@ type Lookup struct {
 const (
 	// groupSize is the number of lookups whose cache misses overlap.
 	groupSize = 32
+	// largeGroupSize is that number in a larger batch, which waits for each
+	// link of prefetchGroup's chain once.
+	largeGroupSize = 128
 	// maxConflictCount is the number of writes that may defeat one lookup
 	// before the writer has to wait for it.
 	maxConflictCount = 16
@@ -39,11 +42,11 @@ type probe struct {
 	candidate slot
 }
 
-// probeGroup holds the probes of up to groupSize lookups.
+// probeGroup holds the probes of up to largeGroupSize lookups.
 type probeGroup struct {
-	probes [groupSize]probe
-	// ranges holds first each home bucket, and then each candidate's cell.
-	ranges [groupSize]memoryRange
+	probes []probe
+	// ranges holds what each lookup loads next, and finally each candidate's cell.
+	ranges []memoryRange
 }
 
 type readOutcome uint8
@@ -70,9 +73,22 @@ func (s *Store) GetBatch(lookups []Lookup, buffer []byte) (count int, grown []by
 		}
 		return len(lookups), buffer
 	}
-	var state probeGroup
+	if len(lookups) > groupSize {
+		return s.readLargeBatch(lookups, buffer)
+	}
+	return s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)})
+}
+
+// readLargeBatch has a frame of its own, which a small batch neither clears nor grows its stack for.
+//
+//go:noinline
+func (s *Store) readLargeBatch(lookups []Lookup, buffer []byte) (count int, grown []byte) {
+	return s.readGroups(lookups, buffer, probeGroup{make([]probe, largeGroupSize), make([]memoryRange, largeGroupSize)})
+}
+
+func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (count int, grown []byte) {
 	for count < len(lookups) {
-		group := lookups[count:min(count+groupSize, len(lookups))]
+		group := lookups[count:min(count+len(state.probes), len(lookups))]
 		s.prefetchGroup(group, &state)
 		for index := range group {
 			outcome := s.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
@@ -97,7 +113,7 @@ func (s *Store) Prefetch(lookups []Lookup) {
 	if s.readers.isClosed.Load() {
 		return
 	}
-	var state probeGroup
+	state := probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)}
 	for start := 0; start < len(lookups); start += groupSize {
 		group := lookups[start:min(start+groupSize, len(lookups))]
 		s.prefetchGroup(group, &state)
@@ -131,7 +147,7 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 	s.locateBuckets(group, state)
 	prefetchLines(ranges)
 	// The lookups whose home bucket has overflowed and lacks their tag.
-	var overflowed [groupSize]uint8
+	var overflowed [largeGroupSize]uint8
 	overflowedCount := 0
 	for index := range group {
 		p, tag := &probes[index], getTag(group[index].Hash)
@@ -142,13 +158,14 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 		b := (*bucket)(ranges[index].address)
 		if matches := b.matchTag(tag); matches != 0 {
 			s.selectCandidate(p, b, matches)
+			ranges[index].address = unsafe.Pointer(s.getCellSizeElement(p.candidate.getCell()))
 		} else if b.overflowCount != 0 {
 			ranges[index].address = unsafe.Pointer(p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(group[index].Hash))))
-			prefetchLines(ranges[index : index+1])
 			overflowed[overflowedCount] = uint8(index)
 			overflowedCount++
 		}
 	}
+	prefetchLines(ranges)
 	for index := range probes {
 		if candidate := probes[index].candidate; candidate.bucket != nil {
 			ranges[index].address, ranges[index].size = s.getCell(candidate.getCell())
