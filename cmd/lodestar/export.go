@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/progress"
 )
@@ -26,7 +27,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := simulated.ExportOptions{OutputDirectory: c.Output, PartitionCount: fleet.GetPartitionCount(), Preload: c.Preload, Only: c.Only}
+	options := host.ExportOptions{OutputDirectory: c.Output, PartitionCount: fleet.GetPartitionCount(), Preload: c.Preload, Only: c.Only}
 	if c.DataDir != "" {
 		reporter := progress.NewReporter(os.Stderr)
 		options.OnProgress = func(doneCount, partitionCount int) {
@@ -42,12 +43,12 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *exportCommand) exportRunningOrigin(ctx context.Context, fleet *config.Fleet, options simulated.ExportOptions) error {
+func (c *exportCommand) exportRunningOrigin(ctx context.Context, fleet *config.Fleet, options host.ExportOptions) error {
 	loaded, err := fleet.LoadOperator(c.TokenFile)
 	if err != nil {
 		return err
 	}
 	return newOperator(loaded).FollowExport(ctx, func() error {
-		return simulated.RequestExport(ctx, loaded.HTTPClient, fleet.GetOrigin().HTTPAddr, options)
+		return host.RequestExport(ctx, loaded.HTTPClient, fleet.GetOrigin().HTTPAddr, options)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/snapshot"
@@ -39,7 +40,7 @@ func (c *exportShareCommand) Run(ctx context.Context) error {
 	if err != nil || len(partitions) == 0 {
 		return err
 	}
-	return simulated.ExportBase(ctx, vfs.Default, base, c.LogStart.LogID, simulated.ExportOptions{
+	return simulated.ExportBase(ctx, vfs.Default, base, c.LogStart.LogID, host.ExportOptions{
 		OutputDirectory: snapshot.GetDirectory(vfs.Default, c.DataDir), PartitionCount: fleet.GetPartitionCount(),
 		Preload: float64(c.PreloadedItems) / float64(base.Items), Only: partitions,
 	})

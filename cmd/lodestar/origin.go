@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
@@ -33,7 +34,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	settings := process.Fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	server, err := simulated.Start(process.Loop, simulated.Options{
+	server, err := simulated.Start(process.Loop, host.Options{
 		Options: origin.Options{
 			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,

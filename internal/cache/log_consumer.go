@@ -32,6 +32,8 @@ type logConsumer struct {
 	subscriptionID uint64
 	// through is the index through which the subscription has been applied.
 	through keyspace.Index
+	// discardedThrough is the last record of the last gap at the origin that was counted.
+	discardedThrough keyspace.Index
 
 	tracker freshness.Tracker
 	// refollowQueryID, unless 0, is the first query sent after a gap.
@@ -172,7 +174,11 @@ func (n *Node) installRecords(data []byte) error {
 		data, err = next.parseRecords(data, n.options.PartitionCount)
 		for index := range current.count {
 			record, p := &current.records[index], &n.partitions[current.lookups[index].Partition]
-			if p.isSubscribed() && record.Index > p.start && !n.holdInvalidation(p, record) {
+			switch {
+			case !p.isSubscribed() || record.Index <= p.start:
+			case record.Kind == keyspace.KindDiscarded:
+				n.applyDiscard(p, record)
+			case !n.holdInvalidation(p, record):
 				n.installRecord(p, current.lookups[index].Hash, &record.Entry, record.Index)
 			}
 		}

@@ -17,7 +17,7 @@ var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.1
 type metrics struct {
 	readsBySource            [service.SourceOrigin + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
-	writesByStatus           [service.StatusUnknown + 1]prometheus.Counter
+	writesByStatus           [service.StatusInvalid + 1]prometheus.Counter
 	readWait, writeDuration  prometheus.Histogram
 
 	fillsRejectedByFence, fillsRejectedByFloor, fillsExpired prometheus.Counter
@@ -78,6 +78,7 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 	m.writesByStatus[service.StatusOK] = writes("acknowledged")
 	m.writesByStatus[service.StatusRefused] = writes("refused")
 	m.writesByStatus[service.StatusUnknown] = writes("unknown")
+	m.writesByStatus[service.StatusInvalid] = writes("invalid")
 	return m
 }
 

@@ -84,6 +84,10 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 	case reply.Status == wire.WriteRefused:
 		n.writes.isOriginClosing = reply.IsClosing
 		n.completeWrite(request, n.makeRefusal(reply.Reason, reply.RetryAfter))
+	case reply.Status == wire.WriteInvalid:
+		n.completeWrite(request, service.Result{Status: service.StatusInvalid, Reason: reply.Reason})
+	case reply.Status == wire.WriteUnknown:
+		n.completeWrite(request, service.Result{Status: service.StatusUnknown, Reason: reply.Reason})
 	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.id:
 		// The node cannot raise its floor to another log's offset, so it must not
 		// return the version (I5).
@@ -98,7 +102,7 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 			o.Kind, o.Value = keyspace.KindAbsent, nil
 		}
 		p := n.locateKey(request.Key)
-		if reply.IsInvalidation && n.findFill(p, request.Key) == nil {
+		if reply.IsRewritten || reply.IsInvalidation && n.findFill(p, request.Key) == nil {
 			o.Kind, o.Value = keyspace.KindInvalidated, nil
 		}
 		n.install(p, &o, n.registerFence(p), store.PutSpeculative)

@@ -40,13 +40,15 @@ type headQuery struct {
 }
 
 func (r *Replica) handleHeadQuery(c *client, id uint64) {
-	r.awaitHead(func() {
-		if c.subscription != nil && c.subscription.state == subscriptionLive {
-			r.deliverRecords(c.subscription, true)
-		}
-		r.metrics.headQueries.Inc()
-		c.conn.Send(&wire.HeadReply{ID: id, Head: r.getOffset(r.storage.applied.head), TrimPoint: r.storage.base.head, Retention: r.options.Retention})
-	})
+	r.awaitHead(r.requireProgress(func() { r.sendHead(c, id) }))
+}
+
+func (r *Replica) sendHead(c *client, id uint64) {
+	if c.subscription != nil && c.subscription.state == subscriptionLive {
+		r.deliverRecords(c.subscription, true)
+	}
+	r.metrics.headQueries.Inc()
+	c.conn.Send(&wire.HeadReply{ID: id, Head: r.getOffset(r.storage.applied.head), TrimPoint: r.storage.base.head, Retention: r.options.Retention})
 }
 
 // awaitHead runs answer once the replica has applied everything that was
@@ -94,6 +96,7 @@ func (r *Replica) answerHeadQueries() {
 		h.removeFirst()
 		answer()
 	}
+	r.releaseProgressWaiters()
 }
 
 // repeatHeadRound starts a round if a query lacks a read index.

@@ -57,6 +57,7 @@ type Replica struct {
 	leadership leadership
 	origin     originContact
 	heads      headQueue
+	progress   progressQueue
 	delivery   pacer
 
 	clients       map[rpc.Conn]*client
@@ -91,6 +92,7 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 	r.storage.onLoad = r.handleBlockLoad
 	r.recovery.runID = env.Random().Uint64()
 	r.heads.rounds = newPacer(env, headRoundInterval, r.startHeadRound)
+	r.progress.rounds = newPacer(env, progressRoundInterval, r.startProgressRound)
 	r.delivery = newPacer(env, deliveryInterval, r.deliverToAll)
 	for rank := range options.Replicas {
 		if rank != options.ReplicaIndex {
@@ -134,6 +136,11 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadQuery:
 		r.handleHeadQuery(r.getClient(conn), message.ID)
+	case *wire.StartupQuery:
+		c := r.getClient(conn)
+		r.awaitHead(func() { r.sendHead(c, 0) })
+	case *wire.ProgressReply:
+		r.handleProgressReply(message)
 	case *wire.Subscribe:
 		r.handleSubscribe(r.getClient(conn), message)
 	case *wire.Publish:

@@ -13,6 +13,29 @@ type Version uint64
 // LogID identifies one log. It is random and never 0.
 type LogID uint64
 
+const (
+	progressTagMask LogID = 0xffff << 48
+	progressTag     LogID = 0xe57e << 48
+)
+
+// NewLogID makes an ID from random bits.
+func NewLogID(random uint64, needsProgress bool) LogID {
+	id := LogID(random | 1)
+	switch {
+	case needsProgress:
+		return id&^progressTagMask | progressTag
+	case id.NeedsProgress():
+		return id &^ progressTagMask
+	default:
+		return id
+	}
+}
+
+// NeedsProgress reports whether applications also write the log's origin directly,
+// so that a head must cover the origin's progress (I4). It is part of the ID, so
+// that no replica's configuration or lost disk can omit the rule.
+func (id LogID) NeedsProgress() bool { return id&progressTagMask == progressTag }
+
 // Index is a record's position in one log. It is the origin's publish
 // sequence, so indexes are contiguous.
 type Index uint64
@@ -48,6 +71,9 @@ const (
 	KindAbsent
 	// KindInvalidated means that the version exists and its content is unknown.
 	KindInvalidated
+	// KindDiscarded is a record without a key: any key of its slot may have
+	// changed without a record (I7).
+	KindDiscarded
 )
 
 // Entry is one key's state at one version.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/origin/host"
 )
 
 const probeTimeout = 2 * time.Second
@@ -82,5 +82,5 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 
 // ExportOrigin makes the running origin write an export to a new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
-	return simulated.RequestExport(ctx, f.httpClient, f.GetProcesses(RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
+	return host.RequestExport(ctx, f.httpClient, f.GetProcesses(RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/durable"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/provision"
 	"example.com/lodestar/internal/snapshot"
@@ -98,8 +99,8 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	return durable.Rename(staging, filepath.Join(f.directory, dataDirectoryName))
 }
 
-func (f *Fleet) newExportOptions(exportDirectory string) simulated.ExportOptions {
-	return simulated.ExportOptions{
+func (f *Fleet) newExportOptions(exportDirectory string) host.ExportOptions {
+	return host.ExportOptions{
 		OutputDirectory: exportDirectory, PartitionCount: keyspace.PartitionCount(f.config.Partitions), Preload: f.config.Preload,
 	}
 }

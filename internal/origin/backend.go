@@ -12,12 +12,19 @@ const maxBatchBytes = 1 << 20
 // typicalRecordOverhead is what encoding adds to most keys and values.
 const typicalRecordOverhead = 20
 
-// Backend is the authoritative store. Its methods may block, and they run
-// concurrently, except that calls of one of Commit and TrimOutbox never overlap
-// with another call of the same method.
-type Backend interface {
+// OutboxStore holds the records that are not known to be sequenced. Its methods may block.
+type OutboxStore interface {
 	// LoadOutbox is called once, before any other method.
 	LoadOutbox() (Outbox, error)
+	// TrimOutbox discards the batches that end at or before a sequenced index.
+	// The trim need not be durable. Calls never overlap.
+	TrimOutbox(through keyspace.Index) error
+}
+
+// Backend is an authoritative store that only this server writes. Its methods may
+// block, and they run concurrently, except that calls of Commit never overlap.
+type Backend interface {
+	OutboxStore
 	// Commit applies writes in order, together with their outbox records, as one
 	// durable transaction. It sets the result fields of each write and returns
 	// the new records. After an error the outcome is unknown.
@@ -25,9 +32,6 @@ type Backend interface {
 	// ReadRow returns a row that includes every Commit that has returned. It may
 	// include the Commit in progress.
 	ReadRow(key []byte) (Row, error)
-	// TrimOutbox discards the batches that end at or before a sequenced index.
-	// The trim need not be durable.
-	TrimOutbox(through keyspace.Index) error
 }
 
 // Auditor observes every read, and may reject it. It is called in turns.
@@ -43,6 +47,9 @@ type Auditor interface {
 type Write struct {
 	Key, Value []byte
 	IsDelete   bool
+	// IsOversized means that an external database holds a value above
+	// keyspace.MaxValueBytes. Value is then empty.
+	IsOversized bool
 
 	// Backend.Commit sets the remaining fields.
 	Version keyspace.Version
@@ -51,7 +58,19 @@ type Write struct {
 	Existed bool
 }
 
-// Row is the latest version of a key.
+// GetKind returns what the write says about its key.
+func (w *Write) GetKind() keyspace.Kind {
+	switch {
+	case w.IsDelete:
+		return keyspace.KindAbsent
+	case w.IsOversized:
+		return keyspace.KindInvalidated
+	default:
+		return keyspace.KindValue
+	}
+}
+
+// Row is the latest version of a key. KindInvalidated stands for an oversized value.
 type Row struct {
 	Kind    keyspace.Kind
 	Version keyspace.Version
@@ -88,13 +107,10 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 		write := &writes[index]
 		record := keyspace.Record{Index: write.Index, Slot: keyspace.GetSlot(write.Key)}
 		record.Key, record.Version = write.Key, write.Version
-		switch {
-		case inlineLimit == 0 || len(write.Value) > inlineLimit:
+		if record.Kind = write.GetKind(); inlineLimit == 0 || len(write.Value) > inlineLimit {
 			record.Kind = keyspace.KindInvalidated
-		case write.IsDelete:
-			record.Kind = keyspace.KindAbsent
-		default:
-			record.Kind, record.Value = keyspace.KindValue, write.Value
+		} else if !write.IsDelete {
+			record.Value = write.Value
 		}
 		if len(batches) == 0 || len(batches[len(batches)-1].Records) >= maxBatchBytes {
 			size := min(max(remainingBytes, 0), maxBatchBytes+maxBatchBytes/8)
@@ -104,4 +120,15 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 		batch.Last, batch.Records = write.Index, wire.AppendRecord(batch.Records, &record)
 	}
 	return batches
+}
+
+// BuildDiscardBatch returns a KindDiscarded record for each slot, so that every
+// partition gets one whatever the partition count.
+func BuildDiscardBatch(first keyspace.Index) Batch {
+	batch := Batch{First: first, Last: first + keyspace.SlotCount - 1}
+	for slot := range keyspace.Slot(keyspace.SlotCount) {
+		record := keyspace.Record{Entry: keyspace.Entry{Kind: keyspace.KindDiscarded}, Index: first + keyspace.Index(slot), Slot: slot}
+		batch.Records = wire.AppendRecord(batch.Records, &record)
+	}
+	return batch
 }

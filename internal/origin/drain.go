@@ -41,7 +41,7 @@ func (s *Server) IsDrained() bool { return s.drain.isFinished }
 
 func (s *Server) advanceDrain() {
 	d, now := &s.drain, s.env.Now()
-	if len(s.writer.groups) > 0 {
+	if s.writer.hasPendingWrites() {
 		d.lastBusyAt = now
 	}
 	switch {
@@ -62,5 +62,5 @@ func (s *Server) checkWritable() error {
 	if s.drain.isStarted {
 		return errDraining
 	}
-	return s.CheckReady()
+	return s.CheckAvailable()
 }

@@ -33,6 +33,10 @@ type replica struct {
 	// sent is the last index that was sent since rewoundAt.
 	sent      keyspace.Index
 	rewoundAt clock.Instant
+	// connectionCount tells the link's connections apart.
+	connectionCount int
+	// progressQueryID, unless 0, is that of the last ProgressQuery of this turn.
+	progressQueryID uint64
 }
 
 // publisher sends the outbox to the log. It publishes to every replica that
@@ -63,7 +67,7 @@ func newPublisher(server *Server, outbox Outbox) *publisher {
 		r.link = rpc.NewLink(server.env, address, rpc.LinkCallbacks{
 			OnConnect:    func() { p.queryReplica(r) },
 			OnMessage:    func(message wire.Message) { p.handleMessage(r, message) },
-			OnDisconnect: func() { r.isLeader = false },
+			OnDisconnect: func() { r.isLeader, r.connectionCount = false, r.connectionCount+1 },
 		})
 		p.replicas = append(p.replicas, r)
 	}
@@ -107,9 +111,12 @@ func (p *publisher) findBatchAfter(index keyspace.Index) int {
 
 // queryReplica asks for the head until one is verified, and then for the replica's state.
 func (p *publisher) queryReplica(r *replica) {
-	if p.isVerified {
+	switch {
+	case p.isVerified:
 		r.link.Send(&wire.Publish{First: keyspace.Offset{LogID: p.logID, Index: p.sequenced + 1}})
-	} else {
+	case p.logID.NeedsProgress():
+		r.link.Send(&wire.StartupQuery{})
+	default:
 		r.link.Send(&wire.HeadQuery{})
 	}
 }
@@ -122,6 +129,8 @@ func (p *publisher) handleMessage(r *replica, message wire.Message) {
 		}
 	case *wire.PublishState:
 		p.handleState(r, message)
+	case *wire.ProgressQuery:
+		p.handleProgressQuery(r, message.ID)
 	}
 }
 
@@ -223,7 +232,7 @@ func (p *publisher) trimOutbox() {
 	p.isTrimming = true
 	through := p.sequenced
 	var err error
-	p.server.env.Go(func() { err = p.server.backend.TrimOutbox(through) }, func() {
+	p.server.env.Go(func() { err = p.server.outbox.TrimOutbox(through) }, func() {
 		p.isTrimming, p.trimmed = false, through
 		if err != nil {
 			p.server.fail(fmt.Errorf("trim the outbox through index %d: %w", through, err))

@@ -88,9 +88,13 @@ func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
 
 func (r *reader) readRows() {
 	env, options := r.server.env, &r.server.options
-	reads, arrivedAt := r.arrived, env.Now()
+	reads, arrivedAt, budget := r.arrived, env.Now(), options.Budget
 	r.arrived = nil
 	env.Go(func() {
+		if r.server.external != nil {
+			readExternalRows(r.server.external, reads, budget)
+			return
+		}
 		for _, current := range reads {
 			current.row, current.err = r.server.backend.ReadRow(current.key)
 		}

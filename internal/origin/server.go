@@ -60,16 +60,27 @@ func (o *Options) Validate() error {
 	}
 }
 
+// writePath takes writes from their arrival to their acknowledgement.
+type writePath interface {
+	handleWrite(conn rpc.Conn, request *wire.Write)
+	acknowledgeWrites()
+	handleTick()
+	hasPendingWrites() bool
+}
+
 // Server is the origin's state machine. Its methods are called in turns.
 type Server struct {
-	env     rpc.Env
-	backend Backend
-	options Options
-	metrics *metrics
-	failure error
+	env    rpc.Env
+	outbox OutboxStore
+	// One of backend and external is nil.
+	backend  Backend
+	external ExternalBackend
+	options  Options
+	metrics  *metrics
+	failure  error
 
 	publisher *publisher
-	writer    *writer
+	writer    writePath
 	reader    *reader
 	shares    *shareTable
 	budget    budgetState
@@ -77,8 +88,9 @@ type Server struct {
 }
 
 // NewServer loads the outbox of backend, which blocks, and starts connecting to
-// the log. It must be called in the first turn of env.
-func NewServer(env rpc.Env, backend Backend, options Options) (*Server, error) {
+// the log. backend is a Backend or an ExternalBackend. It must be called in the
+// first turn of env.
+func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -86,12 +98,14 @@ func NewServer(env rpc.Env, backend Backend, options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the outbox: %w", err)
 	}
-	s := &Server{env: env, backend: backend, options: options, metrics: newMetrics(options.Registerer)}
+	s := &Server{env: env, outbox: backend, options: options, metrics: newMetrics(options.Registerer)}
+	if err := s.setBackend(backend, outbox.TrimPoint.LogID); err != nil {
+		return nil, err
+	}
 	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
 	if s.shares.resumableRunID, err = s.startRun(); err != nil {
 		return nil, fmt.Errorf("update the origin's settings: %w", err)
 	}
-	s.writer = newWriter(s)
 	s.reader = &reader{server: s}
 	s.publisher = newPublisher(s, outbox)
 	rpc.Repeat(env, tickInterval, s.handleTick)

@@ -72,9 +72,7 @@ func newWriter(server *Server) *writer { return &writer{server: server, commitSt
 
 func (w *writer) handleWrite(conn rpc.Conn, request *wire.Write) {
 	if err := w.checkWrite(request); err != nil {
-		w.server.metrics.refusedWrites.Inc()
-		retryAfter := writeRetryAfter/2 + time.Duration(w.server.env.Random().Int64N(int64(writeRetryAfter)))
-		conn.Send(&wire.WriteReply{ID: request.ID, Status: wire.WriteRefused, IsClosing: w.server.drain.isStarted, RetryAfter: retryAfter, Reason: err.Error()})
+		w.server.refuseWrite(requester{conn: conn, id: request.ID}, err.Error())
 		return
 	}
 	value := request.Value
@@ -107,15 +105,25 @@ func (w *writer) copyWrite(key, value []byte) []byte {
 	return data
 }
 
-func (w *writer) checkWrite(request *wire.Write) error {
-	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)), w.server.checkWritable()); err != nil {
+func (s *Server) refuseWrite(client requester, reason string) {
+	s.metrics.refusedWrites.Inc()
+	retryAfter := writeRetryAfter/2 + time.Duration(s.env.Random().Int64N(int64(writeRetryAfter)))
+	client.conn.Send(&wire.WriteReply{ID: client.id, Status: wire.WriteRefused, IsClosing: s.drain.isStarted, RetryAfter: retryAfter, Reason: reason})
+}
+
+func (s *Server) checkWrite(request *wire.Write) error {
+	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)), s.checkWritable()); err != nil {
 		return err
 	}
-	if w.server.publisher.isLeaderless() {
+	if s.publisher.isLeaderless() {
 		return errLeaderless
 	}
-	if len(w.groups) == 0 {
-		return nil
+	return nil
+}
+
+func (w *writer) checkWrite(request *wire.Write) error {
+	if err := w.server.checkWrite(request); err != nil || len(w.groups) == 0 {
+		return err
 	}
 	return w.backlog.checkCapacity(w.server.env.Now().Sub(w.groups[0].openedAt))
 }
@@ -206,3 +214,5 @@ func (w *writer) handleTick() {
 	w.backlog.handleTick()
 	w.server.metrics.backlogWrites.Set(float64(w.backlog.writeCount))
 }
+
+func (w *writer) hasPendingWrites() bool { return len(w.groups) > 0 }

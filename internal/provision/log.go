@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,7 +13,7 @@ import (
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/pki"
 )
 
@@ -28,8 +27,8 @@ func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.
 			return keyspace.Offset{}, err
 		}
 	}
-	logID := keyspace.LogID(1 + rand.Uint64N(math.MaxUint64))
-	lastCommit, err := simulated.BindLog(vfs.Default, originDirectory, logID)
+	logID := keyspace.NewLogID(rand.Uint64(), false)
+	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
 	}

@@ -104,7 +104,8 @@ const (
 	StatusRefused
 	// StatusUnknown carries Reason. The write may apply, once, at any later time.
 	StatusUnknown
-	// StatusInvalid carries Reason: MinVersion names a version that does not exist.
+	// StatusInvalid carries Reason: MinVersion names a version that does not exist,
+	// or the origin's database rejected a write.
 	StatusInvalid
 )
 

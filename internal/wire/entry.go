@@ -22,7 +22,11 @@ func AppendEntry(destination []byte, entry *keyspace.Entry) []byte {
 // ParseEntry decodes the first entry of data and returns the remainder.
 // entry.Key and entry.Value alias data.
 func ParseEntry(data []byte, entry *keyspace.Entry) ([]byte, error) {
-	if len(data) == 0 || data[0] < byte(keyspace.KindValue) || data[0] > byte(keyspace.KindInvalidated) {
+	return parseEntry(data, entry, keyspace.KindInvalidated)
+}
+
+func parseEntry(data []byte, entry *keyspace.Entry, lastKind keyspace.Kind) ([]byte, error) {
+	if len(data) == 0 || data[0] < byte(keyspace.KindValue) || data[0] > byte(lastKind) {
 		return nil, fmt.Errorf("%w: entry kind is missing or unknown", ErrMalformed)
 	}
 	entry.Kind = keyspace.Kind(data[0])
@@ -52,7 +56,7 @@ func ParseRecord(data []byte, record *keyspace.Record) ([]byte, error) {
 		return nil, fmt.Errorf("%w: record slot is %d, expected below %d", ErrMalformed, slot, keyspace.SlotCount)
 	}
 	record.Index, record.Slot = keyspace.Index(index), keyspace.Slot(slot)
-	return ParseEntry(data, &record.Entry)
+	return parseEntry(data, &record.Entry, keyspace.KindDiscarded)
 }
 
 // parseUvarint returns a nil remainder if data does not start with a varint.

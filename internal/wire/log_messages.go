@@ -20,6 +20,9 @@ const (
 	typeReplicaStatus
 	typeConfirmation
 	typeRelayedHeartbeat
+	typeStartupQuery
+	typeProgressQuery
+	typeProgressReply
 )
 
 func newLogMessage(messageType Type) Message {
@@ -50,6 +53,12 @@ func newLogMessage(messageType Type) Message {
 		return new(Confirmation)
 	case typeRelayedHeartbeat:
 		return new(RelayedHeartbeat)
+	case typeStartupQuery:
+		return new(StartupQuery)
+	case typeProgressQuery:
+		return new(ProgressQuery)
+	case typeProgressReply:
+		return new(ProgressReply)
 	default:
 		return nil
 	}
@@ -87,6 +96,8 @@ func (m *HeadQuery) Code(c *Codec) {
 
 // HeadReply answers the HeadQuery with the same ID. The replica has applied Head,
 // and Head is at or past every record that was committed before the query arrived.
+// If the log needs progress, it also covers every transaction that the origin's
+// database had committed by then.
 type HeadReply struct {
 	ID   uint64
 	Head keyspace.Offset

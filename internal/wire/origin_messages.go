@@ -43,6 +43,10 @@ const (
 	WriteSequenced WriteStatus = iota + 1
 	// WriteRefused means that the write was not applied and never will be.
 	WriteRefused
+	// WriteInvalid means that the database rejected the key or the value.
+	WriteInvalid
+	// WriteUnknown means that the write may have been applied, or may still be.
+	WriteUnknown
 )
 
 // Write asks the origin to set or delete a key. The origin applies the writes
@@ -76,6 +80,9 @@ type WriteReply struct {
 	// IsInvalidation tells the node to cache the written value only if a read
 	// already waits for it.
 	IsInvalidation bool
+	// IsRewritten means that the database stored something other than the written
+	// bytes, such as 19.90 for 19.9. Only the record has the key's state.
+	IsRewritten bool
 	// IsClosing means that the origin refuses every later write on this connection,
 	// and is about to close it.
 	IsClosing  bool
@@ -94,6 +101,7 @@ func (m *WriteReply) Code(c *Codec) {
 	Offset(c, &m.WrittenAt)
 	Bool(c, &m.Existed)
 	Bool(c, &m.IsInvalidation)
+	Bool(c, &m.IsRewritten)
 	Bool(c, &m.IsClosing)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)

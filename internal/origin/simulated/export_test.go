@@ -19,21 +19,22 @@ import (
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/existence"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/snapshot"
 	"example.com/lodestar/internal/wire"
 )
 
-var testExport = ExportOptions{OutputDirectory: "/export", PartitionCount: 4, Preload: 0.07}
+var testExport = host.ExportOptions{OutputDirectory: "/export", PartitionCount: 4, Preload: 0.07}
 
 func formatEntry(kind keyspace.Kind, version keyspace.Version, value []byte) string {
 	return fmt.Sprintf("kind %d, version %d, value %x", kind, version, value)
 }
 
 // readExport returns the formatted entries by key, and each partition's filter.
-func readExport(t *testing.T, fs vfs.FS, options ExportOptions, expectedIndex keyspace.Index) (map[string]string, [][]byte) {
+func readExport(t *testing.T, fs vfs.FS, options host.ExportOptions, expectedIndex keyspace.Index) (map[string]string, [][]byte) {
 	t.Helper()
 	entries, filters := map[string]string{}, [][]byte(nil)
-	for _, partition := range options.listPartitions() {
+	for _, partition := range options.ListPartitions() {
 		reader, err := snapshot.Open(fs, options.OutputDirectory, partition)
 		requireNoError(t, err)
 		if expected := (keyspace.Offset{LogID: testLogID, Index: expectedIndex}); reader.Header.Offset != expected {
@@ -112,7 +113,7 @@ func TestOfflineExportHoldsSequencedRowsAndFiltersAllKeys(t *testing.T) {
 func TestExportOfBillionsOmitsFilters(t *testing.T) {
 	fs, base := vfs.NewMem(), dataset.Dataset{Items: 5e9, PriceBytes: 1}
 	createDatabase(t, fs, testDirectory, base)
-	options := ExportOptions{OutputDirectory: "/export", PartitionCount: 16, Preload: 1e-7}
+	options := host.ExportOptions{OutputDirectory: "/export", PartitionCount: 16, Preload: 1e-7}
 	requireNoError(t, Export(t.Context(), fs, testDirectory, options))
 	if entries, filters := readExport(t, fs, options, 0); !maps.Equal(entries, listBaseEntries(base, 500)) || len(filters[0]) > 0 {
 		t.Fatalf("export has %d entries and a filter of %d bytes, expected 1500 and 0", len(entries), len(filters[0]))
@@ -122,7 +123,7 @@ func TestExportOfBillionsOmitsFilters(t *testing.T) {
 func TestExportOfSelectedPartitions(t *testing.T) {
 	fs := vfs.NewMem()
 	createDatabase(t, fs, testDirectory, testDataset)
-	options := ExportOptions{OutputDirectory: "/export", PartitionCount: 8, Preload: 1, Only: []keyspace.Partition{5, 8}}
+	options := host.ExportOptions{OutputDirectory: "/export", PartitionCount: 8, Preload: 1, Only: []keyspace.Partition{5, 8}}
 	if err := Export(t.Context(), fs, testDirectory, options); err == nil || !strings.Contains(err.Error(), "partition is 8") {
 		t.Fatalf("Export returned %v, expected an error that names partition 8", err)
 	}
@@ -152,7 +153,7 @@ func TestCancelledExportLeavesNoFiles(t *testing.T) {
 	createDatabase(t, fs, testDirectory, testDataset)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	options := ExportOptions{OutputDirectory: "/export", PartitionCount: 256, Preload: 1}
+	options := host.ExportOptions{OutputDirectory: "/export", PartitionCount: 256, Preload: 1}
 	err := Export(ctx, cancellingFS{fs, cancel}, testDirectory, options)
 	if names, _ := fs.List(options.OutputDirectory); !errors.Is(err, context.Canceled) || len(names) > 0 {
 		t.Fatalf("Export returned %v and left %v, expected context.Canceled and no files", err, names)
@@ -180,14 +181,14 @@ func TestExportEndpoint(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	address := server.Listener.Addr().String()
-	requireNoError(t, RequestExport(t.Context(), http.DefaultClient, address, testExport))
-	for expectedError, options := range map[string]ExportOptions{
+	requireNoError(t, host.RequestExport(t.Context(), http.DefaultClient, address, testExport))
+	for expectedError, options := range map[string]host.ExportOptions{
 		"has 4 files":     testExport,
 		"absolute path":   {OutputDirectory: "relative", PartitionCount: 4},
 		"partition count": {OutputDirectory: "/other", PartitionCount: 3},
 		"preload is 1.5":  {OutputDirectory: "/other", PartitionCount: 4, Preload: 1.5},
 	} {
-		if err := RequestExport(t.Context(), http.DefaultClient, address, options); err == nil || !strings.Contains(err.Error(), expectedError) {
+		if err := host.RequestExport(t.Context(), http.DefaultClient, address, options); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("export with %+v returned %v, expected %q", options, err, expectedError)
 		}
 	}
@@ -204,7 +205,9 @@ func TestExportEndpointRefusesUnsequencedView(t *testing.T) {
 	recorder := httptest.NewRecorder()
 	synctest.Test(t, func(t *testing.T) {
 		body := strings.NewReader(`{"directory":"/export","partitions":4}`)
-		h.origin.serveExport(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/export", body))
+		mux := http.NewServeMux()
+		h.origin.RegisterRoutes(mux)
+		mux.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/export", body))
 	})
 	if recorder.Code != http.StatusServiceUnavailable || !strings.Contains(recorder.Body.String(), "export's index 1") {
 		t.Fatalf("reply is %d %q, expected 503 naming index 1", recorder.Code, recorder.Body)
@@ -222,7 +225,7 @@ func BenchmarkExport(b *testing.B) {
 			base.Items = test.items
 			createDatabase(b, vfs.Default, directory, base)
 			for b.Loop() {
-				options := ExportOptions{OutputDirectory: filepath.Join(b.TempDir(), "export"), PartitionCount: test.partitionCount, Preload: test.preload}
+				options := host.ExportOptions{OutputDirectory: filepath.Join(b.TempDir(), "export"), PartitionCount: test.partitionCount, Preload: test.preload}
 				requireNoError(b, Export(b.Context(), vfs.Default, directory, options))
 			}
 		})

@@ -13,6 +13,8 @@ import (
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/rpc/rpctest"
 	"example.com/lodestar/internal/wire"
@@ -39,7 +41,7 @@ func requireNoError(t testing.TB, err error) {
 func createDatabase(t testing.TB, fs vfs.FS, directory string, base dataset.Dataset) {
 	t.Helper()
 	requireNoError(t, Create(fs, directory, base))
-	_, err := BindLog(fs, directory, testLogID)
+	_, err := rowstore.BindLog(fs, directory, testLogID)
 	requireNoError(t, err)
 }
 
@@ -48,7 +50,7 @@ type harness struct {
 	t       *testing.T
 	world   *rpctest.World
 	fs      *vfs.MemFS
-	options Options
+	options host.Options
 
 	process *rpctest.Process
 	origin  *Origin
@@ -66,7 +68,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{t: t, world: rpctest.NewWorld(seed), fs: vfs.NewCrashableMem()}
 	h.log = &mockLog{head: keyspace.Offset{LogID: testLogID}, commitDelay: 60 * time.Millisecond}
 	h.log.onCommit = func(record keyspace.Record) { h.records = append(h.records, record) }
-	h.options = Options{Directory: testDirectory, InlineLimit: 64, StartedAt: time.UnixMilli(1e6), Options: origin.Options{
+	h.options = host.Options{Directory: testDirectory, InlineLimit: 64, StartedAt: time.UnixMilli(1e6), Options: origin.Options{
 		Budget: 1200, Latency: time.Millisecond, Logger: discardLogger, OnFatal: func(cause error) { h.failure = cause },
 	}}
 	for index := range h.replicas {
@@ -79,7 +81,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	return h
 }
 
-func startHarness(t *testing.T, configure func(*Options)) *harness {
+func startHarness(t *testing.T, configure func(*host.Options)) *harness {
 	h := newHarness(t, 1)
 	if configure != nil {
 		configure(&h.options)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func TestReadReturnsRowWithEvidence(t *testing.T) {
 }
 
 func TestSlowReadReturnsRowOfItsArrival(t *testing.T) {
-	h := startHarness(t, func(options *Options) { options.SlowShare, options.SlowLatency = 1, 500*time.Millisecond })
+	h := startHarness(t, func(options *host.Options) { options.SlowShare, options.SlowLatency = 1, 500*time.Millisecond })
 	c := h.startClient().joinShares(0, 1)
 	id, sentAt := c.sendRead("price:{1}", 0), h.world.GetElapsed()
 	h.world.Run(10 * time.Millisecond)
@@ -62,7 +63,7 @@ func TestReadWaitsUntilItsVersionIsSequenced(t *testing.T) {
 }
 
 func TestReadOverBudgetOrWithoutShareIsRefusedAndAudited(t *testing.T) {
-	h := startHarness(t, func(options *Options) { options.Budget = 2 })
+	h := startHarness(t, func(options *host.Options) { options.Budget = 2 })
 	holder, other := h.startClient().joinShares(0, 2), h.startClient().joinShares(1, 2)
 	for index, test := range []struct {
 		sender          *client

@@ -15,13 +15,14 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
 
 func TestOpenRequiresBoundDatabase(t *testing.T) {
-	fs, options := vfs.NewMem(), DatabaseOptions{Logger: discardLogger}
-	if _, err := Open(fs, testDirectory, options); !errors.Is(err, ErrNoDatabase) {
+	fs, options := vfs.NewMem(), rowstore.Options{Logger: discardLogger}
+	if _, err := Open(fs, testDirectory, options); !errors.Is(err, rowstore.ErrNoDatabase) {
 		t.Fatalf("Open of an empty directory returned %v, expected ErrNoDatabase", err)
 	}
 	requireNoError(t, Create(fs, testDirectory, testDataset))
@@ -75,15 +76,15 @@ func TestRestartPublishesAndTrimsOutbox(t *testing.T) {
 	if len(h.records) != 2 || string(h.records[1].Key) != "second" {
 		t.Fatalf("records are %+v, expected first and second", h.records)
 	}
-	requireNoError(t, scanRange(h.origin.database.pebble, outboxBounds.LowerBound, outboxBounds.UpperBound, func(key, _ []byte) error {
-		return fmt.Errorf("outbox has key %x, expected none", key)
-	}))
+	if count, err := h.origin.database.CountOutboxBatches(); count != 0 || err != nil {
+		t.Fatalf("CountOutboxBatches = %d, %v, expected 0", count, err)
+	}
 }
 
 func TestBindLogDiscardsOutboxAndKeepsRows(t *testing.T) {
 	h := startHarness(t, nil)
 	commitUnsequenced(h, "key")
-	last, err := BindLog(h.fs, testDirectory, testLogID+1)
+	last, err := rowstore.BindLog(h.fs, testDirectory, testLogID+1)
 	if err != nil || last != 1 {
 		t.Fatalf("BindLog = %d, %v, expected index 1", last, err)
 	}
@@ -225,9 +226,9 @@ func TestTrimAddsNoSyncToASlowCommit(t *testing.T) {
 		return nil
 	}))
 	requireNoError(t, Create(fs, testDirectory, testDataset))
-	_, err := BindLog(fs, testDirectory, 1)
+	_, err := rowstore.BindLog(fs, testDirectory, 1)
 	requireNoError(t, err)
-	database, err := Open(fs, testDirectory, DatabaseOptions{Logger: discardLogger})
+	database, err := Open(fs, testDirectory, rowstore.Options{Logger: discardLogger})
 	requireNoError(t, err)
 	commitWrite := func() error {
 		_, err := database.Commit([]origin.Write{{Key: []byte("key")}})

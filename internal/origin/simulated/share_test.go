@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
@@ -20,7 +21,7 @@ func requirePermits(t *testing.T, servers []*client, expectedCounts ...int) {
 
 func TestSharesSumToBudget(t *testing.T) {
 	for budget, expectedCounts := range map[int][]int{1: {1, 0, 0}, 13: {5, 4, 4}, 40_000: {13_334, 13_333, 13_333}} {
-		h := startHarness(t, func(options *Options) { options.Budget = budget })
+		h := startHarness(t, func(options *host.Options) { options.Budget = budget })
 		servers := []*client{h.startClient().joinShares(0, 3), h.startClient().joinShares(1, 3), h.startClient().joinShares(2, 3)}
 		requirePermits(t, servers, expectedCounts...)
 	}

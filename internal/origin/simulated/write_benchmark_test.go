@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
@@ -54,7 +55,7 @@ func startDiskOrigin(b *testing.B, base dataset.Dataset) (*Origin, rpc.Address) 
 	logLoop, originLoop := startLoop(b), startLoop(b)
 	log := &mockLog{head: keyspace.Offset{LogID: testLogID}, commitDelay: 60 * time.Millisecond, onCommit: func(keyspace.Record) {}}
 	log.leader = &mockReplica{log: log, env: logLoop, isLeader: true}
-	o, err := Start(originLoop, Options{FS: vfs.Default, Directory: directory, InlineLimit: 4096, Options: origin.Options{
+	o, err := Start(originLoop, host.Options{FS: vfs.Default, Directory: directory, InlineLimit: 4096, Options: origin.Options{
 		Logs: []rpc.Address{serveOnLoopback(b, logLoop, log.leader)}, Budget: 1, Logger: discardLogger, OnFatal: func(err error) { b.Error(err) },
 	}})
 	requireNoError(b, err)
@@ -119,7 +120,7 @@ func BenchmarkWrites(b *testing.B) {
 			for name, quantile := range map[string]float64{"p50-ms": 0.5, "p99.9-ms": 0.999, "max-ms": 1} {
 				b.ReportMetric(latencies[int(quantile*float64(len(latencies)-1))].Seconds()*1000, name)
 			}
-			total := o.database.pebble.Metrics().Total()
+			total := o.database.GetMetrics().Total()
 			b.ReportMetric(total.WriteAmp(), "write-amplification")
 		})
 	}

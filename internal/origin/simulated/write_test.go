@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func TestRecordKindsFollowInlineLimit(t *testing.T) {
 		4: {keyspace.KindValue, keyspace.KindValue, keyspace.KindInvalidated, keyspace.KindAbsent},
 		0: {keyspace.KindInvalidated, keyspace.KindInvalidated, keyspace.KindInvalidated, keyspace.KindInvalidated},
 	} {
-		h := startHarness(t, func(options *Options) { options.InlineLimit = inlineLimit })
+		h := startHarness(t, func(options *host.Options) { options.InlineLimit = inlineLimit })
 		c := h.startClient()
 		for index, value := range values {
 			c.writeKey("key", value)
@@ -70,7 +71,7 @@ func TestRecordKindsFollowInlineLimit(t *testing.T) {
 }
 
 func TestPublishSizeIsBounded(t *testing.T) {
-	h := startHarness(t, func(options *Options) { options.InlineLimit = keyspace.MaxValueBytes })
+	h := startHarness(t, func(options *host.Options) { options.InlineLimit = keyspace.MaxValueBytes })
 	c := h.startClient()
 	value := make([]byte, 400<<10)
 	for range 20 {

@@ -12,6 +12,8 @@ import (
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/rpc/rpctest"
@@ -132,8 +134,8 @@ func (s *simulation) addMachine(r role, rank, regionIndex int) *machine {
 
 // createLog binds the stopped origin to a new log on the stopped replicas.
 func (s *simulation) createLog() {
-	logID := keyspace.LogID(s.random.Uint64() | 1)
-	start, err := simulated.BindLog(s.origin.disk, dataDirectory, logID)
+	logID := keyspace.NewLogID(s.random.Uint64(), false)
+	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
 	requireNoError(err)
 	for _, m := range s.replicas {
 		m.disk = vfs.NewCrashableMem()
@@ -148,7 +150,7 @@ func (s *simulation) createLog() {
 func (s *simulation) installExport(preload float64, nodes []*machine) {
 	source := cloneSyncedData(s.origin.disk)
 	requireNoError(simulated.Export(context.Background(), source, dataDirectory,
-		simulated.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: s.Partitions, Preload: preload}))
+		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: s.Partitions, Preload: preload}))
 	requireNoError(snapshot.Link(source, exportDirectory, dataDirectory))
 	for _, m := range nodes {
 		m.disk = vfs.NewCrashableMem()

@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/verify/checker"
@@ -48,7 +49,7 @@ func (e originEnv) After(delay time.Duration, callback func()) {
 
 func (s *simulation) startOrigin(p *process) {
 	m := p.machine
-	server, err := simulated.Start(originEnv{Env: p, simulation: s}, simulated.Options{
+	server, err := simulated.Start(originEnv{Env: p, simulation: s}, host.Options{
 		Options: origin.Options{
 			Logs: listAddresses(s.replicas), Budget: s.Budget, Latency: s.OriginLatency, SlowLatency: s.SlowLatency, SlowShare: s.SlowShare,
 			OnFatal: func(cause error) { s.exitProcess(p, cause) }, Logger: s.newLogger(m), Registerer: p.registry,

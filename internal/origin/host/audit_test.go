@@ -1,4 +1,4 @@
-package simulated
+package host
 
 import (
 	"fmt"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/rpc/rpctest"
 )
 
 func TestLimiterMatchesSlidingWindow(t *testing.T) {
@@ -40,15 +42,14 @@ func TestLimiterMatchesSlidingWindow(t *testing.T) {
 }
 
 func TestAuditEndpoint(t *testing.T) {
-	h := startHarness(t, nil)
-	h.origin.Audit = NewAudit(2, 0, time.UnixMilli(5000))
+	h := &Host{env: rpctest.NewWorld(1).Start(rpc.Address{Region: "r0", HostPort: "origin:1"}), Audit: NewAudit(2, 0, time.UnixMilli(5000))}
 	for _, millisecond := range []int{1, 7, 7} {
-		h.origin.Audit.RecordRead(clock.Instant(time.Duration(millisecond)*time.Millisecond), true)
+		h.Audit.RecordRead(clock.Instant(time.Duration(millisecond)*time.Millisecond), true)
 	}
 	mux := http.NewServeMux()
-	h.origin.RegisterRoutes(mux)
+	h.RegisterRoutes(mux)
 	var nowUnixMS int64
-	h.origin.env.Do(func() { nowUnixMS = 5000 + h.origin.env.Now().Sub(0).Milliseconds() })
+	h.env.Do(func() { nowUnixMS = 5000 + h.env.Now().Sub(0).Milliseconds() })
 	totals := fmt.Sprintf(`{"now_unix_ms":%d,`, nowUnixMS) + `"started_unix_ms":5000,"budget":2,"reads_total":3,"rejected_total":1,"reads_per_ms":`
 	for query, expectedBody := range map[string]string{
 		"":               totals + `[[5001,1],[5007,2]]}`,

@@ -1,4 +1,4 @@
-package simulated
+package rowstore
 
 import (
 	"encoding/binary"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/wire"
@@ -19,6 +18,8 @@ import (
 //	"m" + name               an index marker, as 8 bytes
 //	"o" + first + last       the records of one outbox batch
 //	"r" + slot + key         a written key's row: kind, index as a varint, value
+//	"s"                      the server's settings
+//	"t"                      the state that the last commit carried
 //
 // Fixed-width integers are big-endian, so a partition's rows are one key range.
 const formatVersion = 1
@@ -33,6 +34,7 @@ const (
 
 var (
 	descriptorKey = []byte("d")
+	stateKey      = []byte("t")
 	// committedKey marks the last commit.
 	committedKey = []byte("mcommitted")
 	// trimPointKey marks the sequenced index that the outbox starts after.
@@ -45,7 +47,7 @@ var (
 
 // descriptor holds the settings that belong to the data.
 type descriptor struct {
-	dataset dataset.Dataset
+	Description
 	// logID is 0 until BindLog.
 	logID keyspace.LogID
 }
@@ -56,37 +58,41 @@ func (d *descriptor) Code(c *wire.Codec) {
 	if wire.Int(c, &version); version != formatVersion {
 		c.Fail("format version is %d, expected %d", version, formatVersion)
 	}
-	wire.Int(c, &d.dataset.Items)
-	wire.Int(c, &d.dataset.PriceBytes)
-	wire.Int(c, &d.dataset.StockBytes)
-	wire.Int(c, &d.dataset.CatalogBytes)
+	wire.String(c, &d.Kind)
+	wire.String(c, &d.Base)
 	wire.Int(c, &d.logID)
 }
 
-// getVersion returns the version of the write at index. Drawing every version
-// from the one counter lets a write skip reading its row.
-func getVersion(index keyspace.Index) keyspace.Version {
-	return dataset.BaseVersion + keyspace.Version(index)
+// GetVersion returns the version of the write at index. Drawing every version
+// from the one counter lets a write skip reading its row. Version 1 is left to
+// the values that predate the first write.
+func GetVersion(index keyspace.Index) keyspace.Version {
+	return 1 + keyspace.Version(index)
 }
 
-func appendRowKey(destination []byte, slot keyspace.Slot, key []byte) []byte {
+// AppendRowKey appends the key of a row. Those of a partition sort together.
+func AppendRowKey(destination []byte, slot keyspace.Slot, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(append(destination, rowPrefix), uint16(slot)), key...)
 }
 
+// GetRowKeyBounds returns the range of the row keys of the slots from first through last.
+func GetRowKeyBounds(first, last keyspace.Slot) (lower, upper []byte) {
+	return AppendRowKey(nil, first, nil), AppendRowKey(nil, last+1, nil)
+}
+
+// ParseRowKey returns the key that AppendRowKey was given.
+func ParseRowKey(rowKey []byte) []byte { return rowKey[rowKeyHeaderBytes:] }
+
 func appendRow(destination []byte, write *origin.Write) []byte {
-	kind := keyspace.KindValue
-	if write.IsDelete {
-		kind = keyspace.KindAbsent
-	}
-	return append(binary.AppendUvarint(append(destination, byte(kind)), uint64(write.Index)), write.Value...)
+	return append(binary.AppendUvarint(append(destination, byte(write.GetKind())), uint64(write.Index)), write.Value...)
 }
 
 // parseRow returns a row whose value aliases data.
 func parseRow(data []byte) (origin.Row, error) {
-	if len(data) > 0 && (data[0] == byte(keyspace.KindValue) || data[0] == byte(keyspace.KindAbsent)) {
+	if len(data) > 0 && data[0] >= byte(keyspace.KindValue) && data[0] <= byte(keyspace.KindInvalidated) {
 		if index, size := binary.Uvarint(data[1:]); size > 0 {
 			row := origin.Row{Kind: keyspace.Kind(data[0]), Index: keyspace.Index(index), Value: data[1+size:]}
-			row.Version = getVersion(row.Index)
+			row.Version = GetVersion(row.Index)
 			return row, nil
 		}
 	}

@@ -1,4 +1,4 @@
-package simulated
+package host
 
 import "github.com/prometheus/client_golang/prometheus"
 
@@ -13,10 +13,10 @@ var (
 )
 
 // auditCollector exposes the audit, so that monitoring and the checker judge the budget by the same counts.
-type auditCollector struct{ origin *Origin }
+type auditCollector struct{ host *Host }
 
 // NewAuditCollector returns the metrics of the audit. They must be gathered outside the turns.
-func (o *Origin) NewAuditCollector() prometheus.Collector { return auditCollector{o} }
+func (h *Host) NewAuditCollector() prometheus.Collector { return auditCollector{h} }
 
 func (c auditCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(c, descriptions)
@@ -24,8 +24,8 @@ func (c auditCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c auditCollector) Collect(metrics chan<- prometheus.Metric) {
 	var report AuditReport
-	o := c.origin
-	o.env.Do(func() { report = o.Audit.GetReport(o.Audit.getUnixMS(o.env.Now()) - peakMilliseconds) })
+	h := c.host
+	h.env.Do(func() { report = h.Audit.GetReport(h.Audit.getUnixMS(h.env.Now()) - peakMilliseconds) })
 	if report.Budget == 0 {
 		return // The origin has stopped.
 	}

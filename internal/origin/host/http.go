@@ -1,4 +1,4 @@
-package simulated
+package host
 
 import (
 	"cmp"
@@ -22,6 +22,9 @@ const (
 	exportPollInterval    = 10 * time.Millisecond
 )
 
+// ErrUnavailable marks the failure of an export that may succeed later.
+var ErrUnavailable = errors.New("the origin cannot export now")
+
 var errStopping = errors.New("origin is stopping")
 
 // auditReply is the body of GET /v1/audit.
@@ -34,12 +37,12 @@ type auditReply struct {
 
 // RegisterRoutes adds GET /v1/audit and POST /v1/export to mux. An export is
 // abandoned when its request's context ends.
-func (o *Origin) RegisterRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /v1/audit", o.serveAudit)
-	mux.HandleFunc("POST /v1/export", o.serveExport)
+func (h *Host) RegisterRoutes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/audit", h.serveAudit)
+	mux.HandleFunc("POST /v1/export", h.serveExport)
 }
 
-func (o *Origin) serveAudit(writer http.ResponseWriter, request *http.Request) {
+func (h *Host) serveAudit(writer http.ResponseWriter, request *http.Request) {
 	text := cmp.Or(request.URL.Query().Get("since_ms"), "0")
 	sinceUnixMS, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
@@ -48,7 +51,7 @@ func (o *Origin) serveAudit(writer http.ResponseWriter, request *http.Request) {
 	}
 	var reply auditReply
 	err = errStopping
-	o.env.Do(func() { reply, err = auditReply{o.Audit.getUnixMS(o.env.Now()), o.Audit.GetReport(sinceUnixMS)}, nil })
+	h.env.Do(func() { reply, err = auditReply{h.Audit.getUnixMS(h.env.Now()), h.Audit.GetReport(sinceUnixMS)}, nil })
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -56,13 +59,13 @@ func (o *Origin) serveAudit(writer http.ResponseWriter, request *http.Request) {
 	writeJSON(writer, reply)
 }
 
-func (o *Origin) serveExport(writer http.ResponseWriter, request *http.Request) {
-	if !o.exportMutex.TryLock() {
+func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
+	if !h.exportMutex.TryLock() {
 		http.Error(writer, "another export is in progress", http.StatusConflict)
 		return
 	}
-	defer o.exportMutex.Unlock()
-	options, err := o.parseExportRequest(writer, request)
+	defer h.exportMutex.Unlock()
+	options, err := h.parseExportRequest(writer, request)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -73,28 +76,22 @@ func (o *Origin) serveExport(writer http.ResponseWriter, request *http.Request) 
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 
 	options.OnProgress = func(doneCount, partitionCount int) {
-		o.exportProgress.Store(&status.Export{DonePartitions: doneCount, Partitions: partitionCount})
+		h.exportProgress.Store(&status.Export{DonePartitions: doneCount, Partitions: partitionCount})
 	}
-	options.OnProgress(0, len(options.listPartitions()))
-	defer o.exportProgress.Store(nil)
-	view := o.database.pebble.NewSnapshot()
-	defer view.Close()
-	committed, err := readMarker(view, committedKey)
-	if err == nil {
-		if err := o.waitUntilSequenced(request.Context(), committed); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		err = o.database.exportView(request.Context(), o.fs, view, committed, options)
-	}
-	if err != nil {
+	options.OnProgress(0, len(options.ListPartitions()))
+	defer h.exportProgress.Store(nil)
+	offset, err := h.export(request.Context(), options)
+	switch {
+	case errors.Is(err, ErrUnavailable):
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
+	default:
+		writeJSON(writer, map[string]string{"offset": offset.String()})
 	}
-	writeJSON(writer, map[string]string{"offset": keyspace.Offset{LogID: o.database.logID, Index: committed}.String()})
 }
 
-func (o *Origin) parseExportRequest(writer http.ResponseWriter, request *http.Request) (ExportOptions, error) {
+func (h *Host) parseExportRequest(writer http.ResponseWriter, request *http.Request) (ExportOptions, error) {
 	options := ExportOptions{Preload: 1}
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxExportRequestBytes))
 	decoder.DisallowUnknownFields()
@@ -104,17 +101,18 @@ func (o *Origin) parseExportRequest(writer http.ResponseWriter, request *http.Re
 	if !filepath.IsAbs(options.OutputDirectory) {
 		return options, fmt.Errorf("directory is %q, expected an absolute path", options.OutputDirectory)
 	}
-	return options, options.validate(o.fs)
+	return options, options.Validate(h.fs)
 }
 
-func (o *Origin) waitUntilSequenced(ctx context.Context, index keyspace.Index) error {
+// WaitUntilSequenced waits a few seconds at most for the log to commit index. It is called outside the turns.
+func (h *Host) WaitUntilSequenced(ctx context.Context, index keyspace.Index) error {
 	ctx, cancel := context.WithTimeout(ctx, exportSequenceTimeout)
 	defer cancel()
 	for {
 		err := errStopping
-		o.env.Do(func() {
-			if err = o.CheckReady(); err == nil && o.GetSequenced() < index {
-				err = fmt.Errorf("the log has committed index %d, expected the export's index %d", o.GetSequenced(), index)
+		h.env.Do(func() {
+			if err = h.CheckReady(); err == nil && h.GetSequenced() < index {
+				err = fmt.Errorf("the log has committed index %d, expected the export's index %d", h.GetSequenced(), index)
 			}
 		})
 		if err == nil {
@@ -122,7 +120,7 @@ func (o *Origin) waitUntilSequenced(ctx context.Context, index keyspace.Index) e
 		}
 		select {
 		case <-ctx.Done():
-			return err
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		case <-time.After(exportPollInterval):
 		}
 	}

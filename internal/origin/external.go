@@ -1,0 +1,117 @@
+package origin
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/wire"
+)
+
+// ExternalBackend is a database that applications also write directly. It turns
+// their commits into records by itself, and passes those to Server.PublishCommit
+// once Server.CheckReady has returned nil. Its methods run concurrently, and all
+// but CheckAvailable may block.
+type ExternalBackend interface {
+	OutboxStore
+	// CheckAvailable returns an error while the backend cannot follow the database.
+	CheckAvailable() error
+	// AwaitProgress returns an index that PublishCommit has been given, and that
+	// covers every transaction that the database committed before the call (I4).
+	AwaitProgress() (keyspace.Index, error)
+	// ReadRows returns a row for each key. It includes every record that
+	// PublishCommit was given, and every transaction that the database committed,
+	// before the call. The database sees at most budget key reads in any second (I6).
+	ReadRows(keys [][]byte, budget int) ([]Row, error)
+	// ApplyWrites sends writes to the database in order, each at most once. Calls
+	// never overlap. The function that it returns waits for their records, and
+	// returns an outcome for each write. It may overlap later calls.
+	ApplyWrites(writes []Write) (await func() []Outcome)
+}
+
+// Outcome is the result of one write to an ExternalBackend.
+type Outcome struct {
+	// Status is WriteSequenced if the write's record has been passed to PublishCommit.
+	Status wire.WriteStatus
+	// Reason explains any other status.
+	Reason  string
+	Version keyspace.Version
+	Index   keyspace.Index
+	// Existed reports whether the key had a value.
+	Existed bool
+	// IsRewritten means that the key's new state differs from the written bytes.
+	IsRewritten bool
+}
+
+// PublishCommit takes the records of one durable commit of an ExternalBackend.
+func (s *Server) PublishCommit(batches []Batch) { s.publisher.publishBatches(batches) }
+
+// GetUnsequencedBytes returns the size of the records that wait for the log.
+func (s *Server) GetUnsequencedBytes() (size int) {
+	for _, batch := range s.publisher.batches {
+		size += len(batch.Records)
+	}
+	return size
+}
+
+// CheckAvailable is CheckReady, and also fails while an external database is unavailable.
+func (s *Server) CheckAvailable() error {
+	if s.external == nil {
+		return s.CheckReady()
+	}
+	return cmp.Or(s.CheckReady(), s.external.CheckAvailable())
+}
+
+// setBackend selects the write path. The log's ID makes its replicas ask for
+// progress, so a log of the wrong kind would either never answer or prove too much.
+func (s *Server) setBackend(backend OutboxStore, logID keyspace.LogID) error {
+	switch backend := backend.(type) {
+	case ExternalBackend:
+		s.external, s.writer = backend, &externalWriter{server: s}
+	case Backend:
+		s.backend, s.writer = backend, newWriter(s)
+	default:
+		return fmt.Errorf("backend is a %T, expected a Backend or an ExternalBackend", backend)
+	}
+	if logID.NeedsProgress() != (s.external != nil) {
+		return fmt.Errorf("log %016x was created for another kind of origin: run lodestar create-log", uint64(logID))
+	}
+	return nil
+}
+
+// handleProgressQuery answers the last query of this turn, which covers the earlier ones.
+func (p *publisher) handleProgressQuery(r *replica, id uint64) {
+	s := p.server
+	isDeferred, connectionCount := r.progressQueryID != 0, r.connectionCount
+	if r.progressQueryID = id; isDeferred || s.external == nil {
+		return
+	}
+	s.env.Defer(func() {
+		reply := wire.ProgressReply{ID: r.progressQueryID, Committed: keyspace.Offset{LogID: p.logID}}
+		r.progressQueryID = 0
+		var err error
+		s.env.Go(func() { reply.Committed.Index, err = s.external.AwaitProgress() }, func() {
+			// A restarted replica reuses the IDs.
+			if err == nil && r.connectionCount == connectionCount {
+				r.link.Send(&reply)
+			}
+		})
+	})
+}
+
+// readExternalRows runs outside the turns.
+func readExternalRows(backend ExternalBackend, reads []*read, budget int) {
+	keys := make([][]byte, len(reads))
+	for index, current := range reads {
+		keys[index] = current.key
+	}
+	rows, err := backend.ReadRows(keys, budget)
+	for index, current := range reads {
+		if current.err = err; err != nil {
+			continue
+		}
+		if current.row = rows[index]; current.row.Kind == keyspace.KindInvalidated {
+			current.err = fmt.Errorf("the value of %q exceeds the limit of %d bytes", current.key, keyspace.MaxValueBytes)
+		}
+	}
+}

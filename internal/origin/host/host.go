@@ -1,0 +1,84 @@
+// Package host holds what surrounds the server of any origin: the limiter and
+// audit that judge whether the fleet keeps its read budget, exports, and the
+// HTTP routes and metrics of both.
+package host
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/status"
+)
+
+// Options configure any origin.
+type Options struct {
+	// Options configure the server. Start sets Auditor, Settings and IsInvalidationOnly.
+	origin.Options
+	FS        vfs.FS
+	Directory string
+	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
+	InlineLimit int
+	// StartedAt is the wall-clock time from which the audit counts.
+	StartedAt time.Time
+}
+
+// ExportFunc writes an export of the running origin, and returns its offset.
+type ExportFunc func(context.Context, ExportOptions) (keyspace.Offset, error)
+
+// Host is a running origin. The methods of Server and Audit are called in turns.
+type Host struct {
+	*origin.Server
+	Audit *Audit
+
+	env    rpc.Env
+	fs     vfs.FS
+	store  *rowstore.Store
+	export ExportFunc
+	// exportMutex is held during an export, and forever after Close.
+	exportMutex sync.Mutex
+	// exportProgress is nil unless an export is in progress.
+	exportProgress atomic.Pointer[status.Export]
+}
+
+// Start starts the server of backend, whose rows are in store. It is called
+// outside the turns, and it closes store if it fails.
+func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
+	h := &Host{env: env, fs: options.FS, store: store, export: export}
+	env.Do(func() {
+		h.Audit = NewAudit(options.Budget, env.Now(), options.StartedAt)
+		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0
+		h.Server, err = origin.NewServer(env, backend, options.Options)
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return h, nil
+}
+
+// Close waits for an export in progress, records what is sequenced and closes the
+// store. It is called after env has stopped.
+func (h *Host) Close() error {
+	h.exportMutex.Lock()
+	return errors.Join(h.store.TrimOutbox(h.GetSequenced()), h.store.Close())
+}
+
+// GetStatus implements status.Reporter.
+func (h *Host) GetStatus(needsPlacement bool) status.Process {
+	process := h.Server.GetStatus(needsPlacement)
+	report := h.Audit.GetReport(h.Audit.getUnixMS(h.env.Now()) - windowMilliseconds + 1)
+	process.Origin.ReadsTotal, process.Origin.RejectedTotal = report.ReadsTotal, report.RejectedTotal
+	process.Origin.Export = h.exportProgress.Load()
+	for _, count := range report.ReadsPerMS {
+		process.Origin.ReadsLastSecond += count[1]
+	}
+	return process
+}

@@ -1,0 +1,117 @@
+package rowstore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+)
+
+// maxRetainedBatchBytes lets Pebble reuse the buffer of a commit under load.
+const maxRetainedBatchBytes = 8 << 20
+
+// CommitOptions extend one commit.
+type CommitOptions struct {
+	// HasValue, if set, reports whether a key had a value before the commit.
+	// Commit then sets Existed for each delete.
+	HasValue func(key []byte) (bool, error)
+	// State, unless nil, is what LoadState returns once the commit is durable.
+	State []byte
+}
+
+// Commit durably applies writes in order, together with their outbox records. It
+// sets their indexes and versions and returns the new records. After an error the
+// outcome is unknown. Calls of Commit and Reset must not overlap.
+func (s *Store) Commit(writes []origin.Write, options CommitOptions) ([]origin.Batch, error) {
+	for index := range writes {
+		s.committed++
+		writes[index].Index, writes[index].Version = s.committed, GetVersion(s.committed)
+	}
+	batch := s.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
+	return s.commitRecords(batch, origin.BuildBatches(writes, s.inlineLimit), options.State, addRows(batch, writes, options.HasValue))
+}
+
+// GetResetIndex returns the index of the last record of a Reset that is the next commit.
+func (s *Store) GetResetIndex() keyspace.Index { return s.committed + keyspace.SlotCount }
+
+// Reset is a commit that removes every row, and whose records make the cache
+// nodes discard every entry (I7).
+func (s *Store) Reset(state []byte) ([]origin.Batch, error) {
+	records := origin.BuildDiscardBatch(s.committed + 1)
+	s.committed = records.Last
+	batch := s.pebble.NewBatch()
+	lower, upper := GetRowKeyBounds(0, keyspace.SlotCount-1)
+	return s.commitRecords(batch, []origin.Batch{records}, state, batch.DeleteRange(lower, upper, nil))
+}
+
+// LoadState returns the last state that a commit carried, or nil.
+func (s *Store) LoadState() ([]byte, error) { return readValue(s.pebble, stateKey) }
+
+func (s *Store) commitRecords(batch *pebble.Batch, outboxBatches []origin.Batch, state []byte, err error) ([]origin.Batch, error) {
+	s.isCommitting.Store(true)
+	defer s.isCommitting.Store(false)
+	err = errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil))
+	for _, records := range outboxBatches {
+		err = errors.Join(err, batch.Set(buildOutboxKey(records), records.Records, nil))
+	}
+	if state != nil {
+		err = errors.Join(err, batch.Set(stateKey, state, nil))
+	}
+	return outboxBatches, commitBatch(batch, pebble.Sync, err)
+}
+
+// slottedWrite is a write with the first part of its row key.
+type slottedWrite struct {
+	*origin.Write
+	slot keyspace.Slot
+}
+
+// sortWrites orders writes by row key, and the writes of one key by index.
+func sortWrites(writes []origin.Write) []slottedWrite {
+	// Integers sort several times faster, and few keys share a slot.
+	order := make([]uint64, len(writes))
+	for index := range writes {
+		order[index] = uint64(keyspace.GetSlot(writes[index].Key))<<32 | uint64(index)
+	}
+	slices.Sort(order)
+	sorted, slotStart := make([]slottedWrite, len(writes)), 0
+	for index, packed := range order {
+		sorted[index] = slottedWrite{&writes[uint32(packed)], keyspace.Slot(packed >> 32)}
+		if index+1 == len(order) || order[index+1]>>32 != packed>>32 {
+			slices.SortStableFunc(sorted[slotStart:index+1], func(a, b slottedWrite) int { return bytes.Compare(a.Key, b.Key) })
+			slotStart = index + 1
+		}
+	}
+	return sorted
+}
+
+// addRows adds each key's last write to batch, and sets Existed. Sorting by row
+// key makes the writes of a key adjacent, and shortens the memtable's searches.
+func addRows(batch *pebble.Batch, writes []origin.Write, hasValue func(key []byte) (bool, error)) error {
+	sorted := sortWrites(writes)
+	var rowKey, row []byte
+	for index, write := range sorted {
+		switch {
+		case !write.IsDelete || hasValue == nil:
+		case index > 0 && bytes.Equal(sorted[index-1].Key, write.Key):
+			write.Existed = !sorted[index-1].IsDelete
+		default:
+			var err error
+			if write.Existed, err = hasValue(write.Key); err != nil {
+				return err
+			}
+		}
+		if index+1 < len(sorted) && bytes.Equal(sorted[index+1].Key, write.Key) {
+			continue
+		}
+		rowKey, row = AppendRowKey(rowKey[:0], write.slot, write.Key), appendRow(row[:0], write.Write)
+		if err := batch.Set(rowKey, row, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

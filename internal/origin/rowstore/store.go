@@ -1,0 +1,198 @@
+// Package rowstore is an origin's disk: the latest row of each written key, and
+// the outbox of their records, which one Pebble batch commits together (I1).
+package rowstore
+
+import (
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/wire"
+)
+
+// databaseDirectory is Pebble's directory within the origin's data directory.
+const databaseDirectory = "database"
+
+// ErrNoDatabase marks a data directory in which Create has not completed.
+var ErrNoDatabase = errors.New("no origin database")
+
+// Store implements origin.OutboxStore and origin.SettingsStore.
+type Store struct {
+	descriptor
+	pebble       *pebble.DB
+	inlineLimit  int
+	isCommitting atomic.Bool
+	// committed belongs to Commit.
+	committed keyspace.Index
+	// trimmed belongs to TrimOutbox.
+	trimmed keyspace.Index
+}
+
+// Options configure Open.
+type Options struct {
+	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
+	InlineLimit int
+	Logger      *slog.Logger
+}
+
+// Description says what the keys without a row hold.
+type Description struct {
+	// Kind names the kind of origin, which alone interprets Base.
+	Kind, Base string
+}
+
+// Create creates a store whose first record follows start. It fails if directory
+// has one already.
+func Create(fs vfs.FS, directory string, description Description, start keyspace.Index) (err error) {
+	db, err := openPebble(fs, directory, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	existing, err := readValue(db, descriptorKey)
+	if err != nil {
+		return err
+	}
+	if existing != nil {
+		return fmt.Errorf("create an origin database in %s: %w", directory, iofs.ErrExist)
+	}
+	batch := db.NewBatch()
+	return commitBatch(batch, pebble.Sync, errors.Join(
+		batch.Set(descriptorKey, wire.Append(nil, &descriptor{Description: description}), nil),
+		batch.Set(committedKey, appendIndex(nil, start), nil),
+	))
+}
+
+// BindLog binds the stopped origin in directory to a new log and discards its
+// outbox. It returns the last commit, after which that log must start.
+func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Index, err error) {
+	if logID == 0 {
+		return 0, errors.New("log ID is 0, expected a random nonzero value")
+	}
+	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	s.logID = logID
+	batch := s.pebble.NewBatch()
+	return s.committed, commitBatch(batch, pebble.Sync, errors.Join(
+		batch.Set(descriptorKey, wire.Append(nil, &s.descriptor), nil),
+		batch.Set(trimPointKey, appendIndex(nil, s.committed), nil),
+		batch.DeleteRange(outboxBounds.LowerBound, outboxBounds.UpperBound, nil),
+	))
+}
+
+// Open opens the store in directory, which must be of this kind and bound to a log.
+func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
+	s, err := openStore(fs, directory, options)
+	if err == nil && s.Kind != kind {
+		return nil, errors.Join(fmt.Errorf("%s holds the data of a %s origin, expected that of a %s origin", directory, s.Kind, kind), s.Close())
+	}
+	if err == nil && s.logID == 0 {
+		return nil, errors.Join(fmt.Errorf("the origin in %s is not bound to a log: run lodestar create-log", directory), s.Close())
+	}
+	return s, err
+}
+
+// GetLogID returns the log that the store is bound to.
+func (s *Store) GetLogID() keyspace.LogID { return s.logID }
+
+// GetTrimPoint returns the last index that is known to be sequenced. It must not overlap TrimOutbox.
+func (s *Store) GetTrimPoint() keyspace.Index { return s.trimmed }
+
+// GetCommitted returns the index of the last record. It must not overlap a commit.
+func (s *Store) GetCommitted() keyspace.Index { return s.committed }
+
+// Close closes the database. No other call may be in progress.
+func (s *Store) Close() error { return s.pebble.Close() }
+
+func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
+	// Pebble would create the directory.
+	if _, err := fs.Stat(fs.PathJoin(directory, databaseDirectory)); errors.Is(err, iofs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s", ErrNoDatabase, directory)
+	}
+	db, err := openPebble(fs, directory, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{pebble: db, inlineLimit: options.InlineLimit}
+	if err := s.loadMetadata(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%w in %s", err, directory), db.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) loadMetadata() error {
+	encoded, err := readValue(s.pebble, descriptorKey)
+	if err != nil {
+		return err
+	}
+	if encoded == nil {
+		return ErrNoDatabase
+	}
+	if err := wire.Decode(encoded, &s.descriptor); err != nil {
+		return fmt.Errorf("decode the origin's descriptor: %w", err)
+	}
+	if s.committed, err = readMarker(s.pebble, committedKey); err != nil {
+		return err
+	}
+	s.trimmed, err = readMarker(s.pebble, trimPointKey)
+	return err
+}
+
+func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS: fs, Logger: NewPebbleLogger(logger), FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 256 << 20,
+		// These sizes absorb bursts without a write stall; see journal/origin.md.
+		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 24, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		EventListener: &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
+			logger.Warn("Pebble stalled writes", "reason", stall.Reason)
+		}},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(fs.PathJoin(directory, databaseDirectory), options)
+	if err != nil {
+		return nil, fmt.Errorf("open the origin database in %s, which no other process may be using: %w", directory, err)
+	}
+	return db, nil
+}
+
+// commitBatch commits batch unless building it gave buildErr, and closes it.
+func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions, buildErr error) error {
+	if buildErr != nil {
+		return errors.Join(buildErr, batch.Close())
+	}
+	return errors.Join(batch.Commit(options), batch.Close())
+}
+
+// NewPebbleLogger adapts logger to Pebble.
+func NewPebbleLogger(logger *slog.Logger) pebble.Logger { return pebbleLogger{logger} }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble", "event", fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Error("pebble", "error", fmt.Sprintf(format, values...))
+}
+
+// Fatalf must not return: Pebble calls it when a commit may not be durable.
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	l.Errorf(format, values...)
+	os.Exit(1)
+}

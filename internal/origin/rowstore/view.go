@@ -1,0 +1,80 @@
+package rowstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+)
+
+// ReadRow returns a row that includes every commit that has returned, and
+// possibly the one in progress. Its Kind is 0 if the key has no row.
+func (s *Store) ReadRow(key []byte) (origin.Row, error) {
+	encoded, err := readValue(s.pebble, AppendRowKey(nil, keyspace.GetSlot(key), key))
+	if err != nil {
+		return origin.Row{}, fmt.Errorf("read the row of %q: %w", key, err)
+	}
+	if encoded == nil {
+		return origin.Row{}, nil
+	}
+	return parseRow(encoded)
+}
+
+// GetMetrics returns Pebble's counters.
+func (s *Store) GetMetrics() *pebble.Metrics { return s.pebble.Metrics() }
+
+// View holds the rows as of one commit.
+type View struct {
+	// Committed is the index of that commit's last record.
+	Committed keyspace.Index
+	snapshot  *pebble.Snapshot
+}
+
+// OpenView returns a view of the latest commit.
+func (s *Store) OpenView() (_ *View, err error) {
+	view := &View{snapshot: s.pebble.NewSnapshot()}
+	if view.Committed, err = readMarker(view.snapshot, committedKey); err != nil {
+		return nil, errors.Join(err, view.snapshot.Close())
+	}
+	return view, nil
+}
+
+// Close releases the view.
+func (v *View) Close() error { return v.snapshot.Close() }
+
+// ScanRows visits the rows of the slots from first through last, by slot and key.
+// The key and the row's value are valid only during the visit.
+func (v *View) ScanRows(first, last keyspace.Slot, visit func(key []byte, row origin.Row) error) error {
+	lower, upper := GetRowKeyBounds(first, last)
+	return ScanRange(v.snapshot, lower, upper, func(rowKey, value []byte) error {
+		row, err := parseRow(value)
+		if err != nil {
+			return err
+		}
+		return visit(ParseRowKey(rowKey), row)
+	})
+}
+
+// HasRow reports whether key has a row.
+func (v *View) HasRow(key []byte) (bool, error) {
+	encoded, err := readValue(v.snapshot, AppendRowKey(nil, keyspace.GetSlot(key), key))
+	return encoded != nil, err
+}
+
+// ScanRange visits the Pebble keys from lower up to, and excluding, upper.
+func ScanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

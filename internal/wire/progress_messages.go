@@ -1,0 +1,46 @@
+package wire
+
+import "example.com/lodestar/internal/keyspace"
+
+// StartupQuery is a HeadQuery whose reply need not cover the origin's progress.
+// An origin reports no progress until that reply has matched its outbox.
+type StartupQuery struct{}
+
+// Type implements Message.
+func (*StartupQuery) Type() Type { return typeStartupQuery }
+
+// Code implements Coder.
+func (*StartupQuery) Code(*Codec) {}
+
+// ProgressQuery is sent by a replica of a log that needs progress, on each
+// connection that has carried a Publish. An origin that cannot follow its
+// database does not answer.
+type ProgressQuery struct {
+	// ID counts the replica's queries, from 1.
+	ID uint64
+}
+
+// Type implements Message.
+func (*ProgressQuery) Type() Type { return typeProgressQuery }
+
+// Code implements Coder.
+func (m *ProgressQuery) Code(c *Codec) {
+	Int(c, &m.ID)
+}
+
+// ProgressReply answers the ProgressQuery with the same ID and all earlier ones.
+type ProgressReply struct {
+	ID uint64
+	// Committed is durable at the origin, and covers every transaction that its
+	// database committed before the query arrived.
+	Committed keyspace.Offset
+}
+
+// Type implements Message.
+func (*ProgressReply) Type() Type { return typeProgressReply }
+
+// Code implements Coder.
+func (m *ProgressReply) Code(c *Codec) {
+	Int(c, &m.ID)
+	Offset(c, &m.Committed)
+}
