@@ -16,7 +16,7 @@ var flags struct {
 	Items     uint64  `default:"1000000" help:"Items in the data set."`
 	MinRate   float64 `default:"200000" help:"Lower end of the search, in key reads per second over the fleet."`
 	MaxRate   float64 `default:"6400000" help:"Upper end of the search."`
-	Steps     int     `default:"5" help:"Trials of one search, about 30 s each. Each halves the range, on a logarithmic scale."`
+	Steps     int     `default:"5" help:"Trials of one search, about 35 s each. Each halves the range, on a logarithmic scale."`
 }
 
 func init() {

@@ -30,12 +30,13 @@ var scenarioText []byte
 // trial is one cold restart at a fixed load.
 type trial struct {
 	readRate float64
-	// restarted covers the clients of r1, and fleet all clients and cache nodes.
-	restarted, fleet scenario.WindowResult
+	// restarted and killed cover the clients of r1, from the restart and from the
+	// kill. fleet covers all clients and cache nodes from the restart.
+	restarted, fleet, killed scenario.WindowResult
 }
 
 func (t *trial) isPassed() bool {
-	return !slices.ContainsFunc(slices.Concat(t.restarted.Targets, t.fleet.Targets), func(target scenario.TargetResult) bool { return !target.IsMet })
+	return !slices.ContainsFunc(slices.Concat(t.restarted.Targets, t.fleet.Targets, t.killed.Targets), func(target scenario.TargetResult) bool { return !target.IsMet })
 }
 
 // getNodeCoresUsed returns the cache nodes' CPU time per second, from the window's last target.
@@ -48,12 +49,10 @@ func (t *trial) getNodeCoresUsed() float64 {
 }
 
 func (t *trial) String() string {
-	text := fmt.Sprintf("%.0f keys/s: nodes used %.2f cores, %d reads late (%d sent late), %d refused, %d failed",
-		t.readRate, t.getNodeCoresUsed(), t.fleet.Late, t.fleet.SentLate, t.fleet.Refused, t.fleet.Failed)
-	for _, target := range slices.Concat(t.restarted.Targets, t.fleet.Targets[:len(t.fleet.Targets)-1]) {
-		text += fmt.Sprintf("; %s: %s", target.Target, target.Measured)
-	}
-	return text
+	return fmt.Sprintf("%.0f keys/s: passed %v; r1 fresh %s from the restart, %s from the kill, local after %s; "+
+		"all regions fresh %s, writes %s, %d reads sent late; nodes used %.2f cores",
+		t.readRate, t.isPassed(), t.restarted.Targets[0].Measured, t.killed.Targets[0].Measured, t.restarted.Targets[1].Measured,
+		t.fleet.Targets[0].Measured, t.fleet.Targets[1].Measured, t.fleet.SentLate, t.getNodeCoresUsed())
 }
 
 // runTrial runs `lodestar verify` of executable, so each version is measured
@@ -73,7 +72,7 @@ func runTrial(ctx context.Context, env *harness.Env, executable string, nodeCore
 		// The command also fails when a target is missed, so the report decides.
 		output, runError := command.Output()
 		var report scenario.Report
-		if err := json.Unmarshal(output, &report); err != nil || len(report.Windows) < 2 {
+		if err := json.Unmarshal(output, &report); err != nil || len(report.Windows) < 3 {
 			return fmt.Errorf("%s verify gave no report: %w\n%s", executable, errors.Join(runError, err), &progress)
 		}
 		for _, promise := range report.Promises {
@@ -81,7 +80,7 @@ func runTrial(ctx context.Context, env *harness.Env, executable string, nodeCore
 				return fmt.Errorf("%s violated a promise at %.0f keys/s: %s", executable, readRate, promise.Detail)
 			}
 		}
-		result = &trial{readRate: readRate, restarted: report.Windows[0], fleet: report.Windows[1]}
+		result = &trial{readRate: readRate, restarted: report.Windows[0], fleet: report.Windows[1], killed: report.Windows[2]}
 		return nil
 	})
 	return result, err
