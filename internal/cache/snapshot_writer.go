@@ -14,6 +14,10 @@ const (
 	snapshotBlockBytes  = 256 << 10
 	// snapshotRate, in bytes per second, leaves the disk to other processes.
 	snapshotRate = 64 << 20
+	// The pause after a block is at least busyPauseFactor times what the block took,
+	// up to maxBusyPause. Blocks take longer on a busy processor, and so yield to reads.
+	busyPauseFactor = 4
+	maxBusyPause    = 50 * time.Millisecond
 	// snapshotPartitionPause lets a process with one thread poll its sockets, which
 	// it does only every 10 ms or so while one disk operation follows another.
 	snapshotPartitionPause = 2 * time.Millisecond
@@ -134,8 +138,10 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 		default:
 			block, cursor, isLast = n.store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
 			snapshotBytes += len(block)
+			startedAt := n.env.Now()
 			n.runOnDisk(func() error { return writer.WriteBlock(block) }, func(err error) {
-				n.env.After(time.Duration(len(block))*time.Second/snapshotRate, func() { step(err) })
+				busyPause := min(busyPauseFactor*n.env.Now().Sub(startedAt), maxBusyPause)
+				n.env.After(max(time.Duration(len(block))*time.Second/snapshotRate, busyPause), func() { step(err) })
 			})
 		}
 	}

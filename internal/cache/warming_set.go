@@ -14,12 +14,17 @@ func (n *Node) GetWarmingPartitions() service.PartitionSet {
 }
 
 // publishWarmingPartitions runs on each tick, and keeps the tick running until
-// it has published the empty set.
+// it has published the empty set. A partition that has finished stays in the set
+// while chunks of others arrive, because its reads would queue behind them.
 func (n *Node) publishWarmingPartitions() {
+	previous, isReceiving := n.GetWarmingPartitions(), len(n.recipient.requests) > 0
+	if previous == "" && len(n.recipient.transfers) == 0 {
+		return
+	}
 	var partitions []keyspace.Partition
-	for _, t := range n.recipient.transfers {
-		if t.partition.transfer == t {
-			partitions = append(partitions, t.partition.id)
+	for index := range n.partitions {
+		if p := &n.partitions[index]; p.transfer != nil || isReceiving && previous.Contains(p.id) {
+			partitions = append(partitions, p.id)
 		}
 	}
 	if len(partitions) == 0 {
