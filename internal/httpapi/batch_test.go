@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/servicetest"
@@ -32,7 +33,7 @@ func interceptByKey(request *service.Request) (service.Result, bool) {
 
 // occupyMemory leaves 256 KiB of the budget, and the headroom for small reservations.
 func (f *fixture) occupyMemory() (release func()) {
-	size := int(f.budget.GetLimitBytes()-f.budget.GetUsedBytes()) - budgetBytes/8 - 256<<10
+	size := int(f.budget.GetLimitBytes()*7/8-f.budget.GetUsedBytes()) - 256<<10
 	f.budget.Reserve(size)
 	return func() { f.budget.Release(size) }
 }
@@ -119,7 +120,7 @@ func TestLargestBatch(t *testing.T) {
 }
 
 func TestBatchValuesAreBounded(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureWithBudget(t, auth.NewAuthenticator(auth.AccessWrite), 2*maxBatchValueBytes)
 	value := strings.Repeat("v", keyspace.MaxValueBytes)
 	for _, key := range strings.Split("abcde", "") {
 		f.node.Put(key, value)

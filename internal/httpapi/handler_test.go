@@ -20,7 +20,8 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
-const budgetBytes = 8 << 20
+// budgetBytes is the buffer memory of the smallest node.
+const budgetBytes = 4 << 20
 
 type fixture struct {
 	t        *testing.T
@@ -34,7 +35,11 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture {
-	f := &fixture{t: t, node: servicetest.NewNode(wire.Member{}), budget: service.NewBufferBudget(budgetBytes)}
+	return startFixtureWithBudget(t, authenticator, budgetBytes)
+}
+
+func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
+	f := &fixture{t: t, node: servicetest.NewNode(wire.Member{}), budget: service.NewBufferBudget(limitBytes)}
 	mux := http.NewServeMux()
 	Register(mux, f.node, f.budget, authenticator)
 	idleBytes := f.budget.GetUsedBytes()
@@ -211,7 +216,7 @@ func TestLargestValueNeedsMemory(t *testing.T) {
 		exchange{request: "GET /v1/keys/b?strict=true", expectedStatus: 200, expectedBody: value},
 		exchange{request: "GET /v1/keys/none", expectedStatus: 404},
 	)
-	const otherClientBytes = budgetBytes*7/8 - 512<<10
+	const otherClientBytes = budgetBytes * 3 / 4
 	f.budget.Reserve(otherClientBytes)
 	defer f.budget.Release(otherClientBytes)
 	client.run(

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	// stepTimeout bounds each action beyond its transfers, so that a fleet that never recovers fails the run.
+	// stepTimeout bounds each action, so that a fleet that never recovers fails the run.
+	// Only a data set whose transfer takes over half of it gets more.
 	stepTimeout = 3 * time.Minute
 	// finalCheckTimeout bounds each final check.
 	finalCheckTimeout = time.Minute
@@ -220,7 +221,7 @@ func (r *run) runStep(ctx context.Context, step *Step) error {
 	if err := sleep(ctx, r.scenario.getDelay(step)); err != nil {
 		return err
 	}
-	ctx, cancel := withTimeout(ctx, stepTimeout+r.estimateTransferTime())
+	ctx, cancel := withTimeout(ctx, max(stepTimeout, 2*r.estimateTransferTime()))
 	defer cancel()
 	processes, err := r.selectProcesses(ctx, step.On)
 	if err != nil {

@@ -110,6 +110,15 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	r.Load = runPhase()
 	s.world.Run(s.RequestTimeout) // checkRates counts the reads that have finished
 	r.checkRates(s)
+
+	// The history must also cover changes of the map. This phase is not reported.
+	s.faults.endsAt = s.world.GetElapsed() + scalePhaseDuration
+	s.startLoad()
+	s.recordFault("join", s.injectJoin(fault{}))
+	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[2]}))
+	if runPhase().MapCount == 0 {
+		s.addViolation("maps during churn under load = 0, expected at least 1")
+	}
 }
 
 // getRate returns count per node and second.

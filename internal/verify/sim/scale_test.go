@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/lodestar/internal/wire"
+)
 
 func TestControlTrafficPerNodeIsBounded(t *testing.T) {
 	skipUnderRace(t)
@@ -13,6 +17,9 @@ func TestControlTrafficPerNodeIsBounded(t *testing.T) {
 		}
 		if report.MaxOwned-report.MinOwned > 1 || report.Churn.MapCount == 0 {
 			t.Errorf("expected a balanced map that changes during churn: %v", report)
+		}
+		if count := report.Load.Traffic[new(wire.Placement).Type()].Messages; count > 0 {
+			t.Errorf("placement messages under load = %d, expected 0: %v", count, report)
 		}
 	}
 }
