@@ -90,12 +90,14 @@ func (t *routeTable) hasLink(level health) bool {
 func (t *routeTable) selectLink(operation *operation, level health, isUrgent bool) *link {
 	excluded, localLinks := operation.primary, t.localLinks[level]
 	usesLocalNodes := !isUrgent && 2*len(localLinks) >= len(t.localLinks[healthUnusable])
-	if operation.isHot && usesLocalNodes {
-		if l := selectByIndex(localLinks, operation.call.sequence, excluded); l != nil {
+	owner := t.findOwner(t.localRegion, operation.slot, level, excluded)
+	// A hot key's copies come from its owner, and a node that is warming has no time to spare.
+	if operation.isHot && usesLocalNodes && (owner == nil || !t.isWarming(owner, operation.slot)) {
+		if l := selectByIndex(localLinks, operation.call.sequence, excluded); l != nil && l.status.Warming == "" {
 			return l
 		}
 	}
-	if owner := t.findOwner(t.localRegion, operation.slot, level, excluded); owner != nil {
+	if owner != nil {
 		return t.avoidWarmingOwner(owner, operation)
 	}
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
