@@ -11,6 +11,10 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
+// writebackBytes is how often a file's writeback starts. Writing a whole file back
+// in Commit would take the core of a small machine for tens of milliseconds.
+const writebackBytes = 512 << 10
+
 // Writer writes one partition's file. It is not safe for concurrent use, and a
 // directory must have at most one Writer per partition at a time.
 type Writer struct {
@@ -38,7 +42,7 @@ func Create(fs vfs.FS, directory string, header Header, filter []byte) (*Writer,
 		return nil, fmt.Errorf("create snapshot %s: %w", path, err)
 	}
 	writer := &Writer{
-		fs: fs, directory: directory, path: path, file: file,
+		fs: fs, directory: directory, path: path, file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}),
 		pending: binary.LittleEndian.AppendUint32([]byte(magic), formatVersion),
 	}
 	err = writer.writeFrame(frameHeader, wire.Append(nil, &header))
