@@ -137,7 +137,11 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		if fetched != nil && f.fence.Check(fetched.Version, fetched.asOf) != fence.Admitted {
 			fetched = nil // installing it released a later invalidation
 		}
-		n.refuseFill(f, n.makeRefusal(reply.Reason, reply.RetryAfter), fetched)
+		refusal := n.makeRefusal(reply.Reason, reply.RetryAfter)
+		if sent.Mode == wire.FetchOrigin {
+			n.reads.missLimit.recordRefusal(n.env.Now(), refusal)
+		}
+		n.refuseFill(f, refusal, fetched)
 	case reply.Status == wire.FetchHit && (fetched == nil || sent.Mode == wire.FetchOrigin):
 		n.restartRoute(f, tickInterval)
 	case reply.Status == wire.FetchHit:

@@ -31,6 +31,8 @@ type route struct {
 	sawRestoring, sawWarmMiss bool
 	// admissionPosition is the number of admission servers to skip, in the key's order.
 	admissionPosition int
+	// isAdmitted is set once the round has passed the node's missLimit.
+	isAdmitted bool
 }
 
 // recordLookup notes an owner's answer to a lookup.
@@ -99,7 +101,11 @@ func (n *Node) advanceFill(f *fill) {
 	if now < f.route.startAt {
 		return
 	}
-	switch next := n.planStep(f, isResident); next.kind {
+	next := n.planStep(f, isResident)
+	if n.refuseExcessMiss(f, next) {
+		return
+	}
+	switch next.kind {
 	case stepForward:
 		n.sendFetch(f, next.target, wire.FetchForward)
 	case stepLookUpNearest:
