@@ -12,8 +12,9 @@ const (
 	minSnapshotInterval = time.Second
 	maxSnapshotInterval = time.Minute
 	snapshotBlockBytes  = 256 << 10
-	// snapshotRate, in bytes per second, leaves the disk to other processes.
-	snapshotRate = 64 << 20
+	// snapshotRate, in bytes per second, leaves the disk to other processes, and the
+	// core of a small machine to reads.
+	snapshotRate = 32 << 20
 	// The pause after a block is at least busyPauseFactor times what the block took,
 	// up to maxBusyPause. Blocks take longer on a busy processor, and so yield to reads.
 	busyPauseFactor = 4
