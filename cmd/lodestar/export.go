@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -18,8 +19,10 @@ type exportCommand struct {
 	config.OperatorFlags `embed:""`
 	DataDir              string               `placeholder:"DIR" help:"Data directory of a stopped origin. Without it, the running origin writes the export on its own machine."`
 	Output               string               `required:"" type:"path" help:"Directory for the export; it must be empty or absent."`
-	Preload              float64              `default:"1" help:"Export the base items whose id is below this fraction of the item count."`
+	Preload              float64              `default:"1" help:"Export this fraction of the base items, or of each table, in key order."`
 	Only                 []keyspace.Partition `help:"Export only these partitions, such as one cache node's. The default is all."`
+	RowsPerSecond        int                  `default:"20000" help:"Rate at which a PostgreSQL origin scans its tables."`
+	Standby              bool                 `help:"Make a PostgreSQL origin scan origin.postgres.standby_url instead of the primary."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -28,7 +31,17 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := host.ExportOptions{OutputDirectory: c.Output, PartitionCount: fleet.GetPartitionCount(), Preload: c.Preload, Only: c.Only}
-	if c.DataDir != "" {
+	switch {
+	case c.RowsPerSecond < 1:
+		return fmt.Errorf("--rows-per-second is %d, expected at least 1", c.RowsPerSecond)
+	case fleet.Origin.Postgres == nil && c.Standby:
+		return errors.New("--standby needs a PostgreSQL origin")
+	case fleet.Origin.Postgres != nil && c.DataDir != "":
+		return errors.New("a PostgreSQL origin exports only while it runs: omit --data-dir")
+	case c.Standby:
+		options.Server = host.ServerStandby
+	}
+	if options.RowsPerSecond = c.RowsPerSecond; c.DataDir != "" {
 		reporter := progress.NewReporter(os.Stderr)
 		options.OnProgress = func(doneCount, partitionCount int) {
 			reporter.ReportCount("Exporting", int64(doneCount), int64(partitionCount), "partitions")

@@ -25,6 +25,7 @@ type commandLine struct {
 
 	Init          initCommand          `cmd:"" group:"Set-up" help:"Create a new fleet's certificates, origin and log, once."`
 	CheckConfig   checkConfigCommand   `cmd:"" group:"Set-up" help:"Check the config file, and list the processes that it describes."`
+	PostgresSetup postgresSetupCommand `cmd:"" group:"Set-up" help:"Check a PostgreSQL server and its mapped tables, and print or apply the SQL that they need."`
 	Certs         certsCommand         `cmd:"" group:"Set-up" help:"Issue and rotate certificates."`
 	Credentials   credentialsCommand   `cmd:"" group:"Set-up" help:"Add and remove the passwords and tokens of clients."`
 	CreateLog     createLogCommand     `cmd:"" group:"Set-up" help:"Replace a wholly lost log with one that starts after the origin's last commit."`
@@ -41,7 +42,7 @@ type commandLine struct {
 	ReplaceLog replaceLogCommand `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
 	Export     exportCommand     `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`
 
-	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the simulated origin."`
+	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the origin, simulated or in front of PostgreSQL."`
 	Log       logCommand       `cmd:"" group:"Roles" help:"Run a log replica."`
 	Admission admissionCommand `cmd:"" group:"Roles" help:"Run an admission server."`
 	Cache     cacheCommand     `cmd:"" group:"Roles" help:"Run a cache node."`

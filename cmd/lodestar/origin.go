@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
@@ -34,10 +35,9 @@ func (c *originCommand) Run(ctx context.Context) error {
 	settings := process.Fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	server, err := simulated.Start(process.Loop, host.Options{
+	server, closeOrigin, err := startOrigin(process, host.Options{
 		Options: origin.Options{
 			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
-			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,
 		},
@@ -56,7 +56,25 @@ func (c *originCommand) Run(ctx context.Context) error {
 		server.SetBudget(request.Budget, func(err error) { reply(request, err) })
 	})
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }
-	err = process.Serve(ctx, server, server.CheckReady)
+	err = process.Serve(ctx, server, server.CheckAvailable)
 	stop(nil)
-	return errors.Join(err, server.Close())
+	return errors.Join(err, closeOrigin())
+}
+
+// startOrigin starts the kind of origin that the config file selects.
+func startOrigin(process *daemon.Process, options host.Options) (_ *host.Host, closeOrigin func() error, _ error) {
+	settings := &process.Fleet.Origin
+	if settings.Postgres != nil {
+		started, err := postgres.Start(process.Loop, options, settings.Postgres)
+		if err != nil {
+			return nil, nil, err
+		}
+		return started.Host, started.Close, nil
+	}
+	options.Latency, options.SlowLatency, options.SlowShare = settings.Simulated.Latency.Duration, settings.Simulated.SlowLatency.Duration, settings.Simulated.SlowShare
+	started, err := simulated.Start(process.Loop, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return started.Host, started.Close, nil
 }

@@ -11,11 +11,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
 
 type upCommand struct {
 	Dir                 string `required:"" help:"Directory for the fleet's data, logs and cluster.json. An existing fleet resumes."`
+	PostgresConfig      string `placeholder:"FILE" help:"Front the database in this file's [origin.postgres] table instead of the simulated origin. Its tables are scanned only if --preload is given."`
 	localcluster.Config `embed:""`
 	statusPageFlags     `embed:""`
 }
@@ -28,13 +30,21 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	isFlagOmitted := func(flagName string) bool {
+		return !slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
+			return element.Flag != nil && element.Flag.Name == flagName
+		})
+	}
+	if c.PostgresConfig != "" {
+		if c.Postgres, err = config.LoadPostgres(c.PostgresConfig); err != nil {
+			return err
+		}
+		if isFlagOmitted("preload") {
+			c.Preload = 0
+		}
+	}
 	fleet, err := localcluster.Start(ctx, localcluster.Options{
-		Config: c.Config, Directory: c.Dir, Executable: executable, ProgressOutput: os.Stderr,
-		IsFlagOmitted: func(flagName string) bool {
-			return !slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
-				return element.Flag != nil && element.Flag.Name == flagName
-			})
-		},
+		Config: c.Config, Directory: c.Dir, Executable: executable, ProgressOutput: os.Stderr, IsFlagOmitted: isFlagOmitted,
 	})
 	if err != nil {
 		if ctx.Err() != nil {

@@ -4,9 +4,9 @@ import "fmt"
 
 const (
 	// MinMemoryLimit is the smallest limit that PlanMemory accepts.
-	MinMemoryLimit = 56 << 20
+	MinMemoryLimit = 60 << 20
 	// ExecutableBytes is reserved for the mapped executable, all of which can be resident.
-	ExecutableBytes = 29 << 20
+	ExecutableBytes = 33 << 20
 	// bytesPerThread keeps the Go runtime's per-thread caches a small part of the heap.
 	bytesPerThread = 32 << 20
 	// fillBytes is an upper estimate of the heap that one fill holds.

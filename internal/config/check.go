@@ -65,6 +65,7 @@ func (f *Fleet) findProblems(lines lineIndex) []problem {
 	c.checkTopology()
 	c.checkLimits()
 	c.checkFamilies()
+	c.checkPostgres()
 	slices.SortStableFunc(c.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
 	return c.problems
 }

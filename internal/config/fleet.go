@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/secrets"
 )
 
@@ -45,6 +46,8 @@ type Origin struct {
 	Budget      int             `toml:"budget"`
 	InlineLimit ByteSize        `toml:"inline_limit"`
 	Simulated   SimulatedOrigin `toml:"simulated"`
+	// Postgres, unless nil, replaces the simulated origin.
+	Postgres *postgres.Config `toml:"postgres,omitempty"`
 }
 
 // SimulatedOrigin holds the settings of the built-in origin.

@@ -14,7 +14,9 @@ import (
 )
 
 // Load reads and checks the file at path. Its error names each wrong setting and its line.
-func Load(path string) (*Fleet, error) {
+func Load(path string) (*Fleet, error) { return load(path, (*Fleet).findProblems) }
+
+func load(path string, findProblems func(*Fleet, lineIndex) []problem) (*Fleet, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -44,7 +46,7 @@ func Load(path string) (*Fleet, error) {
 		problems = []problem{{line: line, text: lines.findName(line, nil) + ": " + err.Error()}}
 	}
 	if len(problems) == 0 {
-		problems = fleet.findProblems(lines)
+		problems = findProblems(fleet, lines)
 	}
 	var messages []error
 	for _, next := range problems {
@@ -52,6 +54,9 @@ func Load(path string) (*Fleet, error) {
 	}
 	if len(messages) > 0 {
 		return nil, errors.Join(messages...)
+	}
+	if database := fleet.Origin.Postgres; database != nil {
+		database.PasswordFile = fleet.ResolvePath(database.PasswordFile)
 	}
 	return fleet, nil
 }

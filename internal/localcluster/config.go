@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres"
 )
 
 const maxCacheNodeCount = 1000
@@ -56,6 +57,8 @@ type Config struct {
 	NetworkFaults     bool            `toml:"-" help:"Block the routes listed in DIR/network-faults, one per line, such as r1>r0."`
 	Profiling         bool            `toml:"-" help:"Serve Go profiles under /debug/pprof/ in every process, to the holder of DIR/secrets/operator/token."`
 	SecureClients     bool            `toml:"secure_clients" help:"Require TLS and credentials of clients, as a deployed fleet does. DIR/secrets/operator has the CA and a token."`
+	// Postgres, unless nil, replaces the simulated origin. Preload then needs a scan of its tables.
+	Postgres *postgres.Config `toml:"-" kong:"-"`
 }
 
 // NewConfig returns the defaults of `lodestar up`.

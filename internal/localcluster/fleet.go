@@ -19,6 +19,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/progress"
 	"example.com/lodestar/internal/status"
 )
@@ -74,6 +75,12 @@ type Fleet struct {
 func Start(ctx context.Context, options Options) (*Fleet, error) {
 	if err := options.Config.Check(); err != nil {
 		return nil, err
+	}
+	if database := options.Config.Postgres; database != nil {
+		// The origin would wait for the database instead.
+		if err := postgres.CheckReady(ctx, database); err != nil {
+			return nil, err
+		}
 	}
 	directory, err := filepath.Abs(options.Directory)
 	if err != nil {
@@ -139,13 +146,19 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 			return err
 		}
 	}
-	for _, process := range f.GetProcesses(RoleLog, RoleOrigin, RoleAdmission, RoleCache) {
-		if err := process.Start(); err != nil {
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
+	defer cancel()
+	if err := f.startRoles(RoleLog, RoleOrigin, RoleAdmission); err != nil {
+		return err
+	}
+	if stored == nil && f.config.Preload > 0 && f.config.Postgres != nil {
+		if err := f.preloadFromRunningOrigin(ctx); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
-	defer cancel()
+	if err := f.startRoles(RoleCache); err != nil {
+		return err
+	}
 	if err := f.waitForStart(ctx); err != nil {
 		return err
 	}
@@ -155,6 +168,15 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 		}
 	}
 	return writeJSONFile(filepath.Join(f.directory, ManifestFileName), Manifest{f.processes})
+}
+
+func (f *Fleet) startRoles(roles ...Role) error {
+	for _, process := range f.GetProcesses(roles...) {
+		if err := process.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForStart is WaitUntilReady for every process, with progress. Loading the

@@ -57,6 +57,7 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	settings.Origin = config.Origin{Budget: flags.OriginBudget, InlineLimit: flags.LogInlineLimit, Simulated: config.SimulatedOrigin{
 		BaseData: flags.BaseData, Latency: flags.OriginLatency, SlowShare: flags.OriginSlowShare, SlowLatency: flags.OriginSlowLatency,
 	}}
+	settings.Origin.Postgres = flags.Postgres
 	settings.Log.Retention = flags.LogRetention
 	settings.Cache.Memory, settings.Cache.TransferRate = flags.CacheMemory, flags.TransferRate
 	settings.Cache.InitialNodes, settings.Cache.FailureGrace = flags.NodesPerRegion, flags.FailureGrace

@@ -24,6 +24,7 @@ const (
 	stagingDirectoryName = "data.incomplete"
 	layoutFileName       = "layout.json"
 	layoutFormatVersion  = 1
+	preloadRowsPerSecond = 200_000
 )
 
 type layoutFile struct {
@@ -88,7 +89,7 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 		return err
 	}
 	originDirectory := directoriesByRole[RoleOrigin][0]
-	if f.config.Preload > 0 {
+	if f.config.Preload > 0 && f.config.Postgres == nil {
 		if err := f.preloadNodes(ctx, originDirectory, filepath.Join(staging, "export"), directoriesByRole[RoleCache]); err != nil {
 			return fmt.Errorf("preload the cache nodes: %w", err)
 		}
@@ -102,6 +103,7 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 func (f *Fleet) newExportOptions(exportDirectory string) host.ExportOptions {
 	return host.ExportOptions{
 		OutputDirectory: exportDirectory, PartitionCount: keyspace.PartitionCount(f.config.Partitions), Preload: f.config.Preload,
+		RowsPerSecond: preloadRowsPerSecond,
 	}
 }
 
@@ -113,6 +115,27 @@ func (f *Fleet) preloadNodes(ctx context.Context, originDirectory, exportDirecto
 	if err := simulated.Export(ctx, vfs.Default, originDirectory, options); err != nil {
 		return err
 	}
+	return installExport(exportDirectory, nodeDirectories)
+}
+
+// preloadFromRunningOrigin is preloadNodes for an origin that exports only while it runs.
+func (f *Fleet) preloadFromRunningOrigin(ctx context.Context) error {
+	exportDirectory := filepath.Join(f.directory, "preload")
+	if err := errors.Join(os.RemoveAll(exportDirectory), f.WaitUntilReady(ctx, f.GetProcesses(RoleOrigin))); err != nil {
+		return err
+	}
+	if err := f.ExportOrigin(ctx, exportDirectory); err != nil {
+		return fmt.Errorf("preload the cache nodes: %w", err)
+	}
+	var nodeDirectories []string
+	for _, node := range f.GetProcesses(RoleCache) {
+		nodeDirectories = append(nodeDirectories, node.DataDir)
+	}
+	return installExport(exportDirectory, nodeDirectories)
+}
+
+// installExport gives the export to each node, and removes it.
+func installExport(exportDirectory string, nodeDirectories []string) error {
 	for _, nodeDirectory := range nodeDirectories {
 		if err := snapshot.Link(vfs.Default, exportDirectory, nodeDirectory); err != nil {
 			return err

@@ -115,3 +115,6 @@ func readExternalRows(backend ExternalBackend, reads []*read, budget int) {
 		}
 	}
 }
+
+// Fail ends the server after an error of an ExternalBackend's own disk.
+func (s *Server) Fail(cause error) { s.fail(cause) }

@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/pki"
 )
@@ -27,8 +29,14 @@ func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.
 			return keyspace.Offset{}, err
 		}
 	}
-	logID := keyspace.NewLogID(rand.Uint64(), false)
+	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil)
 	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
+	if errors.Is(err, rowstore.ErrNoDatabase) && fleet.Origin.Postgres != nil {
+		// The lost directory held only versions. No origin has assigned one per microsecond since 1970.
+		if err = postgres.Create(vfs.Default, originDirectory, keyspace.Index(time.Now().UnixMicro())); err == nil {
+			lastCommit, err = rowstore.BindLog(vfs.Default, originDirectory, logID)
+		}
+	}
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/durable"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/simulated"
 )
 
@@ -44,7 +45,13 @@ func Initialize(fleet *config.Fleet) (start keyspace.Offset, err error) {
 // CreateData creates the data directories of the origin and of the log replicas under dataRoot.
 func CreateData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
 	originDirectory := filepath.Join(dataRoot, fleet.GetOrigin().Name)
-	if err := simulated.Create(vfs.Default, originDirectory, fleet.Origin.Simulated.GetDataset()); err != nil {
+	var err error
+	if fleet.Origin.Postgres != nil {
+		err = postgres.Create(vfs.Default, originDirectory, 0)
+	} else {
+		err = simulated.Create(vfs.Default, originDirectory, fleet.Origin.Simulated.GetDataset())
+	}
+	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("create the origin: %w", err)
 	}
 	return CreateLog(fleet, originDirectory, dataRoot)

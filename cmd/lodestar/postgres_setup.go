@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/postgres"
+)
+
+type postgresSetupCommand struct {
+	Config   string `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
+	Apply    bool   `help:"Run the SQL, in one transaction, instead of only printing it."`
+	AdminURL string `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
+}
+
+func (c *postgresSetupCommand) Run(ctx context.Context) error {
+	database, err := config.LoadPostgres(c.Config)
+	if err != nil {
+		return err
+	}
+	problems, err := postgres.FindProblems(ctx, database)
+	if err != nil {
+		return err
+	}
+	// The output is a script for psql.
+	for _, problem := range problems {
+		fmt.Printf("-- %s\n", strings.NewReplacer("\n", " ", "\r", " ").Replace(problem.Description))
+		if problem.Statement != "" {
+			fmt.Printf("%s;\n", problem.Statement)
+		}
+	}
+	switch {
+	case len(problems) == 0:
+	case slices.ContainsFunc(problems, func(problem postgres.Problem) bool { return problem.Statement == "" }):
+		return errors.New("the database is not ready, and nothing was changed: first solve each problem above that has no statement")
+	case !c.Apply:
+		return errors.New("the database is not ready: run the statements above, or repeat with --apply")
+	default:
+		if err := postgres.ApplyStatements(ctx, database, c.AdminURL, problems); err != nil {
+			return err
+		}
+		if err := postgres.CheckReady(ctx, database); err != nil {
+			return err
+		}
+	}
+	fmt.Println("-- The database is ready.")
+	return nil
+}

@@ -1,0 +1,275 @@
+package postgres
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/wire"
+)
+
+const (
+	// A group that reaches either size is committed, also within a transaction.
+	maxGroupChanges = 16 << 10
+	maxGroupBytes   = 4 << 20
+	// commitInterval is how long a group waits for more changes, unless a marker ends it.
+	commitInterval = 5 * time.Millisecond
+	// saveInterval is the longest that the applied position stays unsaved while no key changes.
+	saveInterval = 500 * time.Millisecond
+)
+
+// The SQLSTATEs of a stream that cannot be continued.
+const (
+	codeSlotInvalidated    = "55000"
+	codeWALRemoved         = "58P01"
+	codePublicationMissing = "42704"
+)
+
+var errSchemaChanged = errors.New("the schema of a mapped table changed")
+
+// applier commits decoded transactions to the store in groups, publishes their
+// records, and handles gaps. It outlives sessions, and one goroutine uses it at a time.
+type applier struct {
+	*backend
+	// state is ahead of the store by the changes in group.
+	state state
+	// durableLSN is the applied commit LSN in the store.
+	durableLSN atomic.Uint64
+	savedAt    time.Time
+	// isDiscarding is set from a gap until the next generation starts.
+	isDiscarding   bool
+	isSlotUnusable bool
+	visibility     visibility
+
+	group      []origin.Write
+	groupBytes int
+	// groupWrites holds the writes through Lodestar whose changes are in group.
+	groupWrites []groupedWrite
+}
+
+type groupedWrite struct {
+	*pendingWrite
+	groupIndex int
+}
+
+func newApplier(b *backend) (*applier, error) {
+	a := &applier{backend: b}
+	encoded, err := b.LoadState()
+	if err == nil && encoded != nil {
+		err = wire.Decode(encoded, &a.state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the position in PostgreSQL's WAL: %w", err)
+	}
+	if a.isDiscarding = a.state.fingerprint == ""; !a.isDiscarding {
+		a.durableLSN.Store(uint64(a.state.applied.commitLSN))
+		b.readable.Store(new(a.state.generation))
+	}
+	return a, nil
+}
+
+// run applies transactions until the channel is closed or the session must end.
+func (a *applier) run(s *session, transactions <-chan *transaction) (err error) {
+	var commitTimer <-chan time.Time
+	for err == nil {
+		select {
+		case <-commitTimer:
+			commitTimer, err = nil, a.commitGroup(s)
+		case t, isOpen := <-transactions:
+			if !isOpen {
+				return a.saveGroup()
+			}
+			s.queuedBytes.Release(int64(min(t.byteCount, maxQueuedBytes)))
+			err = a.applyTransaction(s, t)
+			if t.release(); len(a.group) == 0 {
+				commitTimer = nil
+			} else if commitTimer == nil {
+				commitTimer = time.After(commitInterval)
+			}
+		}
+	}
+	if errors.Is(err, errStore) {
+		return err
+	}
+	return errors.Join(err, a.saveGroup())
+}
+
+func (a *applier) applyTransaction(s *session, t *transaction) error {
+	if t.marker != nil {
+		return a.applyMarker(s, t)
+	}
+	a.visibility.addCommit(t.id)
+	if t.gapCause != "" {
+		return a.beginGap(t.gapCause)
+	}
+	if a.isDiscarding {
+		return nil
+	}
+	isWriteFound := false
+	// After a crash within a transaction, all of it is applied again. That repeats
+	// values at higher versions, and never shows an older one.
+	err := t.scanChanges(func(change origin.Write) error {
+		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
+			a.groupWrites, isWriteFound = append(a.groupWrites, groupedWrite{t.write, len(a.group)}), true
+		}
+		a.group, a.groupBytes = append(a.group, change), a.groupBytes+len(change.Key)+len(change.Value)
+		if len(a.group) >= maxGroupChanges || a.groupBytes >= maxGroupBytes {
+			return a.commitGroup(s)
+		}
+		return nil
+	})
+	if err == nil && t.write != nil && !isWriteFound {
+		err = a.applyEmptyWrite(t.write)
+	}
+	if err == nil {
+		a.state.applied = t.position
+	}
+	return err
+}
+
+// applyEmptyWrite gives a new version to the delete of an absent key. Any other
+// write that changed nothing met a trigger or a concurrent insert, and stays unknown.
+func (a *applier) applyEmptyWrite(write *pendingWrite) error {
+	if !write.IsDelete || write.generation != a.readable.Load() {
+		return nil
+	}
+	row, err := a.ReadRow(write.Key)
+	if err != nil {
+		return err
+	}
+	for _, change := range slices.Backward(a.group) {
+		if bytes.Equal(change.Key, write.Key) {
+			row.Kind = change.GetKind()
+			break
+		}
+	}
+	if row.Kind == keyspace.KindAbsent || row.Kind == 0 && !write.existed {
+		write.existed = false
+		a.groupWrites = append(a.groupWrites, groupedWrite{write, len(a.group)})
+		a.group = append(a.group, origin.Write{Key: write.Key, IsDelete: true})
+	}
+	return nil
+}
+
+func (a *applier) applyMarker(s *session, t *transaction) error {
+	if t.marker.fingerprint != s.schema.fingerprint {
+		return errors.Join(errSchemaChanged, a.beginGap("the schema changed, or a table was truncated or rewritten"))
+	}
+	a.visibility.handleMarker(t.id, &t.marker.snapshot)
+	barriers := s.markers.removeThrough(t.marker.id)
+	if a.state.fingerprint == "" {
+		s.markers.requestMarker() // Each step of a recovery takes one.
+	}
+	if a.isDiscarding && !a.visibility.isComplete {
+		return nil // The barriers time out, since the caches are not yet discarded.
+	}
+	a.state.applied = t.position
+	if a.isDiscarding {
+		if err := a.startGeneration(t); err != nil {
+			return err
+		}
+	}
+	becomesReadable := a.state.fingerprint == "" && a.visibility.isGenerationVisible()
+	if becomesReadable {
+		a.state.fingerprint, a.state.hasBeenReadable = s.schema.fingerprint, true
+	}
+	if becomesReadable || len(a.group) > 0 || time.Since(a.savedAt) >= saveInterval {
+		if err := a.commitGroup(s); err != nil {
+			return err
+		}
+	}
+	if becomesReadable {
+		a.readable.Store(new(a.state.generation))
+	}
+	if a.state.fingerprint != "" && (a.failure.Swap(nil) != nil || t.marker.id == 1 || becomesReadable) {
+		a.logger.Info("following PostgreSQL", "lsn", t.commitLSN, "index", a.GetCommitted())
+	}
+	a.metrics.recordMarker()
+	for _, current := range barriers {
+		current.index = a.GetCommitted()
+		close(current.applied)
+	}
+	return nil
+}
+
+// beginGap durably ends the generation. No progress is reported until the next one starts.
+func (a *applier) beginGap(cause string) error {
+	if a.isDiscarding {
+		return nil
+	}
+	a.logger.Warn("met a gap in PostgreSQL's changes; every cached entry will be discarded", "cause", cause)
+	a.metrics.gaps.Inc()
+	a.readable.Store(nil)
+	a.isDiscarding, a.state.fingerprint = true, ""
+	return a.saveGroup()
+}
+
+// handleStreamError begins a gap if retrying the stream would be in vain.
+func (a *applier) handleStreamError(err error) error {
+	failure := getStatementError(err)
+	if failure != nil && (failure.Code == codeSlotInvalidated || failure.Code == codeWALRemoved) {
+		a.isSlotUnusable = true
+		return a.beginGap("the replication slot lost its WAL")
+	}
+	if failure != nil && failure.Code == codePublicationMissing || errors.Is(err, errDiscontinuous) {
+		return a.beginGap(err.Error())
+	}
+	return nil
+}
+
+// startGeneration discards the store's rows and the caches' entries, after the marker t.
+func (a *applier) startGeneration(t *transaction) error {
+	a.isDiscarding, a.state.startLSN = false, t.commitLSN
+	a.visibility.startGeneration()
+	if !a.state.hasBeenReadable && a.GetCommitted() == 0 {
+		return nil // Nothing is cached yet.
+	}
+	a.state.baseIndex = a.GetResetIndex()
+	return a.publishCommit(a.Reset(wire.Append(nil, &a.state)))
+}
+
+// commitGroup is saveGroup, and then waits while the log is far behind.
+func (a *applier) commitGroup(s *session) error {
+	if err := a.saveGroup(); err != nil {
+		return err
+	}
+	return a.waitInTurns(s.ctx, func() bool { return a.host.GetUnsequencedBytes() < maxUnsequencedBytes })
+}
+
+// saveGroup commits the group together with the state, and publishes its records.
+func (a *applier) saveGroup() error {
+	if err := a.publishCommit(a.Commit(a.group, rowstore.CommitOptions{State: wire.Append(nil, &a.state)})); err != nil {
+		return err
+	}
+	for _, write := range a.groupWrites {
+		change := &a.group[write.groupIndex]
+		write.outcome = origin.Outcome{
+			Status: wire.WriteSequenced, Version: change.Version, Index: change.Index,
+			Existed: write.existed, IsRewritten: !isSameValue(change, &write.Write),
+		}
+	}
+	clear(a.group)
+	a.group, a.groupBytes, a.groupWrites = a.group[:0], 0, nil
+	return nil
+}
+
+func (a *applier) publishCommit(batches []origin.Batch, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", errStore, err)
+	}
+	if a.savedAt = time.Now(); a.isDiscarding {
+		a.durableLSN.Store(0) // The position may belong to another history.
+	} else {
+		a.durableLSN.Store(uint64(a.state.applied.commitLSN))
+	}
+	if len(batches) > 0 {
+		a.env.Do(func() { a.host.PublishCommit(batches) })
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// fingerprintQuery hashes everything in the catalogs that can change a key's value,
+// or hide a change from the slot, without a decoded change. It takes no table lock.
+//
+// A rewrite or a TRUNCATE of a partition changes a relfilenode. Where a change and
+// its reversal between two markers would lose changes, the row's xmin is included.
+//
+// $1 to $4 are the fields of Config.Tables, $5 is the publication, and $6 lists the types in use.
+const fingerprintQuery = `
+WITH RECURSIVE mapping AS (
+	SELECT to_regclass(name)::oid AS id, keys, key_column, value_column
+	FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) AS m(name, keys, key_column, value_column)),
+tree(id, link) AS (SELECT id, '' FROM mapping UNION SELECT i.inhrelid, i.xmin::text FROM pg_inherits i JOIN tree ON i.inhparent = id)
+SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') FROM (
+	SELECT ROW('mapping', m.*, (SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = ''))::text
+		FROM mapping m
+	UNION ALL SELECT ROW('table', id, link, relnamespace, relname, relfilenode, relreplident, relrowsecurity, relispartition)::text
+		FROM tree JOIN pg_class c ON c.oid = id
+	UNION ALL SELECT ROW('column', id, attnum, attname, atttypid, atttypmod, attcollation, attname = key_column AND ` + uniqueIndexCondition + `)::text
+		FROM mapping JOIN pg_attribute a ON attrelid = id
+		WHERE attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (value_column = '' OR attname IN (key_column, value_column))
+	UNION ALL SELECT ROW('publication', p.oid, p.xmin, id, (SELECT r.oid FROM pg_publication_rel r WHERE prrelid = id AND prpubid = p.oid))::text
+		FROM pg_publication p, mapping WHERE pubname = $5::name
+	UNION ALL SELECT ROW('label', oid, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])
+	UNION ALL SELECT ROW('field', attrelid, attnum, atttypid)::text
+		FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid WHERE t.oid = ANY ($6::oid[]) AND attnum > 0
+) facts(fact)`
+
+// typeClosureQuery lists the types in $1, and those that they are built from.
+const typeClosureQuery = `
+WITH RECURSIVE used(id) AS (
+	SELECT unnest($1::oid[])
+	UNION SELECT part FROM used JOIN pg_type t ON t.oid = id, LATERAL (
+		SELECT t.typelem UNION ALL SELECT t.typbasetype
+		UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+		UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part))
+SELECT array_agg(id) FROM used WHERE id <> 0`
+
+func (s *schema) loadFingerprint(ctx context.Context, conn *pgconn.PgConn, config *Config) error {
+	var names, keys, keyColumns, valueColumns, types []string
+	for index, table := range config.Tables {
+		names, keys = append(names, table.Table), append(keys, table.Keys)
+		keyColumns, valueColumns = append(keyColumns, table.KeyColumn), append(valueColumns, table.ValueColumn)
+		for _, current := range s.ordered[index].columns {
+			types = append(types, fmt.Sprint(current.Type))
+		}
+	}
+	closure, err := queryText(ctx, conn, typeClosureQuery, formatArray(types))
+	if err != nil {
+		return err
+	}
+	s.fingerprintArguments = []string{formatArray(names), formatArray(keys), formatArray(keyColumns), formatArray(valueColumns), config.getSlot(), closure}
+	s.fingerprint, err = queryText(ctx, conn, fingerprintQuery, s.fingerprintArguments...)
+	return err
+}

@@ -1,0 +1,59 @@
+package postgres
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const slotPollInterval = time.Second
+
+// slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk.
+const slotLagQuery = `
+SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0) AS retainedBytes`
+
+type metrics struct {
+	decodedRows, queriedKeys, gaps prometheus.Counter
+	slotLagBytes                   prometheus.Gauge
+	markerAppliedAt                atomic.Pointer[time.Time]
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "lodestar_postgres_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	m := &metrics{
+		decodedRows:  newCounter("decoded_rows_total", "Row changes received from the replication slot."),
+		queriedKeys:  newCounter("queried_keys_total", "Keys read from the database, exports excluded."),
+		gaps:         newCounter("gaps_total", "Gaps in the database's changes. Each discards every cached entry."),
+		slotLagBytes: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
+	}
+	m.recordMarker()
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "progress_age_seconds", Help: "Time since a progress marker was last decoded."},
+		func() float64 { return time.Since(*m.markerAppliedAt.Load()).Seconds() })
+	return m
+}
+
+func (m *metrics) recordMarker() { m.markerAppliedAt.Store(new(time.Now())) }
+
+// monitorSlot has a connection of its own, because the slot grows most while no session can run.
+func (b *backend) monitorSlot(ctx context.Context) {
+	for ctx.Err() == nil {
+		if conn, err := b.config.connect(ctx, b.config.URL, "lodestar-monitor", nil); err == nil {
+			for err == nil {
+				var slot struct{ RetainedBytes float64 }
+				if _, err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.getSlot()); err == nil {
+					b.metrics.slotLagBytes.Set(slot.RetainedBytes)
+					err = sleep(ctx, slotPollInterval)
+				}
+			}
+			closeConnection(conn)
+		}
+		_ = sleep(ctx, slotPollInterval) // The session reports the same failure.
+	}
+}

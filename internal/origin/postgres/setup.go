@@ -1,0 +1,53 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+)
+
+const setupApplicationName = "lodestar-setup"
+
+// FindProblems checks the server's settings, the mapped tables and the role's privileges.
+func FindProblems(ctx context.Context, config *Config) ([]Problem, error) {
+	conn, err := config.connect(ctx, config.URL, setupApplicationName, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer closeConnection(conn)
+	loaded, err := loadSchema(ctx, conn, config)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.problems, nil
+}
+
+// CheckReady returns an error that lists the results of FindProblems, if there are any.
+func CheckReady(ctx context.Context, config *Config) error {
+	problems, err := FindProblems(ctx, config)
+	return cmp.Or(err, joinProblems(problems))
+}
+
+// ApplyStatements runs the statements of problems in one transaction, as the role
+// of adminURL, or of config if that is empty.
+func ApplyStatements(ctx context.Context, config *Config, adminURL string, problems []Problem) error {
+	if adminURL != "" {
+		config = &Config{URL: adminURL}
+	}
+	// A statement that waits for a table's lock blocks every later query of the table.
+	conn, err := config.connect(ctx, config.URL, setupApplicationName, map[string]string{"lock_timeout": "2s"})
+	if err != nil {
+		return err
+	}
+	defer closeConnection(conn)
+	statements := []string{"BEGIN"}
+	for _, problem := range problems {
+		statements = append(statements, problem.Statement)
+	}
+	for _, statement := range append(statements, "COMMIT") {
+		if _, err := queryText(ctx, conn, statement); err != nil {
+			return fmt.Errorf("%s: %w; nothing was changed", statement, err)
+		}
+	}
+	return nil
+}
