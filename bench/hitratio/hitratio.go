@@ -5,7 +5,6 @@ package hitratio
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 
 	"github.com/maypok86/otter/v2"
@@ -29,21 +28,23 @@ func init() {
 }
 
 func (o *options) compareCaches(ctx context.Context, env *harness.Env) error {
-	fmt.Fprintln(env.Output, "| Trace | Entries | Store | otter | Difference |\n| --- | --- | --- | --- | --- |")
+	var contenders []harness.Contender
 	for _, current := range traces {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		requests := current.generate(rand.New(rand.NewPCG(o.Seed, 0)), int(o.MemoryLimit)/(o.ValueBytes+24))
-		storePercent, entryCount, err := o.measureStore(requests)
-		if err != nil {
-			return err
-		}
-		otterPercent := measureOtter(requests, entryCount)
-		fmt.Fprintf(env.Output, "| %s | %d | %.2f%% | %.2f%% | %+.2f |\n", current.name, entryCount, storePercent, otterPercent, storePercent-otterPercent)
+		random := rand.New(rand.NewPCG(o.Seed, 0))
+		contenders = append(contenders, harness.Contender{Name: current.name, Measure: func(context.Context) ([]harness.Figure, error) {
+			requests := current.generate(random, int(o.MemoryLimit)/(o.ValueBytes+24))
+			storePercent, entryCount, err := o.measureStore(requests)
+			if err != nil {
+				return nil, err
+			}
+			otterPercent := measureOtter(requests, entryCount)
+			return []harness.Figure{
+				{Name: "Store, %", Value: storePercent}, {Name: "otter, %", Value: otterPercent}, {Name: "Difference", Value: storePercent - otterPercent},
+			}, nil
+		}})
 	}
-	fmt.Fprintln(env.Output)
-	return nil
+	_, err := env.Compare(ctx, "Trace", contenders...)
+	return err
 }
 
 // measureStore returns the hit ratio and the highest entry count.
