@@ -87,7 +87,7 @@ func TestLoadNamesTheWrongSettingAndItsLine(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expectedError string }{
 		{"budget", "budgte", ":4: unknown setting origin.budgte"},
 		{"rpc_port", "port", ":8: unknown setting log.replicas[1].port"},
-		{"[cache]", "[origin.postgres]\n[cache]", ":16: unknown setting origin.postgres"},
+		{"[cache]", "[origin.mysql]\n[cache]", ":16: unknown setting origin.mysql"},
 		{"{ weight = 4 }", "{ wieght = 4 }", ":21: unknown setting families.price.wieght"},
 		{"1200", `"many"`, ":4: origin.budget: "},
 		{"1200", "0", ":4: origin.budget is 0, expected at least 1"},
