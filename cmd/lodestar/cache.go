@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -62,6 +63,18 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	unlock, err := lockDataDirectory(process.DataDirectory)
+	if errors.Is(err, errDirectoryInUse) {
+		return err
+	} else if err != nil {
+		// Snapshots are optional, so a broken disk does not stop the node.
+		process.Logger.Warn("cannot lock the data directory", "error", err)
+	} else {
+		defer unlock()
+	}
+	if !process.IsHostInCertificate() {
+		process.Logger.Warn("cluster clients will reject this node's certificate; change --host, or add it to cache.hosts and run lodestar certs renew", "host", c.Host)
 	}
 	respListener, err := process.ListenRESP(member.RESPAddr)
 	if err != nil {

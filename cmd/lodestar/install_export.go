@@ -11,4 +11,11 @@ type installExportCommand struct {
 	DataDir string `required:"" help:"Data directory of a stopped cache node. The export replaces its snapshot."`
 }
 
-func (c *installExportCommand) Run() error { return snapshot.Link(vfs.Default, c.Export, c.DataDir) }
+func (c *installExportCommand) Run() error {
+	unlock, err := lockDataDirectory(c.DataDir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return snapshot.Link(vfs.Default, c.Export, c.DataDir)
+}

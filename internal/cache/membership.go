@@ -36,6 +36,8 @@ type membership struct {
 	// unansweredHeartbeatCount counts the consecutive heartbeats that went to a
 	// replica that supplies heads, while the node had no map of the current log.
 	unansweredHeartbeatCount int
+	// nameConflict is set while the node waits for its name, which the map gives to another address.
+	nameConflict error
 	// onLeft is set while the node is leaving.
 	onLeft func()
 }
@@ -94,8 +96,16 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 		n.options.OnFatal(fmt.Errorf("partition count is %d on this node and %d in the log", n.options.PartitionCount, next.PartitionCount))
 		return
 	}
+	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
+		return
+	}
+	if conflict := n.checkName(next); conflict != nil {
+		n.handleNameConflict(conflict)
+		return
+	}
+	m.nameConflict = nil
 	region := next.FindRegion(n.options.Member.Region)
-	if region == nil || m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
+	if region == nil {
 		return
 	}
 	m.mapLogID, m.region, m.self = message.LogID, region, next.FindNode(n.options.Member.Name)
@@ -104,6 +114,30 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	n.connectNodes(next.Nodes)
 	n.connectOtherOwners(next)
 	n.followPlacement()
+}
+
+// checkName returns an error if current gives this node's name to another address.
+func (n *Node) checkName(current *placement.Map) error {
+	own := n.options.Member
+	index := current.FindNode(own.Name)
+	if index == placement.NoNode || current.Nodes[index].RPCAddr == own.RPCAddr {
+		return nil
+	}
+	holder := current.Nodes[index]
+	return fmt.Errorf("the name %q belongs to the node at %s in region %s: stop that node, or give this one a unique --name", own.Name, holder.RPCAddr, holder.Region)
+}
+
+// handleNameConflict keeps two processes from answering under one name. A node
+// that has not started waits, because the holder may be its own earlier process.
+func (n *Node) handleNameConflict(conflict error) {
+	if n.membership.region != nil {
+		n.options.OnFatal(conflict)
+		return
+	}
+	if n.membership.nameConflict == nil {
+		n.options.Logger.Warn("waiting for this node's name", "cause", conflict)
+	}
+	n.membership.nameConflict = conflict
 }
 
 // connectNodes keeps a link to every other node, so that failover needs no dial.

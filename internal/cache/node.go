@@ -124,6 +124,8 @@ func (n *Node) CheckReady() error {
 	switch {
 	case n.isDraining:
 		return errDraining
+	case n.membership.nameConflict != nil:
+		return n.membership.nameConflict
 	case !n.hasRecentHead():
 		return errNoHead
 	case n.membership.region == nil:

@@ -130,6 +130,13 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	return p, nil
 }
 
+// IsHostInCertificate reports whether a client that checks this process's host
+// accepts its certificate. It is true if clients use no TLS.
+func (p *Process) IsHostInCertificate() bool {
+	tlsConfig := p.credentials.GetClientTLSConfig()
+	return tlsConfig == nil || tlsConfig.Certificates[0].Leaf.VerifyHostname(p.Self.Host) == nil
+}
+
 // Handle serves pattern to the clients that have at least access.
 func (p *Process) Handle(access auth.Access, pattern string, handler http.Handler) {
 	p.Mux.Handle(pattern, p.Authenticator.Require(access, handler))

@@ -96,6 +96,10 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbeat) {
 	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
+	// A name belongs to one process until that stops or is dead.
+	if m != nil && m.IsAlive && m.RPCAddr != node.RPCAddr {
+		return
+	}
 	if m != nil && m.Region != node.Region {
 		c.removeMember(m)
 		m = nil
