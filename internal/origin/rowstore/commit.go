@@ -17,7 +17,7 @@ const maxRetainedBatchBytes = 8 << 20
 // CommitOptions extend one commit.
 type CommitOptions struct {
 	// HasValue, if set, reports whether a key had a value before the commit.
-	// Commit then sets Existed for each delete.
+	// Commit then sets Existed for each delete. Calls for different keys may overlap.
 	HasValue func(key []byte) (bool, error)
 	// State, unless nil, is what LoadState returns once the commit is durable.
 	State []byte
@@ -31,8 +31,23 @@ func (s *Store) Commit(writes []origin.Write, options CommitOptions) ([]origin.B
 		s.committed++
 		writes[index].Index, writes[index].Version = s.committed, GetVersion(s.committed)
 	}
-	batch := s.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
-	return s.commitRecords(batch, origin.BuildBatches(writes, s.inlineLimit), options.State, addRows(batch, writes, options.HasValue))
+	outboxBatches, sorted := origin.BuildBatches(writes, s.inlineLimit), sortWrites(writes)
+	if partCount := s.countParts(writes, options.State); partCount > 1 {
+		return outboxBatches, s.commitInParts(outboxBatches, sorted, partCount, options.HasValue)
+	}
+	batch := s.newBatch()
+	return s.commitRecords(batch, outboxBatches, options.State, addRows(batch, sorted, options.HasValue))
+}
+
+func (s *Store) newBatch() *pebble.Batch {
+	return s.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
+}
+
+func addOutboxBatches(batch *pebble.Batch, outboxBatches []origin.Batch) (err error) {
+	for _, records := range outboxBatches {
+		err = errors.Join(err, batch.Set(buildOutboxKey(records), records.Records, nil))
+	}
+	return err
 }
 
 // GetResetIndex returns the index of the last record of a Reset that is the next commit.
@@ -54,10 +69,7 @@ func (s *Store) LoadState() ([]byte, error) { return readValue(s.pebble, stateKe
 func (s *Store) commitRecords(batch *pebble.Batch, outboxBatches []origin.Batch, state []byte, err error) ([]origin.Batch, error) {
 	s.isCommitting.Store(true)
 	defer s.isCommitting.Store(false)
-	err = errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil))
-	for _, records := range outboxBatches {
-		err = errors.Join(err, batch.Set(buildOutboxKey(records), records.Records, nil))
-	}
+	err = errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil), addOutboxBatches(batch, outboxBatches))
 	if state != nil {
 		err = errors.Join(err, batch.Set(stateKey, state, nil))
 	}
@@ -91,8 +103,7 @@ func sortWrites(writes []origin.Write) []slottedWrite {
 
 // addRows adds each key's last write to batch, and sets Existed. Sorting by row
 // key makes the writes of a key adjacent, and shortens the memtable's searches.
-func addRows(batch *pebble.Batch, writes []origin.Write, hasValue func(key []byte) (bool, error)) error {
-	sorted := sortWrites(writes)
+func addRows(batch *pebble.Batch, sorted []slottedWrite, hasValue func(key []byte) (bool, error)) error {
 	var rowKey, row []byte
 	for index, write := range sorted {
 		switch {

@@ -1,5 +1,5 @@
 // Package rowstore is an origin's disk: the latest row of each written key, and
-// the outbox of their records, which one Pebble batch commits together (I1).
+// the outbox of their records, which are committed atomically (I1).
 package rowstore
 
 import (
@@ -145,8 +145,10 @@ func (s *Store) loadMetadata() error {
 	if s.committed, err = readMarker(s.pebble, committedKey); err != nil {
 		return err
 	}
-	s.trimmed, err = readMarker(s.pebble, trimPointKey)
-	return err
+	if s.trimmed, err = readMarker(s.pebble, trimPointKey); err != nil {
+		return err
+	}
+	return s.completeCommit()
 }
 
 func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
