@@ -1,10 +1,13 @@
 package admission
 
-import "example.com/lodestar/internal/status"
+import (
+	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/status"
+)
 
 // GetStatus implements status.Reporter.
 func (s *Server) GetStatus(bool) status.Process {
-	process := status.NewProcess(status.RoleAdmission, s.CheckReady(), s.isDraining)
+	process := status.NewProcess(pki.RoleAdmission, s.CheckReady(), s.isDraining)
 	process.Admission = &status.Admission{
 		Permits: s.permits.activeCount, QueuedKeys: s.queue.root.leaseCount, ReadsInFlight: len(s.reads),
 		OriginReadsTotal: uint64(status.ReadMetric(s.metrics.originReads)),

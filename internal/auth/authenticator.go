@@ -109,10 +109,5 @@ func (a *Authenticator) GetGrant(user, secret string) *Grant {
 	return grant
 }
 
-// Authenticate returns the present access of a credential; see GetGrant.
-func (a *Authenticator) Authenticate(user, secret string) Access {
-	return a.GetGrant(user, secret).GetAccess()
-}
-
 // GetFailureCount returns the number of wrong credentials that were presented.
 func (a *Authenticator) GetFailureCount() uint64 { return a.failureCount.Load() }

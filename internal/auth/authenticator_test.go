@@ -20,7 +20,7 @@ func TestAuthenticateNeedsTheUsersOwnSecret(t *testing.T) {
 		{"reader", "reader-secret"}: AccessRead, {"", "writer-secret"}: AccessWrite, {"default", "writer-secret"}: AccessWrite,
 		{"writer", "reader-secret"}: AccessNone, {"writer", writer.Digest}: AccessNone, {"", ""}: AccessNone,
 	} {
-		if access := authenticator.Authenticate(credential[0], credential[1]); access != expected {
+		if access := authenticator.GetGrant(credential[0], credential[1]).GetAccess(); access != expected {
 			t.Errorf("Authenticate(%q) = %v, expected %v", credential, access, expected)
 		}
 	}

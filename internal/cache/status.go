@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/status"
@@ -44,7 +45,7 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		oldest := n.warmUpSamples[0]
 		section.WarmRemainingSeconds = new(n.env.Now().Sub(oldest.takenAt).Seconds() * remainingPartitions / (oldest.remainingPartitions - remainingPartitions))
 	}
-	process := status.NewProcess(status.RoleCache, n.CheckReady(), n.isDraining || n.membership.onLeft != nil)
+	process := status.NewProcess(pki.RoleCache, n.CheckReady(), n.isDraining || n.membership.onLeft != nil)
 	if process.Cache = section; process.State == status.StateReady && remainingPartitions > 0 {
 		process.State = status.StateWarming
 	}

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/wire"
@@ -8,7 +9,7 @@ import (
 
 // GetStatus implements status.Reporter.
 func (r *Replica) GetStatus(needsPlacement bool) status.Process {
-	process := status.NewProcess(status.RoleLog, r.CheckReady(), r.isDraining)
+	process := status.NewProcess(pki.RoleLog, r.CheckReady(), r.isDraining)
 	process.Log = &status.Log{
 		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(),
 		Term: r.storage.term, Head: uint64(r.storage.applied.head), TrimPoint: uint64(r.storage.base.head),

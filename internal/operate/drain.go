@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -63,7 +64,7 @@ func (o *Operator) CancelDrain(ctx context.Context, name string) error {
 }
 
 func (o *Operator) findDrainTarget(ctx context.Context, name string) (*status.Placement, status.Member, error) {
-	if slices.ContainsFunc(o.Client.Seeds, func(seed status.Member) bool { return seed.Name == name && seed.Role != status.RoleCache }) {
+	if slices.ContainsFunc(o.Client.Seeds, func(seed status.Member) bool { return seed.Name == name && seed.Role != pki.RoleCache }) {
 		return nil, status.Member{}, fmt.Errorf("%s is not a cache node; SIGTERM drains the other roles", name)
 	}
 	placement, err := o.fetchPlacement(ctx)

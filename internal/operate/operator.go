@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/progress"
 	"example.com/lodestar/internal/status"
 )
@@ -24,7 +25,7 @@ type Operator struct {
 }
 
 // listSeeds returns the seeds that have one of roles.
-func (o *Operator) listSeeds(roles ...status.Role) []status.Member {
+func (o *Operator) listSeeds(roles ...pki.Role) []status.Member {
 	return slices.DeleteFunc(slices.Clone(o.Client.Seeds), func(seed status.Member) bool { return !slices.Contains(roles, seed.Role) })
 }
 
@@ -51,7 +52,7 @@ func (o *Operator) findFirst(ctx context.Context, members []status.Member, needs
 // fetchPlacement returns the map of a ready process, or else of any that has one.
 func (o *Operator) fetchPlacement(ctx context.Context) (*status.Placement, error) {
 	var latest *status.Placement
-	_, err := o.findFirst(ctx, o.listSeeds(status.RoleLog, status.RoleCache), true, func(process *status.Process) bool {
+	_, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog, pki.RoleCache), true, func(process *status.Process) bool {
 		if process.Placement != nil && (latest == nil || process.Placement.Epoch >= latest.Epoch) {
 			latest = process.Placement
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -15,7 +16,7 @@ const saveTimeout = 10 * time.Second
 
 // FetchOrigin returns the origin's status.
 func (o *Operator) FetchOrigin(ctx context.Context) (*status.Origin, error) {
-	process := o.Client.FetchProcess(ctx, o.listSeeds(status.RoleOrigin)[0], false)
+	process := o.Client.FetchProcess(ctx, o.listSeeds(pki.RoleOrigin)[0], false)
 	if process.Origin == nil {
 		return nil, errors.New(describeState(&process))
 	}
@@ -26,7 +27,7 @@ func (o *Operator) FetchOrigin(ctx context.Context) (*status.Origin, error) {
 func (o *Operator) SetBudget(ctx context.Context, budget int) (origin *status.Origin, err error) {
 	client := *o.Client
 	client.Timeout = saveTimeout
-	err = client.Call(ctx, http.MethodPut, o.listSeeds(status.RoleOrigin)[0].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
+	err = client.Call(ctx, http.MethodPut, o.listSeeds(pki.RoleOrigin)[0].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
 	if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
 		return nil, fmt.Errorf("origin: %w", err)
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -19,7 +20,7 @@ const maxNamedProcesses = 3
 // named replica, and waits until the replica there is a voter that has caught up.
 // It can be repeated. It returns the unreachable processes, which it could not tell.
 func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (untold []string, err error) {
-	replicas := o.listSeeds(status.RoleLog)
+	replicas := o.listSeeds(pki.RoleLog)
 	index := slices.IndexFunc(replicas, func(replica status.Member) bool { return replica.Name == name })
 	if index < 0 {
 		return nil, fmt.Errorf("replica is %q, expected log-0 to log-%d", name, len(replicas)-1)
@@ -55,7 +56,7 @@ func (o *Operator) waitWithText(ctx context.Context, check func() (string, error
 // index, and that no replica at a replaced address still runs (I8).
 func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (obstacle string, err error) {
 	name := fmt.Sprint("log-", index)
-	for _, replica := range fleet.GetProcesses(status.RoleLog) {
+	for _, replica := range fleet.GetProcesses(pki.RoleLog) {
 		if replica.Name == name {
 			continue
 		}
@@ -88,7 +89,7 @@ func (o *Operator) announceAddresses(ctx context.Context, expected []string) (ob
 	var group sync.WaitGroup
 	for index, process := range processes {
 		switch {
-		case process.Role == status.RoleAdmission:
+		case process.Role == pki.RoleAdmission:
 		case process.State != status.StateUnreachable:
 			group.Go(func() {
 				var addresses []string
@@ -98,7 +99,7 @@ func (o *Operator) announceAddresses(ctx context.Context, expected []string) (ob
 				}
 				problems[index] = err
 			})
-		case process.Role != status.RoleLog:
+		case process.Role != pki.RoleLog:
 			untold = append(untold, process.Name)
 		}
 	}
@@ -121,7 +122,7 @@ func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error
 		if replica.State == status.StateReady {
 			return "", nil
 		}
-		leader, err := o.findFirst(ctx, o.listSeeds(status.RoleLog), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
+		leader, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
 		switch {
 		case replica.Log == nil:
 			o.Progress.ReportText(fmt.Sprintf("Waiting: start %s at %s, on an empty directory.", member.Name, o.RPCAddresses[member.Name]))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/progress"
 	"example.com/lodestar/internal/status"
 )
@@ -61,12 +62,12 @@ func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
 
 	rows = [][]string{{}, {"PROCESS", "REGION", "STATE", "DETAIL"}}
 	for _, process := range fleet.Processes {
-		if process.Role != status.RoleCache {
+		if process.Role != pki.RoleCache {
 			rows = append(rows, []string{process.Name, process.Region, formatState(process.State), describeServer(&process)})
 		}
 	}
 	writeTable(output, rows)
-	writeNodes(output, fleet.GetProcesses(status.RoleCache), listsAllNodes)
+	writeNodes(output, fleet.GetProcesses(pki.RoleCache), listsAllNodes)
 }
 
 func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {

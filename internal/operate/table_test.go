@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -17,12 +18,12 @@ import (
 type mockFleet struct{ nodes []status.Member }
 
 func (m *mockFleet) RoundTrip(request *http.Request) (*http.Response, error) {
-	process := status.NewProcess(status.RoleCache, nil, false)
+	process := status.NewProcess(pki.RoleCache, nil, false)
 	process.Region, process.Name, _ = strings.Cut(request.URL.Host, ".")
 	process.Cache = &status.Cache{ProofAgeSeconds: new(0.1), FollowedPartitions: 30, WarmFraction: 1, EntryCount: 10}
 	switch {
 	case process.Name == "log-0":
-		process.Role, process.Cache, process.Log = status.RoleLog, nil, &status.Log{IsLeader: true}
+		process.Role, process.Cache, process.Log = pki.RoleLog, nil, &status.Log{IsLeader: true}
 		process.Placement = &status.Placement{Epoch: 1, Nodes: m.nodes}
 	case process.Region == "r1":
 		<-request.Context().Done()
@@ -40,11 +41,11 @@ func TestStatusOfLargeFleetTakesOneTimeoutAndOneScreen(t *testing.T) {
 		mock := new(mockFleet)
 		for index := range 400 {
 			region, name := fmt.Sprint("r", index%3), fmt.Sprint("node-", index)
-			mock.nodes = append(mock.nodes, status.Member{Name: name, Role: status.RoleCache, Region: region, HTTPAddr: region + "." + name})
+			mock.nodes = append(mock.nodes, status.Member{Name: name, Role: pki.RoleCache, Region: region, HTTPAddr: region + "." + name})
 		}
 		startedAt := time.Now()
 		fleet := status.Collect(t.Context(), &status.Client{HTTP: &http.Client{Transport: mock}, Seeds: []status.Member{
-			{HTTPAddr: "r1.node-1"}, {Name: "log-1", Role: status.RoleLog, Region: "r1", HTTPAddr: "r1.log-1"}, {HTTPAddr: "r0.log-0"},
+			{HTTPAddr: "r1.node-1"}, {Name: "log-1", Role: pki.RoleLog, Region: "r1", HTTPAddr: "r1.log-1"}, {HTTPAddr: "r0.log-0"},
 		}})
 		if elapsed := time.Since(startedAt); elapsed != status.DefaultTimeout || len(fleet.Processes) != 402 {
 			t.Fatalf("Collect found %d processes in %v, expected 402 in one timeout", len(fleet.Processes), elapsed)

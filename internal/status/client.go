@@ -22,10 +22,8 @@ const (
 
 // Client reaches the HTTP endpoints of a fleet.
 type Client struct {
-	// HTTP adds the credentials, if the fleet needs any. It is required.
+	// HTTP adds the credentials and TLS, if the fleet needs them. It is required.
 	HTTP *http.Client
-	// Scheme is http, the default, or https.
-	Scheme string
 	// Seeds lists the origin, the log replicas and the admission servers, and any
 	// cache nodes. Only HTTPAddr is required; the rest names an unreachable seed.
 	Seeds []Member
@@ -51,7 +49,7 @@ func NewReplyError(response *http.Response) *ReplyError {
 
 // Send sends a request, without a timeout.
 func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, cmp.Or(c.Scheme, "http")+"://"+httpAddr+path, body)
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+httpAddr+path, body)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package status
 import (
 	"context"
 	"time"
+
+	"example.com/lodestar/internal/pki"
 )
 
 // maxPlacementCacheSeeds is how many cache nodes among the seeds are asked for
@@ -27,10 +29,10 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 	}
 	cacheSeedCount := 0
 	for _, seed := range client.Seeds {
-		if seed.Role == RoleCache {
+		if seed.Role == pki.RoleCache {
 			cacheSeedCount++
 		}
-		startFetch(seed, seed.Role != RoleCache || cacheSeedCount <= maxPlacementCacheSeeds)
+		startFetch(seed, seed.Role != pki.RoleCache || cacheSeedCount <= maxPlacementCacheSeeds)
 	}
 	var processes []Process
 	var latest Placement

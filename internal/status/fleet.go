@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/lodestar/internal/pki"
 )
 
 // Fleet is the status of every process.
@@ -30,7 +32,7 @@ type Region struct {
 	StoreBytes              uint64   `json:"store_bytes"`
 }
 
-var roleOrder = []Role{RoleOrigin, RoleAdmission, RoleLog, RoleCache}
+var roleOrder = []pki.Role{pki.RoleOrigin, pki.RoleAdmission, pki.RoleLog, pki.RoleCache}
 
 // NewFleet orders and summarizes processes. A process that answered at two
 // addresses is listed once.
@@ -42,7 +44,7 @@ func NewFleet(collectedAt time.Time, processes []Process) *Fleet {
 	})
 	processes = slices.CompactFunc(processes, func(a, b Process) bool { return a.Role == b.Role && a.Name == b.Name })
 	fleet := &Fleet{FormatVersion: FormatVersion, CollectedUnixMS: collectedAt.UnixMilli(), Regions: []Region{}, Processes: processes}
-	for nodes := fleet.GetProcesses(RoleCache); len(nodes) > 0; {
+	for nodes := fleet.GetProcesses(pki.RoleCache); len(nodes) > 0; {
 		count := 1
 		for count < len(nodes) && nodes[count].Region == nodes[0].Region {
 			count++
@@ -79,7 +81,7 @@ func findMaximum(a, b *float64) *float64 {
 }
 
 // GetProcesses returns the processes of one role.
-func (f *Fleet) GetProcesses(role Role) []Process {
+func (f *Fleet) GetProcesses(role pki.Role) []Process {
 	return slices.DeleteFunc(slices.Clone(f.Processes), func(process Process) bool { return process.Role != role })
 }
 
@@ -97,7 +99,7 @@ func (f *Fleet) GetOrigin() *Origin {
 // f. It omits a node that either lacks, unless the node has started in between.
 func (f *Fleet) CountReadsSince(previous *Fleet) map[string]Reads {
 	earlierNodes := map[string]Process{}
-	for _, node := range previous.GetProcesses(RoleCache) {
+	for _, node := range previous.GetProcesses(pki.RoleCache) {
 		earlierNodes[node.Name] = node
 	}
 	elapsed := time.Duration(f.CollectedUnixMS-previous.CollectedUnixMS) * time.Millisecond

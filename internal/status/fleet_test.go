@@ -4,12 +4,14 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/pki"
 )
 
 func TestCountReadsSinceSurvivesRestartsAndGaps(t *testing.T) {
 	newNode := func(name string, startedUnixMS int64, uptimeSeconds float64, localCount uint64) Process {
 		return Process{
-			Member: Member{Name: name, Role: RoleCache, Region: name}, StartedUnixMS: startedUnixMS, UptimeSeconds: uptimeSeconds,
+			Member: Member{Name: name, Role: pki.RoleCache, Region: name}, StartedUnixMS: startedUnixMS, UptimeSeconds: uptimeSeconds,
 			Cache: &Cache{Reads: Reads{Local: localCount}},
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/rpc"
 )
@@ -56,7 +57,7 @@ func NewPlacement(current *placement.Map) *Placement {
 		}
 	}
 	for _, node := range current.Nodes {
-		listed.Nodes = append(listed.Nodes, Member{Name: node.Name, Role: RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr})
+		listed.Nodes = append(listed.Nodes, Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr})
 	}
 	return listed
 }

@@ -5,21 +5,12 @@ package status
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+
+	"example.com/lodestar/internal/pki"
 )
 
 // FormatVersion is the version of the JSON forms in this package.
 const FormatVersion = 1
-
-// Role is the job of a process.
-type Role string
-
-// The roles.
-const (
-	RoleOrigin    Role = "origin"
-	RoleLog       Role = "log"
-	RoleAdmission Role = "admission"
-	RoleCache     Role = "cache"
-)
 
 // State summarizes the health of a process.
 type State string
@@ -40,10 +31,10 @@ const (
 
 // Member identifies a process.
 type Member struct {
-	Name     string `json:"name"`
-	Role     Role   `json:"role"`
-	Region   string `json:"region"`
-	HTTPAddr string `json:"http_addr"`
+	Name     string   `json:"name"`
+	Role     pki.Role `json:"role"`
+	Region   string   `json:"region"`
+	HTTPAddr string   `json:"http_addr"`
 }
 
 // Process is the status of one process. Unless it is unreachable, exactly the
@@ -67,7 +58,7 @@ type Process struct {
 }
 
 // NewProcess returns a status whose state follows from a readiness check.
-func NewProcess(role Role, readinessError error, isDraining bool) Process {
+func NewProcess(role pki.Role, readinessError error, isDraining bool) Process {
 	process := Process{FormatVersion: FormatVersion, Member: Member{Role: role}, State: StateReady}
 	if isDraining {
 		process.State = StateDraining

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -101,16 +102,16 @@ func TestPageFollowsARegionRestart(t *testing.T) {
 			b.expectCount(".nodes .tile.ready", nodeCount)
 			b.runActions(chromedp.Focus(chromedp.CSS(".tile")))
 
-			fleet.changeProcesses(status.RoleCache, "eu-west", stopProcess)
+			fleet.changeProcesses(pki.RoleCache, "eu-west", stopProcess)
 			s.recordSeconds(fleet, 10)
 			b.expectCount(".tile.unreachable", nodeCount/3)
 			b.expectCount("#problems tbody tr", 1)
 			b.waitUntilEqual(`document.querySelector(".tile.unreachable").innerText[0]`, "✕")
 			b.waitUntilEqual("document.activeElement.className", "tile ready")
 
-			fleet.changeProcesses(status.RoleCache, "eu-west", fleet.startEmptyNode)
+			fleet.changeProcesses(pki.RoleCache, "eu-west", fleet.startEmptyNode)
 			for range 20 {
-				fleet.changeProcesses(status.RoleCache, "eu-west", func(node *status.Process) {
+				fleet.changeProcesses(pki.RoleCache, "eu-west", func(node *status.Process) {
 					node.Cache.WarmFraction, node.Cache.WarmRemainingSeconds = node.Cache.WarmFraction+0.03, new(14.0)
 				})
 				s.recordSeconds(fleet, 1)
@@ -140,7 +141,7 @@ func TestPageShowsNamesAsText(t *testing.T) {
 	name := `"><u id=x>&amp;'#?東京` + strings.Repeat("long", 50)
 	b, fleet := startBrowser(t), newMockFleet(4, "r0", name)
 	s, _ := b.openPage(fleet)
-	fleet.changeProcesses(status.RoleCache, name, func(node *status.Process) {
+	fleet.changeProcesses(pki.RoleCache, name, func(node *status.Process) {
 		stopProcess(node)
 		node.Reason = name
 	})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -24,23 +25,23 @@ type mockFleet struct {
 
 func newMockFleet(nodeCount int, regions ...string) *mockFleet {
 	m := &mockFleet{now: time.Unix(1_800_000_000, 0), requestCounts: map[string]int{}}
-	addProcess := func(role status.Role, name, region string) *status.Process {
+	addProcess := func(role pki.Role, name, region string) *status.Process {
 		process := status.NewProcess(role, nil, false)
 		process.Name, process.Region, process.HTTPAddr = name, region, fmt.Sprintf("host-%d.invalid:7401", len(m.processes))
 		process.StartedUnixMS, process.UptimeSeconds = 1, 3600
 		m.processes = append(m.processes, process)
 		return &m.processes[len(m.processes)-1]
 	}
-	addProcess(status.RoleOrigin, "origin", regions[0]).Origin = &status.Origin{Budget: 40_000}
+	addProcess(pki.RoleOrigin, "origin", regions[0]).Origin = &status.Origin{Budget: 40_000}
 	for index := range 2 {
-		addProcess(status.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]).Admission = &status.Admission{Permits: 20_000}
+		addProcess(pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]).Admission = &status.Admission{Permits: 20_000}
 	}
 	for index, region := range regions {
-		addProcess(status.RoleLog, fmt.Sprintf("log-%d", index), region).Log = &status.Log{IsLeader: index == 0}
+		addProcess(pki.RoleLog, fmt.Sprintf("log-%d", index), region).Log = &status.Log{IsLeader: index == 0}
 	}
 	for index := range nodeCount {
 		region := regions[index%len(regions)]
-		addProcess(status.RoleCache, fmt.Sprintf("%s-%d", region, index/len(regions)), region).Cache = newMockCache()
+		addProcess(pki.RoleCache, fmt.Sprintf("%s-%d", region, index/len(regions)), region).Cache = newMockCache()
 	}
 	return m
 }
@@ -50,7 +51,7 @@ func newMockCache() *status.Cache {
 }
 
 // changeProcesses applies change to the processes of role in region, or in every region if that is empty.
-func (m *mockFleet) changeProcesses(role status.Role, region string, change func(*status.Process)) {
+func (m *mockFleet) changeProcesses(role pki.Role, region string, change func(*status.Process)) {
 	for index := range m.processes {
 		if process := &m.processes[index]; process.Role == role && (region == "" || process.Region == region) {
 			change(process)
@@ -86,7 +87,7 @@ func (m *mockFleet) advanceSecond() *status.Fleet {
 func (m *mockFleet) newClient() *status.Client {
 	client := &status.Client{HTTP: &http.Client{Transport: m}, Timeout: time.Minute}
 	for _, process := range m.processes {
-		if process.Role != status.RoleCache {
+		if process.Role != pki.RoleCache {
 			client.Seeds = append(client.Seeds, process.Member)
 		}
 	}
@@ -101,9 +102,9 @@ func (m *mockFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	if process.State == status.StateUnreachable {
 		return nil, errors.New(process.Reason)
 	}
-	if process.Role == status.RoleLog {
+	if process.Role == pki.RoleLog {
 		process.Placement = &status.Placement{Epoch: 1}
-		m.changeProcesses(status.RoleCache, "", func(node *status.Process) { process.Placement.Nodes = append(process.Placement.Nodes, node.Member) })
+		m.changeProcesses(pki.RoleCache, "", func(node *status.Process) { process.Placement.Nodes = append(process.Placement.Nodes, node.Member) })
 	}
 	recorder := httptest.NewRecorder()
 	status.WriteJSON(recorder, process)

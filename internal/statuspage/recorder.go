@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/statuspage/plot"
 )
@@ -34,7 +35,7 @@ func collectFleet(ctx context.Context, client *status.Client, previous *status.F
 	}
 	extended := *client
 	extended.Seeds = slices.Clone(client.Seeds)
-	for _, node := range previous.GetProcesses(status.RoleCache) {
+	for _, node := range previous.GetProcesses(pki.RoleCache) {
 		extended.Seeds = append(extended.Seeds, node.Member)
 	}
 	return status.Collect(ctx, &extended)

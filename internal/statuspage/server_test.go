@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/statuspage/plot"
 )
@@ -59,9 +60,9 @@ func TestRegionRestartLeavesAGapAndTwoEvents(t *testing.T) {
 	fleet := newMockFleet(4, "r0", "r1")
 	s := newServer(fleet.advanceSecond())
 	s.recordSeconds(fleet, 1)
-	fleet.changeProcesses(status.RoleCache, "r1", stopProcess)
+	fleet.changeProcesses(pki.RoleCache, "r1", stopProcess)
 	s.recordSeconds(fleet, 2)
-	fleet.changeProcesses(status.RoleCache, "r1", fleet.startEmptyNode)
+	fleet.changeProcesses(pki.RoleCache, "r1", fleet.startEmptyNode)
 	timeline := s.recordSeconds(fleet, 1).buildTimeline()
 
 	var counts []plot.ReadCounts
@@ -82,8 +83,8 @@ func TestRegionRestartLeavesAGapAndTwoEvents(t *testing.T) {
 func TestTargetsOutliveTheLogReplicas(t *testing.T) {
 	fleet := newMockFleet(2, "r0", "r1")
 	previous := collectFleet(t.Context(), fleet.newClient(), nil)
-	fleet.changeProcesses(status.RoleLog, "", stopProcess)
-	fleet.changeProcesses(status.RoleCache, "r1", stopProcess)
+	fleet.changeProcesses(pki.RoleLog, "", stopProcess)
+	fleet.changeProcesses(pki.RoleCache, "r1", stopProcess)
 
 	if reply := fetchPath(newServer(collectFleet(t.Context(), fleet.newClient(), nil)), "/v1/targets"); reply.Code != http.StatusServiceUnavailable {
 		t.Errorf("without any list of cache nodes, the status is %d, expected 503", reply.Code)
@@ -107,7 +108,7 @@ func TestHeadlineReportsTheWorstCondition(t *testing.T) {
 		}
 	}
 	expectHeadline("All 7 processes are ready", status.StateReady)
-	fleet.changeProcesses(status.RoleCache, "r1", fleet.startEmptyNode)
+	fleet.changeProcesses(pki.RoleCache, "r1", fleet.startEmptyNode)
 	expectHeadline("7 processes: 6 ready, 1 warming", status.StateWarming)
 	fleet.processes[0].Origin.RejectedTotal = 1200
 	expectHeadline("Budget violated: the origin has rejected 1,200 reads", status.StateUnreachable)

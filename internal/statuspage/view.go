@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/statuspage/plot"
 )
@@ -100,7 +101,7 @@ func buildView(r *recording, selectedName string) *view {
 			regions[process.Region] = &regionView{Name: process.Region, StateCounts: "no cache nodes"}
 		}
 		region, next := regions[process.Region], newTile(&process, selectedName)
-		if process.Role == status.RoleCache {
+		if process.Role == pki.RoleCache {
 			region.Nodes = append(region.Nodes, next)
 		} else {
 			region.Servers = append(region.Servers, next)
