@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"text/tabwriter"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/provision"
@@ -28,21 +26,4 @@ Move each directory in %s to the machine of the process of that name, and keep n
 The operator's token is in %s.
 `, start, fleet.GetSecrets(), fleet.GetDataRoot(), fleet.GetSecrets().GetTokenPath())
 	return nil
-}
-
-type checkConfigCommand struct {
-	config.FileFlags `embed:""`
-}
-
-func (c *checkConfigCommand) Run() error {
-	fleet, err := c.LoadFleet()
-	if err != nil {
-		return err
-	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, "NAME\tREGION\tHTTP\tRPC")
-	for _, process := range fleet.ListServers() {
-		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", process.Name, process.Region, process.HTTPAddr, process.RPCAddr)
-	}
-	return table.Flush()
 }

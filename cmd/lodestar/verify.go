@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -110,10 +109,7 @@ func getProgressWriter(isJSON bool) io.Writer {
 // printReport returns an error if the report did not pass.
 func printReport(report *scenario.Report, isJSON bool) (err error) {
 	if isJSON {
-		encoder := json.NewEncoder(os.Stdout)
-		encoder.SetIndent("", "  ")
-		encoder.SetEscapeHTML(false)
-		err = encoder.Encode(report)
+		err = printJSON(report)
 	} else {
 		_, err = fmt.Print(report)
 	}

@@ -8,7 +8,10 @@ import (
 
 type versionCommand struct{}
 
-func (versionCommand) Run() error { return printOnSuccess(nil, getVersionLine()) }
+func (versionCommand) Run() error {
+	_, err := fmt.Println(getVersionLine())
+	return err
+}
 
 // getVersionLine reports the module version, which the go command derives from the tag or the commit.
 func getVersionLine() string {

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/operate"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/status"
+)
+
+type budgetCommand struct {
+	fleetFlags `embed:""`
+	Budget     *int          `arg:"" optional:"" help:"New budget, in origin key reads per second. It outlives restarts, until origin.budget changes."`
+	Timeout    time.Duration `default:"1m" help:"Stop waiting for a lower budget to be in force after this long."`
+}
+
+func (c *budgetCommand) Run(ctx context.Context) error {
+	if c.Budget != nil {
+		if err := origin.CheckBudget(*c.Budget); err != nil {
+			return err
+		}
+	}
+	operator, err := c.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, c.Timeout)
+	defer cancel()
+	var current *status.Origin
+	if c.Budget == nil {
+		current, err = operator.FetchOrigin(ctx)
+	} else {
+		current, err = operator.SetBudget(ctx, *c.Budget)
+	}
+	if err == nil {
+		fmt.Println(operate.DescribeBudget(current))
+	}
+	return err
+}

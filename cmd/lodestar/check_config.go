@@ -1,0 +1,26 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"example.com/lodestar/internal/config"
+)
+
+type checkConfigCommand struct {
+	config.FileFlags `embed:""`
+}
+
+func (c *checkConfigCommand) Run() error {
+	fleet, err := c.LoadFleet()
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "NAME\tREGION\tHTTP\tRPC")
+	for _, process := range fleet.ListServers() {
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", process.Name, process.Region, process.HTTPAddr, process.RPCAddr)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+)
+
+type replaceLogCommand struct {
+	fleetFlags `embed:""`
+	Replica    string        `arg:"" help:"Name of the replica, such as log-2. The config file has its new address, if it moves."`
+	Timeout    time.Duration `placeholder:"DURATION" help:"Stop waiting after this long; the command can be repeated."`
+}
+
+func (c *replaceLogCommand) Run(ctx context.Context) error {
+	operator, err := c.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, c.Timeout)
+	defer cancel()
+	untold, err := operator.ReplaceLogReplica(ctx, c.Replica)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s at %s is a voter and has caught up.\n", c.Replica, operator.RPCAddresses[c.Replica])
+	if len(untold) > 0 {
+		fmt.Printf("Unreachable, and not told: %s. Give them the config file, and restart them or repeat this command.\n", strings.Join(untold, ", "))
+	}
+	return nil
+}
