@@ -116,6 +116,9 @@ func (p *Process) reportDrop(portName, reason string, peer net.Addr, cause error
 	}
 }
 
+// connectTimeout is short, so that a dial does not wait out TCP's backoff after a partition.
+const connectTimeout = time.Second
+
 // dialRole implements rpc.DialFunc. The peer must prove the role that the config
 // file gives its address, or the cache role if the file does not list it.
 func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Conn, error) {
@@ -123,7 +126,9 @@ func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Co
 	if listed, isListed := p.rolesByAddress.Load(hostPort); isListed {
 		role, _ = listed.(pki.Role)
 	}
-	stream, err := p.network.Dial(ctx, region, hostPort)
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	stream, err := p.network.Dial(connectContext, region, hostPort)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
+	// dialTimeout includes the handshake. One that is abandoned on a busy peer must be computed again.
+	dialTimeout = 3 * time.Second
 	// DefaultMaxBufferedBytes is the default of Loop.MaxBufferedBytes.
 	DefaultMaxBufferedBytes = 64 << 20
 )
