@@ -2,16 +2,26 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"example.com/lodestar/internal/durable"
 )
+
+// typeErrorPattern matches the decoder's message for a value of the wrong type, which names Go's types.
+var typeErrorPattern = regexp.MustCompile(`^cannot decode TOML (.+) into .* of type (\S+)$`)
+
+var descriptionsByGoType = map[string]string{
+	"int": "a whole number without quotes", "uint64": "a whole number without quotes", "bool": "true or false without quotes",
+	"string": "text in quotes", "[]string": `a list such as ["a", "b"]`,
+}
 
 // Load reads and checks the file at path. Its error names each wrong setting and its line.
 func Load(path string) (*Fleet, error) { return load(path, (*Fleet).findProblems) }
@@ -37,6 +47,9 @@ func load(path string, findProblems func(*Fleet, lineIndex) []problem) (*Fleet, 
 	} else if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
 		line, _ := malformed.Position()
 		text := strings.TrimPrefix(malformed.Error(), "toml: ")
+		if match := typeErrorPattern.FindStringSubmatch(text); match != nil {
+			text = fmt.Sprintf("the value is a TOML %s, expected %s", match[1], cmp.Or(descriptionsByGoType[match[2]], "the form in docs/configuration.md"))
+		}
 		if name := lines.findName(line, malformed.Key()); name != "" {
 			text = name + ": " + text
 		}

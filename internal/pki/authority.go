@@ -26,7 +26,8 @@ const (
 	maxPrefixHostBits = 10
 )
 
-var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
+// hostNamePattern rejects a numeric last label, which is a mistyped IPv4 address.
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?(([A-Za-z0-9_-]+\.)*[A-Za-z0-9_-]*[A-Za-z_-][A-Za-z0-9_-]*)$`)
 
 // Authority signs certificates.
 type Authority struct{ pair tls.Certificate }
