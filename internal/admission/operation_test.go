@@ -34,6 +34,10 @@ func (f *testFleet) checkBudgetInUse(expected int) {
 	if readCount := len(f.listRecentReads(2 * time.Second)); f.budgetInForce != expected || float64(readCount+testServerCount*minBurst) < 1.9*float64(expected) {
 		f.tb.Fatalf("budget in force = %d with %d reads in 2 s, expected %d fully used", f.budgetInForce, readCount, expected)
 	}
+	// A permit's cycle is a little over a second, so 2 s can miss one burst of each server. Two cycles miss none.
+	if readCount := len(f.listRecentReads(2100 * time.Millisecond)); readCount < 2*expected {
+		f.tb.Fatalf("reads in 2.1 s = %d, expected at least twice the budget of %d", readCount, expected)
+	}
 }
 
 // stopOrigin drains the origin and ends its process.

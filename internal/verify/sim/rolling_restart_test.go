@@ -28,7 +28,7 @@ func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	const itemCount = 100_000
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		c := config{
 			Regions: 3, NodesPerRegion: 2, Replicas: 3, Admissions: 2, Partitions: 16, Preload: 0.001, HotItems: 2,
 			Dataset: dataset.Dataset{Items: itemCount, PriceBytes: 8, StockBytes: 8, CatalogBytes: 8},
