@@ -39,7 +39,8 @@ An empty replica already rejoined by itself, but addresses were fixed at start.
 | Each process reads its own file again | Chosen: success shows that the move is durable on that host. |
 
 A returning old host is a danger to I8: a restarted replica that hears from "every other replica" would take its old position for that of the replacement. A status now
-carries its sender's address, and one from an unlisted address is rejected. That does not cover a replica that restarts with both an old disk and an old file while the old host runs too.
+carries its sender's address, and one from an unlisted address is rejected. That did not cover a replica that restarts with both an old disk and an old file while the old host runs too,
+so a status also carries the whole list, and peers with another list verify nobody ([audit](audit.md)).
 
 ## Timing large fleets
 

@@ -54,3 +54,39 @@ func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
 		t.Fatalf("the old host was heard or verified, or the new one is not ready: %v", newServer.CheckReady())
 	}
 }
+
+// The replaced host lacks what its replacement acknowledged, so its position
+// does not cover what a replica with an old disk may have lost.
+func TestReplicaWithAnOldListIsNotVerifiedByTheReplacedHost(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publishRecords(10)
+	c.killReplica(2)
+	oldServer, oldAddresses, newAddresses := c.servers[2], c.addresses, slices.Clone(c.addresses)
+	newAddresses[2].HostPort = "new-host:1"
+	newServer := &testServer{disk: vfs.NewCrashableMem()}
+	c.servers[2], c.addresses = newServer, newAddresses
+	c.startReplica(2)
+	for _, server := range c.servers[:2] {
+		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(newAddresses)) })
+	}
+	c.waitUntilReady()
+	c.publishRecords(10)
+
+	c.killReplica(2)
+	c.servers[2], c.addresses = oldServer, oldAddresses
+	c.startReplica(2)
+	c.restartReplica(1, nil)
+	restarted := c.servers[1]
+	if c.Run(3 * time.Second); restarted.node != nil {
+		t.Fatal("replica 1 was verified although replica 0 has another list")
+	}
+	restarted.process.Do(func() { requireNoError(t, restarted.SetLogReplicas(newAddresses)) })
+	if c.Run(3 * time.Second); restarted.node != nil || restarted.findPeer(2).status != nil {
+		t.Fatal("replica 1 kept the status of the replaced host")
+	}
+
+	c.servers[2], c.addresses = newServer, newAddresses
+	c.startReplica(2)
+	c.waitUntilReady()
+	c.checkAllRecords()
+}

@@ -116,8 +116,8 @@ func (r *Replica) broadcastStatus() {
 	last := r.storage.getLastPosition()
 	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: len(r.options.Replicas), RunID: r.recovery.runID,
-		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort,
-		LogID:    r.storage.logID, MemberID: uint64(r.storage.memberID),
+		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort, ReplicaList: r.formatReplicaList(),
+		LogID: r.storage.logID, MemberID: uint64(r.storage.memberID),
 		Term: r.storage.term, LastTerm: last.term, LastIndex: last.index,
 		IsVerified: r.node != nil, IsCaughtUp: r.recovery.isCaughtUp, IsVoter: r.isVoter(),
 		IsHealthy: r.CheckReady() == nil && !r.isDiskSlow(),

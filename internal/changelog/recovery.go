@@ -44,7 +44,7 @@ func (r *Replica) getRequiredPosition() (required logPosition, isKnown bool) {
 			required = p.leastPosition
 		}
 	}
-	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2
+	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2 && r.doPeersShareList()
 	if confirmed != nil && (!isKnown || confirmed.compare(required) < 0) {
 		return *confirmed, true
 	}

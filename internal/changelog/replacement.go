@@ -3,6 +3,7 @@ package changelog
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/lodestar/internal/rpc"
 )
@@ -14,10 +15,30 @@ func (r *Replica) SetLogReplicas(addresses []rpc.Address) error {
 	if own := r.options.Replicas[r.options.ReplicaIndex]; addresses[r.options.ReplicaIndex] != own {
 		return fmt.Errorf("this replica runs at %v, and cannot move to %v: stop it instead", own, addresses[r.options.ReplicaIndex])
 	}
+	previous := r.options.Replicas
 	r.options.Replicas = slices.Clone(addresses)
 	for _, p := range r.peers {
+		if previous[p.rank].HostPort != addresses[p.rank].HostPort {
+			p.status = nil // It came from the replaced host.
+		}
 		p.controlLink.SetAddress(addresses[p.rank])
 		p.entryLink.SetAddress(addresses[p.rank])
 	}
 	return nil
+}
+
+func (r *Replica) formatReplicaList() string {
+	hostPorts := make([]string, len(r.options.Replicas))
+	for rank, address := range r.options.Replicas {
+		hostPorts[rank] = address.HostPort
+	}
+	return strings.Join(hostPorts, ",")
+}
+
+// doPeersShareList reports whether every status names this replica's addresses.
+// Otherwise one may come from a host that was replaced since this replica's config
+// file was written, and lack the replacement's acknowledgements (I8).
+func (r *Replica) doPeersShareList() bool {
+	list := r.formatReplicaList()
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.status != nil && p.status.ReplicaList != list })
 }

@@ -118,7 +118,7 @@ func (r *Replica) CheckReady() error {
 	case r.storage.logID == 0:
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case r.node == nil:
-		return errors.New("waiting for a leader or for every other replica")
+		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
 	case r.node.BasicStatus().Lead == raft.None:
 		return errors.New("the log has no leader")
 	case !r.recovery.isCaughtUp || r.storage.applied.term != r.storage.term:

@@ -23,6 +23,8 @@ type ReplicaStatus struct {
 	ReplicaIndex, ReplicaCount int
 	// HostPort is the sender's own address in its list of replicas.
 	HostPort string
+	// ReplicaList is all the addresses in that list, separated by commas.
+	ReplicaList string
 	// RunID is random for each start of the sender.
 	RunID uint64
 	// LogID and MemberID are 0 if the sender has no log.
@@ -52,6 +54,7 @@ func (m *ReplicaStatus) Code(c *Codec) {
 	Int(c, &m.ReplicaIndex)
 	Int(c, &m.ReplicaCount)
 	String(c, &m.HostPort)
+	String(c, &m.ReplicaList)
 	Int(c, &m.RunID)
 	Int(c, &m.LogID)
 	Int(c, &m.MemberID)
