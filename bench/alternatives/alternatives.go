@@ -84,16 +84,13 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 	}
 	for _, f := range faults {
 		newContender := func(name string, start startFunc) harness.Contender {
-			return harness.Contender{Name: name, Measure: func(ctx context.Context) (figures []harness.Figure, err error) {
-				err = env.RunScoped(func() error {
-					s, err := start(ctx, env, baseline.Fleet)
-					if err == nil {
-						figures, err = measureFault(ctx, s, f, baseline)
-					}
-					return err
-				})
-				return figures, err
-			}}
+			return env.NewScopedContender(name, func(ctx context.Context) ([]harness.Figure, error) {
+				s, err := start(ctx, env, baseline.Fleet)
+				if err != nil {
+					return nil, err
+				}
+				return measureFault(ctx, s, f, baseline)
+			})
 		}
 		_, err := env.Compare(ctx, f.title,
 			newContender("Lodestar", startLodestar), newContender("Cache-aside", startCacheAside), newContender("Replicas", startReplicas))

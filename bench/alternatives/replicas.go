@@ -10,7 +10,6 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/netem"
 )
@@ -70,7 +69,7 @@ func (f *valkeyFleet) checkReplicasAreLoaded(ctx context.Context) error {
 			}
 			keyCount += size
 		}
-		if expected := int64(f.config.Items) * int64(len(dataset.Families)); keyCount != expected {
+		if expected := int64(f.config.GetDataset().CountKeys()); keyCount != expected {
 			return fmt.Errorf("region %s holds %d keys, expected %d", region, keyCount, expected)
 		}
 	}

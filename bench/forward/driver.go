@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/placement"
@@ -18,10 +19,7 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
-const (
-	replyTimeout = 10 * time.Second
-	familyCount  = uint64(len(dataset.Families))
-)
+const replyTimeout = 10 * time.Second
 
 // driver sends pages to one node in the Go client's protocol, whoever owns their
 // keys. It reads the keys in turn, so none is hot.
@@ -30,7 +28,7 @@ type driver struct {
 	frames     *native.FrameReader
 	data       dataset.Dataset
 	selectsKey func(key []byte) bool
-	// nextKey is an item times familyCount, plus a family index.
+	// nextKey is an index for dataset.AppendKeyAt, before it wraps around.
 	nextKey uint64
 }
 
@@ -61,7 +59,7 @@ func (d *driver) queryPlacement() (*placement.Map, error) {
 }
 
 func (d *driver) appendKey(destination []byte, key uint64) []byte {
-	return dataset.AppendKey(destination, int(key%familyCount), key/familyCount%d.data.Items)
+	return dataset.AppendKeyAt(destination, key%d.data.CountKeys())
 }
 
 // offerReads sends one socket write per page, open loop, and checks every value.
@@ -121,7 +119,7 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 	}
 	result.elapsed = time.Since(startedAt)
 	slices.Sort(latencies)
-	result.p99 = latencies[len(latencies)*99/100]
+	result.p99 = harness.GetQuantile(latencies, 0.99)
 	return result, sender.Wait()
 }
 

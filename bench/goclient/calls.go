@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/dataset"
 	sampling "example.com/lodestar/internal/verify/workload"
 )
@@ -16,7 +17,6 @@ const (
 	// drawnKeyCount keeps the prepared calls small, so that they add little to
 	// the collector's work.
 	drawnKeyCount = 24_000
-	zipfExponent  = 0.99
 )
 
 type workload struct {
@@ -37,7 +37,7 @@ func (c *call) checkValue(index int, isExpected bool, err error) error {
 }
 
 func drawCalls(data dataset.Dataset, keysPerCall int) []call {
-	drawItem, random := sampling.NewZipfSampler(data.Items, zipfExponent, rand.Uint64()), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	drawItem, random := sampling.NewZipfSampler(data.Items, harness.ZipfExponent, rand.Uint64()), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	calls := make([]call, drawnKeyCount/keysPerCall)
 	var item uint64
 	for index := range drawnKeyCount {

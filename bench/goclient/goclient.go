@@ -77,8 +77,8 @@ func compareClients(ctx context.Context, env *harness.Env, nodeCount int) error 
 				slices.Sort(latencies)
 				return []harness.Figure{
 					{Name: "CPU per key, ns", Value: float64(cpuTime) / float64(len(latencies)*w.keysPerCall)},
-					{Name: "p50, ms", Value: latencies[len(latencies)/2].Seconds() * 1000},
-					{Name: "p99, ms", Value: latencies[len(latencies)*99/100].Seconds() * 1000},
+					{Name: "p50, ms", Value: harness.GetQuantile(latencies, 0.5).Seconds() * 1000},
+					{Name: "p99, ms", Value: harness.GetQuantile(latencies, 0.99).Seconds() * 1000},
 				}, err
 			}}
 		}

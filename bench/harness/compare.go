@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Figure is one measured quantity of one run. Its name is a column heading, with the unit.
@@ -21,6 +22,25 @@ type Contender struct {
 	Name string
 	// Measure makes one timed run. It returns an error if any reply was wrong.
 	Measure func(ctx context.Context) ([]Figure, error)
+}
+
+// NewScopedContender returns a contender that stops whatever each run has started.
+func (e *Env) NewScopedContender(name string, measure func(context.Context) ([]Figure, error)) Contender {
+	return Contender{Name: name, Measure: func(ctx context.Context) (figures []Figure, err error) {
+		err = e.RunScoped(func() error {
+			figures, err = measure(ctx)
+			return err
+		})
+		return figures, err
+	}}
+}
+
+// GetQuantile returns a quantile, from 0 to 1, of sorted latencies, or 0 if there are none.
+func GetQuantile(sorted []time.Duration, quantile float64) time.Duration {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[min(int(quantile*float64(len(sorted))), len(sorted)-1)]
 }
 
 // Results holds the figures of every run of a comparison.

@@ -16,6 +16,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// ZipfExponent is the skew of the reference load.
+const ZipfExponent = 0.99
+
 // Cores is a list of CPU numbers.
 type Cores []uint64
 
@@ -115,11 +118,17 @@ func runCommand(ctx context.Context, program string, arguments ...string) error 
 	return nil
 }
 
+// BuildProgram builds a main package, and returns the path of its executable.
+func (e *Env) BuildProgram(ctx context.Context, importPath string) (string, error) {
+	executable := filepath.Join(e.directory, filepath.Base(importPath))
+	return executable, runCommand(ctx, "go", "build", "-o", executable, importPath)
+}
+
 // GetLodestarPath returns the path of the lodestar executable, which it builds unless --lodestar names one.
 func (e *Env) GetLodestarPath(ctx context.Context) (string, error) {
 	if e.Lodestar == "" {
-		path := filepath.Join(e.directory, "lodestar")
-		if err := runCommand(ctx, "go", "build", "-o", path, "example.com/lodestar/cmd/lodestar"); err != nil {
+		path, err := e.BuildProgram(ctx, "example.com/lodestar/cmd/lodestar")
+		if err != nil {
 			return "", err
 		}
 		e.Lodestar = path
@@ -131,7 +140,7 @@ func (e *Env) GetLodestarPath(ctx context.Context) (string, error) {
 func (e *Env) FindPeerProgram(name string) (string, error) {
 	path, err := exec.LookPath(filepath.Join(e.PeerDir, name))
 	if err != nil {
-		return "", fmt.Errorf("%w; install valkey-server and memcached from conda-forge, and set PATH or --peer-dir", err)
+		return "", fmt.Errorf("%w; install Valkey and memcached, and set PATH or --peer-dir", err)
 	}
 	return path, nil
 }

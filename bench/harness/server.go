@@ -2,20 +2,15 @@ package harness
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
 
@@ -48,14 +43,12 @@ func (s *Server) GetResidentBytes() (uint64, error) {
 	return status.VmRSS, err
 }
 
-// GetDiskWriteBytes returns the bytes that the server's current process has written to files, or 0 if it has exited.
-func (s *Server) GetDiskWriteBytes() uint64 {
-	process, err := procfs.NewProc(s.GetLatestPID())
-	if err != nil {
-		return 0
+// GetIOCounters returns the I/O of the server's current process, or zeros if it has exited.
+func (s *Server) GetIOCounters() (counters procfs.ProcIO) {
+	if process, err := procfs.NewProc(s.GetLatestPID()); err == nil {
+		counters, _ = process.IO()
 	}
-	counters, _ := process.IO() // An error leaves them 0.
-	return counters.WriteBytes
+	return counters
 }
 
 // StartValkey starts a Valkey server without persistence. arguments override its settings.
@@ -84,6 +77,14 @@ func (e *Env) startPeer(ctx context.Context, program string, cores Cores, makeAr
 	if err != nil {
 		return nil, err
 	}
+	return e.StartServer(ctx, program, cores, func(directory, port string) []string {
+		return append([]string{path}, makeArguments(directory, port)...)
+	})
+}
+
+// StartServer runs a program on cores, and waits until it listens. makeArgv gets a new
+// directory and a free loopback port.
+func (e *Env) StartServer(ctx context.Context, name string, cores Cores, makeArgv func(directory, port string) []string) (*Server, error) {
 	directory, err := e.MakeDirectory()
 	if err != nil {
 		return nil, err
@@ -97,8 +98,8 @@ func (e *Env) startPeer(ctx context.Context, program string, cores Cores, makeAr
 		return nil, err
 	}
 	server := &Server{Address: address.String(), Process: &localcluster.Process{
-		Name: program, DataDir: directory, LogFile: filepath.Join(directory, "output.log"),
-		Argv: slices.Concat([]string{"taskset", "--cpu-list", cores.String(), path}, makeArguments(directory, strconv.Itoa(address.Port))),
+		Name: name, DataDir: directory, LogFile: filepath.Join(directory, "output.log"),
+		Argv: slices.Concat([]string{"taskset", "--cpu-list", cores.String()}, makeArgv(directory, strconv.Itoa(address.Port))),
 	}}
 	if err := server.Start(); err != nil {
 		return nil, err
@@ -123,58 +124,4 @@ func (s *Server) WaitUntilListening(ctx context.Context) error {
 		}
 		return socket.Close()
 	}, s.CheckUnexpectedExit)
-}
-
-// Fleet is a running Lodestar fleet.
-type Fleet struct{ *localcluster.Fleet }
-
-// NewFleetConfig returns a fleet of one region and one warm node that holds all of --items.
-func (e *Env) NewFleetConfig() localcluster.Config {
-	const bytesPerItem, fixedBytes = 640, 256 << 20
-	fleetConfig := localcluster.NewConfig()
-	fleetConfig.Regions, fleetConfig.NodesPerRegion, fleetConfig.Items, fleetConfig.BasePort = 1, 1, e.Items, 0
-	fleetConfig.CacheMemory = config.ByteSize(fixedBytes + e.Items*bytesPerItem)
-	fleetConfig.Profiling = e.Profiling
-	return fleetConfig
-}
-
-// StartFleet starts a fleet and waits until it is ready. At every start, a process
-// that coresByName lists, such as cache-r0-0 or origin, is pinned to those cores.
-// The others inherit the cores of this process.
-func (e *Env) StartFleet(ctx context.Context, config localcluster.Config, coresByName map[string]Cores) (*Fleet, error) {
-	executable, err := e.GetLodestarPath(ctx)
-	if err != nil {
-		return nil, err
-	}
-	directory, err := e.MakeDirectory()
-	if err != nil {
-		return nil, err
-	}
-	// The Go runtime sizes itself by the cores that it starts on, so pinning a running process is too late.
-	quotedExecutable := "'" + strings.ReplaceAll(executable, "'", `'\''`) + "'"
-	script := "#!/bin/sh\ncase \" $* \" in\n"
-	for name, cores := range coresByName {
-		script += fmt.Sprintf("*' %s '*) exec taskset --cpu-list %s %s \"$@\" ;;\n", name, cores, quotedExecutable)
-	}
-	script += fmt.Sprintf("esac\nexec %s \"$@\"\n", quotedExecutable)
-	launcher := filepath.Join(directory, "launch")
-	if err := os.WriteFile(launcher, []byte(script), 0o700); err != nil {
-		return nil, err
-	}
-	fleet, err := localcluster.Start(ctx, localcluster.Options{Config: config, Directory: filepath.Join(directory, "fleet"), Executable: launcher})
-	if err != nil {
-		return nil, err
-	}
-	e.AddCleanup(func() error { return errors.Join(fleet.CheckUnexpectedExits(), fleet.Close()) })
-	return &Fleet{fleet}, nil
-}
-
-// GetServer returns the process with this name. It panics if there is none.
-func (f *Fleet) GetServer(name string) *Server {
-	for _, process := range f.GetProcesses() {
-		if process.Name == name {
-			return &Server{Process: process, Address: process.RESPAddr}
-		}
-	}
-	panic(fmt.Sprintf("the fleet has no process named %q", name))
 }

@@ -5,21 +5,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"os/exec"
-	"path/filepath"
-	"slices"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/workload"
 )
 
 const (
-	nodeName     = "cache-r0-0"
-	rateFigure   = "k requests per CPU-second"
-	zipfExponent = 0.99
+	nodeName   = "cache-r0-0"
+	rateFigure = "k requests per CPU-second"
 )
 
 var flags struct {
@@ -30,11 +23,11 @@ var flags struct {
 
 func init() {
 	harness.Register(harness.Benchmark{
-		Name: "http", Summary: "HTTP reads and batch reads against an empty net/http handler", Flags: &flags, Run: run,
+		Name: "http", Summary: "HTTP reads and batch reads against an empty net/http handler", Flags: &flags, Run: runBenchmark,
 	})
 }
 
-func run(ctx context.Context, env *harness.Env) error {
+func runBenchmark(ctx context.Context, env *harness.Env) error {
 	cores, _, err := env.ReserveCores(ctx, flags.Cores)
 	if err != nil {
 		return err
@@ -46,17 +39,27 @@ func run(ctx context.Context, env *harness.Env) error {
 	}
 	node := fleet.GetServer(nodeName)
 	node.Address = node.HTTPAddr
-	empty, err := startReference(ctx, env, cores)
+	reference, err := env.BuildProgram(ctx, "example.com/lodestar/bench/httpread/reference")
 	if err != nil {
 		return err
 	}
-	constant, err := startReference(ctx, env, cores, "--constant")
+	startReference := func(arguments ...string) (*harness.Server, error) {
+		return env.StartServer(ctx, "reference", cores, func(_, port string) []string {
+			// GOGC is that of a cache node.
+			return append([]string{"env", "GOGC=400", reference, "--address", "127.0.0.1:" + port}, arguments...)
+		})
+	}
+	empty, err := startReference()
+	if err != nil {
+		return err
+	}
+	constant, err := startReference("--constant")
 	if err != nil {
 		return err
 	}
 	data := config.GetDataset()
-	keyCount := data.Items * uint64(len(dataset.Families))
-	drawZipf := workload.NewZipfSampler(keyCount, zipfExponent, rand.Uint64())
+	keyCount := data.CountKeys()
+	drawZipf := workload.NewZipfSampler(keyCount, harness.ZipfExponent, rand.Uint64())
 	drawUniform := func(random *rand.Rand) uint64 { return random.Uint64N(keyCount) }
 	newContender := func(name string, server *harness.Server, drawKey func(*rand.Rand) uint64, batchKeyCount int) harness.Contender {
 		t := &traffic{address: server.Address, data: data, drawKey: drawKey, batchKeyCount: batchKeyCount, checksValues: server == node}
@@ -88,33 +91,4 @@ func run(ctx context.Context, env *harness.Env) error {
 	}
 	fmt.Fprintln(env.Output)
 	return nil
-}
-
-func startReference(ctx context.Context, env *harness.Env, cores harness.Cores, arguments ...string) (*harness.Server, error) {
-	directory, err := env.MakeDirectory()
-	if err != nil {
-		return nil, err
-	}
-	executable := filepath.Join(directory, "reference")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "example.com/lodestar/bench/httpread/reference").CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build the reference server: %w: %s", err, output)
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	address := listener.Addr().String()
-	if err := listener.Close(); err != nil {
-		return nil, err
-	}
-	// GOGC is that of a cache node.
-	server := &harness.Server{Address: address, Process: &localcluster.Process{
-		Name: "reference", LogFile: filepath.Join(directory, "output.log"),
-		Argv: slices.Concat([]string{"env", "GOGC=400", "taskset", "--cpu-list", cores.String(), executable, "--address", address}, arguments),
-	}}
-	if err := server.Start(); err != nil {
-		return nil, err
-	}
-	env.AddCleanup(func() error { return server.Kill(context.WithoutCancel(ctx)) })
-	return server, server.WaitUntilListening(ctx)
 }

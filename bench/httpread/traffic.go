@@ -104,9 +104,7 @@ func (t *traffic) readKeys(c *connection) error {
 
 // appendKey appends a random key, percent-encoded, and stores its value in c.value.
 func (t *traffic) appendKey(destination []byte, c *connection) []byte {
-	const familyCount = uint64(len(dataset.Families))
-	index := t.drawKey(c.random)
-	key := dataset.AppendKey(nil, int(index%familyCount), index/familyCount)
+	key := dataset.AppendKeyAt(nil, t.drawKey(c.random))
 	c.value, _ = t.data.AppendValue(c.value[:0], key)
 	return append(destination, url.QueryEscape(string(key))...)
 }

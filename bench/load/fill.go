@@ -21,7 +21,7 @@ func Fill(ctx context.Context, address string, protocol Protocol, data dataset.D
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	codec := valueCodec{dataset: data}
 	var batch []byte
-	for next, keyCount := keyIndex(0), keyIndex(data.Items*familyCount); next < keyCount; {
+	for next, keyCount := keyIndex(0), keyIndex(data.CountKeys()); next < keyCount; {
 		first := next
 		for batch = batch[:0]; next < keyCount && len(batch) < batchBytes; next++ {
 			key, value := codec.buildEntry(next, 0)

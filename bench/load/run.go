@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"example.com/lodestar/bench/harness"
 )
 
 // replyTimeout is how long the last replies may take after the end of a run.
@@ -47,10 +49,7 @@ type Result struct {
 
 // GetLatency returns a quantile, from 0 to 1, of an open loop's read latencies.
 func (r *Result) GetLatency(quantile float64) time.Duration {
-	if len(r.latencies) == 0 {
-		return 0
-	}
-	return r.latencies[min(int(quantile*float64(len(r.latencies))), len(r.latencies)-1)]
+	return harness.GetQuantile(r.latencies, quantile)
 }
 
 // Generator holds the connections to one server.

@@ -15,17 +15,16 @@ import (
 )
 
 const (
-	familyCount = uint64(len(dataset.Families))
 	// stampBytes is the prefix of a value that a write changes.
 	stampBytes     = 8
 	maxTraceLength = 1 << 24
 )
 
-// keyIndex numbers the keys of a data set: the item times familyCount, plus the family index.
+// keyIndex is an index for dataset.AppendKeyAt.
 type keyIndex uint32
 
 func (k keyIndex) appendKey(destination []byte) []byte {
-	return dataset.AppendKey(destination, int(uint64(k)%familyCount), uint64(k)/familyCount)
+	return dataset.AppendKeyAt(destination, uint64(k))
 }
 
 // Trace is a long sequence of keys, drawn before the timed runs.
@@ -37,7 +36,7 @@ type Trace struct {
 // NewTrace draws keys of data by Zipf's law, or uniformly if exponent is 0. data has
 // fewer than 2^32 keys, and values of at least 8 bytes.
 func NewTrace(data dataset.Dataset, exponent float64) *Trace {
-	keyCount := data.Items * familyCount
+	keyCount := data.CountKeys()
 	trace := &Trace{dataset: data, keys: make([]keyIndex, min(max(8*keyCount, 1<<16), maxTraceLength))}
 	draw := func(random *rand.Rand) uint64 { return random.Uint64N(keyCount) }
 	if exponent > 0 {

@@ -31,7 +31,7 @@ func init() {
 func compareLatency(ctx context.Context, env *harness.Env) error {
 	fleetConfig := env.NewFleetConfig()
 	fleetConfig.Regions = 2
-	trace := load.NewTrace(fleetConfig.GetDataset(), zipfExponent)
+	trace := load.NewTrace(fleetConfig.GetDataset(), harness.ZipfExponent)
 	return runTestbed(ctx, env, 1, fleetConfig, func(b *testbed) error {
 		steadyTargets := b.targets
 		if err := b.addBusyTargets(ctx); err != nil {

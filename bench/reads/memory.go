@@ -39,7 +39,7 @@ func compareMemory(ctx context.Context, env *harness.Env) error {
 
 func (b *testbed) measureMemory(ctx context.Context, results *harness.Results) error {
 	data := b.config.GetDataset()
-	entryCount, liveBytes := float64(data.Items)*float64(familyCount), 0.0
+	entryCount, liveBytes := float64(data.CountKeys()), 0.0
 	var key []byte
 	for item := range data.Items {
 		for familyIndex := range familyCount {
@@ -93,11 +93,11 @@ func measureOverwrites(ctx context.Context, env *harness.Env) error {
 	}
 	defer entries.Close()
 	lookups, value, version := make([]store.Lookup, batchSize), make([]byte, 2*data.CatalogBytes), keyspace.Version(firstVersion)
-	keyCount := data.Items * uint64(familyCount)
+	keyCount := data.CountKeys()
 	for written := uint64(0); written < (1+overwriteCount)*keyCount && ctx.Err() == nil; {
 		for index := range lookups {
 			lookup, familyIndex := &lookups[index], int(written%uint64(familyCount))
-			lookup.Key = dataset.AppendKey(lookup.Key[:0], familyIndex, written%keyCount/uint64(familyCount))
+			lookup.Key = dataset.AppendKeyAt(lookup.Key[:0], written%keyCount)
 			lookup.Hash, lookup.Partition = keyspace.HashKey(lookup.Key), partitionCount.LocateKey(lookup.Key)
 			size := data.GetValueSize(familyIndex)
 			lookup.Value = value[:size/2+rand.IntN(size+1)]

@@ -189,9 +189,9 @@ func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) 
 			return err
 		}
 		donatedBytes := t.getMetric(ctx, sentBytesMetric)
-		cpuTime, diskBytes := t.GetCPUTime(), t.GetDiskWriteBytes()
+		cpuTime, diskBytes := t.GetCPUTime(), t.GetIOCounters().WriteBytes
 		s.Result, err = generator.Run(ctx, b.env.Duration)
-		s.cpuTime, s.diskBytes = t.GetCPUTime()-cpuTime, t.GetDiskWriteBytes()-diskBytes
+		s.cpuTime, s.diskBytes = t.GetCPUTime()-cpuTime, t.GetIOCounters().WriteBytes-diskBytes
 		s.donatedBytes = t.getMetric(ctx, sentBytesMetric) - donatedBytes
 		return err
 	})

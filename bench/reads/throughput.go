@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	zipfExponent       = 0.99
 	pipelineDepth      = 32
 	pageKeyCount       = 24
 	connectionsPerCore = 50
@@ -91,7 +90,7 @@ func (s shape) makeTraffic(trace *load.Trace, connectionCount int) load.Options 
 
 func compareReads(ctx context.Context, env *harness.Env) error {
 	config := env.NewFleetConfig()
-	traces := map[string]*load.Trace{"Zipf": load.NewTrace(config.GetDataset(), zipfExponent), "uniform": load.NewTrace(config.GetDataset(), 0)}
+	traces := map[string]*load.Trace{"Zipf": load.NewTrace(config.GetDataset(), harness.ZipfExponent), "uniform": load.NewTrace(config.GetDataset(), 0)}
 	for _, coreCount := range flags.CoreCounts {
 		err := runTestbed(ctx, env, coreCount, config, func(b *testbed) error {
 			for _, request := range []shape{pipelinedGet, pageGet, singleGet} {
@@ -124,7 +123,7 @@ func compareValueSizes(ctx context.Context, env *harness.Env) error {
 		fleetConfig.Items = max(env.Items*100/uint64(3*(valueBytes+entryOverheadBytes)), 1)
 		fleetConfig.ValueSizes = localcluster.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
 		fleetConfig.CacheMemory += config.ByteSize(3 * valueBytes)
-		traffic := request.makeTraffic(load.NewTrace(fleetConfig.GetDataset(), zipfExponent), connectionsPerCore)
+		traffic := request.makeTraffic(load.NewTrace(fleetConfig.GetDataset(), harness.ZipfExponent), connectionsPerCore)
 		// The written bytes per second stay the same from 256 B up.
 		traffic.WriteRate = flags.WriteRate * min(256/float64(valueBytes), 1)
 		err := runTestbed(ctx, env, 1, fleetConfig, func(b *testbed) error {
@@ -141,7 +140,7 @@ func compareValueSizes(ctx context.Context, env *harness.Env) error {
 func compareConnectionCounts(ctx context.Context, env *harness.Env) error {
 	config := env.NewFleetConfig()
 	config.CacheMemory = max(config.CacheMemory, 2<<30) // The limit on connections follows from it.
-	trace := load.NewTrace(config.GetDataset(), zipfExponent)
+	trace := load.NewTrace(config.GetDataset(), harness.ZipfExponent)
 	return runTestbed(ctx, env, 1, config, func(b *testbed) error {
 		for _, request := range []shape{singleGet, pipelinedGet} {
 			// With the one that writes, the last count is a node's default limit.

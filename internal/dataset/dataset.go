@@ -55,6 +55,15 @@ func AppendKey(destination []byte, familyIndex int, item uint64) []byte {
 	return append(strconv.AppendUint(destination, item, 10), '}')
 }
 
+// CountKeys returns the number of keys in the data set.
+func (d Dataset) CountKeys() uint64 { return d.Items * uint64(len(Families)) }
+
+// AppendKeyAt appends the key at keyIndex, in the order of items and then families.
+func AppendKeyAt(destination []byte, keyIndex uint64) []byte {
+	const familyCount = uint64(len(Families))
+	return AppendKey(destination, int(keyIndex%familyCount), keyIndex/familyCount)
+}
+
 // ParseKey reports whether key is in the data set, and if so its family index
 // and item. Only the form that AppendKey builds is: price:{07} is not.
 func (d Dataset) ParseKey(key []byte) (familyIndex int, item uint64, isBase bool) {

@@ -1,3 +1,0 @@
-package main
-
-import _ "example.com/lodestar/bench/goclient"
