@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/stall"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -185,7 +186,7 @@ func (c *Client) writeBatches(ctx context.Context, l *link, conn net.Conn) {
 		}
 		if _, err := conn.Write(batch.frames); err != nil {
 			// The reader still receives the replies that arrived before the failure.
-			_ = conn.SetReadDeadline(time.Now().Add(stallMargin))
+			_ = conn.SetReadDeadline(time.Now().Add(stall.Margin))
 			return
 		}
 		if cap(batch.frames) > maxRetainedBytes {

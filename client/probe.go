@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestar/internal/stall"
+)
 
 const (
 	// tickInterval is the period of the checks for stalls, slow reads and new maps.
@@ -12,8 +16,6 @@ const (
 	unreadyProbeInterval = 100 * time.Millisecond
 	idleProbeInterval    = time.Second
 
-	// stallMargin is how much longer than the round trip a ping may take.
-	stallMargin = 50 * time.Millisecond
 	// deadTimeout is the silence after which a connection is replaced.
 	deadTimeout = 5 * time.Second
 	// mapQueryInterval is the least time between queries for the placement map.
@@ -95,7 +97,7 @@ func (l *link) detectStall(now time.Time, elapsed time.Duration) bool {
 		return false
 	}
 	l.silence += min(elapsed, now.Sub(l.pingSentAt))
-	if l.isStalled || l.silence <= l.roundTrip+stallMargin {
+	if l.isStalled || !stall.IsOverdue(l.silence, l.roundTrip) {
 		return false
 	}
 	l.isStalled = true
@@ -122,7 +124,5 @@ func (l *link) requestPing(now time.Time, interval time.Duration) {
 func (l *link) handlePong(now time.Time) {
 	sample := now.Sub(l.pingSentAt)
 	l.isPingPending, l.isStalled = false, false
-	// The caps keep one stall from hiding the next.
-	l.roundTrip += (min(sample, l.roundTrip+stallMargin) - l.roundTrip) / 8
-	l.roundTrip = min(l.roundTrip, sample+stallMargin/2)
+	l.roundTrip = stall.SmoothRoundTrip(l.roundTrip, sample)
 }

@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/stall"
 	"example.com/lodestar/internal/wire"
 )
 
 const (
 	// probeInterval is the least time between pings on a link that is in use.
 	probeInterval = 25 * time.Millisecond
-	// stallMargin is how much longer than the round trip a ping may take.
-	stallMargin = 50 * time.Millisecond
 	// startTimeout is how long a first connection attempt counts as LinkStarting.
 	startTimeout = time.Second
 	// idleCheckCount is the number of silent checks before an idle link is pinged.
@@ -181,7 +180,7 @@ func (l *Link) GetState() LinkState {
 		return LinkStarting
 	case !l.isConnected:
 		return LinkDown
-	case l.isPingPending && l.GetSilence() > l.roundTrip+stallMargin:
+	case l.isPingPending && stall.IsOverdue(l.GetSilence(), l.roundTrip):
 		return LinkStalled
 	default:
 		return LinkUp
@@ -226,9 +225,7 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 	l.isPingPending = false
 	sample := l.receivedAt.Sub(l.pingSentAt)
 	if l.isConnected {
-		// The cap keeps one stall from hiding the next.
-		l.roundTrip += (min(sample, l.roundTrip+stallMargin) - l.roundTrip) / 8
-		l.roundTrip = min(l.roundTrip, sample+stallMargin/2)
+		l.roundTrip = stall.SmoothRoundTrip(l.roundTrip, sample)
 		return
 	}
 	l.roundTrip, l.isConnected, l.isStarting, l.isFirstAttempt, l.redialDelay = sample, true, false, false, minRedialDelay
