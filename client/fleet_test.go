@@ -93,7 +93,7 @@ func (n *testNode) serveConn(conn net.Conn) {
 	if grant.GetAccess() == auth.AccessNone {
 		_, _ = io.WriteString(conn, "-WRONGPASS invalid username-password pair\r\n")
 	} else if _, err := io.WriteString(conn, replies); err == nil {
-		n.server.ServeAuthorizedConn(running, conn, grant)
+		n.server.ServeConn(running, conn, grant)
 	}
 }
 

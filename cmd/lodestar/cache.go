@@ -100,7 +100,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	process.HTTPListener = httpapi.LimitListener(process.HTTPListener, budget)
 	respServer := resp.NewServer(resp.Options{
 		Node: node, Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
-		ServeNative: native.NewServer(node, budget, process.Logger).ServeAuthorizedConn,
+		ServeNative: native.NewServer(node, budget, process.Logger).ServeConn,
 	})
 
 	handleCacheOperations(process, node, stop)

@@ -15,7 +15,7 @@ func TestCompletionsShareSocketWrites(t *testing.T) {
 		node.SetHolding(true)
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		go newTestServer(node, defaultBudgetBytes).ServeConn(t.Context(), serverEnd)
+		go newTestServer(node, defaultBudgetBytes).ServeConn(t.Context(), serverEnd, writeGrant)
 		frames := NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)
 		requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
 		var requests []Request

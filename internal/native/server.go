@@ -52,19 +52,14 @@ func NewServer(node service.Node, budget *service.BufferBudget, logger *slog.Log
 	return server
 }
 
-// ServeConn is ServeAuthorizedConn for a connection that may read and write.
-func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
-	s.ServeAuthorizedConn(ctx, conn, auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant())
-}
-
-// ServeAuthorizedConn serves a connection that has received UpgradeReply, and
+// ServeConn serves a connection that has received UpgradeReply, and
 // closes it. It checks grant after each socket read: it rejects the writes of a
 // read-only connection, and ends one whose credential was revoked.
 //
 // When ctx ends, it tells the client to go elsewhere and keeps answering until
 // the client closes the connection, for 2 s at most. The node must therefore
 // keep running until this call returns.
-func (s *Server) ServeAuthorizedConn(ctx context.Context, conn net.Conn, grant *auth.Grant) {
+func (s *Server) ServeConn(ctx context.Context, conn net.Conn, grant *auth.Grant) {
 	defer func() { _ = conn.Close() }()
 	memory := &quota.Account{Budget: s.budget}
 	output := newOutput(s, conn, memory)

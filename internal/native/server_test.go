@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/service"
@@ -25,6 +26,8 @@ const (
 	defaultBudgetBytes = 16 << 20
 	testTimeout        = 30 * time.Second
 )
+
+var writeGrant = auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant()
 
 func newTestServer(node service.Node, budgetBytes int64) *Server {
 	server := NewServer(node, service.NewBufferBudget(budgetBytes), slog.New(slog.DiscardHandler))
@@ -59,7 +62,7 @@ func connectClient(t testing.TB, server *Server) *testClient {
 	client := &testClient{t, conn, NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes), shutDown, make(chan struct{})}
 	go func() {
 		defer close(client.served)
-		server.ServeConn(ctx, serverConn)
+		server.ServeConn(ctx, serverConn, writeGrant)
 	}()
 	t.Cleanup(client.close)
 	return client
