@@ -129,10 +129,13 @@ func (n *Node) subscribe() {
 }
 
 func (n *Node) applyRecords(message *wire.Records) {
-	if err := n.installRecords(message.Records); err != nil {
-		n.options.Logger.Error("a log replica sent a malformed record", "replica", n.log.source.link.GetAddress(), "error", err)
-		n.log.source.link.Reset()
-		return
+	for data := message.Records; len(data) > 0; {
+		var err error
+		if data, err = n.applyRecordGroup(data); err != nil {
+			n.options.Logger.Error("a log replica sent a malformed record", "replica", n.log.source.link.GetAddress(), "error", err)
+			n.log.source.link.Reset()
+			return
+		}
 	}
 	n.metrics.logBytes.Add(float64(len(message.Records)))
 	n.log.through = max(n.log.through, message.Through)
@@ -144,46 +147,31 @@ func (n *Node) applyRecords(message *wire.Records) {
 	n.deferTransfers()
 }
 
-// recordGroup is records whose entries are prefetched together, so that the cache misses overlap.
-type recordGroup struct {
-	records [recordGroupSize]keyspace.Record
-	lookups [recordGroupSize]store.Lookup
-	count   int
-}
-
-// parseRecords fills g from the start of data, and returns the remainder.
-func (g *recordGroup) parseRecords(data []byte, partitionCount keyspace.PartitionCount) (remainder []byte, err error) {
-	for g.count = 0; g.count < recordGroupSize && len(data) > 0; g.count++ {
-		record, lookup := &g.records[g.count], &g.lookups[g.count]
+// applyRecordGroup applies the first records of data and returns the remainder.
+// It prefetches their entries together, so that the cache misses overlap.
+func (n *Node) applyRecordGroup(data []byte) (remainder []byte, err error) {
+	var records [recordGroupSize]keyspace.Record
+	var lookups [recordGroupSize]store.Lookup
+	count := 0
+	for ; count < recordGroupSize && len(data) > 0; count++ {
+		record := &records[count]
 		if data, err = wire.ParseRecord(data, record); err != nil {
 			return nil, err
 		}
-		lookup.Hash, lookup.Partition = keyspace.HashKey(record.Key), partitionCount.GetPartition(record.Slot)
+		lookups[count].Hash, lookups[count].Partition = keyspace.HashKey(record.Key), n.options.PartitionCount.GetPartition(record.Slot)
 	}
-	return data, nil
-}
-
-// installRecords applies a packed sequence of records. It parses each group while
-// the entries of the previous one load.
-func (n *Node) installRecords(data []byte) error {
-	var groups [2]recordGroup
-	current, next := &groups[0], &groups[1]
-	data, err := current.parseRecords(data, n.options.PartitionCount)
-	for ; err == nil && current.count > 0; current, next = next, current {
-		n.store.Prefetch(current.lookups[:current.count])
-		data, err = next.parseRecords(data, n.options.PartitionCount)
-		for index := range current.count {
-			record, p := &current.records[index], &n.partitions[current.lookups[index].Partition]
-			switch {
-			case !p.isSubscribed() || record.Index <= p.start:
-			case record.Kind == keyspace.KindDiscarded:
-				n.applyDiscard(p, record)
-			case !n.holdInvalidation(p, record):
-				n.installRecord(p, current.lookups[index].Hash, &record.Entry, record.Index)
-			}
+	n.store.Prefetch(lookups[:count])
+	for index := range count {
+		record, p := &records[index], &n.partitions[lookups[index].Partition]
+		switch {
+		case !p.isSubscribed() || record.Index <= p.start:
+		case record.Kind == keyspace.KindDiscarded:
+			n.applyDiscard(p, record)
+		case !n.holdInvalidation(p, record):
+			n.installRecord(p, lookups[index].Hash, &record.Entry, record.Index)
 		}
 	}
-	return err
+	return data, nil
 }
 
 // handleGap drops the partitions that need a trimmed record (I7). From the next

@@ -118,14 +118,10 @@ func (s *Store) Prefetch(lookups []Lookup) {
 		group := lookups[start:min(start+groupSize, len(lookups))]
 		s.prefetchGroup(group, &state)
 		for index := range group {
-			if p := &state.probes[index]; p.candidate.bucket != nil {
-				// A change of size frees the cell, which updates its page.
-				state.ranges[index].address = unsafe.Pointer(&s.pages[min(p.candidate.getCell().getPageIndex(), s.pageCount-1)])
-			} else if p.leaf != nil {
-				state.ranges[index].address = unsafe.Pointer(p.leaf) // an insertion updates the header
+			if p := &state.probes[index]; p.candidate.bucket == nil && p.leaf != nil {
+				prefetchLine(unsafe.Pointer(p.leaf)) // an insertion updates the header
 			}
 		}
-		prefetchLines(state.ranges[:len(group)])
 	}
 }
 

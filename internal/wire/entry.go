@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 
 	"example.com/lodestar/internal/keyspace"
 )
@@ -31,7 +30,8 @@ func parseEntry(data []byte, entry *keyspace.Entry, lastKind keyspace.Kind) ([]b
 	}
 	entry.Kind = keyspace.Kind(data[0])
 	version, data := parseUvarint(data[1:])
-	keySize, valueSize, data := parseUvarintPair(data)
+	keySize, data := parseUvarint(data)
+	valueSize, data := parseUvarint(data)
 	if data == nil || keySize > keyspace.MaxKeyBytes || valueSize > keyspace.MaxValueBytes || keySize+valueSize > uint64(len(data)) {
 		return nil, fmt.Errorf("%w: entry has key size %d and value size %d with %d bytes remaining", ErrMalformed, keySize, valueSize, len(data))
 	}
@@ -61,31 +61,9 @@ func ParseRecord(data []byte, record *keyspace.Record) ([]byte, error) {
 
 // parseUvarint returns a nil remainder if data does not start with a varint.
 func parseUvarint(data []byte) (uint64, []byte) {
-	if len(data) >= 8 {
-		// A varint of up to 8 bytes needs no branch on its size, which is unpredictable.
-		word := binary.LittleEndian.Uint64(data)
-		if lastBytes := ^word & 0x8080808080808080; lastBytes != 0 {
-			word &= (lastBytes ^ (lastBytes - 1)) & 0x7f7f7f7f7f7f7f7f
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x0fffffff | word>>32<<28, data[bits.TrailingZeros64(lastBytes)/8+1:]
-		}
-	}
 	value, size := binary.Uvarint(data)
 	if size <= 0 {
 		return 0, nil
 	}
 	return value, data[size:]
-}
-
-// parseUvarintPair is two calls of parseUvarint, and is faster if the values are
-// below 2^7 and 2^14, as most key and value sizes are.
-func parseUvarintPair(data []byte) (first, second uint64, remainder []byte) {
-	if len(data) >= 3 && (data[0]|data[1]&data[2]) < 0x80 {
-		hasHighByte := uint64(data[1] >> 7)
-		return uint64(data[0]), uint64(data[1]&0x7f) | uint64(data[2])<<7&-hasHighByte, data[2+hasHighByte:]
-	}
-	first, data = parseUvarint(data)
-	second, data = parseUvarint(data)
-	return first, second, data
 }
