@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/status"
 )
 
 const (
@@ -36,12 +38,7 @@ func sampleBaseData(base dataset.Dataset) sample {
 	return expected
 }
 
-func (s sample) listKeys() (keys []string) {
-	for key := range s {
-		keys = append(keys, key)
-	}
-	return keys
-}
+func (s sample) listKeys() []string { return slices.Collect(maps.Keys(s)) }
 
 func countKeys(base dataset.Dataset) uint64 { return base.Items * uint64(len(dataset.Families)) }
 
@@ -76,15 +73,21 @@ func checkNode(ctx context.Context, node *harness.Server, base dataset.Dataset, 
 	return nil
 }
 
-// waitForMetrics waits until the metrics of server satisfy isDone.
-func waitForMetrics(ctx context.Context, server *harness.Server, isDone func(localcluster.Metrics) bool) error {
-	return localcluster.Poll(ctx, func() error {
-		metrics, err := server.ScrapeMetrics(ctx)
-		if err == nil && !isDone(metrics) {
-			return fmt.Errorf("the metrics of %s are not yet as expected", server.Name)
-		}
+// waitUntilLocal waits until node is ready, warm and current. A status request costs
+// the node a sixth of a scrape of its metrics.
+func waitUntilLocal(ctx context.Context, fleet *harness.Fleet, node *harness.Server) error {
+	operator, err := fleet.LoadOperator()
+	if err != nil {
 		return err
-	}, server.CheckUnexpectedExit)
+	}
+	statusClient := operator.NewStatusClient()
+	return localcluster.Poll(ctx, func() error {
+		process := statusClient.FetchProcess(ctx, status.Member{HTTPAddr: node.HTTPAddr}, false)
+		if cache := process.Cache; process.State != status.StateReady || cache.ProofAgeSeconds == nil || *cache.ProofAgeSeconds >= 1 {
+			return fmt.Errorf("%s is %s without a recent proof: %s", node.Name, process.State, process.Reason)
+		}
+		return nil
+	}, node.CheckUnexpectedExit)
 }
 
 // restartUntilWarm starts a stopped node, and returns the time until it is warm.
@@ -93,7 +96,7 @@ func restartUntilWarm(ctx context.Context, fleet *harness.Fleet, node *harness.S
 	if err := node.Start(); err != nil {
 		return 0, err
 	}
-	err := fleet.WaitUntilWarm(ctx, []*localcluster.Process{node.Process})
+	err := waitUntilLocal(ctx, fleet, node)
 	return time.Since(startedAt), err
 }
 

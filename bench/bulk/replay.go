@@ -8,7 +8,6 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
 )
 
 // backlogFlags describe the writes that a node misses.
@@ -51,8 +50,7 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 	}
 	node := fleet.GetServer("cache-r0-0")
 	measure := func(ctx context.Context) ([]harness.Figure, error) {
-		before, err := node.ScrapeMetrics(ctx)
-		if err := errors.Join(err, node.Pause()); err != nil {
+		if err := node.Pause(); err != nil {
 			return nil, err
 		}
 		written, err := load.sendWrites(ctx, replayFlags.WriteRate, replayFlags.getDuration())
@@ -60,10 +58,7 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 			return nil, err
 		}
 		meter := startMeter(node)
-		err = errors.Join(node.Resume(), waitForMetrics(ctx, node, func(metrics localcluster.Metrics) bool {
-			const received = "lodestar_log_received_bytes_total"
-			return metrics[received] > before[received] && metrics["lodestar_log_lag_records"] == 0 && metrics["lodestar_proof_age_seconds"] < 1
-		}))
+		err = errors.Join(node.Resume(), waitUntilLocal(ctx, fleet, node))
 		used := meter()
 		return []harness.Figure{
 			{Name: "Resume to local, s", Value: used.elapsed.Seconds()},

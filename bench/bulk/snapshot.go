@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/dataset"
 )
 
 var snapshotFlags struct {
@@ -77,45 +77,35 @@ func measureSnapshots(ctx context.Context, env *harness.Env, cores harness.Cores
 			return err
 		}
 	}
-	return measureSnapshotRounds(ctx, env, fleet, config, func(figures ...harness.Figure) { results.Add(name, figures...) })
+	return measureSnapshotRounds(ctx, env, fleet, base, func(figures ...harness.Figure) { results.Add(name, figures...) })
 }
 
-// measureSnapshotRounds measures the node from the end of one snapshot to the end of the next, while it applies writes.
-func measureSnapshotRounds(ctx context.Context, env *harness.Env, fleet *harness.Fleet, config localcluster.Config, report func(...harness.Figure)) error {
+// measureSnapshotRounds measures the node while it applies writes and keeps its snapshot current.
+func measureSnapshotRounds(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, report func(...harness.Figure)) error {
 	node := fleet.GetServer("cache-r0-0")
-	load, err := startWriteLoad(ctx, env, fleet, config.GetDataset(), 1)
+	load, err := startWriteLoad(ctx, env, fleet, base, 1)
 	if err != nil {
 		return err
 	}
-	writeContext, stopWrites := context.WithCancel(ctx)
-	defer stopWrites()
-	writeErrors := make(chan error, 1)
-	go func() {
-		_, err := load.sendWrites(writeContext, snapshotFlags.WriteRate, time.Hour)
-		writeErrors <- err
-	}()
-	var meter func() usage
-	for range env.Repeats + 1 {
-		metrics, err := node.ScrapeMetrics(ctx)
-		if err != nil {
+	for range env.Repeats {
+		meter := startMeter(node)
+		if _, err := load.sendWrites(ctx, snapshotFlags.WriteRate, snapshotRetention/2); err != nil {
 			return err
 		}
-		const counter = "lodestar_snapshots_total"
-		if err := waitForMetrics(ctx, node, func(next localcluster.Metrics) bool { return next[counter] > metrics[counter] }); err != nil {
-			return err
-		}
-		if meter != nil {
-			round := meter()
-			report(
-				harness.Figure{Name: "Between snapshots, s", Value: round.elapsed.Seconds()},
-				harness.Figure{Name: "Node CPU meanwhile, s", Value: round.cpuTime.Seconds()},
-				harness.Figure{Name: "Written meanwhile, MB", Value: float64(round.writtenBytes) / 1e6})
-		}
-		meter = startMeter(node)
+		used := meter()
+		report(
+			harness.Figure{Name: "Then: node CPU, %", Value: 100 * used.getCoreCount()},
+			harness.Figure{Name: "Disk writes, MB/s", Value: used.getWriteRate()})
 	}
-	stopWrites()
-	if err := <-writeErrors; !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("the writes ended early: %w", err)
+	// The log no longer holds the export's offset, so only a current snapshot makes the node warm.
+	if _, err := load.sendWrites(ctx, snapshotFlags.WriteRate, snapshotRetention); err != nil {
+		return err
 	}
-	return nil
+	if err := node.Kill(ctx); err != nil {
+		return err
+	}
+	if _, err := restartUntilWarm(ctx, fleet, node); err != nil {
+		return err
+	}
+	return checkNode(ctx, node, base, load.getSample())
 }

@@ -17,6 +17,9 @@ type usage struct {
 
 func (u usage) getCoreCount() float64 { return float64(u.cpuTime) / float64(u.elapsed) }
 
+// getWriteRate returns megabytes per second.
+func (u usage) getWriteRate() float64 { return float64(u.writtenBytes) / 1e6 / u.elapsed.Seconds() }
+
 // startMeter returns a function that returns the usage of server since this call.
 func startMeter(server *harness.Server) func() usage {
 	startedAt, cpuTime, writtenBytes := time.Now(), server.GetCPUTime(), getWrittenBytes(server)

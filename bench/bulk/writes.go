@@ -61,7 +61,7 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 			originUsage, leaderUsage := originMeter(), leaderMeter()
 			return []harness.Figure{
 				{Name: "Origin, cores", Value: originUsage.getCoreCount()},
-				{Name: "Origin's disk writes, MB/s", Value: float64(originUsage.writtenBytes) / 1e6 / originUsage.elapsed.Seconds()},
+				{Name: "Origin's disk writes, MB/s", Value: originUsage.getWriteRate()},
 				{Name: "Log leader, cores", Value: leaderUsage.getCoreCount()},
 				{Name: "Refused", Value: float64(result.refusedCount)},
 				{Name: "p50, ms", Value: getMilliseconds(result.getLatency(0.5))},
