@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +17,9 @@ const (
 	minReadBufferBytes = 4 << 10
 	// maxIdleBufferBytes is the largest buffer that a socket keeps after a small read or write.
 	maxIdleBufferBytes = 512 << 10
+	// A reader yields after minYieldBytes of input. On one core it would otherwise drain a
+	// bulk transfer before the writers send the next requests, and then wait for them.
+	minYieldBytes = 64 << 10
 )
 
 // socket is the production Conn. Output accumulates while the previous write is
@@ -172,6 +176,9 @@ func (s *socket) readFrames(stream net.Conn) error {
 		}
 		if len(messages) > 0 {
 			runTurn()
+			if filledBytes >= minYieldBytes {
+				runtime.Gosched()
+			}
 		}
 		if size := chooseReadBufferSize(len(buffer), filledBytes, neededBytes); size != len(buffer) {
 			buffer = make([]byte, size)
