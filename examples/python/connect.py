@@ -42,6 +42,8 @@ def create_client(settings: Settings) -> Redis | RedisCluster:
         retry=Retry(NoBackoff(), retries=0),
         socket_timeout=TIMEOUT_SECONDS,
         socket_connect_timeout=TIMEOUT_SECONDS,
+        # By default the nodes of the last slot map replace the seeds, and all of those may stop.
+        **({"dynamic_startup_nodes": False} if settings.is_cluster else {}),
     )
 
 
