@@ -114,16 +114,22 @@ sample_cpu() {
 	done >>"$output_directory/$host.cpu"
 }
 
-# inject_faults performs this host's part of each entry in the plan's [faults] table, at its mark.
+# list_plan_events prints SECONDS ACTION SELECTOR for the plan's end, and for each entry of its [faults] that a host performs.
+list_plan_events() {
+	tr -d '\r"' <"$plan" | awk '
+		/^\[/ { table = $1 }
+		table == "[marks]" && $2 == "=" { seconds[$1] = $3 }
+		table == "[faults]" && $2 == "=" && $3 ~ /^(wipe|start|pause|resume)$/ { print seconds[$1], $3, $4 }
+		END { print seconds["end"], "end", "none" }' | sort -n
+}
+
+# inject_faults returns at the plan's end.
 inject_faults() {
 	local seconds action selector
 	while read -r seconds action selector; do
 		sleep_until $((start_time + seconds))
 		list_selected_nodes "$selector" | visit_processes "${action}_process"
-	done < <(tr -d '\r"' <"$plan" | awk '
-		/^\[/ { table = $1 }
-		table == "[marks]" && $2 == "=" { seconds[$1] = $3 }
-		table == "[faults]" && $2 == "=" && $3 ~ /^(wipe|start|pause|resume)$/ { print seconds[$1], $3, $4 }' | sort -n)
+	done < <(list_plan_events)
 }
 
 start_load() {
@@ -157,7 +163,9 @@ run)
 	fi
 	visit_processes start_load < <(select_processes '$4 == host && $2 == "load"')
 	inject_faults
-	for pid in "${load_pids[@]}"; do wait "$pid"; done
+	exit_code=0
+	for pid in "${load_pids[@]}"; do wait "$pid" || exit_code=$?; done
+	exit $exit_code
 	;;
 fetch)
 	url_path=$1

@@ -77,8 +77,9 @@ func New(options Options) *Exchange {
 }
 
 // MeasureClocks bounds the offset of each peer's clock, and waits for peers that do
-// not listen yet. A reading is taken between its request and its reply, so the bounds
-// hold on any network. Called before and after a load, it also covers the drift.
+// not listen yet or are in an earlier run. A reading is taken between its request and its
+// reply, so the bounds hold on any network.
+// Called before and after a load, it also covers the drift.
 func (e *Exchange) MeasureClocks(ctx context.Context) error {
 	measured := make([]offsetRange, len(e.options.Addrs))
 	err := e.visitPeers(ctx, func(ctx context.Context, peer int) (err error) {
@@ -103,24 +104,34 @@ func (e *Exchange) GetClockError() (uncertainty, startSkew time.Duration) {
 
 func (e *Exchange) measureOffset(ctx context.Context, peer int) (offsetRange, error) {
 	var lows, highs []time.Duration
+	var cause error
 	for len(lows) < clockSampleCount {
-		var reply clockReply
 		sentAt := e.options.History.Now()
-		if err := e.fetchPath(ctx, peer, "/v1/clock", func(body io.Reader) error { return json.NewDecoder(body).Decode(&reply) }); err != nil {
-			select {
-			case <-ctx.Done():
-				return offsetRange{}, err
-			case <-time.After(retryInterval):
-				continue
-			}
+		now, err := e.readClock(ctx, peer)
+		if err == nil {
+			lows, highs = append(lows, sentAt-now), append(highs, e.options.History.Now()-now)
+			continue
 		}
-		lows, highs = append(lows, sentAt-reply.Now), append(highs, e.options.History.Now()-reply.Now)
-		if expected := (clockReply{formatVersion, e.options.RunID, peer, reply.Now}); reply != expected {
-			return offsetRange{}, fmt.Errorf("it replied %+v, expected %+v: every generator needs the same arguments", reply, expected)
+		if ctx.Err() == nil || cause == nil {
+			cause = err
+		}
+		select {
+		case <-ctx.Done():
+			return offsetRange{}, cause
+		case <-time.After(retryInterval):
 		}
 	}
 	low, high := slices.Max(lows), slices.Min(highs)
 	return offsetRange{min(low, high), max(low, high)}, nil // Drift can cross them.
+}
+
+func (e *Exchange) readClock(ctx context.Context, peer int) (time.Duration, error) {
+	var reply clockReply
+	err := e.fetchPath(ctx, peer, "/v1/clock", func(body io.Reader) error { return json.NewDecoder(body).Decode(&reply) })
+	if expected := (clockReply{formatVersion, e.options.RunID, peer, reply.Now}); err == nil && reply != expected {
+		err = fmt.Errorf("it replied %+v, expected %+v: every generator needs the same arguments", reply, expected)
+	}
+	return reply.Now, err
 }
 
 // GatherOperations returns every generator's operations on the keys that this one

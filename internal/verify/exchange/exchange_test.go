@@ -105,7 +105,9 @@ func TestOperationsAreWidenedByTheClockError(t *testing.T) {
 }
 
 func TestGeneratorsOfDifferentRunsAreRefused(t *testing.T) {
-	if err := startExchanges(t, "first", "second")[0].MeasureClocks(t.Context()); err == nil || !strings.Contains(err.Error(), "same arguments") {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if err := startExchanges(t, "first", "second")[0].MeasureClocks(ctx); err == nil || !strings.Contains(err.Error(), "same arguments") {
 		t.Fatalf("MeasureClocks = %v, expected a mismatch", err)
 	}
 }

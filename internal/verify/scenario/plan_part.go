@@ -190,11 +190,11 @@ func (p *part) prepareLoad(ctx context.Context, audits *checker.AuditCollector) 
 	}); err != nil {
 		return fmt.Errorf("write a marker: %w", err)
 	}
-	if err := errors.Join(p.exchange.MeasureClocks(ctx), audits.FetchAudit(ctx)); err != nil {
+	if err := audits.FetchAudit(ctx); err != nil {
 		return err
 	}
 	p.scenario.Fleet.OriginBudget = int(audits.GetAudits()[0].Budget)
-	return nil
+	return p.exchange.MeasureClocks(ctx)
 }
 
 func (p *part) offerLoad(ctx context.Context) error {
