@@ -90,8 +90,8 @@ func TestReadersNeverMissOrTearResidentEntries(t *testing.T) {
 		}
 		stopReaders := startReaders(t, func(random *rand.Rand, buffer []byte) { stable.checkBatch(t, random, buffer) })
 		random := rand.New(rand.NewPCG(1, 0))
-		for index := range 120000 {
-			size := random.IntN([]int{4, 4, 3000, 200}[index/15000%4])
+		for index := range 240000 {
+			size := random.IntN([]int{4, 4, 3000, 200}[index/20000%4])
 			putRange(s, index, index+1, size, PutSpeculative)
 			if index%4 == 0 {
 				stable.overwriteKey(t, random.IntN(1+random.IntN(len(stable.keys))))

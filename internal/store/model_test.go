@@ -165,7 +165,7 @@ func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash) Stats {
 	// Each phase changes the sizes, which moves pages between classes and the index.
 	for range 4 {
 		m.maxValueSize = 8 << random.IntN(11)
-		for range 4000 {
+		for range 6000 {
 			switch draw := random.IntN(6000); {
 			case draw == 0:
 				m.applyDrop()
@@ -182,7 +182,8 @@ func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash) Stats {
 }
 
 func FuzzStoreMatchesMap(f *testing.F) {
-	for seed := range uint64(len(hashMasks)) {
+	// Five seeds of 4,000 steps never chose the entry that Put is replacing as a victim.
+	for seed := range uint64(2 * len(hashMasks)) {
 		f.Add(seed, uint8(seed))
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, maskIndex uint8) {
