@@ -85,11 +85,6 @@ func (c *checker) checkTopology() {
 		c.checkAddress(process.setting+".http_port", process.HTTPAddr)
 		c.checkAddress(process.setting+".rpc_port", process.RPCAddr)
 	}
-	for index, address := range c.ListSeeds() {
-		setting := fmt.Sprintf("cache.seeds[%d]", index)
-		c.checkLocation(setting, address.Region, c.Cache.Seeds[index].Host)
-		c.checkAddress(setting+".resp_port", address.HostPort)
-	}
 	for index, host := range c.Cache.Hosts {
 		if err := pki.CheckHost(host); err != nil {
 			setting := fmt.Sprintf("cache.hosts[%d]", index)

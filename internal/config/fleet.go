@@ -72,20 +72,12 @@ type Admission struct {
 
 // Cache holds the settings of the cache nodes.
 type Cache struct {
-	Seeds          []Seed   `toml:"seeds"`
 	Hosts          []string `toml:"hosts"`
 	Memory         ByteSize `toml:"memory"`
 	TransferRate   ByteSize `toml:"transfer_rate"`
 	RequestTimeout Duration `toml:"request_timeout"`
 	InitialNodes   int      `toml:"initial_nodes"`
 	FailureGrace   Duration `toml:"failure_grace"`
-}
-
-// Seed locates a cache node through which commands discover the others.
-type Seed struct {
-	Region   string `toml:"region"`
-	Host     string `toml:"host"`
-	RESPPort int    `toml:"resp_port,omitempty"`
 }
 
 // Clients holds the settings of the RESP and HTTP ports.

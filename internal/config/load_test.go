@@ -19,7 +19,7 @@ server = { region = "us", host = "10.0.0.1" }
 budget = 1200
 [log]
 replicas = [
-  { region = "us", host = "10.0.0.1" },
+  { region = "us", host = "2001:db8::1" },
   { region = "eu", host = "log.example", rpc_port = 9000 },
 ]
 [[admission.servers]]
@@ -29,7 +29,7 @@ host = "10.0.0.1"
 region = "us"
 host = "10.0.0.2"
 [cache]
-seeds = [{ region = "eu", host = "2001:db8::1" }]
+initial_nodes = 2
 hosts = ["10.1.0.0/24"]
 memory = "1GiB"
 [families]
@@ -66,9 +66,9 @@ func TestLoadAppliesSettingsAndSecureDefaults(t *testing.T) {
 	for _, process := range fleet.ListServers() {
 		addresses = append(addresses, process.Name+" "+process.RPCAddr)
 	}
-	expected := []string{"origin 10.0.0.1:7412", "log-0 10.0.0.1:7422", "log-1 log.example:9000", "admission-0 10.0.0.1:7432", "admission-1 10.0.0.2:7432"}
-	if !slices.Equal(addresses, expected) || fleet.ListSeeds()[0].String() != "eu@[2001:db8::1]:7400" {
-		t.Errorf("addresses = %q and seeds = %v, expected %q", addresses, fleet.ListSeeds(), expected)
+	expected := []string{"origin 10.0.0.1:7412", "log-0 [2001:db8::1]:7422", "log-1 log.example:9000", "admission-0 10.0.0.1:7432", "admission-1 10.0.0.2:7432"}
+	if !slices.Equal(addresses, expected) {
+		t.Errorf("addresses = %q, expected %q", addresses, expected)
 	}
 	if hosts := fleet.ListCertificateHosts()[pki.RoleCache]; !slices.Contains(hosts, "10.1.0.0/24") || slices.Contains(hosts, "log.example") {
 		t.Errorf("hosts of the cache certificate = %q, expected cache.hosts and no other role's host", hosts)

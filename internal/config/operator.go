@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/secrets"
 	"example.com/lodestar/internal/status"
 )
@@ -43,8 +42,6 @@ type OperatorFlags struct {
 // Operator is what a command needs to connect to a fleet.
 type Operator struct {
 	Fleet *Fleet
-	// Seeds holds the RESP addresses of cache.seeds. It can be empty.
-	Seeds []rpc.Address
 	// TLS accepts any RESP or HTTP server of the fleet. It is nil if clients.tls is false.
 	TLS *tls.Config
 	// Token is a password that needs no user name.
@@ -68,7 +65,7 @@ func (f *Fleet) LoadOperator(tokenPath string) (*Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--token-file: %w", err)
 	}
-	operator := &Operator{Fleet: f, Seeds: f.ListSeeds(), Token: token}
+	operator := &Operator{Fleet: f, Token: token}
 	if f.Clients.TLS {
 		trust, err := pki.LoadTrust(f.GetSecrets().GetTrustPath())
 		if err != nil {

@@ -17,7 +17,6 @@ import (
 // The default ports differ by role, so that roles can share a machine. A role's
 // RPC port follows its HTTP port.
 const (
-	defaultRESPPort          = 7400
 	defaultOriginHTTPPort    = 7411
 	defaultLogHTTPPort       = 7421
 	defaultAdmissionHTTPPort = 7431
@@ -90,20 +89,9 @@ func (f *Fleet) ListRPCAddresses(role pki.Role) (addresses []rpc.Address) {
 	return addresses
 }
 
-// ListSeeds returns the RESP addresses of the cache nodes that the file lists.
-func (f *Fleet) ListSeeds() (addresses []rpc.Address) {
-	for _, seed := range f.Cache.Seeds {
-		addresses = append(addresses, rpc.Address{Region: seed.Region, HostPort: JoinHostPort(seed.Host, cmp.Or(seed.RESPPort, defaultRESPPort))})
-	}
-	return addresses
-}
-
 // ListCertificateHosts returns the hosts that each role's server certificate names.
 func (f *Fleet) ListCertificateHosts() secrets.Hosts {
 	hosts := secrets.Hosts{pki.RoleCache: slices.Clone(f.Cache.Hosts)}
-	for _, seed := range f.Cache.Seeds {
-		hosts[pki.RoleCache] = append(hosts[pki.RoleCache], seed.Host)
-	}
 	for _, process := range f.ListServers() {
 		hosts[process.Role] = append(hosts[process.Role], process.Host)
 	}

@@ -24,7 +24,7 @@ func (f *Fleet) GetConfigPath() string { return filepath.Join(f.directory, confi
 // GetSettings returns the content of that file.
 func (f *Fleet) GetSettings() *config.Fleet { return f.settings }
 
-// LoadOperator returns the seeds, the TLS configuration and the administrative token of the fleet.
+// LoadOperator returns the TLS configuration and the administrative token of the fleet.
 func (f *Fleet) LoadOperator() (*config.Operator, error) { return f.settings.LoadOperator("") }
 
 // writeSettings writes the config file, and creates or renews the certificates.
@@ -76,8 +76,6 @@ func (f *Fleet) buildSettings() *config.Fleet {
 			settings.Log.Replicas = append(settings.Log.Replicas, server)
 		case RoleAdmission:
 			settings.Admission.Servers = append(settings.Admission.Servers, server)
-		case RoleCache:
-			settings.Cache.Seeds = append(settings.Cache.Seeds, config.Seed{Region: process.Region, Host: loopbackHost, RESPPort: getPort(process.RESPAddr)})
 		}
 	}
 	return settings
