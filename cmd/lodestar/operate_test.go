@@ -190,6 +190,11 @@ func (f *operatedFleet) checkCredentials() {
 	for _, arguments := range [][]string{{"budget", "1"}, {"drain", "cache-r0-0"}, {"replace-log", "log-0", "--timeout", "3s"}, {"export", "--output", f.TempDir()}} {
 		f.expectResult(false, "401", append(arguments, "--token-file", tokenPath)...)
 	}
+	runLodestar(f.T, "credentials", "add", "reader", "--access", "read", "--password-file", tokenPath, "--dir", f.directory)
+	waitUntil(f.T, "replace-log stops at a refusal of its token", func() bool {
+		output, isSuccess := f.tryCommand("", "replace-log", "log-0", "--timeout", "3s", "--token-file", tokenPath)
+		return !isSuccess && strings.Contains(output, "has read access, expected admin") && !strings.Contains(output, "config file")
+	})
 }
 
 func (f *operatedFleet) checkBudget() {
@@ -219,6 +224,7 @@ func (f *operatedFleet) checkHungAndDeadNodes() {
 	f.waitForOutput(`(?s)r0 +2 ready.*r1 +2 unreachable.*log-2 .*no reply within 1s.*cache-r1-0 .*no reply within 1s.*cache-r1-1 .*refused`, "status", "--reply-timeout", "1s")
 	f.waitForOutput(`(?s)r1 +cache-r1-\d +unreachable.*cache-r0-\d serves it`, "explain", "stock:{2}", "--reply-timeout", "1s")
 	f.waitForOutput("", "get", "stock:{2}")
+	f.expectResult(false, "a dead node needs no drain", "drain", "cache-r1-1")
 	f.expectResult(false, "timeout after 2s", "status", "--wait", "2s", "--reply-timeout", "200ms")
 	f.expectResult(false, "needs every other replica, but log-.* is unreachable", "replace-log", "log-1", "--reply-timeout", "1s")
 	f.signalProcess("cache-r1-0", syscall.SIGCONT)

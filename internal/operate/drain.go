@@ -18,6 +18,9 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 	if err != nil {
 		return 0, err
 	}
+	if process := o.Client.FetchProcess(ctx, node, false); process.State == status.StateUnreachable {
+		return 0, fmt.Errorf("%s; a dead node needs no drain, and leaves the fleet after cache.failure_grace", describeState(&process))
+	}
 	others := slices.DeleteFunc(slices.Clone(placement.Nodes), func(other status.Member) bool { return other.Name == name || other.Region != node.Region })
 	if _, err := o.findFirst(ctx, others, false, func(other *status.Process) bool {
 		return other.State == status.StateReady || other.State == status.StateWarming
@@ -40,11 +43,15 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 			return err.Error(), nil //nolint:nilerr // the log may return
 		}
 		remainingCount := current.OwnedPartitions[name]
-		if partitionCount = max(partitionCount, remainingCount); process.State != status.StateUnreachable {
+		partitionCount = max(partitionCount, remainingCount)
+		switch isRunning := process.State != status.StateUnreachable; {
+		case isRunning && remainingCount > 0:
 			o.Progress.ReportCount("Draining "+name, int64(partitionCount-remainingCount), int64(partitionCount), "partitions")
-		} else if remainingCount == 0 {
+		case isRunning:
+			o.Progress.ReportText(fmt.Sprintf("Waiting: %s owns no partition, and exits after its --drain-delay.", name))
+		case remainingCount == 0:
 			return "", nil
-		} else {
+		default:
 			o.Progress.ReportText(fmt.Sprintf("%s; its %d partitions move when the failure grace ends.", describeState(&process), remainingCount))
 		}
 		return fmt.Sprintf("%s still owns %d partitions, and goes on draining unless you run drain --cancel", name, remainingCount), nil

@@ -33,9 +33,9 @@ func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (untold [
 	if err := o.waitWithText(ctx, func() (string, error) { return checkSurvivors(status.Collect(ctx, o.Client), index, addresses) }); err != nil {
 		return nil, err
 	}
-	if err := o.waitWithText(ctx, func() (obstacle string, _ error) {
-		obstacle, untold = o.announceAddresses(ctx, addresses)
-		return obstacle, nil
+	if err := o.waitWithText(ctx, func() (obstacle string, err error) {
+		obstacle, untold, err = o.announceAddresses(ctx, addresses)
+		return obstacle, err
 	}); err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (obstacl
 
 // announceAddresses makes each process that uses the log read its own config file.
 // A move therefore cannot be undone by a restart.
-func (o *Operator) announceAddresses(ctx context.Context, expected []string) (obstacle string, untold []string) {
+func (o *Operator) announceAddresses(ctx context.Context, expected []string) (obstacle string, untold []string, err error) {
 	processes := status.Collect(ctx, o.Client).Processes
 	problems := make([]error, len(processes))
 	var group sync.WaitGroup
@@ -106,14 +106,17 @@ func (o *Operator) announceAddresses(ctx context.Context, expected []string) (ob
 	group.Wait()
 	var descriptions []string
 	for index, problem := range problems {
+		if reply, isReply := errors.AsType[*status.ReplyError](problem); isReply && reply.StatusCode == http.StatusForbidden {
+			return "", nil, fmt.Errorf("%s: %w", processes[index].Name, problem)
+		}
 		if problem != nil {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%v)", processes[index].Name, problem))
 		}
 	}
 	if len(descriptions) == 0 {
-		return "", untold
+		return "", untold, nil
 	}
-	return fmt.Sprintf("%d processes need the new config file, such as %s", len(descriptions), strings.Join(descriptions[:min(len(descriptions), maxNamedProcesses)], ", ")), untold
+	return fmt.Sprintf("%d processes need the new config file, such as %s", len(descriptions), strings.Join(descriptions[:min(len(descriptions), maxNamedProcesses)], ", ")), untold, nil
 }
 
 func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error {
