@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -55,21 +54,6 @@ type deployment struct {
 	machines  []*machine
 	// issuedSecrets holds every token that the fleet has had.
 	issuedSecrets []string
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func copyFile(t *testing.T, source, destination string) {
-	t.Helper()
-	content, err := os.ReadFile(source)
-	requireSuccess(t, err)
-	requireSuccess(t, os.MkdirAll(filepath.Dir(destination), 0o700))
-	requireSuccess(t, os.WriteFile(destination, content, 0o600))
 }
 
 // newDeployment runs init, and prepares the machines without starting them.
@@ -136,9 +120,7 @@ func (d *deployment) addCredential(user, access string) string {
 
 func (d *deployment) appendSettings(m *machine, text string) {
 	path := filepath.Join(m.directory, config.FileName)
-	content, err := os.ReadFile(path)
-	requireSuccess(d.t, err)
-	requireSuccess(d.t, os.WriteFile(path, append(content, text...), 0o600))
+	writeTextFile(d.t, path, readTextFile(d.t, path)+text)
 }
 
 // distributeSecrets overwrites the files in place, as scp does.
@@ -192,13 +174,7 @@ func (d *deployment) sendRequest(m *machine, methodAndPath, token string) (statu
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: d.loadTrust()}, DisableKeepAlives: true}
-	response, err := (&http.Client{Transport: transport, Timeout: time.Minute}).Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return response.StatusCode, string(body)
+	return fetchReply(&http.Client{Transport: transport, Timeout: time.Minute}, request)
 }
 
 func (d *deployment) waitForStatus(m *machine, methodAndPath, token string, expectedStatus int) {

@@ -137,6 +137,13 @@ func startLodestar(t *testing.T, arguments ...string) *child {
 	return startChild(t, append([]string{executable}, arguments...)...)
 }
 
+func runLodestar(t *testing.T, arguments ...string) string {
+	t.Helper()
+	command := startLodestar(t, arguments...)
+	command.expectExit("")
+	return strings.TrimSpace(command.stdout.String())
+}
+
 func (c *child) hasExited() bool {
 	select {
 	case <-c.exited:

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"context"
-	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -14,22 +11,6 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 )
-
-func readTextFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(content)
-}
-
-func writeTextFile(t *testing.T, path, content string) {
-	t.Helper()
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-}
 
 // monitoredFleet is a secured fleet with a status page, which uses a read-only token.
 type monitoredFleet struct {
@@ -68,25 +49,9 @@ func waitForStatusPageURL(process *child) string {
 }
 
 func (f *monitoredFleet) issueReadToken() string {
-	add := startLodestar(f.t, "credentials", "--dir", f.fleetDirectory, "add", "monitoring", "--access", "read")
-	add.expectExit("")
-	writeTextFile(f.t, filepath.Join(f.directory, "lodestar-token"), add.stdout.String())
-	return strings.TrimSpace(add.stdout.String())
-}
-
-// fetchText returns status 0 if there is no reply.
-func fetchText(ctx context.Context, client *http.Client, method, url string) (status int, body string) {
-	request, err := http.NewRequestWithContext(ctx, method, url, http.NoBody)
-	if err != nil {
-		return 0, err.Error()
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	content, _ := io.ReadAll(response.Body) // A truncated body fails the caller's check.
-	return response.StatusCode, string(content)
+	token := runLodestar(f.t, "credentials", "--dir", f.fleetDirectory, "add", "monitoring", "--access", "read")
+	writeTextFile(f.t, filepath.Join(f.directory, "lodestar-token"), token+"\n")
+	return token
 }
 
 func TestStatusPageNeedsCredentialsAndFollowsTheirRotation(t *testing.T) {

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"net"
@@ -53,19 +52,8 @@ func startUp(t *testing.T, directory string, flags ...string) (*child, map[strin
 func sendRequest(t *testing.T, target manifestEntry, method, path, body string) (status int, content string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+target.HTTPAddr+path, strings.NewReader(body))
-	if err != nil {
-		t.Fatal(err)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer func() { _ = response.Body.Close() }()
-	reply, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err.Error()
-	}
-	return response.StatusCode, string(reply)
+	requireSuccess(t, err)
+	return fetchReply(http.DefaultClient, request)
 }
 
 // fetchUntilOK repeats a request until it returns 200, and returns the body.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -10,13 +9,6 @@ import (
 
 	"example.com/lodestar/internal/verify/scenario"
 )
-
-func runLodestar(t *testing.T, arguments ...string) string {
-	t.Helper()
-	command := startLodestar(t, arguments...)
-	command.expectExit("")
-	return strings.TrimSpace(command.stdout.String())
-}
 
 // TestSeparateSetUpAndVerifyFleet follows docs/deployment.md. It takes only the
 // ports and the command lines from up.
@@ -30,14 +22,8 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 		}
 		waitUntil(t, name+" is reaped", func() bool { return syscall.Kill(process.PID, 0) != nil })
 	}
-	content, err := os.ReadFile(filepath.Join(upDirectory, "lodestar.toml"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	replacer := strings.NewReplacer(upDirectory, directory, "127.0.0.1", "localhost")
-	if err := os.WriteFile(filepath.Join(directory, "lodestar.toml"), []byte(replacer.Replace(string(content))), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	writeTextFile(t, filepath.Join(directory, "lodestar.toml"), replacer.Replace(readTextFile(t, filepath.Join(upDirectory, "lodestar.toml"))))
 
 	origin, export := processes["origin"], filepath.Join(t.TempDir(), "export")
 	runLodestar(t, "init", "--dir", directory)
