@@ -14,29 +14,21 @@ import (
 	"github.com/prometheus/common/model"
 
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/status"
 )
 
 const probeTimeout = 2 * time.Second
 
 // fetchPath returns the body of a 200 reply to a GET of path.
-func (p *Process) fetchPath(ctx context.Context, path string) ([]byte, error) {
+func (p *Process) fetchPath(ctx context.Context, path string) (content []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTPAddr+path, http.NoBody)
-	if err != nil {
-		return nil, err
-	}
-	response, err := p.HTTPClient.Do(request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", p.Name, err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, fmt.Errorf("%s: read the reply to %s: %w", p.Name, path, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s returned %s: %s", p.Name, path, response.Status, bytes.TrimSpace(content))
+	client := status.Client{HTTP: p.HTTPClient}
+	if err := client.Fetch(ctx, http.MethodGet, p.HTTPAddr, path, nil, func(reply io.Reader) (err error) {
+		content, err = io.ReadAll(reply)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("%s: GET %s: %w", p.Name, path, err)
 	}
 	return content, nil
 }

@@ -60,6 +60,19 @@ func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body i
 	return response, err
 }
 
+// Fetch is Send, and passes the body of a 200 reply to read. It returns a *ReplyError for any other.
+func (c *Client) Fetch(ctx context.Context, method, httpAddr, path string, body io.Reader, read func(io.Reader) error) error {
+	response, err := c.Send(ctx, method, httpAddr, path, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return NewReplyError(response)
+	}
+	return read(response.Body)
+}
+
 // Call sends the JSON form of body, unless that is nil, and decodes the reply into
 // result, within the timeout. It returns a *ReplyError for a reply other than 200.
 func (c *Client) Call(ctx context.Context, method, httpAddr, path string, body, result any) error {
@@ -72,14 +85,9 @@ func (c *Client) Call(ctx context.Context, method, httpAddr, path string, body, 
 	timeout := cmp.Or(c.Timeout, DefaultTimeout)
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := c.Send(callContext, method, httpAddr, path, &content)
-	if err == nil {
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return NewReplyError(response)
-		}
-		err = json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(result)
-	}
+	err := c.Fetch(callContext, method, httpAddr, path, &content, func(reply io.Reader) error {
+		return json.NewDecoder(io.LimitReader(reply, maxReplyBytes)).Decode(result)
+	})
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return fmt.Errorf("no reply within %v", timeout)
 	}

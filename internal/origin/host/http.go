@@ -56,7 +56,7 @@ func (h *Host) serveAudit(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	writeJSON(writer, reply)
+	status.WriteJSON(writer, reply)
 }
 
 func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
@@ -87,7 +87,7 @@ func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 	default:
-		writeJSON(writer, map[string]string{"offset": offset.String()})
+		status.WriteJSON(writer, map[string]string{"offset": offset.String()})
 	}
 }
 
@@ -124,9 +124,4 @@ func (h *Host) WaitUntilSequenced(ctx context.Context, index keyspace.Index) err
 		case <-time.After(exportPollInterval):
 		}
 	}
-}
-
-func writeJSON(writer http.ResponseWriter, body any) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(body) // fails only if the client is gone
 }

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -228,19 +229,8 @@ func (e *Exchange) visitPeers(ctx context.Context, visit func(ctx context.Contex
 }
 
 func (e *Exchange) fetchPath(ctx context.Context, peer int, path string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+e.options.Addrs[peer]+path, http.NoBody)
-	if err != nil {
-		return err
-	}
-	response, err := e.options.Client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status is %s, expected 200", path, response.Status)
-	}
-	if err := read(response.Body); err != nil {
+	client := status.Client{HTTP: e.options.Client}
+	if err := client.Fetch(ctx, http.MethodGet, e.options.Addrs[peer], path, nil, read); err != nil {
 		return fmt.Errorf("GET %s: %w", path, err)
 	}
 	return nil
