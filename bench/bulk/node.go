@@ -40,8 +40,6 @@ func sampleBaseData(base dataset.Dataset) sample {
 
 func (s sample) listKeys() []string { return slices.Collect(maps.Keys(s)) }
 
-func countKeys(base dataset.Dataset) uint64 { return base.Items * uint64(len(dataset.Families)) }
-
 // checkNode returns an error unless node holds every key of base, and answers
 // each key of expected from its own memory.
 func checkNode(ctx context.Context, node *harness.Server, base dataset.Dataset, expected sample) (err error) {
@@ -49,8 +47,8 @@ func checkNode(ctx context.Context, node *harness.Server, base dataset.Dataset, 
 	if err != nil {
 		return err
 	}
-	if entryCount := uint64(metrics["lodestar_store_entries"]); entryCount != countKeys(base) {
-		return fmt.Errorf("%s has %d entries, expected %d", node.Name, entryCount, countKeys(base))
+	if entryCount := uint64(metrics["lodestar_store_entries"]); entryCount != base.CountKeys() {
+		return fmt.Errorf("%s has %d entries, expected %d", node.Name, entryCount, base.CountKeys())
 	}
 	reader, err := client.New(ctx, client.Options{Addrs: []string{node.Address}})
 	if err != nil {

@@ -70,18 +70,18 @@ func runRecovery(ctx context.Context, env *harness.Env) error {
 		if err != nil {
 			return err
 		}
-		contenders = append(contenders, newScopedContender(env, "Valkey", func(ctx context.Context) ([]harness.Figure, error) {
+		contenders = append(contenders, env.NewScopedContender("Valkey", func(ctx context.Context) ([]harness.Figure, error) {
 			return r.measureValkey(ctx, primary)
 		}))
 	}
-	_, err = env.Compare(ctx, fmt.Sprintf("%d entries", countKeys(r.base)), contenders...)
+	_, err = env.Compare(ctx, fmt.Sprintf("%d entries", r.base.CountKeys()), contenders...)
 	return err
 }
 
 func (r *recovery) makeFigures(elapsed, senderCPU, recipientCPU time.Duration) []harness.Figure {
 	return []harness.Figure{
-		{Name: "Sender CPU, ns/entry", Value: getNanosecondsEach(senderCPU, countKeys(r.base))},
-		{Name: "Recipient CPU, ns/entry", Value: getNanosecondsEach(recipientCPU, countKeys(r.base))},
+		{Name: "Sender CPU, ns/entry", Value: getNanosecondsEach(senderCPU, r.base.CountKeys())},
+		{Name: "Recipient CPU, ns/entry", Value: getNanosecondsEach(recipientCPU, r.base.CountKeys())},
 		{Name: "Start to warm, s", Value: elapsed.Seconds()},
 	}
 }
@@ -123,8 +123,8 @@ func (r *recovery) measureValkey(ctx context.Context, primary *harness.Server) (
 	}
 	err = localcluster.Poll(ctx, func() error {
 		keyCount, err := replicaClient.DBSize(ctx).Uint64() // an error while the replica loads
-		if err == nil && keyCount != countKeys(r.base) {
-			return fmt.Errorf("the replica has %d keys, expected %d", keyCount, countKeys(r.base))
+		if err == nil && keyCount != r.base.CountKeys() {
+			return fmt.Errorf("the replica has %d keys, expected %d", keyCount, r.base.CountKeys())
 		}
 		return err
 	}, replica.CheckUnexpectedExit)

@@ -86,7 +86,7 @@ func runLogReplay(ctx context.Context, env *harness.Env) error {
 	replica := getLogReplica(fleet)
 	var contenders []harness.Contender
 	for _, nodeCount := range []int{1, regionNodeCount} {
-		contenders = append(contenders, newScopedContender(env, fmt.Sprint(nodeCount), func(ctx context.Context) ([]harness.Figure, error) {
+		contenders = append(contenders, env.NewScopedContender(fmt.Sprint(nodeCount), func(ctx context.Context) ([]harness.Figure, error) {
 			meter := startMeter(replica)
 			nodes, err := startSubscribers(env, fleet, replica, nodeCount, keyspace.Offset{LogID: written.last.LogID})
 			if err != nil {

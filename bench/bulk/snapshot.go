@@ -44,7 +44,7 @@ func measureSnapshots(ctx context.Context, env *harness.Env, cores harness.Cores
 	config := env.NewFleetConfig()
 	config.Items, config.Partitions = itemCount, nodePartitionCount
 	base := config.GetDataset()
-	name, keyCount, expected := fmt.Sprint(countKeys(base)), countKeys(base), sampleBaseData(base)
+	name, keyCount, expected := fmt.Sprint(base.CountKeys()), base.CountKeys(), sampleBaseData(base)
 	config.LogRetention.Duration = snapshotRetention
 	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": cores[:1], "origin": cores[1:]})
 	if err != nil {

@@ -1,10 +1,7 @@
 package bulk
 
 import (
-	"context"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"example.com/lodestar/bench/harness"
 )
@@ -22,20 +19,10 @@ func (u usage) getWriteRate() float64 { return float64(u.writtenBytes) / 1e6 / u
 
 // startMeter returns a function that returns the usage of server since this call.
 func startMeter(server *harness.Server) func() usage {
-	startedAt, cpuTime, writtenBytes := time.Now(), server.GetCPUTime(), getWrittenBytes(server)
+	startedAt, cpuTime, writtenBytes := time.Now(), server.GetCPUTime(), server.GetIOCounters().WriteBytes
 	return func() usage {
-		return usage{elapsed: time.Since(startedAt), cpuTime: server.GetCPUTime() - cpuTime, writtenBytes: getWrittenBytes(server) - writtenBytes}
+		return usage{elapsed: time.Since(startedAt), cpuTime: server.GetCPUTime() - cpuTime, writtenBytes: server.GetIOCounters().WriteBytes - writtenBytes}
 	}
-}
-
-// getWrittenBytes returns the bytes that server has sent to its disk, or 0 if it has exited.
-func getWrittenBytes(server *harness.Server) uint64 {
-	process, err := procfs.NewProc(server.GetLatestPID())
-	if err != nil {
-		return 0
-	}
-	counters, _ := process.IO()
-	return counters.WriteBytes
 }
 
 // getNanosecondsEach divides duration among count operations.
@@ -44,14 +31,3 @@ func getNanosecondsEach(duration time.Duration, count uint64) float64 {
 }
 
 func getMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
-
-// newScopedContender returns a contender that stops whatever each run has started.
-func newScopedContender(env *harness.Env, name string, measure func(context.Context) ([]harness.Figure, error)) harness.Contender {
-	return harness.Contender{Name: name, Measure: func(ctx context.Context) (figures []harness.Figure, err error) {
-		err = env.RunScoped(func() error {
-			figures, err = measure(ctx)
-			return err
-		})
-		return figures, err
-	}}
-}

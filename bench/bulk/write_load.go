@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	zipfExponent     = 0.99
 	writeWorkerCount = 2
 	// Each connection sends one batch per writeBatchInterval, as a busy cache node does.
 	writeBatchInterval = 5 * time.Millisecond
@@ -77,7 +76,7 @@ type writeWorker struct {
 
 // startWriteLoad connects to the origin of fleet. The connections last until the scope of env ends.
 func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
-	load, drawKey := new(writeLoad), workload.NewZipfSampler(countKeys(base), zipfExponent, rand.Uint64())
+	load, drawKey := new(writeLoad), workload.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, rand.Uint64())
 	for range writeWorkerCount {
 		loop, err := startNodeLoop(env, fleet, pki.RoleOrigin)
 		if err != nil {
@@ -175,10 +174,9 @@ func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration tim
 }
 
 func (w *writeWorker) sendWrite() {
-	const familyCount = uint64(len(dataset.Families))
 	write, keyIndex := &w.write, w.drawKey(w.random)
-	write.Key = dataset.AppendKey(write.Key[:0], int(keyIndex%familyCount), keyIndex/familyCount)
-	write.Value = w.values[w.random.IntN(valuePoolBytes):][:w.base.GetValueSize(int(keyIndex%familyCount))]
+	write.Key = dataset.AppendKeyAt(write.Key[:0], keyIndex)
+	write.Value = w.values[w.random.IntN(valuePoolBytes):][:w.base.GetValueSize(int(keyIndex%uint64(len(dataset.Families))))]
 	if keyspace.HashKey(write.Key)%sampleDivisor == 0 {
 		w.pendingSamples[write.ID] = keyspace.Entry{Key: []byte(string(write.Key)), Value: write.Value}
 	}

@@ -49,7 +49,7 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 	origin, leader := fleet.GetServer("origin"), getLogReplica(fleet)
 	var contenders []harness.Contender
 	for _, rate := range writesFlags.Rates {
-		contenders = append(contenders, newScopedContender(env, fmt.Sprint(rate), func(ctx context.Context) ([]harness.Figure, error) {
+		contenders = append(contenders, env.NewScopedContender(fmt.Sprint(rate), func(ctx context.Context) ([]harness.Figure, error) {
 			region, err := startSubscribers(env, fleet, leader, regionNodeCount, result.last)
 			if err != nil {
 				return nil, err
