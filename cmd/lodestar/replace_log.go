@@ -20,13 +20,13 @@ func (c *replaceLogCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := limitWait(ctx, c.Timeout)
 	defer cancel()
-	untold, err := operator.ReplaceLogReplica(ctx, c.Replica)
+	unreachableNames, err := operator.ReplaceLogReplica(ctx, c.Replica)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%s at %s is a voter and has caught up.\n", c.Replica, operator.RPCAddresses[c.Replica])
-	if len(untold) > 0 {
-		fmt.Printf("Unreachable, and not told: %s. Give them the config file, and restart them or repeat this command.\n", strings.Join(untold, ", "))
+	if len(unreachableNames) > 0 {
+		fmt.Printf("Unreachable, and not notified: %s. Give them the config file, and restart them or repeat this command.\n", strings.Join(unreachableNames, ", "))
 	}
 	return nil
 }

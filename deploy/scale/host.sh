@@ -66,11 +66,11 @@ start_process() {
 pause_process() { send_signal STOP "$1"; }
 resume_process() { send_signal CONT "$1"; }
 kill_process() { send_signal KILL "$1" || true; }
-await_exit() { while send_signal 0 "$1" 2>/dev/null; do sleep 0.05; done; }
+wait_for_exit() { while send_signal 0 "$1" 2>/dev/null; do sleep 0.05; done; }
 
 wipe_process() {
 	kill_process "$1"
-	await_exit "$1"
+	wait_for_exit "$1"
 	rm -rf "${data_directory:?}/$1"
 }
 
@@ -93,7 +93,7 @@ fetch_path() {
 		--header @<(printf 'Authorization: Bearer %s\n' "$(<"$fleet_directory/secrets/operator/token")") "https://localhost$url_path"
 }
 
-await_readiness() {
+wait_for_readiness() {
 	local url_path=/readyz reply
 	until reply=$(fetch_path "$@" 2>&1); do
 		if ((SECONDS > ready_timeout_seconds)) || ! send_signal 0 "$1"; then
@@ -153,7 +153,7 @@ start)
 	visit_processes start_process < <(list_servers)
 	;;
 wait)
-	visit_processes await_readiness < <(list_servers)
+	visit_processes wait_for_readiness < <(list_servers)
 	;;
 run)
 	plan=$fleet_directory/plans/$1.toml start_time=$2 load_factor=${3:-1} load_pids=()
@@ -173,7 +173,7 @@ fetch)
 	;;
 stop)
 	visit_processes kill_process < <(list_servers)
-	visit_processes await_exit < <(list_servers)
+	visit_processes wait_for_exit < <(list_servers)
 	kill_process "$host-cpu"
 	;;
 sample-cpu)

@@ -83,19 +83,19 @@ func describeState(process *status.Process) string {
 	return text
 }
 
-// waitUntil polls check until it returns no obstacle. If ctx ends, the error names the last one.
-func waitUntil(ctx context.Context, check func() (obstacle string, err error)) error {
-	for lastObstacle := "no reply yet"; ; {
-		obstacle, err := check()
+// waitUntil polls check until it returns no reason to wait. If ctx ends, the error names the last one.
+func waitUntil(ctx context.Context, check func() (waitReason string, err error)) error {
+	for lastWaitReason := "no reply yet"; ; {
+		waitReason, err := check()
 		if ctx.Err() == nil {
-			if err != nil || obstacle == "" {
+			if err != nil || waitReason == "" {
 				return err
 			}
-			lastObstacle = obstacle
+			lastWaitReason = waitReason
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %s", context.Cause(ctx), lastObstacle)
+			return fmt.Errorf("%w: %s", context.Cause(ctx), lastWaitReason)
 		case <-time.After(pollInterval):
 		}
 	}
@@ -106,16 +106,16 @@ func (o *Operator) WaitUntilReady(ctx context.Context) (fleet *status.Fleet, err
 	err = waitUntil(ctx, func() (string, error) {
 		fleet = status.Collect(ctx, o.Client)
 		unready := slices.DeleteFunc(slices.Clone(fleet.Processes), func(process status.Process) bool { return process.State == status.StateReady })
-		obstacle := ""
+		waitReason := ""
 		if len(unready) > 0 {
-			obstacle = fmt.Sprintf("waiting for %d of %d processes; %s", len(unready), len(fleet.Processes), describeState(&unready[0]))
+			waitReason = fmt.Sprintf("waiting for %d of %d processes; %s", len(unready), len(fleet.Processes), describeState(&unready[0]))
 		} else if len(fleet.Regions) == 0 {
-			obstacle = "waiting for the first placement of cache nodes"
+			waitReason = "waiting for the first placement of cache nodes"
 		}
-		if obstacle != "" {
-			o.Progress.ReportText(obstacle)
+		if waitReason != "" {
+			o.Progress.ReportText(waitReason)
 		}
-		return obstacle, nil
+		return waitReason, nil
 	})
 	return fleet, err
 }

@@ -34,18 +34,18 @@ func (o *Operator) SetBudget(ctx context.Context, budget int) (origin *status.Or
 		return nil, fmt.Errorf("the origin may or may not have saved the budget; check with lodestar budget: %w", err)
 	}
 	err = waitUntil(ctx, func() (string, error) {
-		obstacle := "the budget is saved, and is in force one second after the admission servers confirm it"
+		waitReason := "the budget is saved, and is in force one second after the admission servers confirm it"
 		var fetchError error
 		switch origin, fetchError = o.FetchOrigin(ctx); {
 		case fetchError != nil:
-			obstacle = "the budget is saved, but " + fetchError.Error()
+			waitReason = "the budget is saved, but " + fetchError.Error()
 		case origin.TargetBudget != budget:
 			return "", fmt.Errorf("another change has set the budget to %d", origin.TargetBudget)
 		case origin.Budget == budget:
 			return "", nil
 		}
-		o.Progress.ReportText("Waiting: " + obstacle + ".")
-		return obstacle, nil
+		o.Progress.ReportText("Waiting: " + waitReason + ".")
+		return waitReason, nil
 	})
 	return origin, err
 }

@@ -18,8 +18,8 @@ const maxNamedProcesses = 3
 
 // ReplaceLogReplica points the fleet at the address that the config file gives the
 // named replica, and waits until the replica there is a voter that has caught up.
-// It can be repeated. It returns the unreachable processes, which it could not tell.
-func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (untold []string, err error) {
+// It can be repeated. It returns the unreachable processes, which it could not notify.
+func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (unreachableNames []string, err error) {
 	replicas := o.listSeeds(pki.RoleLog)
 	index := slices.IndexFunc(replicas, func(replica status.Member) bool { return replica.Name == name })
 	if index < 0 {
@@ -33,28 +33,28 @@ func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (untold [
 	if err := o.waitWithText(ctx, func() (string, error) { return checkSurvivors(status.Collect(ctx, o.Client), index, addresses) }); err != nil {
 		return nil, err
 	}
-	if err := o.waitWithText(ctx, func() (obstacle string, err error) {
-		obstacle, untold, err = o.announceAddresses(ctx, addresses)
-		return obstacle, err
+	if err := o.waitWithText(ctx, func() (waitReason string, err error) {
+		waitReason, unreachableNames, err = o.announceAddresses(ctx, addresses)
+		return waitReason, err
 	}); err != nil {
 		return nil, err
 	}
-	return untold, o.waitForVoter(ctx, replicas[index])
+	return unreachableNames, o.waitForVoter(ctx, replicas[index])
 }
 
 func (o *Operator) waitWithText(ctx context.Context, check func() (string, error)) error {
 	return waitUntil(ctx, func() (string, error) {
-		obstacle, err := check()
-		if obstacle != "" {
-			o.Progress.ReportText("Waiting: " + obstacle + ".")
+		waitReason, err := check()
+		if waitReason != "" {
+			o.Progress.ReportText("Waiting: " + waitReason + ".")
 		}
-		return obstacle, err
+		return waitReason, err
 	})
 }
 
 // checkSurvivors requires that the other replicas hold the log without the one at
 // index, and that no replica at a replaced address still runs (I8).
-func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (obstacle string, err error) {
+func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (waitReason string, err error) {
 	name := fmt.Sprint("log-", index)
 	for _, replica := range fleet.GetProcesses(pki.RoleLog) {
 		if replica.Name == name {
@@ -71,19 +71,19 @@ func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (obstacl
 			case peer.ReplicaIndex != index:
 				return "", fmt.Errorf("the config file also moves log-%d; replace one replica at a time", peer.ReplicaIndex)
 			case peer.IsResponsive:
-				obstacle = fmt.Sprintf("%s still runs at %s; stop it", name, peer.RPCAddr)
+				waitReason = fmt.Sprintf("%s still runs at %s; stop it", name, peer.RPCAddr)
 			}
 		}
 		if replica.State != status.StateReady {
-			obstacle = describeState(&replica)
+			waitReason = describeState(&replica)
 		}
 	}
-	return obstacle, nil
+	return waitReason, nil
 }
 
 // announceAddresses makes each process that uses the log read its own config file.
 // A move therefore cannot be undone by a restart.
-func (o *Operator) announceAddresses(ctx context.Context, expected []string) (obstacle string, untold []string, err error) {
+func (o *Operator) announceAddresses(ctx context.Context, expected []string) (waitReason string, unreachableNames []string, err error) {
 	processes := status.Collect(ctx, o.Client).Processes
 	problems := make([]error, len(processes))
 	var group sync.WaitGroup
@@ -100,7 +100,7 @@ func (o *Operator) announceAddresses(ctx context.Context, expected []string) (ob
 				problems[index] = err
 			})
 		case process.Role != pki.RoleLog:
-			untold = append(untold, process.Name)
+			unreachableNames = append(unreachableNames, process.Name)
 		}
 	}
 	group.Wait()
@@ -114,9 +114,9 @@ func (o *Operator) announceAddresses(ctx context.Context, expected []string) (ob
 		}
 	}
 	if len(descriptions) == 0 {
-		return "", untold, nil
+		return "", unreachableNames, nil
 	}
-	return fmt.Sprintf("%d processes need the new config file, such as %s", len(descriptions), strings.Join(descriptions[:min(len(descriptions), maxNamedProcesses)], ", ")), untold, nil
+	return fmt.Sprintf("%d processes need the new config file, such as %s", len(descriptions), strings.Join(descriptions[:min(len(descriptions), maxNamedProcesses)], ", ")), unreachableNames, nil
 }
 
 func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error {

@@ -83,9 +83,6 @@ func (h *History) NodeCount() int { return len(h.nodes) }
 // GetNodeID returns the ID of the node with this name, or NoNode.
 func (h *History) GetNodeID(name string) NodeID { return h.nodeIDs[name] }
 
-// GetNodeRegion returns the region of a node.
-func (h *History) GetNodeRegion(node NodeID) RegionID { return h.nodeRegions[node] }
-
 // Append records finished operations. The keys of a page are appended in one call.
 func (h *History) Append(operations ...Operation) {
 	s := &h.shards[rand.N(shardCount)]
