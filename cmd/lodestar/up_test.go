@@ -211,6 +211,7 @@ func TestUpRejectsBadInput(t *testing.T) {
 		"--origin-latency 5":         `duration is "5"`,
 		"--origin-slow-share 2":      "--origin-slow-share is 2",
 		"--cache-memory 1MiB":        "--cache-memory is 1048576",
+		"--transfer-rate 1":          "--transfer-rate is 1",
 		"--log-retention 0s":         "--log-retention is 0s",
 		"--log-inline-limit several": `size is "several"`,
 		"--region-rtt=-1ms":          "--region-rtt is -1ms",

@@ -93,7 +93,7 @@ func (c *Config) Check() error {
 	require(!strings.ContainsAny(c.StaleFamilies, ": "), "stale-families", strconv.Quote(c.StaleFamilies),
 		"comma-separated names without colons or spaces")
 	require(c.CacheMemory >= cache.MinMemoryLimit, "cache-memory", c.CacheMemory, fmt.Sprintf("at least %dMiB", cache.MinMemoryLimit>>20))
-	require(c.TransferRate >= 1, "transfer-rate", c.TransferRate, "at least 1")
+	require(c.TransferRate >= cache.MinTransferRate, "transfer-rate", c.TransferRate, fmt.Sprintf("at least %d", cache.MinTransferRate))
 	require(c.LogRetention.Duration > 0, "log-retention", c.LogRetention, "more than 0")
 	require(c.FailureGrace.Duration > 0, "failure-grace", c.FailureGrace, "more than 0")
 	require(c.LogInlineLimit >= 0, "log-inline-limit", c.LogInlineLimit, "at least 0")
