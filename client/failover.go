@@ -166,6 +166,8 @@ func (c *Client) hedgeSlowReads(l *link, now time.Time) {
 		target := c.routes.findOwner(c.routes.localRegion, operation.slot, healthReady, l)
 		if target == nil {
 			target = c.routes.findRemoteOwner(operation.slot, healthReady, l)
+		} else {
+			target = c.routes.avoidWarmingOwner(target, operation)
 		}
 		if target != nil {
 			c.hedgeCredit -= hedgeCost

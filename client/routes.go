@@ -106,7 +106,7 @@ func (t *routeTable) selectLink(operation *operation, level health, isUrgent boo
 		index = operation.call.sequence
 	}
 	substitute := selectByIndex(localLinks, index, excluded)
-	if substitute != nil && usesLocalNodes && len(localLinks) <= maxSubstituteRegionSize {
+	if substitute != nil && usesLocalNodes && len(localLinks) <= maxSubstituteRegionSize && substitute.status.Warming == "" {
 		return substitute
 	}
 	if operation.isHot && !isUrgent {

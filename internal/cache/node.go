@@ -149,6 +149,9 @@ func (n *Node) updateReadiness() {
 		n.earlyRequests = nil
 	}
 	err := n.CheckReady()
+	if err == nil && !n.isReady.Load() {
+		n.publishWarmingPartitions() // Clients would otherwise take a node that is cold for warm.
+	}
 	if isReady := err == nil; n.isReady.Swap(isReady) != isReady {
 		n.options.Logger.Info("readiness changed", "is_ready", isReady, "cause", err)
 	}
