@@ -64,13 +64,13 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unlock, err := lockDataDirectory(process.DataDirectory)
-	if errors.Is(err, errDirectoryInUse) {
+	switch unlock, err := lockDataDirectory(process.DataDirectory); {
+	case errors.Is(err, errDirectoryInUse):
 		return err
-	} else if err != nil {
+	case err != nil:
 		// Snapshots are optional, so a broken disk does not stop the node.
 		process.Logger.Warn("cannot lock the data directory", "error", err)
-	} else {
+	default:
 		defer unlock()
 	}
 	if !process.IsHostInCertificate() {
