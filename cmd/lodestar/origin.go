@@ -38,6 +38,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	server, closeOrigin, err := startOrigin(process, host.Options{
 		Options: origin.Options{
 			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
+			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,
 		},
@@ -71,7 +72,6 @@ func startOrigin(process *daemon.Process, options host.Options) (_ *host.Host, c
 		}
 		return started.Host, started.Close, nil
 	}
-	options.Latency, options.SlowLatency, options.SlowShare = settings.Simulated.Latency.Duration, settings.Simulated.SlowLatency.Duration, settings.Simulated.SlowShare
 	started, err := simulated.Start(process.Loop, options)
 	if err != nil {
 		return nil, nil, err

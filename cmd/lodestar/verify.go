@@ -23,6 +23,7 @@ type verifyCommand struct {
 	JSON      bool          `name:"json" help:"Print the report as JSON, and progress to standard error."`
 	Keep      bool          `help:"Keep the fleet's temporary directory, with its logs."`
 	Profiling bool          `help:"Serve Go profiles under /debug/pprof/ in every process."`
+	Postgres  string        `env:"LODESTAR_VERIFY_POSTGRES" placeholder:"URL" help:"Use this PostgreSQL database as the origin, in a schema that the run creates and drops. Most writes are then plain SQL."`
 
 	reportFlags `embed:""`
 
@@ -73,7 +74,11 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	}
 	seed := uint64(1)
 	applyOverride(&seed, c.Seed)
-	return scenario.GenerateChaos(seed, c.Duration, c.Size)
+	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size)
+	if err == nil && c.Postgres != "" {
+		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
+	}
+	return generated, err
 }
 
 func applyOverride[Value any](setting, override *Value) {
@@ -88,7 +93,7 @@ func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenar
 		return err
 	}
 	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{
-		Executable: executable, Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady,
+		Executable: executable, Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady, PostgresURL: c.Postgres,
 	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted; the fleet has stopped")

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A group that reaches either size is committed, also within a transaction.
+	// A group that reaches either size is committed.
 	maxGroupChanges = 16 << 10
 	maxGroupBytes   = 4 << 20
 	// commitInterval is how long a group waits for more changes, unless a marker ends it.
@@ -112,14 +112,14 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 		return nil
 	}
 	isWriteFound := false
-	// After a crash within a transaction, all of it is applied again. That repeats
-	// values at higher versions, and never shows an older one.
 	err := t.scanChanges(func(change origin.Write) error {
 		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
 			a.groupWrites, isWriteFound = append(a.groupWrites, groupedWrite{t.write, len(a.group)}), true
 		}
 		a.group, a.groupBytes = append(a.group, change), a.groupBytes+len(change.Key)+len(change.Value)
-		if len(a.group) >= maxGroupChanges || a.groupBytes >= maxGroupBytes {
+		if t.spilled != nil && a.isGroupFull() {
+			// After a crash, all of the transaction is applied again. That repeats
+			// values at higher versions, and never shows an older one.
 			return a.commitGroup(s)
 		}
 		return nil
@@ -127,10 +127,17 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	if err == nil && t.write != nil && !isWriteFound {
 		err = a.applyEmptyWrite(t.write)
 	}
-	if err == nil {
-		a.state.applied = t.position
+	if err != nil {
+		return err
 	}
-	return err
+	if a.state.applied = t.position; a.isGroupFull() {
+		return a.commitGroup(s)
+	}
+	return nil
+}
+
+func (a *applier) isGroupFull() bool {
+	return len(a.group) >= maxGroupChanges || a.groupBytes >= maxGroupBytes
 }
 
 // applyEmptyWrite gives a new version to the delete of an absent key. Any other

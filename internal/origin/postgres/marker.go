@@ -35,7 +35,7 @@ var errBehind = errors.New("decoding of PostgreSQL's changes is behind")
 // marker is the content of one marker's message.
 type marker struct {
 	id          uint64
-	snapshot    snapshot
+	snapshot    transactionSnapshot
 	fingerprint string
 }
 

@@ -46,6 +46,7 @@ var (
 // Origin is a running PostgreSQL origin.
 type Origin struct {
 	*host.Host
+	backend    *backend
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -94,7 +95,7 @@ func Start(env rpc.Env, options host.Options, config *Config) (*Origin, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	o := &Origin{Host: b.host, stop: stop}
+	o := &Origin{Host: b.host, backend: b, stop: stop}
 	o.goroutines.Go(func() { b.monitorSlot(ctx) })
 	o.goroutines.Go(func() {
 		if err := b.runSessions(ctx); errors.Is(err, errStore) {

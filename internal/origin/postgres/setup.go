@@ -42,6 +42,9 @@ func ApplyStatements(ctx context.Context, config *Config, adminURL string, probl
 	defer closeConnection(conn)
 	statements := []string{"BEGIN"}
 	for _, problem := range problems {
+		if problem.Statement == "" {
+			return fmt.Errorf("%s; nothing was changed", problem.Description)
+		}
 		statements = append(statements, problem.Statement)
 	}
 	for _, statement := range append(statements, "COMMIT") {

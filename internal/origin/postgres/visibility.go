@@ -15,28 +15,28 @@ type transactionID uint32
 
 func (id transactionID) precedes(other transactionID) bool { return int32(id-other) < 0 }
 
-// snapshot is a pg_snapshot.
-type snapshot struct {
+// transactionSnapshot is a pg_snapshot.
+type transactionSnapshot struct {
 	xmin, xmax transactionID
 	inProgress []transactionID
 }
 
-func parseSnapshot(text string) (snapshot, error) {
+func parseSnapshot(text string) (transactionSnapshot, error) {
 	var ids []transactionID
 	for _, field := range strings.FieldsFunc(text, func(character rune) bool { return character == ':' || character == ',' }) {
 		id, err := strconv.ParseUint(field, 10, 64)
 		if err != nil {
-			return snapshot{}, err
+			return transactionSnapshot{}, err
 		}
 		ids = append(ids, transactionID(id))
 	}
 	if len(ids) < 2 {
-		return snapshot{}, fmt.Errorf("snapshot is %q, expected xmin:xmax:xip_list", text)
+		return transactionSnapshot{}, fmt.Errorf("snapshot is %q, expected xmin:xmax:xip_list", text)
 	}
-	return snapshot{xmin: ids[0], xmax: ids[1], inProgress: ids[2:]}, nil
+	return transactionSnapshot{xmin: ids[0], xmax: ids[1], inProgress: ids[2:]}, nil
 }
 
-func (s *snapshot) isVisible(id transactionID) bool {
+func (s *transactionSnapshot) isVisible(id transactionID) bool {
 	return id.precedes(s.xmin) || id.precedes(s.xmax) && !slices.Contains(s.inProgress, id)
 }
 
@@ -61,7 +61,7 @@ func (v *visibility) addCommit(id transactionID) {
 	}
 }
 
-func (v *visibility) handleMarker(id transactionID, seen *snapshot) {
+func (v *visibility) handleMarker(id transactionID, seen *transactionSnapshot) {
 	if !v.hasMarker {
 		v.firstMarker, v.hasMarker = id, true
 	}

@@ -114,7 +114,7 @@ func (c *keyChecker) getInitialState(key history.Key) (keyspace.Version, history
 func groupUnknownWrites(entries []sortEntry) map[history.Digest][]*operation {
 	groups := make(map[history.Digest][]*operation)
 	for _, entry := range entries {
-		if entry.Kind.IsWrite() && entry.Outcome == history.OutcomeUnknown {
+		if entry.Kind.IsWrite() && (entry.Outcome == history.OutcomeUnknown || entry.Outcome == history.OutcomeCommitted) {
 			groups[entry.Digest] = append(groups[entry.Digest], entry.operation)
 		}
 	}

@@ -19,6 +19,7 @@ func (c *keyChecker) checkRealTimeOrder(entries []sortEntry) {
 			reads = append(reads, sortEntry{uint64(entry.Sent), entry.operation})
 		}
 	}
+	replies = append(replies, c.resolveCommits(entries)...)
 	c.first, c.second = replies, reads
 	sortEntries(replies)
 	sortEntries(reads)

@@ -123,7 +123,7 @@ func (h *History) countOperation(c *Counts, o *Operation) {
 func countWrite(c *Counts, o *Operation) {
 	c[Writes]++
 	switch o.Outcome {
-	case OutcomeOK:
+	case OutcomeOK, OutcomeCommitted:
 		c[Acknowledged]++
 	case OutcomeRefused:
 		c[RefusedWrites]++

@@ -42,10 +42,12 @@ const (
 	// OutcomeUnknown is a timeout, a lost connection or an UNKNOWN reply. Such a
 	// write may apply, once, at any later time.
 	OutcomeUnknown
+	// OutcomeCommitted is a write that the origin's database committed directly. It has no version.
+	OutcomeCommitted
 )
 
 func (o Outcome) String() string {
-	return [...]string{"unsent", "ok", "stale", "refused", "invalid", "unknown"}[o]
+	return [...]string{"unsent", "ok", "stale", "refused", "invalid", "unknown", "committed"}[o]
 }
 
 // Source is where a node says that a read's value came from.

@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/sqltables"
 	"example.com/lodestar/internal/verify/workload"
 )
 
@@ -37,6 +38,8 @@ type RunOptions struct {
 	Progress io.Writer
 	// KeepsDirectory leaves the fleet's temporary directory, with its logs, in place.
 	KeepsDirectory bool
+	// PostgresURL, unless empty, names a database in which the run creates, and then drops, the origin's tables.
+	PostgresURL string
 	// OnFleetReady, if not nil, is called before the load starts. Its error ends the run.
 	OnFleetReady func(*localcluster.Fleet) error
 }
@@ -47,7 +50,9 @@ type run struct {
 	directory string
 	printer   *progressPrinter
 	// fleet is nil in VerifyFleet, which does not own the processes.
-	fleet     *localcluster.Fleet
+	fleet *localcluster.Fleet
+	// tables is nil with the simulated origin.
+	tables    *sqltables.Tables
 	generator *workload.Generator
 	history   *history.History
 	monitor   *monitor
@@ -81,6 +86,12 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 	r.printer.printLine("%s: %s\n%d regions x %d nodes, %v apart; %d items; %.0f key reads/s; %.0f writes/s. Starting in %s",
 		scenario.Name, scenario.Description, config.Regions, config.NodesPerRegion, config.RegionRTT, config.Items,
 		mix.ReadRate, mix.WriteRate, r.directory)
+	if options.PostgresURL != "" {
+		if err := r.createTables(ctx, options.PostgresURL); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.tables.Close()) }()
+	}
 	r.fleet, err = localcluster.Start(ctx, localcluster.Options{Config: *config, Directory: r.directory, Executable: options.Executable})
 	if err != nil {
 		return nil, err
@@ -120,6 +131,9 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 	options := workload.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
+	}
+	if r.tables != nil {
+		options.Database = r.tables
 	}
 	if r.scenario.Fleet.SecureClients {
 		operator, err := r.fleet.LoadOperator()
@@ -167,6 +181,9 @@ func (r *run) primeHottestItems(ctx context.Context) error {
 // completeRequests sends requests to node, and repeats each until it is
 // acknowledged or answered fresh.
 func (r *run) completeRequests(ctx context.Context, node *process, requests []workload.Request) error {
+	if !slices.ContainsFunc(requests, func(request workload.Request) bool { return !request.Kind.IsWrite() }) {
+		requests = r.generator.CommitMostWrites(requests)
+	}
 	return r.waitUntil(ctx, func() error {
 		session, err := r.generator.OpenSession(ctx, node.Name)
 		if err != nil {
@@ -292,6 +309,9 @@ func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients f
 		cancel()
 	}
 	report.FinalChecks = append(report.FinalChecks, newCheckResult("every reply is well-formed", closeClients()))
+	if r.tables != nil {
+		report.FinalChecks = append(report.FinalChecks, r.reportCommits())
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -27,7 +27,11 @@ func (r *region) sendReadsThrough(through Client, operations []history.Operation
 }
 
 func (r *region) sendWrite(operations []history.Operation) {
-	r.retryRefusals(0, operations, r.performWrite)
+	if r.shouldUseDatabase() {
+		r.writeDatabase(&operations[0], 0)
+	} else {
+		r.retryRefusals(0, operations, r.performWrite)
+	}
 }
 
 // retryRefusals calls perform, which returns the longest retry-after, and offers

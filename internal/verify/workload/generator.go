@@ -50,6 +50,8 @@ type Options struct {
 	// MaxInFlight bounds the unfinished calls of one kind from one region. Further
 	// calls are recorded as unsent. The default is 65,536.
 	MaxInFlight int
+	// Database, if set, takes most writes instead of the fleet.
+	Database Database
 	// Connect creates a region's client. The default is client.New.
 	Connect func(context.Context, client.Options) (Client, error)
 }
@@ -72,7 +74,7 @@ type Generator struct {
 	mix     atomic.Pointer[activeMix]
 	replies replyChecker
 
-	lastWriteID, lastConnection atomic.Uint64
+	lastWriteID, lastConnection, writeCount atomic.Uint64
 	// lastAcknowledged is the write that STRICT and MINVERSION reads race with.
 	lastAcknowledged atomic.Pointer[history.Operation]
 

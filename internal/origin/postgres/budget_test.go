@@ -1,0 +1,87 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/service"
+)
+
+// loggedQueryPattern matches the time and the keys of a read in the server's log.
+var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".*\n.*DETAIL:  parameters: \$1 = '(.*)'$`)
+
+// countLoggedReads returns the keys that the server read, and the most in any 1,000 consecutive milliseconds.
+func (f *testFleet) countLoggedReads() (total, peak int) {
+	content, err := os.ReadFile(f.server.GetLogPath())
+	f.requireNoError(err)
+	countsByMillisecond := map[int]int{}
+	for _, match := range loggedQueryPattern.FindAllStringSubmatch(string(content), -1) {
+		millisecond, err := strconv.Atoi(match[1] + match[2])
+		f.requireNoError(err)
+		countsByMillisecond[millisecond] += strings.Count(match[3], ",") + 1
+	}
+	for start, count := range countsByMillisecond {
+		sum := 0
+		for millisecond := start; millisecond < start+1000; millisecond++ {
+			sum += countsByMillisecond[millisecond]
+		}
+		total, peak = total+count, max(peak, sum)
+	}
+	return total, peak
+}
+
+func TestBudgetHoldsInTheServersLog(t *testing.T) {
+	f := newFleet(t, productsSchema, "log_statement = all", "log_line_prefix = '%n '")
+	f.budget = 240
+	f.start(priceTable)
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	var lastItem atomic.Int64
+	newKey := func() []byte { return fmt.Appendf(nil, "price:{%d}", lastItem.Add(1)) }
+	for index := range 40 {
+		load.Go(func() {
+			for sleep(ctx, 10*time.Millisecond) == nil {
+				if index%2 == 0 {
+					f.submit(service.Request{Key: newKey()})
+				} else {
+					// These stand for the reads that a replaced admission server left in the origin.
+					_, _ = f.backend.ReadRows([][]byte{newKey(), newKey(), newKey(), newKey()}, f.budget)
+				}
+			}
+		})
+	}
+	waitForReads := func() {
+		before, _ := f.countLoggedReads()
+		f.waitUntil("more reads", func() bool {
+			total, _ := f.countLoggedReads()
+			return total >= before+f.budget
+		})
+	}
+	for range 2 {
+		waitForReads()
+		f.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'walsender'")
+	}
+	waitForReads()
+	// The query that waits in this backend's socket must not join those of a later second.
+	resume := f.pauseBackend(`application_name = 'lodestar lodestar' AND query LIKE 'SELECT "id"%'`)
+	time.Sleep(1500 * time.Millisecond)
+	f.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'walsender'")
+	time.Sleep(1500 * time.Millisecond)
+	resume()
+	waitForReads()
+	if total, peak := f.countLoggedReads(); peak > f.budget {
+		t.Errorf("the server read %d keys in one second, expected at most %d", peak, f.budget)
+	} else {
+		t.Logf("the server read %d keys, and at most %d in one second", total, peak)
+	}
+}

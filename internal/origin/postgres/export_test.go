@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/snapshot"
+)
+
+func (f *testFleet) export(directory string, options host.ExportOptions) error {
+	options.OutputDirectory, options.PartitionCount, options.Preload = directory, testPartitionCount, 1
+	_, err := f.backend.export(f.Context(), options)
+	return err
+}
+
+func (f *testFleet) restartNodeFrom(exportDirectory string) {
+	f.stopNode()
+	f.requireNoError(snapshot.Link(f.disk, exportDirectory, "/cache"))
+	f.startNode()
+}
+
+// expectTableIsLocal checks that the node answers items 1 to 120 as the table does, from memory.
+func (f *testFleet) expectTableIsLocal() {
+	f.Helper()
+	conn := f.connect()
+	for item := 1; item <= 120; item++ {
+		f.expectValue(fmt.Sprintf("price:{%d}", item), f.executeOn(conn, fmt.Sprintf("SELECT coalesce((SELECT price::text FROM products WHERE id = %d), '%s')", item, absent)))
+	}
+	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys); count != 0 {
+		f.Fatalf("%v keys were queried, expected none", count)
+	}
+}
+
+func TestExportIsConsistentDuringWritesAndKeepsItsRate(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	startedAt, result := time.Now(), make(chan error, 1)
+	f.write("price:{3}", absent, service.StatusOK)
+	go func() { result <- f.export("/export", host.ExportOptions{RowsPerSecond: 60}) }()
+	for item := 1; item <= 15 && len(result) == 0; item++ {
+		f.execute(fmt.Sprintf("UPDATE products SET price = 0 WHERE id IN (%d, %d); UPDATE products SET id = id + 100 WHERE id = %d", item+20, item+80, item))
+		time.Sleep(100 * time.Millisecond)
+	}
+	f.requireNoError(<-result)
+	if elapsed := time.Since(startedAt); elapsed < 85*time.Second/60 {
+		t.Errorf("the export took %v, expected at least that of 85 rows at 60 a second", elapsed)
+	}
+	f.restartNodeFrom("/export")
+	f.expectTableIsLocal()
+}
+
+func TestExportFromBeforeAGapIsDiscarded(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{2}", "2.00")
+	f.requireNoError(f.export("/before", host.ExportOptions{}))
+	f.execute("ALTER TABLE products ALTER id TYPE bigint USING id * 2")
+	f.expectValue("price:{1}", absent)
+	f.requireNoError(f.export("/after", host.ExportOptions{}))
+	for _, directory := range []string{"/before", "/after"} {
+		f.restartNodeFrom(directory)
+		f.expectValue("price:{1}", absent)
+		f.expectValue("price:{2}", "1.00")
+		f.expectValue("price:{200}", "100.00")
+	}
+}
+
+func TestExportFromALaggingStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.write("price:{1}", "9", service.StatusOK)
+	standby, err := f.server.StartStandby()
+	f.requireNoError(err)
+	defer func() { f.requireNoError(standby.Close()) }()
+	options := host.ExportOptions{Server: host.ServerStandby}
+
+	f.backend.config.StandbyURL = postgrestest.StartForTest(t).GetURL()
+	if err := f.export("/export", options); err == nil || !strings.Contains(err.Error(), "expected the primary's") {
+		t.Fatalf("export from another system returned %v, expected a mismatch", err)
+	}
+	f.backend.config.StandbyURL = standby.GetURL()
+	conn, err := f.config.connect(t.Context(), standby.GetURL(), "test", nil)
+	f.requireNoError(err)
+	f.executeOn(conn, "SELECT pg_wal_replay_pause()")
+	f.execute("UPDATE products SET price = 0 WHERE id < 50; DELETE FROM products WHERE id > 90; INSERT INTO products VALUES (110, 1)")
+	f.requireNoError(f.export("/export", options))
+	f.restartNodeFrom("/export")
+	f.expectTableIsLocal()
+
+	f.execute("TRUNCATE products")
+	f.expectValue("price:{1}", absent)
+	if err := f.export("/later", options); !errors.Is(err, host.ErrUnavailable) || !strings.Contains(err.Error(), "replayed past") {
+		t.Fatalf("export from a standby that is behind a gap returned %v, expected a refusal", err)
+	}
+}

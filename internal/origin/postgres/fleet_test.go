@@ -1,0 +1,306 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"example.com/lodestar/internal/admission"
+	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/wire"
+)
+
+const (
+	testPartitionCount = 4
+	testTimeout        = 2 * time.Minute
+	// absent is the expected value of a key without one.
+	absent = "(absent)"
+
+	productsSchema = `
+		CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2), name text NOT NULL DEFAULT '');
+		INSERT INTO products SELECT id, id, 'item ' || id FROM generate_series(1, 100) id`
+)
+
+var (
+	priceTable   = Table{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "price"}
+	catalogTable = Table{Keys: "catalog:{*}", Table: "products", KeyColumn: "id"}
+
+	logAddress, originAddress, admissionAddress = newAddress("log"), newAddress("origin"), newAddress("admission")
+	// fleetSlots bounds the servers and fleets that run at once, whatever the core count.
+	fleetSlots = make(chan struct{}, 6)
+)
+
+func newAddress(name string) rpc.Address { return rpc.Address{Region: "r0", HostPort: name + ":1"} }
+
+// testFleet is one process of each role, in this process, in front of a server of its own.
+type testFleet struct {
+	*testing.T
+	server *postgrestest.Server
+	config *Config
+	budget int
+	disk   *vfs.MemFS
+	// listeners maps each address to the loopback address that serves it.
+	listeners sync.Map
+
+	backend *backend
+	node    *cache.Node
+	// stopOrigin and stopNode may be called more than once.
+	stopOrigin, stopNode func()
+	// lastResults holds the latest answer for each key.
+	lastResults map[string]service.Result
+}
+
+// newFleet starts the server and runs schema. The caller then calls start.
+func newFleet(t *testing.T, schema string, settings ...string) *testFleet {
+	t.Parallel()
+	fleetSlots <- struct{}{}
+	t.Cleanup(func() { <-fleetSlots })
+	f := &testFleet{T: t, server: postgrestest.StartForTest(t, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]service.Result{}}
+	f.config = &Config{URL: f.server.GetURL()}
+	f.execute(schema)
+	return f
+}
+
+func startFleet(t *testing.T, schema string, tables ...Table) *testFleet {
+	return newFleet(t, schema).start(tables...)
+}
+
+func (f *testFleet) requireNoError(err error) {
+	if f.Helper(); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *testFleet) setUpDatabase() {
+	problems, err := FindProblems(f.Context(), f.config)
+	f.requireNoError(err)
+	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURL(), problems))
+}
+
+func (f *testFleet) start(tables ...Table) *testFleet {
+	f.config.Tables = tables
+	f.setUpDatabase()
+	logID := keyspace.NewLogID(7, true)
+	f.requireNoError(Create(f.disk, "/origin", 0))
+	_, err := rowstore.BindLog(f.disk, "/origin", logID)
+	f.requireNoError(err)
+	f.requireNoError(changelog.Create(f.disk, "/log", changelog.CreateOptions{LogID: logID, PartitionCount: testPartitionCount, ReplicaCount: 1}))
+	f.startRole(logAddress, func(loop *rpc.Loop, logger *slog.Logger) (handler rpc.Handler, _ func(), err error) {
+		loop.Do(func() {
+			handler, err = changelog.NewReplica(loop, changelog.Options{
+				FS: f.disk, Directory: "/log", Replicas: []rpc.Address{logAddress}, GetWallTime: time.Now, OnFailure: f.reportFatal,
+				InitialNodes: 1, Logger: logger, Registerer: prometheus.NewRegistry(),
+			})
+		})
+		return handler, func() {}, err
+	})
+	f.startOrigin()
+	f.startRole(admissionAddress, func(loop *rpc.Loop, logger *slog.Logger) (handler rpc.Handler, _ func(), err error) {
+		loop.Do(func() {
+			handler, err = admission.NewServer(loop, admission.Options{Origin: originAddress, ServerCount: 1, Logger: logger, Registerer: prometheus.NewRegistry()})
+		})
+		return handler, func() {}, err
+	})
+	f.startNode()
+	return f
+}
+
+func (f *testFleet) reportFatal(cause error) { f.Errorf("a role failed: %v", cause) }
+
+// startRole serves the handler that create returns, and returns a function that stops it.
+func (f *testFleet) startRole(address rpc.Address, create func(*rpc.Loop, *slog.Logger) (rpc.Handler, func(), error)) func() {
+	logger := slog.New(slog.NewTextHandler(f.Output(), nil)).With("role", address.HostPort)
+	loop := rpc.NewLoop(func(ctx context.Context, _, hostPort string) (net.Conn, error) {
+		target, isListening := f.listeners.Load(hostPort)
+		if !isListening {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", target.(string))
+	}, logger)
+	listener, err := new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0")
+	f.requireNoError(err)
+	handler, release, err := create(loop, logger)
+	f.requireNoError(err)
+	f.listeners.Store(address.HostPort, listener.Addr().String())
+	go func() { _ = loop.Serve(listener, handler) }()
+	stop := sync.OnceFunc(func() {
+		f.listeners.Delete(address.HostPort)
+		_ = listener.Close()
+		loop.Close()
+		release()
+	})
+	f.Cleanup(stop)
+	return stop
+}
+
+func (f *testFleet) startOrigin() {
+	f.stopOrigin = f.startRole(originAddress, func(loop *rpc.Loop, logger *slog.Logger) (rpc.Handler, func(), error) {
+		started, err := Start(loop, host.Options{
+			Options: origin.Options{Logs: []rpc.Address{logAddress}, Budget: f.budget, OnFatal: f.reportFatal, Logger: logger, Registerer: prometheus.NewRegistry()},
+			FS:      f.disk, Directory: "/origin", InlineLimit: 4 << 10, StartedAt: time.Now(),
+		}, new(*f.config))
+		if err != nil {
+			return nil, nil, err
+		}
+		f.backend = started.backend
+		return started, func() {
+			if err := started.Close(); err != nil {
+				f.Error(err)
+			}
+		}, nil
+	})
+}
+
+func (f *testFleet) startNode() {
+	plan, err := cache.PlanMemory(256 << 20)
+	f.requireNoError(err)
+	address := newAddress("cache")
+	f.stopNode = f.startRole(address, func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
+		var node *cache.Node
+		loop.Do(func() {
+			node, err = cache.New(loop, cache.Options{
+				Member: wire.Member{Name: "cache", Region: address.Region, RPCAddr: address.HostPort}, PartitionCount: testPartitionCount,
+				Origin: originAddress, Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
+				// The timeout lets a write finish on a busy machine.
+				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
+				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
+			})
+		})
+		f.node = node
+		return node, func() { node.Close() }, err
+	})
+	f.waitUntil("the node is ready", f.node.IsReady)
+}
+
+func (f *testFleet) waitUntil(description string, condition func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("not within %v: %s", testTimeout, description)
+		}
+	}
+}
+
+func (f *testFleet) connect() *pgconn.PgConn {
+	conn, err := pgconn.Connect(f.Context(), f.server.GetURL())
+	f.requireNoError(err)
+	return conn
+}
+
+// execute runs statements on a new connection, and returns the first value of the last one.
+func (f *testFleet) execute(statements string) string {
+	f.Helper()
+	conn := f.connect()
+	defer closeConnection(conn)
+	return f.executeOn(conn, statements)
+}
+
+func (f *testFleet) executeOn(conn *pgconn.PgConn, statements string) string {
+	f.Helper()
+	results, err := conn.Exec(f.Context(), statements).ReadAll()
+	f.requireNoError(err)
+	if len(results) == 0 || len(results[len(results)-1].Rows) == 0 {
+		return ""
+	}
+	return string(results[len(results)-1].Rows[0][0])
+}
+
+// pauseBackend stops the one backend of the test's server that condition selects, and returns a function that resumes it.
+func (f *testFleet) pauseBackend(condition string) func() {
+	var pid int
+	f.waitUntil("a backend has "+condition, func() bool {
+		pid, _ = strconv.Atoi(f.execute("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND " + condition))
+		return pid > 0
+	})
+	f.requireNoError(syscall.Kill(pid, syscall.SIGSTOP))
+	resume := sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+	f.Cleanup(resume)
+	return resume
+}
+
+func (f *testFleet) submit(request service.Request) service.Result {
+	results := make(chan service.Result, 1)
+	request.ReceivedAt, request.Done = clock.Now(), func(result service.Result) { results <- result }
+	f.node.Submit(&request)
+	return <-results
+}
+
+func (f *testFleet) submitUntilAccepted(request service.Request) (result service.Result) {
+	f.Helper()
+	f.waitUntil(fmt.Sprintf("%q is not refused", request.Key), func() bool {
+		result = f.submit(request)
+		return result.Status != service.StatusRefused
+	})
+	return result
+}
+
+func formatValue(result service.Result) string {
+	if !result.Exists {
+		return absent
+	}
+	return string(result.Value)
+}
+
+// expectValue reads key with STRICT, which covers every earlier commit. It also
+// checks that the version is above the last one if the value changed, and never below.
+func (f *testFleet) expectValue(key, expected string) service.Result {
+	f.Helper()
+	result := f.submitUntilAccepted(service.Request{Key: []byte(key), IsStrict: true})
+	if value := formatValue(result); result.Status != service.StatusOK || value != expected {
+		f.Fatalf("%s is %.200q with status %d, expected %.200q", key, value, result.Status, expected)
+	}
+	if last, isKnown := f.lastResults[key]; isKnown && (result.Version < last.Version || result.Version == last.Version && formatValue(last) != expected) {
+		f.Fatalf("%s is %.200q at version %d, after %.200q at version %d", key, expected, result.Version, formatValue(last), last.Version)
+	}
+	f.lastResults[key] = result
+	return result
+}
+
+func (f *testFleet) expectRefusal(key string) service.Result {
+	f.Helper()
+	result := f.submit(service.Request{Key: []byte(key)})
+	if result.Status != service.StatusRefused {
+		f.Fatalf("%s is %.200q with status %d, expected a refusal", key, formatValue(result), result.Status)
+	}
+	return result
+}
+
+// write sets key, or deletes it if value is absent.
+func (f *testFleet) write(key, value string, expected service.Status) service.Result {
+	f.Helper()
+	request := service.Request{Operation: service.OperationSet, Key: []byte(key), Value: []byte(value)}
+	if value == absent {
+		request.Operation, request.Value = service.OperationDelete, nil
+	}
+	result := f.submitUntilAccepted(request)
+	if result.Status != expected {
+		f.Fatalf("write of %.200q to %s has status %d (%s), expected %d", value, key, result.Status, result.Reason, expected)
+	}
+	return result
+}
+
+func (f *testFleet) expectGapCount(expected float64) {
+	if f.Helper(); testutil.ToFloat64(f.backend.metrics.gaps) != expected {
+		f.Fatalf("gap count is %v, expected %v", testutil.ToFloat64(f.backend.metrics.gaps), expected)
+	}
+}

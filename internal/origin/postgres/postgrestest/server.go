@@ -1,0 +1,157 @@
+// Package postgrestest runs PostgreSQL servers for tests and benchmarks. Each
+// listens only on a Unix socket in a temporary directory of its own.
+package postgrestest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// ErrNotInstalled means that the server's programs were not found.
+var ErrNotInstalled = errors.New("PostgreSQL is not installed: neither PATH nor /usr/lib/postgresql has initdb")
+
+// Server is one database cluster.
+type Server struct {
+	programDirectory, directory string
+	// credential is nil unless this process is root, as which PostgreSQL does not run.
+	credential *syscall.Credential
+}
+
+// StartForTest starts a server that ends with the test, or skips the test if PostgreSQL is not installed.
+func StartForTest(t testing.TB, settings ...string) *Server {
+	t.Helper()
+	s, err := Start(append([]string{"fsync = off", "shared_buffers = 16MB"}, settings...)...)
+	if errors.Is(err, ErrNotInstalled) {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := s.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
+}
+
+// Start creates and starts a server with logical decoding. settings are lines of postgresql.conf.
+func Start(settings ...string) (*Server, error) {
+	s, err := newServer()
+	if err != nil {
+		return nil, err
+	}
+	err = s.runProgram("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C", s.GetDataDirectory())
+	return s, s.configureAndStart(err, append([]string{"wal_level = logical", "listen_addresses = ''"}, settings...))
+}
+
+// StartStandby starts a streaming replica of s.
+func (s *Server) StartStandby() (*Server, error) {
+	standby, err := newServer()
+	if err != nil {
+		return nil, err
+	}
+	err = standby.runProgram("pg_basebackup", "--no-sync", "--checkpoint=fast", "--write-recovery-conf", "--dbname", s.GetURL(), "--pgdata", standby.GetDataDirectory())
+	return standby, standby.configureAndStart(err, nil)
+}
+
+func newServer() (_ *Server, err error) {
+	path, _ := exec.LookPath("initdb")
+	if debianPaths, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); path == "" && len(debianPaths) > 0 {
+		path = debianPaths[len(debianPaths)-1]
+	}
+	if path == "" {
+		return nil, ErrNotInstalled
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return nil, err
+	}
+	s := &Server{programDirectory: filepath.Dir(path)}
+	userID, groupID := -1, -1
+	if os.Getuid() == 0 {
+		account, err := user.Lookup("nobody")
+		if err != nil {
+			return nil, err
+		}
+		userID, _ = strconv.Atoi(account.Uid) // Both are decimal on Unix.
+		groupID, _ = strconv.Atoi(account.Gid)
+		s.credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
+	}
+	if s.directory, err = os.MkdirTemp("", "lodestar-pg-"); err != nil {
+		return nil, err
+	}
+	return s, os.Chown(s.directory, userID, groupID)
+}
+
+// configureAndStart removes the server after any failure, such as creationErr.
+func (s *Server) configureAndStart(creationErr error, settings []string) error {
+	path := filepath.Join(s.GetDataDirectory(), "postgresql.conf")
+	content, err := os.ReadFile(path)
+	if err = errors.Join(creationErr, err); err == nil {
+		settings = append(settings, fmt.Sprintf("unix_socket_directories = '%s'", s.directory), "port = 5432")
+		err = os.WriteFile(path, append(content, strings.Join(settings, "\n")+"\n"...), 0o600)
+	}
+	if err == nil {
+		err = s.Resume()
+	}
+	if err != nil {
+		return errors.Join(err, s.Close())
+	}
+	return nil
+}
+
+func (s *Server) runProgram(name string, arguments ...string) error {
+	return s.Run(filepath.Join(s.programDirectory, name), arguments...)
+}
+
+// Run runs a program as the server's user, in the parent of its data directory.
+func (s *Server) Run(program string, arguments ...string) error {
+	command := exec.CommandContext(context.Background(), program, arguments...)
+	command.Dir, command.SysProcAttr = s.directory, &syscall.SysProcAttr{Credential: s.credential}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", program, err, output)
+	}
+	return nil
+}
+
+// GetURL returns the superuser's URL.
+func (s *Server) GetURL() string { return s.GetURLFor("postgres") }
+
+// GetURLFor returns the URL of role, which needs no password.
+func (s *Server) GetURLFor(role string) string {
+	return "postgres:///postgres?" + url.Values{"host": {s.directory}, "port": {"5432"}, "user": {role}}.Encode()
+}
+
+// GetDataDirectory returns the server's data directory.
+func (s *Server) GetDataDirectory() string { return filepath.Join(s.directory, "data") }
+
+// GetLogPath returns the server's log file.
+func (s *Server) GetLogPath() string { return filepath.Join(s.directory, "log") }
+
+// Resume starts a stopped server, and waits until it accepts connections.
+func (s *Server) Resume() error {
+	return s.runProgram("pg_ctl", "start", "--wait", "--pgdata", s.GetDataDirectory(), "--log", s.GetLogPath())
+}
+
+// Stop stops the server in a mode of pg_ctl: "fast", or "immediate" for a crash.
+func (s *Server) Stop(mode string) error {
+	return s.runProgram("pg_ctl", "stop", "--wait", "--mode", mode, "--pgdata", s.GetDataDirectory())
+}
+
+// Close stops the server if it runs, and removes its data.
+func (s *Server) Close() (err error) {
+	if _, statErr := os.Stat(filepath.Join(s.GetDataDirectory(), "postmaster.pid")); statErr == nil {
+		err = s.Stop("immediate")
+	}
+	return errors.Join(err, os.RemoveAll(s.directory))
+}

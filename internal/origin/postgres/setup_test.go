@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/service"
+)
+
+func TestUnusableTablesAreNamed(t *testing.T) {
+	f := newFleet(t, productsSchema+`;
+		CREATE VIEW a_view AS SELECT * FROM products;
+		CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY);
+		CREATE TABLE secured (id int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child () INHERITS (parent);
+		CREATE TABLE whole (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE part PARTITION OF whole FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
+		CREATE TABLE partial (id int); CREATE UNIQUE INDEX ON partial (id) WHERE id > 0;
+		CREATE TABLE pair (id int, other int, PRIMARY KEY (id, other));
+		CREATE TABLE padded (id char(4) PRIMARY KEY);
+		CREATE TABLE computed (source int, id int GENERATED ALWAYS AS (source) STORED UNIQUE)`, "wal_level = replica")
+	for table, expected := range map[string]string{
+		"products": "wal_level is replica", "missing": "does not exist", "a_view": "not a logged table", "unlogged": "not a logged table",
+		"secured": "row security", "parent": "inheritance children", "part": "is a partition", "deferred": "no unique index", "partial": "no unique index",
+		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": "invalid name syntax",
+	} {
+		f.config.Tables = []Table{{Keys: "k:*", Table: table, KeyColumn: "id"}}
+		if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("CheckReady of %s = %v, expected %q", table, err, expected)
+		}
+	}
+}
+
+func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
+	f := newFleet(t, productsSchema+"; CREATE ROLE reader LOGIN")
+	f.config.URL = f.server.GetURLFor("reader")
+	f.start(priceTable)
+	f.requireNoError(CheckReady(t.Context(), f.config))
+	f.expectValue("price:{1}", "1.00")
+	if result := f.write("price:{1}", "2", service.StatusInvalid); !strings.Contains(result.Reason, "permission denied") {
+		t.Fatalf("reason is %q, expected permission denied", result.Reason)
+	}
+	f.stopOrigin()
+	f.execute("UPDATE products SET price = 3")
+	f.startOrigin()
+	f.expectValue("price:{1}", "3.00")
+	f.expectGapCount(0)
+}
+
+func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
+	for expected, change := range map[string]func(*Config){
+		"":                           func(*Config) {},
+		"url has a password":         func(c *Config) { c.URL = "postgres://user:secret@host/shop" },
+		"standby_url has a password": func(c *Config) { c.StandbyURL = "postgres://host/shop?password=secret" },
+		"url is not a URL":           func(c *Config) { c.URL = "host=db password=secret" },
+		`slot is "a'b"`:              func(c *Config) { c.Slot = "a'b" },
+		"tables is empty":            func(c *Config) { c.Tables = nil },
+		`tables[0].keys is "*:1"`:    func(c *Config) { c.Tables[0].Keys = "*:1" },
+		"each family once":           func(c *Config) { c.Tables = append(c.Tables, priceTable) },
+	} {
+		config, problems := &Config{URL: "postgres://user@host/shop", Tables: []Table{priceTable}}, ""
+		change(config)
+		config.CheckSettings(func(setting, problem string) { problems += fmt.Sprintln(setting, problem) })
+		if !strings.Contains(problems, expected) || (expected == "") != (problems == "") || strings.Contains(problems, "secret") {
+			t.Errorf("problems are %q, expected %q", problems, expected)
+		}
+	}
+}
