@@ -137,6 +137,8 @@ func checkRuleSelectors(t *testing.T, p prometheusServer) {
 		t.Fatal("rules.yml has no selector")
 	}
 	for _, selector := range selectors {
-		p.waitForResult(selector)
+		if !strings.HasPrefix(selector, "lodestar_postgres_") { // TestPostgresQuickStart checks those.
+			p.waitForResult(selector)
+		}
 	}
 }

@@ -42,7 +42,7 @@ groups:
           summary: "Cache nodes in {{ $labels.region }} that cannot prove their entries fresh: {{ $value }}."
       - alert: LodestarWritesFailing
         expr: |
-          sum by (region) (rate(lodestar_writes_total{outcome!="acknowledged"}[1m]))
+          sum by (region) (rate(lodestar_writes_total{outcome=~"refused|unknown"}[1m]))
           / sum by (region) (rate(lodestar_writes_total[1m])) > 0.01
         for: 2m
         labels: {severity: critical}
@@ -117,12 +117,26 @@ groups:
         expr: increase(lodestar_log_gaps_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} fell behind the log's retention and discarded entries."
+          summary: "{{ $labels.instance }} met a gap in the log and discarded entries."
       - alert: LodestarSnapshotErrors
         expr: increase(lodestar_snapshot_errors_total[15m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not {{ $labels.operation }} a snapshot."
+
+      # PostgreSQL
+      - alert: LodestarPostgresSlotLag
+        expr: lodestar_postgres_slot_lag_bytes > 4 * 1024 ^ 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replication slot keeps {{ $value | humanize1024 }}B of WAL on the database's disk."
+      - alert: LodestarPostgresBehind
+        expr: lodestar_postgres_progress_age_seconds > 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The origin decodes no progress marker, so no read can be proved fresh."
 
       # Security
       - alert: LodestarCertificateExpiring

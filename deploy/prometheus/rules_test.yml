@@ -241,8 +241,32 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a fell behind the log's retention and discarded entries."}
+            exp_annotations: {summary: "a met a gap in the log and discarded entries."}
       - {alertname: LodestarLogGap, eval_time: 25m}
+
+  - name: a slot that stays large alerts
+    interval: 1m
+    input_series:
+      - {series: 'lodestar_postgres_slot_lag_bytes{}', values: 0 5368709120x2 1000 5368709120x10}
+    alert_rule_test:
+      - {alertname: LodestarPostgresSlotLag, eval_time: 8m}
+      - alertname: LodestarPostgresSlotLag
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The replication slot keeps 5GiB of WAL on the database's disk."}
+
+  - name: one large transaction does not alert
+    interval: 10s
+    input_series:
+      - {series: 'lodestar_postgres_progress_age_seconds{}', values: 0 8 0x4 10+10x12}
+    alert_rule_test:
+      - {alertname: LodestarPostgresBehind, eval_time: 1m}
+      - alertname: LodestarPostgresBehind
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The origin decodes no progress marker, so no read can be proved fresh."}
 
   - name: a snapshot error names its operation
     interval: 1m

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/scenario"
+)
+
+// executeSQL returns the first value of the last statement.
+func executeSQL(t *testing.T, server *postgrestest.Server, statements string) string {
+	t.Helper()
+	conn, err := pgconn.Connect(t.Context(), server.GetURL())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close(t.Context())
+	results, err := conn.Exec(t.Context(), statements).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rows := results[len(results)-1].Rows; len(rows) > 0 {
+		return string(rows[0][0])
+	}
+	return ""
+}
+
+func TestScenariosOnPostgres(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"region-wipe", "long-pause", "log-trim", "chaos"} {
+		t.Run(name, func(t *testing.T) {
+			acquireFleetSlot(t)
+			server := postgrestest.StartForTest(t)
+			loaded, err := (&verifyCommand{Scenario: name, Chaos: name == "chaos", Duration: 10 * time.Second, Size: scenario.SizeSmall, Postgres: server.GetURL()}).loadScenario()
+			if err != nil {
+				t.Fatal(err)
+			}
+			var progress outputBuffer
+			report, err := scenario.Run(t.Context(), loaded, scenario.RunOptions{Executable: executable, Progress: &progress, PostgresURL: server.GetURL()})
+			if err != nil || !report.IsPassed {
+				t.Fatalf("%v\n%s%v", err, &progress, report)
+			}
+			const query = "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication) + (SELECT count(*) FROM pg_stat_user_tables)"
+			if count := executeSQL(t, server, query); count != "0" {
+				t.Errorf("%s slots, publications and tables remain, expected none", count)
+			}
+		})
+	}
+}
+
+// TestPostgresQuickStart uses the config file of docs/postgres.md, and then loses the origin's disk.
+func TestPostgresQuickStart(t *testing.T) {
+	acquireFleetSlot(t)
+	server := postgrestest.StartForTest(t)
+	executeSQL(t, server, "CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
+	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/postgres.md"))[1]
+	path, directory := filepath.Join(t.TempDir(), "shop.toml"), t.TempDir()
+	if err := os.WriteFile(path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteral([]byte(example), []byte(server.GetURL())), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	upFlags := []string{"--postgres-config", path, "--regions", "1", "--nodes-per-region", "1"}
+	startLodestar(t, append([]string{"up", "--dir", directory, "--base-port", "0"}, upFlags...)...).expectExit("see lodestar postgres-setup")
+	check := startLodestar(t, "postgres-setup", "--config", path)
+	check.expectExit("repeat with --apply")
+	executeSQL(t, server, check.stdout.String())
+	startLodestar(t, "postgres-setup", "--config", path, "--apply").expectExit("")
+
+	up, processes := startUp(t, directory, upFlags...)
+	getURL := func(name, path string) string { return "http://" + processes[name].HTTPAddr + path }
+	waitForPrice := func(expected string) (version uint64) {
+		waitUntil(t, "the price is "+expected, func() bool {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, getURL("cache-r0-0", "/v1/keys/price:%7B42%7D"), http.NoBody)
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			var price string
+			_, _ = fmt.Fscan(response.Body, &price)
+			version, _ = strconv.ParseUint(response.Header.Get("Lodestar-Version"), 10, 64)
+			return price == expected
+		})
+		return version
+	}
+	waitForPrice("19.99")
+	executeSQL(t, server, "UPDATE products SET price = 17.5")
+	version := waitForPrice("17.50")
+	_, metrics := fetchText(t.Context(), http.DefaultClient, http.MethodGet, getURL("origin", "/metrics"))
+	for _, name := range regexp.MustCompile(`lodestar_postgres_\w+`).FindAllString(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1) {
+		if !strings.Contains(metrics, "\n"+name+" ") {
+			t.Errorf("the origin lacks the metric %s of an alert rule", name)
+		}
+	}
+	up.stopWithSignal(syscall.SIGINT, "")
+
+	for name, process := range processes {
+		if name == "origin" || process.Role == "log" {
+			if err := os.RemoveAll(process.DataDir); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	executeSQL(t, server, "UPDATE products SET price = 15")
+	startLodestar(t, "create-log", "--dir", directory).expectExit("")
+	_, processes = startUp(t, directory, upFlags...)
+	if laterVersion := waitForPrice("15.00"); laterVersion <= version {
+		t.Errorf("version is %d after the loss of the origin's disk, expected above %d", laterVersion, version)
+	}
+}
