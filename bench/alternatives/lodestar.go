@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -17,11 +18,11 @@ func startLodestar(ctx context.Context, env *harness.Env, config localcluster.Co
 		return nil, err
 	}
 	s := &system{blockRoutes: fleet.BlockRoutes, countOriginReads: func(ctx context.Context) (float64, error) {
-		audit, err := checker.FetchAudit(ctx, fleet.GetProcesses(localcluster.RoleOrigin)[0].HTTPAddr, time.Now())
+		audit, err := checker.FetchAudit(ctx, fleet.GetProcesses(pki.RoleOrigin)[0].HTTPAddr, time.Now())
 		return float64(audit.ReadsTotal), err
 	}}
 	s.options.FaultsPath = fleet.GetFaultsPath()
-	for _, node := range fleet.GetProcesses(localcluster.RoleCache) {
+	for _, node := range fleet.GetProcesses(pki.RoleCache) {
 		s.options.Nodes = append(s.options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr})
 		if node.Region == faultRegion {
 			s.servers = append(s.servers, node)

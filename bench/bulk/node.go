@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -100,5 +101,5 @@ func restartUntilWarm(ctx context.Context, fleet *harness.Fleet, node *harness.S
 
 // getLogReplica returns the preferred leader, which the nodes of region r0 follow.
 func getLogReplica(fleet *harness.Fleet) *harness.Server {
-	return fleet.GetServer(fleet.GetProcesses(localcluster.RoleLog)[0].Name)
+	return fleet.GetServer(fleet.GetProcesses(pki.RoleLog)[0].Name)
 }

@@ -35,7 +35,7 @@ func startFleetWithoutNodes(ctx context.Context, env *harness.Env, config localc
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range fleet.GetProcesses(localcluster.RoleCache) {
+	for _, node := range fleet.GetProcesses(pki.RoleCache) {
 		if err := node.Kill(ctx); err != nil {
 			return nil, err
 		}

@@ -11,7 +11,6 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
 )
 
 const regionRoundTrip = 30 * time.Millisecond
@@ -67,7 +66,7 @@ func measureForwardedReads(ctx context.Context, env *harness.Env, cores harness.
 // another region and stores it. The bulk transfer is too slow to supply keys.
 func measurePeerReads(ctx context.Context, env *harness.Env, cores harness.Cores) error {
 	config := env.NewFleetConfig()
-	config.Regions, config.RegionRTT, config.TransferRate = 2, localcluster.Duration{Duration: regionRoundTrip}, 64<<10
+	config.Regions, config.RegionRTT.Duration, config.TransferRate = 2, regionRoundTrip, 64<<10
 	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r1-0": cores[:1], "cache-r0-0": cores[1:]})
 	if err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
@@ -78,7 +78,7 @@ func startTestbed(ctx context.Context, env *harness.Env) (*testbed, error) {
 		return nil, err
 	}
 	b.origin = fleet.GetServer("origin")
-	if b.client, err = client.New(ctx, client.Options{Addrs: []string{fleet.GetProcesses(localcluster.RoleCache)[0].RESPAddr}}); err != nil {
+	if b.client, err = client.New(ctx, client.Options{Addrs: []string{fleet.GetProcesses(pki.RoleCache)[0].RESPAddr}}); err != nil {
 		return nil, err
 	}
 	env.AddCleanup(b.client.Close)

@@ -9,7 +9,6 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
 )
 
 const (
@@ -121,7 +120,7 @@ func compareValueSizes(ctx context.Context, env *harness.Env) error {
 		}
 		fleetConfig := env.NewFleetConfig()
 		fleetConfig.Items = max(env.Items*100/uint64(3*(valueBytes+entryOverheadBytes)), 1)
-		fleetConfig.ValueSizes = localcluster.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
+		fleetConfig.ValueSizes = config.ValueSizes{Price: valueBytes, Stock: valueBytes, Catalog: valueBytes}
 		fleetConfig.CacheMemory += config.ByteSize(3 * valueBytes)
 		traffic := request.makeTraffic(load.NewTrace(fleetConfig.GetDataset(), harness.ZipfExponent), connectionsPerCore)
 		// The written bytes per second stay the same from 256 B up.

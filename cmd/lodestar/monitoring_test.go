@@ -30,7 +30,7 @@ func (f *monitoredFleet) startLoad() *atomic.Bool {
 	ctx := f.t.Context()
 	client := f.operator.NewHTTPClient(&http.Transport{MaxIdleConnsPerHost: 64})
 	f.t.Cleanup(clients.Wait)
-	for _, node := range f.GetProcesses(localcluster.RoleCache) {
+	for _, node := range f.GetProcesses(pki.RoleCache) {
 		startRequest := func(method, key string) {
 			clients.Go(func() { fetchText(ctx, client, method, "https://"+node.HTTPAddr+"/v1/keys/"+key) })
 		}
@@ -76,17 +76,17 @@ func TestPrometheusMonitorsAFleet(t *testing.T) {
 	}
 	setMissing := func(value bool) func() error { return func() error { isMissing.Store(value); return nil } }
 	p.expectAlerts(setMissing(true), setMissing(false), "LodestarBudgetNearlyExhausted")
-	expectAlertsWhileDown(f.GetProcesses(localcluster.RoleCache)[1:2], `LodestarRegionDown region="r1"`, `LodestarProcessDown instance="cache-r1-0"`)
+	expectAlertsWhileDown(f.GetProcesses(pki.RoleCache)[1:2], `LodestarRegionDown region="r1"`, `LodestarProcessDown instance="cache-r1-0"`)
 	p.expectAlerts(
 		func() error {
 			return f.BlockRoutes([]netem.Route{{From: "r2", To: "r0"}, {From: "r2", To: "r1"}, {From: "r0", To: "r2"}, {From: "r1", To: "r2"}})
 		},
 		func() error { return f.BlockRoutes(nil) },
 		`LodestarProofExpired region="r2"`, `LodestarReadsNotFresh region="r2"`, `LodestarRegionDown region="r2"`)
-	expectAlertsWhileDown(f.GetProcesses(localcluster.RoleAdmission), "LodestarPermitsMissing")
-	origin := f.GetProcesses(localcluster.RoleOrigin)[0]
+	expectAlertsWhileDown(f.GetProcesses(pki.RoleAdmission), "LodestarPermitsMissing")
+	origin := f.GetProcesses(pki.RoleOrigin)[0]
 	p.expectAlerts(origin.Pause, origin.Resume, "LodestarOriginDown", `LodestarWritesFailing region="r0"`)
-	expectAlertsWhileDown(f.GetProcesses(localcluster.RoleLog), "LodestarLogHasNoLeader", `LodestarProofExpired region="r0"`)
+	expectAlertsWhileDown(f.GetProcesses(pki.RoleLog), "LodestarLogHasNoLeader", `LodestarProofExpired region="r0"`)
 	p.expectAlerts(func() error {
 		return os.Truncate(filepath.Join(f.operator.Fleet.GetSecrets().GetRolePath(pki.RoleOrigin), auth.FileName), 0)
 	}, nil, `LodestarCredentialReloadFailing instance="origin"`)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 )
 
 // monitoredFleet is a secured fleet with a status page, which uses a read-only token.
@@ -72,10 +73,10 @@ func TestStatusPageNeedsCredentialsAndFollowsTheirRotation(t *testing.T) {
 	startLodestar(t, "credentials", "--dir", f.fleetDirectory, "remove", "monitoring", "--keep-newest").expectExit("")
 	waitUntil(t, "the page and the origin reject the old token", func() bool {
 		pageStatus, _ := fetchText(t.Context(), client, http.MethodGet, getURL(oldToken, ""))
-		originStatus, _ := fetchText(t.Context(), client, http.MethodGet, "https://monitoring:"+oldToken+"@"+f.GetProcesses(localcluster.RoleOrigin)[0].HTTPAddr+"/v1/status")
+		originStatus, _ := fetchText(t.Context(), client, http.MethodGet, "https://monitoring:"+oldToken+"@"+f.GetProcesses(pki.RoleOrigin)[0].HTTPAddr+"/v1/status")
 		return pageStatus == http.StatusUnauthorized && originStatus == http.StatusUnauthorized
 	})
-	if err := f.GetProcesses(localcluster.RoleCache)[1].Kill(t.Context()); err != nil {
+	if err := f.GetProcesses(pki.RoleCache)[1].Kill(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	waitUntil(t, "the page shows the dead node alone as unreachable", func() bool {

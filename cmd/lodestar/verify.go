@@ -27,18 +27,18 @@ type verifyCommand struct {
 
 	reportFlags `embed:""`
 
-	Seed           *uint64                  `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
-	LoadScale      *float64                 `group:"Overrides" help:"Factor on every rate in the scenario file."`
-	NodesPerRegion *int                     `group:"Overrides" help:"As for up."`
-	Items          *uint64                  `group:"Overrides" help:"As for up."`
-	Partitions     *int                     `group:"Overrides" help:"As for up."`
-	OriginBudget   *int                     `group:"Overrides" help:"As for up."`
-	CacheMemory    *config.ByteSize         `group:"Overrides" help:"As for up."`
-	TransferRate   *config.ByteSize         `group:"Overrides" help:"As for up."`
-	LogInlineLimit *config.ByteSize         `group:"Overrides" help:"As for up."`
-	LogRetention   *localcluster.Duration   `group:"Overrides" help:"As for up."`
-	ValueSizes     *localcluster.ValueSizes `group:"Overrides" help:"As for up."`
-	RegionRTT      *localcluster.Duration   `group:"Overrides" name:"region-rtt" help:"As for up."`
+	Seed           *uint64            `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
+	LoadScale      *float64           `group:"Overrides" help:"Factor on every rate in the scenario file."`
+	NodesPerRegion *int               `group:"Overrides" help:"As for up."`
+	Items          *uint64            `group:"Overrides" help:"As for up."`
+	Partitions     *int               `group:"Overrides" help:"As for up."`
+	OriginBudget   *int               `group:"Overrides" help:"As for up."`
+	CacheMemory    *config.ByteSize   `group:"Overrides" help:"As for up."`
+	TransferRate   *config.ByteSize   `group:"Overrides" help:"As for up."`
+	LogInlineLimit *config.ByteSize   `group:"Overrides" help:"As for up."`
+	LogRetention   *config.Duration   `group:"Overrides" help:"As for up."`
+	ValueSizes     *config.ValueSizes `group:"Overrides" help:"As for up."`
+	RegionRTT      *config.Duration   `group:"Overrides" name:"region-rtt" help:"As for up."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 )
 
 const readerPassword, writerPassword = "password-of-the-reader", "password-of-the-writer"
@@ -47,7 +48,7 @@ func startFleet(t *testing.T, isSecured bool) *fleet {
 		requireNoError(t, started.CheckUnexpectedExits())
 		requireNoError(t, started.Close())
 	})
-	f := &fleet{Fleet: started, nodes: started.GetProcesses(localcluster.RoleCache)}
+	f := &fleet{Fleet: started, nodes: started.GetProcesses(pki.RoleCache)}
 	f.writer.Addresses = []string{f.nodes[0].RESPAddr, f.nodes[1].RESPAddr}
 	if !isSecured {
 		return f

@@ -17,23 +17,13 @@ import (
 
 const maxCacheNodeCount = 1000
 
-// The types of settings that a config file has too.
-type (
-	// BaseData describes the base data set.
-	BaseData = config.BaseData
-	// ValueSizes holds the value size of each family of the base data set.
-	ValueSizes = config.ValueSizes
-	// Duration is a time.Duration that is spelled as text.
-	Duration = config.Duration
-)
-
 // Layout holds the settings that the stored data depends on. They are fixed
 // when a directory is set up.
 type Layout struct {
-	Regions        int `toml:"regions" json:"regions" default:"3" help:"Number of regions, named r0, r1, ...; the origin is in r0."`
-	NodesPerRegion int `toml:"nodes_per_region" json:"nodes_per_region" default:"2" help:"Cache nodes in each region."`
-	BaseData       `embed:""`
-	Partitions     int `toml:"partitions" json:"partitions" default:"256" help:"Partition count, a power of two."`
+	Regions         int `toml:"regions" json:"regions" default:"3" help:"Number of regions, named r0, r1, ...; the origin is in r0."`
+	NodesPerRegion  int `toml:"nodes_per_region" json:"nodes_per_region" default:"2" help:"Cache nodes in each region."`
+	config.BaseData `embed:""`
+	Partitions      int `toml:"partitions" json:"partitions" default:"256" help:"Partition count, a power of two."`
 }
 
 // Config describes a fleet. Its fields are the flags of `lodestar up` and the
@@ -43,16 +33,16 @@ type Config struct {
 
 	Preload           float64         `toml:"preload" default:"1.0" help:"Start warm with the item ids below this fraction of --items. Applies to the first start only."`
 	OriginBudget      int             `toml:"origin_budget" default:"40000" help:"Key reads that the origin allows in any second."`
-	OriginLatency     Duration        `toml:"origin_latency" default:"1ms" help:"Delay between an origin read and its reply."`
+	OriginLatency     config.Duration `toml:"origin_latency" default:"1ms" help:"Delay between an origin read and its reply."`
 	OriginSlowShare   float64         `toml:"origin_slow_share" default:"0" help:"Share of origin replies that use --origin-slow-latency instead."`
-	OriginSlowLatency Duration        `toml:"origin_slow_latency" default:"0ms" help:"Delay of slow origin replies."`
+	OriginSlowLatency config.Duration `toml:"origin_slow_latency" default:"0ms" help:"Delay of slow origin replies."`
 	StaleFamilies     string          `toml:"stale_families" default:"catalog" help:"Comma-separated key families that allow marked-stale replies; empty for none."`
 	CacheMemory       config.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
 	TransferRate      config.ByteSize `toml:"transfer_rate" default:"64MiB" help:"Bytes per second that each cache node sends as a donor."`
-	LogRetention      Duration        `toml:"log_retention" default:"15m" help:"Age at which log records are trimmed."`
-	FailureGrace      Duration        `toml:"failure_grace" default:"5m" help:"How long an unreachable cache node keeps its partitions."`
+	LogRetention      config.Duration `toml:"log_retention" default:"15m" help:"Age at which log records are trimmed."`
+	FailureGrace      config.Duration `toml:"failure_grace" default:"5m" help:"How long an unreachable cache node keeps its partitions."`
 	LogInlineLimit    config.ByteSize `toml:"log_inline_limit" default:"4KiB" help:"Largest value that a record carries; 0 makes every record a plain invalidation."`
-	RegionRTT         Duration        `toml:"region_rtt" name:"region-rtt" default:"0ms" help:"Round trip to add between processes of different regions."`
+	RegionRTT         config.Duration `toml:"region_rtt" name:"region-rtt" default:"0ms" help:"Round trip to add between processes of different regions."`
 	BasePort          int             `toml:"-" default:"7400" help:"First of the consecutive loopback ports to use; 0 picks free ports."`
 	NetworkFaults     bool            `toml:"-" help:"Block the routes listed in DIR/network-faults, one per line, such as r1>r0."`
 	Profiling         bool            `toml:"-" help:"Serve Go profiles under /debug/pprof/ in every process, to the holder of DIR/secrets/operator/token."`
@@ -98,7 +88,7 @@ func (c *Config) Check() error {
 	require(c.FailureGrace.Duration > 0, "failure-grace", c.FailureGrace, "more than 0")
 	require(c.LogInlineLimit >= 0, "log-inline-limit", c.LogInlineLimit, "at least 0")
 	require(c.RegionRTT.Duration >= 0, "region-rtt", c.RegionRTT, "at least 0")
-	require(c.BasePort >= 0 && c.BasePort <= maxPort, "base-port", c.BasePort, fmt.Sprintf("0 to %d", maxPort))
+	require(c.BasePort >= 0 && c.BasePort <= config.MaxPort, "base-port", c.BasePort, fmt.Sprintf("0 to %d", config.MaxPort))
 	return errors.Join(problems...)
 }
 

@@ -20,6 +20,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/netem"
 	"example.com/lodestar/internal/origin/postgres"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/progress"
 	"example.com/lodestar/internal/status"
 )
@@ -148,7 +149,7 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
 	defer cancel()
-	if err := f.startRoles(RoleLog, RoleOrigin, RoleAdmission); err != nil {
+	if err := f.startRoles(pki.RoleLog, pki.RoleOrigin, pki.RoleAdmission); err != nil {
 		return err
 	}
 	if stored == nil && f.config.Preload > 0 && f.config.Postgres != nil {
@@ -156,21 +157,21 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 			return err
 		}
 	}
-	if err := f.startRoles(RoleCache); err != nil {
+	if err := f.startRoles(pki.RoleCache); err != nil {
 		return err
 	}
 	if err := f.waitForStart(ctx); err != nil {
 		return err
 	}
 	if stored == nil && f.config.Preload > 0 {
-		if err := f.WaitUntilWarm(ctx, f.GetProcesses(RoleCache)); err != nil {
+		if err := f.WaitUntilWarm(ctx, f.GetProcesses(pki.RoleCache)); err != nil {
 			return err
 		}
 	}
 	return writeJSONFile(filepath.Join(f.directory, ManifestFileName), Manifest{f.processes})
 }
 
-func (f *Fleet) startRoles(roles ...Role) error {
+func (f *Fleet) startRoles(roles ...pki.Role) error {
 	for _, process := range f.GetProcesses(roles...) {
 		if err := process.Start(); err != nil {
 			return err
@@ -205,7 +206,7 @@ func (f *Fleet) waitForStart(ctx context.Context) error {
 
 // GetProcesses returns the processes of each role in turn, or all of them if no
 // role is given. The caller owns the slice.
-func (f *Fleet) GetProcesses(roles ...Role) []*Process {
+func (f *Fleet) GetProcesses(roles ...pki.Role) []*Process {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if len(roles) == 0 {
@@ -242,8 +243,8 @@ func (f *Fleet) BlockRoutes(routes []netem.Route) error {
 // Cache nodes stop first, so that their last writes reach the origin and the log.
 func (f *Fleet) Close() error {
 	manifestError := f.removeManifest()
-	stopProcesses(f.GetProcesses(RoleCache))
-	stopProcesses(f.GetProcesses(RoleAdmission, RoleOrigin, RoleLog))
+	stopProcesses(f.GetProcesses(pki.RoleCache))
+	stopProcesses(f.GetProcesses(pki.RoleAdmission, pki.RoleOrigin, pki.RoleLog))
 	f.ports.releaseBlocks()
 	return errors.Join(manifestError, f.lock.Close())
 }

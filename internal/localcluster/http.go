@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -74,5 +75,5 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 
 // ExportOrigin makes the running origin write an export to a new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
-	return host.RequestExport(ctx, f.httpClient, f.GetProcesses(RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
+	return host.RequestExport(ctx, f.httpClient, f.GetProcesses(pki.RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
 }

@@ -9,11 +9,12 @@ import (
 	"syscall"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/lodestar/internal/config"
 )
 
 const (
 	loopbackHost = "127.0.0.1"
-	maxPort      = 65535
 	// Free ports come from below the common ephemeral ranges (16384 is the lowest), so that
 	// no outgoing connection takes the port of a process that is down.
 	firstBlockPort = 10240
@@ -61,8 +62,8 @@ func (a *portAllocator) allocateAddress() (string, error) {
 		}
 		port := a.nextPort
 		a.nextPort++
-		if port > maxPort {
-			return "", fmt.Errorf("--base-port is %d, which leaves too few ports up to %d", a.basePort, maxPort)
+		if port > config.MaxPort {
+			return "", fmt.Errorf("--base-port is %d, which leaves too few ports up to %d", a.basePort, config.MaxPort)
 		}
 		listener, err := listenOnLoopback(port)
 		switch {

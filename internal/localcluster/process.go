@@ -11,25 +11,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-)
 
-// Role is the subcommand that a process runs.
-type Role string
-
-// The roles.
-const (
-	RoleOrigin    Role = "origin"
-	RoleLog       Role = "log"
-	RoleAdmission Role = "admission"
-	RoleCache     Role = "cache"
+	"example.com/lodestar/internal/pki"
 )
 
 // Process is one member of a fleet, running or not. Its exported fields are an
 // element of cluster.json.
 type Process struct {
-	Name   string `json:"name"`
-	Role   Role   `json:"role"`
-	Region string `json:"region"`
+	Name   string   `json:"name"`
+	Role   pki.Role `json:"role"`
+	Region string   `json:"region"`
 	// PID is the process ID of the first launch.
 	PID      int      `json:"pid"`
 	Argv     []string `json:"argv"`

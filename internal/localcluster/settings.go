@@ -65,16 +65,16 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	settings.Emulation = config.Emulation{RegionRTT: flags.RegionRTT, NetworkFaults: f.GetFaultsPath()}
 	settings.Families = map[string]config.Family{"price": {Weight: new(priorityWeight)}, "stock": {Weight: new(priorityWeight)}}
 	for _, family := range flags.GetStaleFamilies() {
-		settings.Families[family] = config.Family{MaxStale: &Duration{Duration: maxStale}}
+		settings.Families[family] = config.Family{MaxStale: &config.Duration{Duration: maxStale}}
 	}
 	for _, process := range f.processes {
 		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
 		switch process.Role {
-		case RoleOrigin:
+		case pki.RoleOrigin:
 			settings.Origin.Server = server
-		case RoleLog:
+		case pki.RoleLog:
 			settings.Log.Replicas = append(settings.Log.Replicas, server)
-		case RoleAdmission:
+		case pki.RoleAdmission:
 			settings.Admission.Servers = append(settings.Admission.Servers, server)
 		}
 	}

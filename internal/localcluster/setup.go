@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/provision"
 	"example.com/lodestar/internal/snapshot"
 )
@@ -77,7 +78,7 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	if err := os.RemoveAll(staging); err != nil {
 		return err
 	}
-	directoriesByRole := map[Role][]string{}
+	directoriesByRole := map[pki.Role][]string{}
 	for _, process := range f.processes {
 		directory := filepath.Join(staging, process.Name)
 		if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -88,9 +89,9 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	if _, err := provision.CreateData(f.settings, staging); err != nil {
 		return err
 	}
-	originDirectory := directoriesByRole[RoleOrigin][0]
+	originDirectory := directoriesByRole[pki.RoleOrigin][0]
 	if f.config.Preload > 0 && f.config.Postgres == nil {
-		if err := f.preloadNodes(ctx, originDirectory, filepath.Join(staging, "export"), directoriesByRole[RoleCache]); err != nil {
+		if err := f.preloadNodes(ctx, originDirectory, filepath.Join(staging, "export"), directoriesByRole[pki.RoleCache]); err != nil {
 			return fmt.Errorf("preload the cache nodes: %w", err)
 		}
 	}
@@ -121,14 +122,14 @@ func (f *Fleet) preloadNodes(ctx context.Context, originDirectory, exportDirecto
 // preloadFromRunningOrigin is preloadNodes for an origin that exports only while it runs.
 func (f *Fleet) preloadFromRunningOrigin(ctx context.Context) error {
 	exportDirectory := filepath.Join(f.directory, "preload")
-	if err := errors.Join(os.RemoveAll(exportDirectory), f.WaitUntilReady(ctx, f.GetProcesses(RoleOrigin))); err != nil {
+	if err := errors.Join(os.RemoveAll(exportDirectory), f.WaitUntilReady(ctx, f.GetProcesses(pki.RoleOrigin))); err != nil {
 		return err
 	}
 	if err := f.ExportOrigin(ctx, exportDirectory); err != nil {
 		return fmt.Errorf("preload the cache nodes: %w", err)
 	}
 	var nodeDirectories []string
-	for _, node := range f.GetProcesses(RoleCache) {
+	for _, node := range f.GetProcesses(pki.RoleCache) {
 		nodeDirectories = append(nodeDirectories, node.DataDir)
 	}
 	return installExport(exportDirectory, nodeDirectories)

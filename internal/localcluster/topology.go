@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"example.com/lodestar/internal/pki"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 
 // Member is a process before it has addresses.
 type Member struct {
-	Role         Role
+	Role         pki.Role
 	Name, Region string
 }
 
@@ -25,7 +27,7 @@ func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
 	regions := l.GetRegionNames()
 	nodeCounts := map[string]int{}
 	addNode := func(region string) {
-		members = append(members, Member{RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region})
+		members = append(members, Member{pki.RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region})
 		nodeCounts[region]++
 	}
 	for _, region := range regions {
@@ -33,12 +35,12 @@ func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
 			addNode(region)
 		}
 	}
-	members = append(members, Member{RoleOrigin, "origin", regions[0]})
+	members = append(members, Member{pki.RoleOrigin, "origin", regions[0]})
 	for index := range logReplicaCount {
-		members = append(members, Member{RoleLog, fmt.Sprintf("log-%d", index), regions[index%len(regions)]})
+		members = append(members, Member{pki.RoleLog, fmt.Sprintf("log-%d", index), regions[index%len(regions)]})
 	}
 	for index := range admissionCount {
-		members = append(members, Member{RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]})
+		members = append(members, Member{pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]})
 	}
 	for _, region := range addedNodeRegions {
 		addNode(region)
@@ -91,7 +93,7 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}
 	addresses := []*string{&process.HTTPAddr, &process.RPCAddr}
-	if next.Role == RoleCache {
+	if next.Role == pki.RoleCache {
 		addresses = slices.Insert(addresses, 0, &process.RESPAddr)
 	}
 	for _, address := range addresses {
@@ -108,10 +110,10 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 
 func (f *Fleet) buildArgv(process *Process) []string {
 	argv := []string{f.executable, string(process.Role), "--config", f.GetConfigPath(), "--data-dir", process.DataDir}
-	if process.Role != RoleOrigin {
+	if process.Role != pki.RoleOrigin {
 		argv = append(argv, "--name", process.Name)
 	}
-	if process.Role == RoleCache {
+	if process.Role == pki.RoleCache {
 		argv = append(argv, "--region", process.Region, "--host", loopbackHost, "--drain-delay", "0s")
 		addPort := func(flagName, address string) { argv = append(argv, flagName, strconv.Itoa(getPort(address))) }
 		addPort("--resp-port", process.RESPAddr)

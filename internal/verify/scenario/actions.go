@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/workload"
 )
@@ -121,7 +122,7 @@ func (i *invocation) applyToProcesses(perform func(*process) error) error {
 
 // endProcess saves an origin's audit first, because the audit ends with the process.
 func (i *invocation) endProcess(ctx context.Context, p *process, end func(*process, context.Context) error) error {
-	if p.Role == localcluster.RoleOrigin && p.IsResponsive() {
+	if p.Role == pki.RoleOrigin && p.IsResponsive() {
 		// An origin that has just started may not be listening yet.
 		if err := i.fleet.WaitUntil(ctx, func() error { return i.monitor.fetchAudit(ctx) }); err != nil {
 			return err

@@ -60,7 +60,7 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 	s.Load.LargeKeyShare = choose(random, 0, 0.3)
 	if isEvicting := random.IntN(4) == 0; isEvicting {
 		fleet.Items, fleet.CacheMemory, fleet.TransferRate, fleet.OriginBudget = 1000, cache.MinMemoryLimit, 8<<20, 2000
-		fleet.ValueSizes = localcluster.ValueSizes{Price: 4000, Stock: 12_000, Catalog: 32_000}
+		fleet.ValueSizes = config.ValueSizes{Price: 4000, Stock: 12_000, Catalog: 32_000}
 	}
 }
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 )
 
 // chaosFaults plan one fault each, if it is possible at that time. Repeating a kind raises its probability.
-var chaosFaults = []func(c *chaosPlanner, at time.Duration, role localcluster.Role){
+var chaosFaults = []func(c *chaosPlanner, at time.Duration, role pki.Role){
 	(*chaosPlanner).planRestart, (*chaosPlanner).planRestart, (*chaosPlanner).planRestart,
 	(*chaosPlanner).planPause, (*chaosPlanner).planPause,
 	(*chaosPlanner).planCut, (*chaosPlanner).planMembershipChange,
@@ -22,7 +22,7 @@ func (c *chaosPlanner) drawEnd(start time.Duration) time.Duration {
 }
 
 // drawTargets returns one process of role, or those of its role, of its region or of both.
-func (c *chaosPlanner) drawTargets(at time.Duration, role localcluster.Role) []*plannedProcess {
+func (c *chaosPlanner) drawTargets(at time.Duration, role pki.Role) []*plannedProcess {
 	candidates := c.selectProcesses(hasNoFaultAt(at), hasRole(role))
 	if len(candidates) == 0 {
 		return nil
@@ -40,7 +40,7 @@ func (c *chaosPlanner) drawTargets(at time.Duration, role localcluster.Role) []*
 	}
 }
 
-func (c *chaosPlanner) planRestart(at time.Duration, role localcluster.Role) {
+func (c *chaosPlanner) planRestart(at time.Duration, role pki.Role) {
 	targets := c.drawTargets(at, role)
 	if len(targets) > 0 {
 		c.addStep(at, choose(c.random, "kill", "kill", "stop"), targets...)
@@ -51,7 +51,7 @@ func (c *chaosPlanner) planRestart(at time.Duration, role localcluster.Role) {
 	}
 }
 
-func (c *chaosPlanner) planPause(at time.Duration, role localcluster.Role) {
+func (c *chaosPlanner) planPause(at time.Duration, role pki.Role) {
 	for _, p := range c.drawTargets(at, role) {
 		c.pauseProcess(at, p)
 	}
@@ -79,15 +79,15 @@ func (c *chaosPlanner) drawDiskAction() string {
 
 // planStart starts a stopped process, after diskAction if the promises cover that.
 func (c *chaosPlanner) planStart(at time.Duration, p *plannedProcess, diskAction string) {
-	mayLoseDisk := p.Role == localcluster.RoleCache || p == c.round.damagedReplica
-	hasState := p.Role == localcluster.RoleCache || p.Role == localcluster.RoleLog
+	mayLoseDisk := p.Role == pki.RoleCache || p == c.round.damagedReplica
+	hasState := p.Role == pki.RoleCache || p.Role == pki.RoleLog
 	switch {
 	case hasState && (diskAction == "copy_disk" || diskAction == "restore_disk" && !p.hasDiskCopy):
 		p.hasDiskCopy = true
 		c.addStep(at, "copy_disk", p)
 	case mayLoseDisk && (diskAction == "wipe" || diskAction == "restore_disk"):
 		c.addStep(at, diskAction, p)
-	case p.Role == localcluster.RoleCache && diskAction == "install_export" && c.hasExport:
+	case p.Role == pki.RoleCache && diskAction == "install_export" && c.hasExport:
 		c.addStep(at, "wipe", p)
 		c.addStep(at, diskAction, p)
 	}
@@ -105,7 +105,7 @@ func (c *chaosPlanner) endFault(at time.Duration, p *plannedProcess) {
 }
 
 // planCut separates a region from one other region or from all, in one direction or in both.
-func (c *chaosPlanner) planCut(at time.Duration, _ localcluster.Role) {
+func (c *chaosPlanner) planCut(at time.Duration, _ pki.Role) {
 	order := c.random.Perm(len(c.regions))
 	var outbound, inbound []routeText
 	for _, index := range order[1:choose(c.random, 2, len(order))] {
@@ -117,8 +117,8 @@ func (c *chaosPlanner) planCut(at time.Duration, _ localcluster.Role) {
 }
 
 // planMembershipChange makes a spare node join, or a member leave. A region keeps at least one member.
-func (c *chaosPlanner) planMembershipChange(at time.Duration, _ localcluster.Role) {
-	p := choose(c.random, slices.DeleteFunc(slices.Clone(c.processes), func(p *plannedProcess) bool { return p.Role != localcluster.RoleCache })...)
+func (c *chaosPlanner) planMembershipChange(at time.Duration, _ pki.Role) {
+	p := choose(c.random, slices.DeleteFunc(slices.Clone(c.processes), func(p *plannedProcess) bool { return p.Role != pki.RoleCache })...)
 	switch {
 	case p.faultEnd > at || slices.Contains(c.round.leavingNodes, p):
 	case p.isSpare:

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -89,11 +91,11 @@ func planChaos(random *rand.Rand, members []localcluster.Member, spareCount int,
 // planRound uses a random subset of the kinds and roles, because a fleet that
 // suffers all of them at once mostly refuses, which keeps every promise.
 func (c *chaosPlanner) planRound(length time.Duration) {
-	c.round = chaosRound{length: length, damagedReplica: choose(c.random, c.selectProcesses(hasRole(localcluster.RoleLog))...)}
+	c.round = chaosRound{length: length, damagedReplica: choose(c.random, c.selectProcesses(hasRole(pki.RoleLog))...)}
 	kinds := drawSubset(c.random, chaosFaults)
-	roles := drawSubset(c.random, []localcluster.Role{
-		localcluster.RoleCache, localcluster.RoleCache, localcluster.RoleCache, localcluster.RoleLog, localcluster.RoleLog,
-		localcluster.RoleAdmission, localcluster.RoleOrigin,
+	roles := drawSubset(c.random, []pki.Role{
+		pki.RoleCache, pki.RoleCache, pki.RoleCache, pki.RoleLog, pki.RoleLog,
+		pki.RoleAdmission, pki.RoleOrigin,
 	})
 	meanInterval := choose(c.random, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	for _, p := range c.processes {
@@ -142,7 +144,7 @@ func (c *chaosPlanner) planRecovery(waitsUntilWarm bool) {
 	if len(c.round.leavingNodes) > 0 {
 		c.steps = append(c.steps, newStep("finish_leave", c.round.leavingNodes...))
 	}
-	nodes := c.selectProcesses(hasRole(localcluster.RoleCache))
+	nodes := c.selectProcesses(hasRole(pki.RoleCache))
 	read, write := newStep("strict_read", nodes...), newStep("write", nodes...)
 	read.Key, read.Count, write.Key = &keyText{history.NewKey(0, 0)}, recoveryReadCount, &keyText{history.NewKey(0, 0)}
 	c.steps = append(c.steps, newStep("wait_ready", c.selectProcesses()...), read, write)
@@ -158,7 +160,7 @@ func (c *chaosPlanner) selectProcesses(conditions ...func(*plannedProcess) bool)
 	})
 }
 
-func hasRole(role localcluster.Role) func(*plannedProcess) bool {
+func hasRole(role pki.Role) func(*plannedProcess) bool {
 	return func(p *plannedProcess) bool { return p.Role == role }
 }
 
@@ -182,7 +184,7 @@ func newStep(action string, processes ...*plannedProcess) Step {
 	return Step{Do: actionName{action}, On: strings.Join(names, ",")}
 }
 
-func newDelay(delay time.Duration) Step { return Step{After: localcluster.Duration{Duration: delay}} }
+func newDelay(delay time.Duration) Step { return Step{After: config.Duration{Duration: delay}} }
 
 // drawSubset returns at least half of elements.
 func drawSubset[T any](random *rand.Rand, elements []T) (subset []T) {

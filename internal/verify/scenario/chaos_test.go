@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/checker"
 )
 
@@ -80,8 +81,8 @@ func (m *planModel) applyAction(action, name string) {
 		m.Fatalf("seed %d: %s %s, which is %s (disk copy: %v)", m.seed, action, name, m.states[name], m.hasDiskCopy[name])
 	}
 	m.states[name], m.hasDiskCopy[name] = next, m.hasDiskCopy[name] || action == "copy_disk"
-	if role := m.members[name].Role; (action == "wipe" || action == "restore_disk") && role != localcluster.RoleCache {
-		if role != localcluster.RoleLog || m.damagedReplica != "" && m.damagedReplica != name {
+	if role := m.members[name].Role; (action == "wipe" || action == "restore_disk") && role != pki.RoleCache {
+		if role != pki.RoleLog || m.damagedReplica != "" && m.damagedReplica != name {
 			m.Fatalf("seed %d: %s %s can lose committed data (damaged replica: %q)", m.seed, action, name, m.damagedReplica)
 		}
 		m.damagedReplica = name
@@ -91,11 +92,11 @@ func (m *planModel) applyAction(action, name string) {
 func (m *planModel) checkRecovery(awaitedNames []string) {
 	regionsWithNodes := map[string]bool{}
 	for name, member := range m.members {
-		isSpare := member.Role == localcluster.RoleCache && m.states[name] == "down"
+		isSpare := member.Role == pki.RoleCache && m.states[name] == "down"
 		if !isSpare && !slices.Contains(awaitedNames, name) {
 			m.Fatalf("seed %d: the recovery omits %s, which is %s", m.seed, name, m.states[name])
 		}
-		if member.Role == localcluster.RoleCache && !isSpare {
+		if member.Role == pki.RoleCache && !isSpare {
 			regionsWithNodes[member.Region] = true
 		}
 	}

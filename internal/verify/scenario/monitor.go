@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/checker"
 )
 
@@ -35,7 +36,7 @@ type monitor struct {
 }
 
 func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
-	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(localcluster.RoleOrigin)[0], samples: map[*process][]sample{}}
+	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(pki.RoleOrigin)[0], samples: map[*process][]sample{}}
 	m.audits = checker.NewAuditCollector(m.origin.HTTPAddr)
 	m.audits.Client = m.origin.HTTPClient
 	ctx, m.cancel = context.WithCancel(ctx)

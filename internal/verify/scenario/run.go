@@ -15,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/sqltables"
@@ -142,7 +143,7 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 		}
 		options.TLS, options.Token = operator.TLS, operator.Token
 	}
-	for _, node := range r.fleet.GetProcesses(localcluster.RoleCache) {
+	for _, node := range r.fleet.GetProcesses(pki.RoleCache) {
 		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr})
 	}
 	if r.generator, err = workload.New(ctx, options); err != nil {
@@ -275,7 +276,7 @@ type finalCheck struct {
 func (r *run) listFinalChecks() []finalCheck {
 	return slices.Concat(
 		[]finalCheck{{"every running process is ready", func(ctx context.Context) error { return r.fleet.WaitUntilReady(ctx, r.getRunning()) }}},
-		r.listClientChecks(r.getRunning(localcluster.RoleCache), r.monitor.fetchAudit),
+		r.listClientChecks(r.getRunning(pki.RoleCache), r.monitor.fetchAudit),
 		[]finalCheck{{"no process exited unexpectedly", func(context.Context) error { return r.fleet.CheckUnexpectedExits() }}},
 	)
 }
@@ -325,7 +326,7 @@ func newCheckResult(description string, err error) TargetResult {
 	return TargetResult{Target: description, Measured: "yes", IsMet: true}
 }
 
-func (r *run) getRunning(roles ...localcluster.Role) []*process {
+func (r *run) getRunning(roles ...pki.Role) []*process {
 	return slices.DeleteFunc(r.fleet.GetProcesses(roles...), func(p *process) bool { return !p.IsResponsive() })
 }
 

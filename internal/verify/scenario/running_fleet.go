@@ -99,7 +99,7 @@ func (o *FleetOptions) buildScenario(originBudget int) *Scenario {
 			Layout: localcluster.Layout{BaseData: o.Operator.Fleet.Origin.Simulated.BaseData}, OriginBudget: originBudget,
 			StaleFamilies: strings.Join(slices.Sorted(maps.Keys(o.Operator.Fleet.GetMaxStaleByFamily())), ","),
 		},
-		Steps:   []Step{{After: localcluster.Duration{Duration: o.Duration}}},
+		Steps:   []Step{{After: config.Duration{Duration: o.Duration}}},
 		Overall: Window{Name: "Whole run", From: instant{mark: markStart}, To: instant{mark: markEnd}},
 	}
 }

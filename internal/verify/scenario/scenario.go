@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/history"
@@ -74,9 +75,9 @@ type smallSettings struct {
 
 // Step is a delay followed by an optional action. Steps run in sequence.
 type Step struct {
-	After localcluster.Duration `toml:"after"`
+	After config.Duration `toml:"after"`
 	// SmallAfter replaces the scaled After at the small size.
-	SmallAfter *localcluster.Duration `toml:"small_after"`
+	SmallAfter *config.Duration `toml:"small_after"`
 	// Mark names the instant between the delay and the action.
 	Mark string     `toml:"mark"`
 	Do   actionName `toml:"do"`
@@ -89,7 +90,7 @@ type Step struct {
 	Routes     []routeText  `toml:"routes"`
 	Load       workload.Mix `toml:"load"`
 	// Interval is the delay after each process of a rolling restart, or the length of a surge.
-	Interval localcluster.Duration `toml:"interval"`
+	Interval config.Duration `toml:"interval"`
 }
 
 // Window selects operations and processes in an interval, and sets bounds on them.
@@ -171,7 +172,7 @@ func (s *Scenario) getDelay(step *Step) time.Duration {
 	return s.scaleDuration(step.After)
 }
 
-func (s *Scenario) scaleDuration(duration localcluster.Duration) time.Duration {
+func (s *Scenario) scaleDuration(duration config.Duration) time.Duration {
 	return time.Duration(float64(duration.Duration) * s.TimeScale)
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 )
 
 // selectorSpare names the nodes of Scenario.SpareNodes.
@@ -15,12 +16,12 @@ const selectorSpare = "spare"
 // A dynamic selector names a process by its state. It is resolved at its first
 // use, and names the same process from then on.
 var dynamicSelectors = map[string]struct {
-	role    localcluster.Role
+	role    pki.Role
 	matches func(first, second localcluster.Metrics) bool
 }{
-	"log-leader":   {localcluster.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 1 }},
-	"log-follower": {localcluster.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 0 }},
-	"donor": {localcluster.RoleCache, func(first, second localcluster.Metrics) bool {
+	"log-leader":   {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 1 }},
+	"log-follower": {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 0 }},
+	"donor": {pki.RoleCache, func(first, second localcluster.Metrics) bool {
 		return second["lodestar_transfer_sent_bytes_total"] > first["lodestar_transfer_sent_bytes_total"]
 	}},
 }
@@ -59,7 +60,7 @@ func (r *run) selectProcesses(ctx context.Context, list string) ([]*localcluster
 	}
 	return slices.DeleteFunc(processes, func(process *localcluster.Process) bool {
 		isInGroup := slices.Contains(names, string(process.Role)) ||
-			process.Role == localcluster.RoleCache && slices.Contains(names, process.Region)
+			process.Role == pki.RoleCache && slices.Contains(names, process.Region)
 		return !slices.Contains(names, process.Name) && (!isInGroup || process.GetLatestPID() == 0)
 	}), nil
 }

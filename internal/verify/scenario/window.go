@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -41,7 +41,7 @@ func (r *run) scoreWindow(ctx context.Context, window *Window) (WindowResult, er
 	if err != nil {
 		return WindowResult{}, err
 	}
-	processes, err := r.selectProcesses(ctx, cmp.Or(window.On, string(localcluster.RoleCache)))
+	processes, err := r.selectProcesses(ctx, cmp.Or(window.On, string(pki.RoleCache)))
 	if err != nil {
 		return WindowResult{}, err
 	}
