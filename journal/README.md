@@ -15,6 +15,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [placement.md](placement.md) | Assigning and moving partitions |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](client.md) | The Go client's protocol, routes and batching |
+| [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
+| [load-per-core.md](load-per-core.md) | The highest load that survives a cold restart, and raw system calls |
 | [stock-clients.md](stock-clients.md) | Testing client settings, client-side caches, and authentication on RESP |
 | [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy and CPU cost |
