@@ -28,4 +28,5 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
 | [configuration.md](configuration.md) | One config file, and what `init` creates |
 | [transport-security.md](transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
+| [new-user-trial.md](new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](audit.md) | Independent reviews of the promises |
