@@ -62,5 +62,5 @@ func (s *Server) checkWritable() error {
 	if s.drain.isStarted {
 		return errDraining
 	}
-	return s.CheckAvailable()
+	return s.CheckReady()
 }

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
@@ -10,8 +11,12 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
-// maxExternalGroupWrites keeps a group's first reply from waiting long for its last write.
-const maxExternalGroupWrites = 256
+const (
+	// maxExternalGroupWrites keeps a group's first reply from waiting long for its last write.
+	maxExternalGroupWrites = 256
+	// maxReasonBytes bounds a database's message, which may quote the whole value.
+	maxReasonBytes = 512
+)
 
 // externalGroup holds the writes of one ApplyWrites. Its slices are parallel.
 type externalGroup struct {
@@ -74,7 +79,13 @@ func (w *externalWriter) applyNextGroup() {
 		return
 	}
 	env, next := w.server.env, w.groups[index]
-	next.isSealed = true
+	if next.isSealed = true; env.Now().Sub(next.openedAt) > maxBacklogAge {
+		// Their clients have given up, and sending them would delay the later writes.
+		next.outcomes = slices.Repeat([]Outcome{{Status: wire.WriteRefused, Reason: errBacklogDelayed.Error()}}, len(next.writes))
+		w.acknowledgeWrites()
+		w.applyNextGroup()
+		return
+	}
 	var await func() []Outcome
 	var outcomes []Outcome
 	env.Go(func() { await = w.server.external.ApplyWrites(next.writes) }, func() {
@@ -105,6 +116,9 @@ func (w *externalWriter) acknowledgeWrites() {
 
 func (w *externalWriter) sendOutcome(client requester, outcome *Outcome) {
 	s := w.server
+	if len(outcome.Reason) > maxReasonBytes {
+		outcome.Reason = strings.ToValidUTF8(outcome.Reason[:maxReasonBytes], "") + "..."
+	}
 	switch outcome.Status {
 	case wire.WriteRefused:
 		s.refuseWrite(client, outcome.Reason)

@@ -42,6 +42,8 @@ type applier struct {
 	// durableLSN is the applied commit LSN in the store.
 	durableLSN atomic.Uint64
 	savedAt    time.Time
+	// fingerprint is that of the generation, also before it is readable.
+	fingerprint string
 	// isDiscarding is set from a gap until the next generation starts.
 	isDiscarding   bool
 	isSlotUnusable bool
@@ -67,7 +69,7 @@ func newApplier(b *backend) (*applier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the position in PostgreSQL's WAL: %w", err)
 	}
-	if a.isDiscarding = a.state.fingerprint == ""; !a.isDiscarding {
+	if a.fingerprint, a.isDiscarding = a.state.fingerprint, a.state.fingerprint == ""; !a.isDiscarding {
 		a.durableLSN.Store(uint64(a.state.applied.commitLSN))
 		b.readable.Store(new(a.state.generation))
 	}
@@ -165,8 +167,14 @@ func (a *applier) applyEmptyWrite(write *pendingWrite) error {
 }
 
 func (a *applier) applyMarker(s *session, t *transaction) error {
-	if t.marker.fingerprint != s.schema.fingerprint {
-		return errors.Join(errSchemaChanged, a.beginGap("the schema changed, or a table was truncated or rewritten"))
+	if !hasSameDefinitions(t.marker.fingerprint, s.schema.fingerprint) {
+		// The next session also waits for the open transactions, which may have seen the old definitions.
+		return errors.Join(errSchemaChanged, a.beginGap("the schema changed"))
+	}
+	if t.marker.fingerprint != a.fingerprint {
+		if err := a.beginGap("a table was truncated or rewritten"); err != nil {
+			return err
+		}
 	}
 	a.visibility.handleMarker(t.id, &t.marker.snapshot)
 	barriers := s.markers.removeThrough(t.marker.id)
@@ -184,7 +192,7 @@ func (a *applier) applyMarker(s *session, t *transaction) error {
 	}
 	becomesReadable := a.state.fingerprint == "" && a.visibility.isGenerationVisible()
 	if becomesReadable {
-		a.state.fingerprint, a.state.hasBeenReadable = s.schema.fingerprint, true
+		a.state.fingerprint, a.state.hasBeenReadable = a.fingerprint, true
 	}
 	if becomesReadable || len(a.group) > 0 || time.Since(a.savedAt) >= saveInterval {
 		if err := a.commitGroup(s); err != nil {
@@ -232,7 +240,7 @@ func (a *applier) handleStreamError(err error) error {
 
 // startGeneration discards the store's rows and the caches' entries, after the marker t.
 func (a *applier) startGeneration(t *transaction) error {
-	a.isDiscarding, a.state.startLSN = false, t.commitLSN
+	a.isDiscarding, a.fingerprint, a.state.startLSN = false, t.marker.fingerprint, t.commitLSN
 	a.visibility.startGeneration()
 	if !a.state.hasBeenReadable && a.GetCommitted() == 0 {
 		return nil // Nothing is cached yet.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -10,8 +11,9 @@ import (
 // fingerprintQuery hashes everything in the catalogs that can change a key's value,
 // or hide a change from the slot, without a decoded change. It takes no table lock.
 //
-// A rewrite or a TRUNCATE of a partition changes a relfilenode. Where a change and
-// its reversal between two markers would lose changes, the row's xmin is included.
+// Where a change and its reversal between two markers would lose changes, the row's
+// xmin is included. After a slash follows a hash of the tables' files, which a
+// rewrite or a TRUNCATE of a partition replaces.
 //
 // $1 to $4 are the fields of Config.Tables, $5 is the publication, and $6 lists the types in use.
 const fingerprintQuery = `
@@ -19,10 +21,12 @@ WITH RECURSIVE mapping AS (
 	SELECT to_regclass(name)::oid AS id, keys, key_column, value_column
 	FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) AS m(name, keys, key_column, value_column)),
 tree(id, link) AS (SELECT id, '' FROM mapping UNION SELECT i.inhrelid, i.xmin::text FROM pg_inherits i JOIN tree ON i.inhparent = id)
-SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') FROM (
+SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') || '/' || coalesce((
+	SELECT encode(sha256(string_agg(relfilenode::text, ' ' ORDER BY id)::bytea), 'hex') FROM tree JOIN pg_class c ON c.oid = id), '')
+FROM (
 	SELECT ROW('mapping', m.*, (SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = ''))::text
 		FROM mapping m
-	UNION ALL SELECT ROW('table', id, link, relnamespace, relname, relfilenode, relreplident, relrowsecurity, relispartition)::text
+	UNION ALL SELECT ROW('table', id, link, relnamespace, relname, relreplident, relrowsecurity, relispartition)::text
 		FROM tree JOIN pg_class c ON c.oid = id
 	UNION ALL SELECT ROW('column', id, attnum, attname, atttypid, atttypmod, attcollation, attname = key_column AND ` + uniqueIndexCondition + `)::text
 		FROM mapping JOIN pg_attribute a ON attrelid = id
@@ -43,6 +47,12 @@ WITH RECURSIVE used(id) AS (
 		UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
 		UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part))
 SELECT array_agg(id) FROM used WHERE id <> 0`
+
+// hasSameDefinitions reports whether two fingerprints differ at most in the tables' files.
+func hasSameDefinitions(first, second string) bool {
+	definitions, _, _ := strings.Cut(first, "/")
+	return strings.HasPrefix(second, definitions+"/")
+}
 
 func (s *schema) loadFingerprint(ctx context.Context, conn *pgconn.PgConn, config *Config) error {
 	var names, keys, keyColumns, valueColumns, types []string

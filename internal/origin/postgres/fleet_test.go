@@ -204,6 +204,7 @@ func (f *testFleet) waitUntil(description string, condition func() bool) {
 func (f *testFleet) connect() *pgconn.PgConn {
 	conn, err := pgconn.Connect(f.Context(), f.server.GetURL())
 	f.requireNoError(err)
+	f.Cleanup(func() { closeConnection(conn) }) // The garbage collector would otherwise end its transaction.
 	return conn
 }
 

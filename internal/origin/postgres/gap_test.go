@@ -171,6 +171,22 @@ func TestOpenTransactionDoesNotDelayRecoveryFromTruncation(t *testing.T) {
 	f.expectValue("price:{1}", absent)
 }
 
+// The open transaction's change is not decoded, because it precedes the table's return to the publication.
+func TestNewGenerationWaitsForTransactionsThatSawTheOldSchema(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("ALTER PUBLICATION lodestar DROP TABLE products")
+	open := f.connect()
+	f.executeOn(open, "BEGIN; UPDATE products SET price = 7 WHERE id = 1")
+	f.execute("ALTER PUBLICATION lodestar ADD TABLE products")
+	time.Sleep(2 * time.Second)
+	f.expectRefusal("price:{1}")
+	f.executeOn(open, "COMMIT")
+	f.expectValue("price:{1}", "7.00")
+	f.execute("UPDATE products SET price = 8 WHERE id = 1")
+	f.expectValue("price:{1}", "8.00")
+}
+
 func TestPartitionsAndEnumLabels(t *testing.T) {
 	f := startFleet(t, `
 		CREATE TYPE mood AS ENUM ('sad');

@@ -37,8 +37,8 @@ const (
 )
 
 var (
-	errDisconnected = errors.New("the origin is not connected to PostgreSQL")
-	errRecovering   = errors.New("the origin is recovering from a gap, and waits for PostgreSQL's older transactions to end")
+	errDisconnected = errors.New("the origin is not following PostgreSQL")
+	errRecovering   = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
 	// errStore marks a failure of the origin's own disk, which ends the process.
 	errStore = errors.New("write the origin's store")
 )
@@ -68,7 +68,7 @@ type backend struct {
 	session atomic.Pointer[session]
 	// readable is nil from a gap until the next generation can be read.
 	readable atomic.Pointer[generation]
-	// failure is what ended the last session.
+	// failure is why there is no session.
 	failure atomic.Pointer[error]
 }
 
@@ -164,7 +164,7 @@ func (b *backend) getCurrent() (*session, *generation, error) {
 // CheckAvailable implements origin.ExternalBackend.
 func (b *backend) CheckAvailable() error {
 	_, _, err := b.getCurrent()
-	if failure := b.failure.Load(); err != nil && failure != nil {
+	if failure := b.failure.Load(); errors.Is(err, errDisconnected) && failure != nil {
 		return fmt.Errorf("%w: %w", err, *failure)
 	}
 	return err

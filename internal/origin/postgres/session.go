@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,8 +27,8 @@ var (
 	markerSettings      = map[string]string{"synchronous_commit": "on", "enable_seqscan": "off", "plan_cache_mode": "force_generic_plan"}
 	replicationSettings = map[string]string{"replication": "database"}
 	readSettings        = map[string]string{"statement_timeout": "1500ms", "default_transaction_read_only": "on"}
-	// The marker that follows a write makes it durable. A write that waits for a lock delays all later ones.
-	writeSettings = map[string]string{"synchronous_commit": "off", "lock_timeout": "100ms", "statement_timeout": "2s"}
+	// The marker that follows a write makes it durable.
+	writeSettings = map[string]string{"synchronous_commit": "off", "lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
 )
 
 // session is a set of connections to one run of one server. They fail together,
@@ -54,6 +55,7 @@ type session struct {
 // runSession returns what ended the session.
 func (b *backend) runSession(ctx context.Context) error {
 	s := &session{backend: b, token: "lodestar " + rand.Text(), markers: newMarkerQueue(), reads: make(chan *readRequest)}
+	s.writer.prepared, s.writer.lockedUntil = map[string]*pgconn.StatementDescription{}, map[string]time.Time{}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer func() {
 		s.fail(nil)
@@ -112,50 +114,6 @@ func (s *session) terminateEarlierSessions(control *pgconn.PgConn) error {
 			return err
 		}
 	}
-}
-
-// prepareSlot returns the LSN from which to decode. Without a gap, that is the
-// commit of the last applied transaction, which the decoder requires first.
-func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
-	var facts struct {
-		HasSlot bool
-		WALEnd  string
-	}
-	const query = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AS hasSlot, pg_current_wal_flush_lsn() AS walEnd"
-	if _, err := queryObject(s.ctx, control, &facts, query, s.config.getSlot()); err != nil {
-		return 0, err
-	}
-	walEnd, err := pglogrepl.ParseLSN(facts.WALEnd)
-	a := s.applier
-	switch {
-	case err != nil:
-	case !facts.HasSlot:
-		err = a.beginGap("the replication slot does not exist")
-	case walEnd <= a.state.applied.commitLSN:
-		err = a.beginGap("the database is behind the origin, as after a restore or a failover")
-	case a.state.fingerprint != s.schema.fingerprint:
-		err = a.beginGap("the schema or the mapping changed")
-	default:
-		return a.state.applied.commitLSN, nil
-	}
-	a.visibility = visibility{} // The transactions before walEnd are skipped.
-	if err != nil {
-		return 0, err
-	}
-	if facts.HasSlot && a.isSlotUnusable {
-		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1)", s.config.getSlot()); err != nil {
-			return 0, fmt.Errorf("drop the unusable replication slot: %w", err)
-		}
-	}
-	if !facts.HasSlot || a.isSlotUnusable {
-		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", s.config.getSlot())
-		arguments := encodeArguments([]string{s.config.getSlot()})
-		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", arguments, nil, nil, nil).Close(); err != nil {
-			return 0, fmt.Errorf("create the replication slot: %w", err)
-		}
-	}
-	a.isSlotUnusable = false
-	return walEnd, nil
 }
 
 // serve opens the other connections, and runs the session until any of them fails.

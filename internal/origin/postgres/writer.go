@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -15,11 +17,19 @@ import (
 	"example.com/lodestar/internal/wire"
 )
 
-// maxPreparedStatements bounds the statements that JSON values with different fields can create.
-const maxPreparedStatements = 256
+const (
+	// maxPreparedStatements bounds the statements that JSON values with different fields can create.
+	maxPreparedStatements = 256
+	// A write that waits for a lock delays all later ones. After one has timed
+	// out, the writes of its key are refused unsent for lockedKeyDelay.
+	lockTimeout          = 100 * time.Millisecond
+	lockedKeyDelay       = time.Second
+	codeLockNotAvailable = "55P03"
+)
 
 const (
 	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
+	reasonLocked      = "the key's row is locked in PostgreSQL"
 	reasonUnconfirmed = "PostgreSQL did not confirm the write"
 )
 
@@ -28,11 +38,12 @@ var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 
 // writer holds the one connection that carries writes, which keeps them in order.
 type writer struct {
-	mutex    sync.Mutex // guards the fields below, except pending
-	conn     *pgconn.PgConn
-	isClosed bool
-	prepared map[string]*pgconn.StatementDescription
-	lastID   uint64
+	mutex       sync.Mutex // guards the fields below, except pending
+	conn        *pgconn.PgConn
+	isClosed    bool
+	prepared    map[string]*pgconn.StatementDescription
+	lastID      uint64
+	lockedUntil map[string]time.Time
 	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
 	pending sync.Map
 }
@@ -45,6 +56,7 @@ type pendingWrite struct {
 	statements []statement
 	// rejection, if its status is set, means that the write was not applied.
 	rejection origin.Outcome
+	isLocked  bool
 
 	// The decoder sets existed and the applier outcome, before any later marker is applied.
 	existed bool
@@ -111,13 +123,16 @@ func (s *session) sendWrites(writes []*pendingWrite) error {
 	if w.isClosed {
 		return errDisconnected
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout+time.Duration(len(writes))*lockTimeout)
 	defer cancel()
+	defer w.recordLockedKeys(writes)
 	var accepted []*pendingWrite
 	for _, write := range writes {
 		w.lastID++
 		write.id = strconv.FormatUint(w.lastID, 10)
-		if err := s.buildStatements(write); err != nil {
+		if time.Now().Before(w.lockedUntil[string(write.Key)]) {
+			write.rejection = origin.Outcome{Status: wire.WriteRefused, Reason: reasonLocked}
+		} else if err := s.buildStatements(write); err != nil {
 			write.rejection = origin.Outcome{Status: wire.WriteInvalid, Reason: err.Error()}
 		} else if err := write.recordError(w.prepareStatements(ctx, write.statements)); err != nil {
 			return err
@@ -145,10 +160,17 @@ func (s *session) sendWrites(writes []*pendingWrite) error {
 	return errors.Join(err, pipeline.Close())
 }
 
-func (w *writer) prepareStatements(ctx context.Context, statements []statement) error {
-	if w.prepared == nil {
-		w.prepared = map[string]*pgconn.StatementDescription{}
+func (w *writer) recordLockedKeys(writes []*pendingWrite) {
+	now := time.Now()
+	maps.DeleteFunc(w.lockedUntil, func(_ string, until time.Time) bool { return now.After(until) })
+	for _, write := range writes {
+		if write.isLocked {
+			w.lockedUntil[string(write.Key)] = now.Add(lockedKeyDelay)
+		}
 	}
+}
+
+func (w *writer) prepareStatements(ctx context.Context, statements []statement) error {
 	for index := range statements {
 		current := &statements[index]
 		if current.prepared = w.prepared[current.text]; current.prepared != nil || len(w.prepared) >= maxPreparedStatements {
@@ -189,6 +211,7 @@ func (w *pendingWrite) recordError(err error) error {
 	if failure == nil {
 		return err
 	}
+	w.isLocked = failure.Code == codeLockNotAvailable
 	w.rejection = origin.Outcome{Status: wire.WriteInvalid, Reason: fmt.Sprintf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code)}
 	if slices.ContainsFunc(transientClasses, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
 		w.rejection.Status = wire.WriteRefused

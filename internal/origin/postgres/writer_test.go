@@ -60,6 +60,7 @@ func TestRejectedWriteFailsAlone(t *testing.T) {
 	writes := []struct{ key, value, expectedReason string }{
 		{"price:{1}", "2", ""},
 		{"price:{2}", "abc", "invalid input syntax"},
+		{"price:{2}", strings.Repeat("é", 100_000), "éé..."},
 		{"price:{2}", "a\x00\xff", "invalid byte sequence"},
 		{"price:{3}", "500", "foreign key"},
 		{"catalog:{4}", "[1]", "not a JSON object"},
@@ -99,8 +100,10 @@ func TestWriteToALockedRowIsRefused(t *testing.T) {
 	if result := f.submit(service.Request{Operation: service.OperationSet, Key: []byte("price:{1}"), Value: []byte("6")}); result.Status != service.StatusRefused {
 		t.Fatalf("status is %d (%s), expected a refusal", result.Status, result.Reason)
 	}
+	f.write("price:{2}", "2", service.StatusOK)
 	f.executeOn(holder, "COMMIT")
 	f.expectValue("price:{1}", "5.00")
+	f.write("price:{1}", "6", service.StatusOK)
 }
 
 func TestDeleteThatATriggerSkipsPublishesNoTombstone(t *testing.T) {
