@@ -117,12 +117,22 @@ func (g *Generator) Close() (err error) {
 	return err
 }
 
+// WarmUp is Run without writes, which a node may refuse while it accepts thousands of connections.
+func (g *Generator) WarmUp(ctx context.Context, duration time.Duration) error {
+	_, err := g.runWorkers(ctx, duration, 0)
+	return err
+}
+
 // Run sends requests for duration, and waits for their replies. After an error, g can only be closed.
 func (g *Generator) Run(ctx context.Context, duration time.Duration) (Result, error) {
+	return g.runWorkers(ctx, duration, g.workers[0].WriteRate)
+}
+
+func (g *Generator) runWorkers(ctx context.Context, duration time.Duration, writeRate float64) (Result, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	startedAt := time.Now()
 	for _, w := range g.workers {
-		group.Go(func() error { return w.run(ctx, duration) })
+		group.Go(func() error { return w.run(ctx, duration, writeRate) })
 	}
 	err := group.Wait()
 	total := Result{Elapsed: time.Since(startedAt)}
@@ -143,12 +153,12 @@ func drawGap(rate float64) time.Duration {
 	return time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
 }
 
-func (w *worker) run(ctx context.Context, duration time.Duration) error {
+func (w *worker) run(ctx context.Context, duration time.Duration, writeRate float64) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	readRate, writeRate := w.RequestRate/float64(w.ThreadCount), 0.0
-	if len(w.connections) > len(w.readers) {
-		writeRate = w.WriteRate
+	readRate := w.RequestRate / float64(w.ThreadCount)
+	if len(w.connections) == len(w.readers) {
+		writeRate = 0 // Another worker has the writer.
 	}
 	w.result = Result{latencies: make([]time.Duration, 0, int(1.1*readRate*duration.Seconds()))}
 	nextReadAt, nextWriteAt, nextReader := drawGap(readRate), drawGap(writeRate), 0

@@ -185,7 +185,7 @@ func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) 
 			return err
 		}
 		defer generator.Close()
-		if _, err := generator.Run(ctx, warmUpDuration); err != nil {
+		if err := generator.WarmUp(ctx, warmUpDuration); err != nil {
 			return err
 		}
 		donatedBytes := t.getMetric(ctx, sentBytesMetric)
