@@ -12,12 +12,8 @@ import (
 	"example.com/lodestar/internal/rawsocket"
 )
 
-const (
-	// maxEventCount bounds the connections that are served before other goroutines get the processor.
-	maxEventCount = 64
-	// longRoundCount connections take longer to serve than a thread takes to wake.
-	longRoundCount = 3
-)
+// maxEventCount bounds the connections that are served before other goroutines get the processor.
+const maxEventCount = 64
 
 // Loop waits for the input of parked connections. It is an epoll instance that
 // the Go runtime's own poller waits for, so it holds no thread while it is idle.
@@ -65,11 +61,6 @@ func (l *Loop) Run(handle func(ready []*Conn)) {
 				panic(os.NewSyscallError("epoll_wait", errno))
 			}
 			if ready := l.acquireConns(events[:count], conns); len(ready) > 0 {
-				if len(ready) >= longRoundCount {
-					// The thread that polled for the runtime may be this one, and the runtime
-					// wakes no other to replace it. Yielding does, so other loops need not wait.
-					runtime.Gosched()
-				}
 				handle(ready)
 			}
 			clear(conns[:count])
