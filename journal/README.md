@@ -9,6 +9,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [event-loop.md](event-loop.md) | State machines, batching, and detecting a paused peer |
 | [install-path.md](install-path.md) | The one install path, fenced transfer chunks, gaps and held invalidations |
 | [store.md](store.md) | Off-heap layout, lock-free reads and eviction |
+| [hit-path.md](hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |

@@ -57,6 +57,8 @@ Large values were the worst gap, at 0.37 and 0.45 times the best peer: any value
 - Building a `Result` as a composite literal stalled on store forwarding: 30% of `ReadLocal`'s samples were on one instruction.
 - A parked socket is in two epoll sets, the loop's and the runtime's. Removing it from the runtime's, in an experiment that could not resume a
   connection, gave 706 against 724 ns per key and 10.6 against 10.8 µs per request. That does not pay for a second implementation of blocking I/O and deadlines.
+- On four cores the node used 3.2-3.5 of them, and I suspected that no thread polls while a loop serves a round. Yielding before each long round, which wakes one (the commit
+  "Let another thread poll while a loop serves a long round"), gave 3,957 against 4,094 thousand keys/s at depth 32 and 256 against 264 unpipelined. It was removed.
 - Profile-guided optimization: user / kernel 0.72-0.75 against 0.74-0.77, for a build of 77 s. Not used.
 - Less aging in the eviction policy (40 instead of 48 per refetch) moved the loop trace from -0.97 to -0.85 points against otter, and cost 0.4 to 0.9 points on
   the four shifting traces. It stays at 48.
@@ -64,7 +66,11 @@ Large values were the worst gap, at 0.37 and 0.45 times the best peer: any value
 ## What remains
 
 User time is spread thin. Waiting in the prefetch loops is 15% of it, decoding and validating entries 12%, the two copies 6%,
-and nothing else is much above 5%. Only fewer or cheaper socket writes would move `MGET` much further.
+and nothing else is much above 5%. Only fewer or cheaper socket writes would move `MGET` much further,
+and it ends at 1.4 times Valkey: the ratio moved between 1.2 and 2.3 with the machine's load and the data set, more than any one change moved it.
+
+The tail while donating or writing a snapshot is probably their 256 KiB steps, during which the only core serves nothing. Smaller steps were not tried: a recipient has one chunk
+per partition in flight, so they would slow recovery across regions. Values of 64 KiB and more are still copied twice before the kernel copies them.
 
 A node's limit cannot be 85% live data on the base data set. Entries of 117 bytes with 16 bytes of overhead are 88% live at best, and `PlanMemory` sets aside 16% of a 2 GiB
 limit for the executable, the Go heap, client buffers and existence filters. Lending those reserves to the store would need the store to give pages back under load.
