@@ -112,3 +112,72 @@ Reading them found nothing that breaks a promise.
 | `TestAuditEndpoint` | As strict. It still compares the whole body, now with the exact `now_unix_ms`. |
 | `CountOriginReads`, now `AuditCollector.CountReads` | Slightly weaker. Repeated audits, an inclusive start and an exclusive end are covered. But a mutant that starts 1 ms early passes the collector's tests, and the old assertion rejected that. It affects scenario measures, not the budget verdict. |
 | The log tests' mock origin polls every replica | As strict. No assertion changed, and the real origin polls at the same 100 ms. |
+
+## Audit of the changes since bde2b38
+
+A third model, which wrote none of the audited code, extended the driver and read the diff. Nobody else has checked its own fixes.
+The load average was 30-140 on 32 cores, so no speed was judged.
+
+### Further promises
+
+| Promise or path | Check |
+| --- | --- |
+| No second exceeds the budget in force at its end. | Eight changes under saturation, judged by the command's start and return, not by `budget_changes` |
+| No Go client read fails in a rolling restart. | SIGTERM to all 12 processes in turn, with TLS and a token |
+| `drain` and `replace-log` keep the promises. | Two nodes and all three replicas (on their own hosts), during the budget changes |
+| Change files may be torn, corrupt or old. | Six restarts of all nodes, each followed by a read of every written key |
+| A rerouted write is applied once, and a refused one never. | A cut of the origin's path; writes to unique keys; no more commits than acknowledged and unknown writes |
+| The RESP event loop, direct HTTP reads, batches and hot copies keep promises 2 and 3. | Pipelines on idle connections that span a pause; a key that is hot and often written on every node |
+
+Not run: the PostgreSQL origin (only read), a log replica that moves to another host, credential rotation, several hosts and full disks.
+
+### Fault runs
+
+Each row is five fleets of 3 regions x 2 nodes, with 125 to 127 faults and operator commands, and the 214 direct checks.
+
+| Commit | Seed | Operations | Violations of promises 1-4, `STRICT` or `MINVERSION` | Other failures |
+| --- | --- | --- | --- | --- |
+| 4b28a93 | 1 | 486,605 | 0 | None |
+| e8a092c | 7401 | 425,164 | 0 | None |
+| e8a092c | 7402 | 405,778 | 0 | 1 of 32,090 Go reads in the rolling restart was refused. Two checks of 1 MiB values timed out. |
+| ce27f93 | 7402 | 618,465 | 0 | None |
+
+The refused read was a miss while the origin was away for 1.8 s; a miss waits 0.8 s. The driver copied the origin's disk before it started it again,
+and the load average was 138. It now restarts a process at once (0.3 s), and the manual names that condition. The 1 MiB checks got
+`UNKNOWN` and `RETRYAFTER`, which are allowed replies; overload is the probable cause. Two fleets built with `-race` had no data race,
+and the same kind of refusal after an origin restart of 3.2 s.
+
+The driver detects eight binaries with one defect each: unrecorded snapshot changes, a hot copy that is not invalidated, an ignored
+lowering, an unknown write reported as refused, an old clock in the event loop or in a batch, a reused target in the direct loop, and an
+origin that does not suspend its sessions. It missed the batch's clock until it kept idle connections across a pause.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| I8: a replica that restarted with an old config file was verified by a replaced host that still ran, and kept that host's position after it read the new file. With an old disk too, it could vote for a log without a committed entry. The test shows the verification, not the loss. | Fixed: peers with another list verify nobody, and a move discards the status. |
+| The shortened model test of the store missed three of the four ways to lose the pin. | Lengths restored. |
+| No store test, long or short, caught a missing lock on insertion, removal or merge, or a missing epoch on a drop or a new table. | Deterministic tests added. All 16 mutants now fail; 8 survived before. |
+| The manual named `SIGUSR1`, which is gone, and a rule without a mutant that has one. | Corrected. |
+
+Two changed rules hold. A resumed share keeps its permits' cooldowns, only the next run resumes it and only if nobody else has held it, and
+unanswered reads start a new cooldown, so I6 needs no new window. A miss that skips a restoring owner still passes admission and its fence; it
+costs a read only if the warm owner has evicted the key.
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| Step timeout plus the transfer time | Weaker: 252 s instead of 180 s in `donor-death`. Now the greater of 180 s and twice the transfer, which is 180 s in every built-in scenario. |
+| The HTTP fixture's 8 MiB | Weaker: it no longer showed that the largest value fits the smallest node's 4 MiB. Restored; one batch test keeps 8 MiB. |
+| The scale simulation | Its head-query bounds are stricter. It had lost the history during a join and a failure, and the bound of no map under load; both are restored. |
+| The simulated rolling restart | It had lost its third seed. Restored, and passes. |
+| Full use of a changed budget, less four reads | Right for a 2 s window, but it accepted 6 reads of 10. An exact bound over two permit cycles is added. |
+| `old heads` in `TestChecksDetectDefects` | As strict. It gives 7 `STRICT` violations; the delayed records alone give none, and the original defect gives 2. |
+| `TestWriteWithoutAcknowledgementIsUnknownAndNotResent` | As strict. The assertions are the same, and the link heals so that the second write is sent. |
+| Set-up commands, and the deleted address tests | As strict. The removed cases name removed flags; a wildcard host and a missing database are tested elsewhere. |
+| Admission's harness, and the checker's budget | As strict. Each read is judged by the budget in force. The checker trusts the origin's list of changes, which the driver does not. |
+| Stock clients in a rolling restart | New, so nothing was loosened. It covers the cluster clients for which the manual makes the promise. |
+| `small-memory` | Stricter: the store shrinks from 19.3 to 17.0 MiB. |
+| Ten mutants with new patterns | As strict. Each removes the same rule and is caught by the same test; none was deleted. |
+| The other modified tests | Renames, new arguments, new error texts and added cases. |
