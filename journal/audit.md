@@ -133,7 +133,7 @@ Not run: the PostgreSQL origin (only read), a log replica that moves to another 
 
 ### Fault runs
 
-Each row is five fleets of 3 regions x 2 nodes, with 125 to 127 faults and operator commands, and the 214 direct checks.
+Each row is five fleets of 3 regions x 2 nodes, with 123 to 127 faults and operator commands, and the 214 direct checks.
 
 | Commit | Seed | Operations | Violations of promises 1-4, `STRICT` or `MINVERSION` | Other failures |
 | --- | --- | --- | --- | --- |
