@@ -59,6 +59,31 @@ func TestScenariosOnPostgres(t *testing.T) {
 	}
 }
 
+// The reads exceed the budget throughout, while each process on their path fails in turn.
+func TestBudgetHoldsAtPostgres(t *testing.T) {
+	acquireFleetSlot(t)
+	const budget = 200
+	server := postgrestest.StartForTest(t, postgrestest.StatementLogSettings...)
+	steps := ""
+	for _, name := range []string{"admission-0", "origin"} {
+		steps += fmt.Sprintf(`{ small_after = "2500ms", do = "pause", on = %[1]q }, { small_after = "2s", do = "resume", on = %[1]q },
+			{ small_after = "2500ms", do = "kill", on = %[1]q }, { do = "start", on = %[1]q },`, name)
+	}
+	path := filepath.Join(t.TempDir(), "budget.toml")
+	content := fmt.Sprintf(`steps = [%s { small_after = "3s" }]
+		read_back_keys = 100
+		fleet = { preload = 0.0, origin_budget = %d }
+		overall.checks = ["count(fresh_at_any_latency) > 0"]`, steps, budget)
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startLodestar(t, "verify", "--scenario", path, "--size", "small", "--postgres", server.GetURL()).expectExit("")
+	total, peak, err := server.CountLoggedReads()
+	if t.Logf("the server read %d keys, and at most %d in one second", total, peak); err != nil || peak > budget || total < 2*budget {
+		t.Fatalf("error = %v; expected none, at least %d keys, and at most %d in one second", err, 2*budget, budget)
+	}
+}
+
 // TestPostgresQuickStart uses the config file of docs/postgres.md, and then loses the origin's disk.
 func TestPostgresQuickStart(t *testing.T) {
 	acquireFleetSlot(t)

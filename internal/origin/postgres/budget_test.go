@@ -3,43 +3,23 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"os"
-	"regexp"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/service"
 )
 
-// loggedQueryPattern matches the time and the keys of a read in the server's log.
-var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".*\n.*DETAIL:  parameters: \$1 = '(.*)'$`)
-
-// countLoggedReads returns the keys that the server read, and the most in any 1,000 consecutive milliseconds.
 func (f *testFleet) countLoggedReads() (total, peak int) {
-	content, err := os.ReadFile(f.server.GetLogPath())
+	total, peak, err := f.server.CountLoggedReads()
 	f.requireNoError(err)
-	countsByMillisecond := map[int]int{}
-	for _, match := range loggedQueryPattern.FindAllStringSubmatch(string(content), -1) {
-		millisecond, err := strconv.Atoi(match[1] + match[2])
-		f.requireNoError(err)
-		countsByMillisecond[millisecond] += strings.Count(match[3], ",") + 1
-	}
-	for start, count := range countsByMillisecond {
-		sum := 0
-		for millisecond := start; millisecond < start+1000; millisecond++ {
-			sum += countsByMillisecond[millisecond]
-		}
-		total, peak = total+count, max(peak, sum)
-	}
 	return total, peak
 }
 
 func TestBudgetHoldsInTheServersLog(t *testing.T) {
-	f := newFleet(t, productsSchema, "log_statement = all", "log_line_prefix = '%n '")
+	f := newFleet(t, productsSchema, postgrestest.StatementLogSettings...)
 	f.budget = 240
 	f.start(priceTable)
 	ctx, stopLoad := context.WithCancel(t.Context())

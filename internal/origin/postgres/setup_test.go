@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,8 +35,15 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 }
 
 func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
-	f := newFleet(t, productsSchema+"; CREATE ROLE reader LOGIN")
+	f := newFleet(t, productsSchema+"; CREATE ROLE reader LOGIN PASSWORD 'a secret'")
+	f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "pg_hba.conf"), []byte("local all reader scram-sha-256\nlocal all all trust\n"), 0o600))
+	f.execute("SELECT pg_reload_conf()")
 	f.config.URL = f.server.GetURLFor("reader")
+	f.waitUntil("the role needs its password", func() bool {
+		return strings.Contains(fmt.Sprint(CheckReady(t.Context(), f.config)), "password authentication failed")
+	})
+	f.config.PasswordFile = filepath.Join(t.TempDir(), "password")
+	f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte("\ufeffa secret\r\n"), 0o600))
 	f.start(priceTable)
 	f.requireNoError(CheckReady(t.Context(), f.config))
 	f.expectValue("price:{1}", "1.00")

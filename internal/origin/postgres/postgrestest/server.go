@@ -127,7 +127,7 @@ func (s *Server) Run(program string, arguments ...string) error {
 // GetURL returns the superuser's URL.
 func (s *Server) GetURL() string { return s.GetURLFor("postgres") }
 
-// GetURLFor returns the URL of role, which needs no password.
+// GetURLFor returns the URL of role.
 func (s *Server) GetURLFor(role string) string {
 	return "postgres:///postgres?" + url.Values{"host": {s.directory}, "port": {"5432"}, "user": {role}}.Encode()
 }

@@ -1,0 +1,38 @@
+package postgrestest
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// StatementLogSettings are what CountLoggedReads needs.
+var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%n '"}
+
+// loggedQueryPattern matches the time and the keys of a read in the server's log.
+var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* = ANY .*\n.*DETAIL:  parameters: \$1 = '(.*)'$`)
+
+// CountLoggedReads returns the keys that an origin read by a column id, and the most in any 1,000 consecutive milliseconds.
+func (s *Server) CountLoggedReads() (total, peak int, err error) {
+	content, err := os.ReadFile(s.GetLogPath())
+	if err != nil {
+		return 0, 0, err
+	}
+	countsByMillisecond := map[int]int{}
+	for _, match := range loggedQueryPattern.FindAllStringSubmatch(string(content), -1) {
+		millisecond, err := strconv.Atoi(match[1] + match[2])
+		if err != nil {
+			return 0, 0, err
+		}
+		countsByMillisecond[millisecond] += strings.Count(match[3], ",") + 1
+	}
+	for start, count := range countsByMillisecond {
+		sum := 0
+		for millisecond := start; millisecond < start+1000; millisecond++ {
+			sum += countsByMillisecond[millisecond]
+		}
+		total, peak = total+count, max(peak, sum)
+	}
+	return total, peak, nil
+}
