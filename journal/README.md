@@ -8,9 +8,12 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [event-loop.md](event-loop.md) | State machines, batching, and detecting a paused peer |
 | [install-path.md](install-path.md) | The one install path, fenced transfer chunks, gaps and held invalidations |
+| [snapshot-changes.md](snapshot-changes.md) | Snapshots that append their changes |
+| [bulk-transfer.md](bulk-transfer.md) | Warming a node at link speed |
 | [store.md](store.md) | Off-heap layout, lock-free reads and eviction |
 | [hit-path.md](hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
+| [log-replay.md](log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
 | [placement.md](placement.md) | Assigning and moving partitions |
