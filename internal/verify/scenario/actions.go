@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/netem"
 	"example.com/lodestar/internal/pki"
@@ -166,7 +166,7 @@ func (i *invocation) restartInSequence(ctx context.Context) error {
 		if err := i.fleet.WaitUntilReady(ctx, []*process{p}); err != nil {
 			return err
 		}
-		if err := sleep(ctx, i.scenario.scaleDuration(i.step.Interval)); err != nil {
+		if err := clock.Sleep(ctx, i.scenario.scaleDuration(i.step.Interval)); err != nil {
 			return err
 		}
 	}
@@ -186,7 +186,7 @@ func (i *invocation) setLoad(context.Context) error {
 }
 
 func (i *invocation) offerSurge(ctx context.Context) error {
-	return errors.Join(i.setLoad(ctx), sleep(ctx, i.step.Interval.Duration), i.generator.SetMix(i.scenario.getMix(workload.Mix{})))
+	return errors.Join(i.setLoad(ctx), clock.Sleep(ctx, i.step.Interval.Duration), i.generator.SetMix(i.scenario.getMix(workload.Mix{})))
 }
 
 func (i *invocation) sendBurst(ctx context.Context) error {
@@ -268,13 +268,4 @@ func (i *invocation) waitForReplies(ctx context.Context) error {
 	}
 	i.pendingProbes = nil
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

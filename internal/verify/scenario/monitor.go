@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/verify/checker"
@@ -43,7 +44,7 @@ func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
 	m.sampleFleet(ctx)
 	for _, p := range fleet.GetProcesses() {
 		m.pollers.Go(func() {
-			for sleep(ctx, sampleInterval) == nil {
+			for clock.Sleep(ctx, sampleInterval) == nil {
 				m.sampleProcess(ctx, p)
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/checker"
@@ -203,7 +204,7 @@ func (p *part) offerLoad(ctx context.Context) error {
 	defer background.Wait()
 	defer cancel()
 	start := p.history.Start()
-	if err := errors.Join(sleep(ctx, time.Until(start)), p.generator.SetMix(p.scenario.getMix(workload.Mix{}))); err != nil {
+	if err := errors.Join(clock.Sleep(ctx, time.Until(start)), p.generator.SetMix(p.scenario.getMix(workload.Mix{}))); err != nil {
 		return err
 	}
 	background.Go(func() { p.printProgress(ctx, start) })
@@ -211,12 +212,12 @@ func (p *part) offerLoad(ctx context.Context) error {
 	if count := int(float64(p.Plan.Burst.Count) * p.LoadScale); count > 0 {
 		at := start.Add(p.Plan.getOffset(p.Plan.Burst.At))
 		burst.Go(func() {
-			if sleep(ctx, time.Until(at)-burstLeadTime) == nil {
+			if clock.Sleep(ctx, time.Until(at)-burstLeadTime) == nil {
 				p.generator.BurstAt(ctx, p.burstKey, (count+p.Index)/len(p.Generators), at)
 			}
 		})
 	}
-	err := sleep(ctx, time.Until(start.Add(p.Plan.getOffset(instant{mark: markEnd}))))
+	err := clock.Sleep(ctx, time.Until(start.Add(p.Plan.getOffset(instant{mark: markEnd}))))
 	p.generator.Stop()
 	burst.Wait()
 	return err

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/pki"
@@ -236,7 +237,7 @@ func (r *run) runSteps(ctx context.Context) error {
 }
 
 func (r *run) runStep(ctx context.Context, step *Step) error {
-	if err := sleep(ctx, r.scenario.getDelay(step)); err != nil {
+	if err := clock.Sleep(ctx, r.scenario.getDelay(step)); err != nil {
 		return err
 	}
 	ctx, cancel := withTimeout(ctx, max(stepTimeout, 2*r.estimateTransferTime()))

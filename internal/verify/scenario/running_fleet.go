@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
@@ -120,7 +121,7 @@ func startAuditMonitor(ctx context.Context, audits *checker.AuditCollector, inte
 	m := &monitor{audits: audits}
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.pollers.Go(func() {
-		for sleep(ctx, interval) == nil {
+		for clock.Sleep(ctx, interval) == nil {
 			_ = audits.FetchAudit(ctx) // Faults cause failures, and a later fetch covers the interval.
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -56,7 +57,7 @@ func (g *Generator) BurstAt(ctx context.Context, key history.Key, count int, at 
 		dials.Wait()
 		scheduled = g.history.Now()
 	} else {
-		sleep(ctx, scheduled-g.history.Now())
+		_ = clock.Sleep(ctx, scheduled-g.history.Now())
 	}
 	defer time.AfterFunc(g.options.Timeout, cancel).Stop()
 	close(release)

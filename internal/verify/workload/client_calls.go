@@ -163,12 +163,3 @@ func (g *Generator) applyError(operation *history.Operation, err error) time.Dur
 	}
 	return 0
 }
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -94,7 +95,7 @@ func (g *Generator) readBatchBack(ctx context.Context, regionIndex int, keys []h
 		if len(keys) == 0 {
 			break
 		}
-		sleep(ctx, max(retryAfter, minReadBackRetryDelay))
+		_ = clock.Sleep(ctx, max(retryAfter, minReadBackRetryDelay))
 	}
 	return readCount
 }
