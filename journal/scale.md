@@ -1,0 +1,84 @@
+# Towards 400 machines
+
+## Problem
+
+The reference fleet has 400 one-core nodes. Its job had run on 12 processes of one machine, where a message is nearly free. On the test
+machines, traffic goes through a tunnel that uses the machine's own core, and every rate that grew with the fleet was a suspect.
+
+An echo server gave the costs. A one-core machine spends 8% of its CPU on 333 round trips a second, 22% on 800, 26% on 1,333, 32% on 2,200 and
+41% on 3,700: wake-ups cost more than packets. The tunnel of an 8-core machine is one thread. It carries 44,000 round trips a second at a p99 of
+42 ms, and collapses near 77,000. The host's own work is charged to the machine too: a node at 48% by its own `/proc/stat` was at 79% as measured from outside,
+and one at 36% was at 68%.
+
+## The message budget
+
+| Per node and second, at 400 nodes | Before | After | Change |
+| --- | ---: | ---: | --- |
+| Client batches, 4 clients | 1,333 or more | 500 | The interval follows the region's size, or the busy links |
+| Writes to the origin | 375; 150,000 at the origin | 50; 20,000 | A batch per 50 µs x nodes |
+| Log frames | 200; 27,000 per replica | 50; 6,700 | Spaced by subscribers |
+| Idle pings sent | 90 | 40 | One timer, every link within 10 s |
+| Dials while 130 nodes are dead | 690 | About 25 | 20 a second, unless a read needs the link |
+| Handshakes in a restarted node's first second | About 800 | About 150 | The same queue; the other owners of its partitions go first |
+| Lookup batches of a cold node | 5,600 | About 1,100 | One interval for all links, by the number that are busy |
+| Placement map | 70 kB | 33 kB | Only the successors that exist are listed |
+| Fetches at admission, all nodes cold | About 10,000; 4M in all | 1,000; 400,000 | The node refuses the rest |
+
+The "before" column is computed from the old constants. Head queries and heartbeats (14 a second) were left alone. Links only to the nodes that
+share a partition would remove the idle pings, but a read through another node would then wait for three round trips of a dial when its owner
+dies. Map deltas were not needed: an outage and a restart send each node three maps.
+
+## The checker
+
+The load is 6M operations a second, so a generator scores each as it ends and keeps a sample. The alternative of sending summaries (the first time that each
+version was seen) would move less data, but needs a second checker. Operations move instead, by key, and the existing checker runs on each machine: at
+full load, 25M operations of a 40 s run took about 10 s to exchange and check. A peer's operations are widened by half of the round trip, 42 ms at most. The wall
+clocks were up to 68 ms apart by the same bound, so trusting them would have been no better.
+
+## What broke at 12 machines
+
+Full load and data per node, four clients per region.
+
+1. **Snapshots stalled a one-core node for 50 to 130 ms**, about every 27 s. The first guess was the host, because steal time reached 23%; a
+   real-time sleeper on each machine saw no stall over 40 ms. With one thread, Go polls sockets only every 10 ms or so while one disk operation follows another.
+   One run gave each region a variant, and the p99 page latency was 95 ms unchanged, 23 ms with `GOMAXPROCS=2`, and 17 ms with a 2 ms pause between partitions. The pause was chosen.
+2. **The cold restart reached 99.972%**, with donors at 70% CPU at a transfer rate of 24 MiB/s. Later runs use 10 MiB/s, which takes 96 s of the 120 s allowed instead of 50 s.
+
+## What broke with 400 processes
+
+Twelve nodes had a one-core machine each, and the other 388 shared fifteen 8-core machines, with 1.1M entries each. The load, the generators, the
+origin and the log were those of the reference fleet. The shared machines' tunnels are near their limit, so this set-up overstates latency and cannot carry a cold restart at full load.
+
+1. **Spreading hot keys made things worse.** Each of 135 nodes saw too few reads of a hot key to keep a copy, so the reads were forwarded one by one. In two runs of
+   two, one region lost 3% to 25% of its reads for the first 4 to 6 s, with no fault. A batch already carries a key once, so a client whose batches average 16 reads now spreads nothing.
+2. **The cold restart at full load collapsed to 93.9%**, with 7,700 origin reads and 3,500 abandoned handshakes. At a quarter of the load (one generator per region, each at its full rate) the
+   shared machines' tunnels were still 84% to 91% busy, and r1 reached 99.979%. A handshake now has 3 s instead of 1 s. No promise was violated.
+
+This set-up was not run again after those changes, so their gain at 400 nodes is not measured.
+
+## What broke at 60 machines
+
+Full load and data per node. Two clients per region give a node 667 batches a second, and its writes and log frames are not spaced out as at 400, so it handles more messages than in the reference fleet.
+
+| Cold restart, r1, 120 s from the restart | Fresh | Late reads of 36M |
+| --- | ---: | ---: |
+| First run | 99.959% | 14,628 |
+| Hot keys avoid warming nodes; snapshots write back as they go, at 32 MiB/s | 99.992% | 2,815 |
+| The same, on later code | 99.9899% | 3,628 |
+| A warming node gets no substitute reads and no hedges, and reports that it is warming before it is ready | 100% in three runs | 0 |
+
+The changes within one row were not measured apart. In the third run, 90% of the late reads fell in the five seconds after the restart. Nodes return up to a second
+apart, and the reads of one that was still down went to one that had just started. Donors were the first suspect, but their profiles showed nothing unusual.
+
+- **Unexplained:** in the first steady run, one node got no head from any replica for seconds at a time, over 20 s. Its CPU use doubled, and it wrote little. Clients moved away,
+  and 1,209 of 54M reads were late or refused (99.9977%). It did not recur in the later runs. Among 400 machines such a node is likelier, and one is enough to miss 99.999% in a short window.
+- A generator took the previous run's generator, which was still checking, for a misconfigured peer. It now waits.
+- The burst of origin reads in `separate-machines.md` (fault 5) did not recur: each cold restart made the hot key's one read, and one made three more.
+- **Open: with every node cold, the nodes saturate.** The origin ran at 96.9% of its budget, but only 91.9% of the reads were answered or refused within 1.25 s, and the median page took 0.7 s.
+  The limit on misses is 6,700 per node at this size, and each miss asks two other regions first. At 400 nodes the limit is 1,000, but a node then has 56 such links instead of 40, so it may not be enough.
+  The limit's own gain was not measured. Not tried: a longer batch interval while admission refuses.
+
+## Found in simulation
+
+With about 1,000 partitions per node and every node cold, no partition ever became warm: a donor's report that it was cold expired before the transfer's next turn. A transfer now keeps its turn after such a report.
+The 1,002-node run sends 114 pings per node and second when idle, against 218 under load before; under load it is now 127.
