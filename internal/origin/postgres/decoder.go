@@ -27,11 +27,17 @@ const (
 // errDiscontinuous means that the stream does not continue the origin's history.
 var errDiscontinuous = errors.New("the slot does not resume at the last applied transaction, as after a restore or a recreated slot")
 
+// errColumnsMoved ends a session, so that the next one compares tuples with the current catalogs.
+var errColumnsMoved = errors.New("a mapped column has another index in its table's rows, as after DROP COLUMN")
+
 // binding locates the columns of one family in a relation's tuples.
 type binding struct {
 	*family
 	// indexes is parallel to the family's columns, or nil if the relation lacks one of them.
 	indexes []int
+	// hasMoved is set if indexes differs from the schema's. Either an earlier column
+	// was dropped, or another column has taken the name of a mapped one.
+	hasMoved bool
 }
 
 // decoder turns the replication stream into transactions.
@@ -46,6 +52,8 @@ type decoder struct {
 	isRepeated  bool
 	confirmedAt time.Time
 	texts       [][]byte
+	// hasMarker is set once the stream is past the schema's snapshot.
+	hasMarker bool
 }
 
 func newDecoder(s *session, conn *pgconn.PgConn, transactions chan<- *transaction) *decoder {
@@ -158,6 +166,7 @@ func (d *decoder) commitTransaction() error {
 
 func (d *decoder) handleOwnMessage(fields []string) (err error) {
 	if fields[0] == "marker" {
+		d.hasMarker = true
 		d.current.marker, err = parseMarker(fields[1:])
 	} else {
 		d.current.write = d.writer.takeWrite(fields[1:])
@@ -173,9 +182,10 @@ func (d *decoder) bindRelation(relation *pglogrepl.RelationMessage) {
 		}
 		bound := binding{family: f}
 		for _, expected := range f.columns {
-			bound.indexes = append(bound.indexes, slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
+			index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
 				return c.Name == expected.Name && c.DataType == expected.Type
-			}))
+			})
+			bound.indexes, bound.hasMoved = append(bound.indexes, index), bound.hasMoved || index != expected.tupleIndex
 		}
 		if slices.Contains(bound.indexes, -1) || f.isJSON && len(relation.Columns) != len(f.columns) {
 			bound.indexes = nil
@@ -197,6 +207,13 @@ func (d *decoder) addRow(relationID uint32, oldTuple, newTuple *pglogrepl.TupleD
 		after, isAfterComplete := d.buildState(&bound, newTuple, oldTuple)
 		if !hasFullOldTuple || !isBeforeComplete || !isAfterComplete {
 			t.gapCause = "a change to " + bound.table + " lacks a mapped column or the old row"
+			return nil
+		}
+		if bound.hasMoved {
+			if d.hasMarker {
+				return errColumnsMoved
+			}
+			t.gapCause = "a change to " + bound.table + " has a mapped column's name at another index than the catalogs"
 			return nil
 		}
 		if !bytes.Equal(before.Key, after.Key) {

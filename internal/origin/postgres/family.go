@@ -42,6 +42,8 @@ type column struct {
 	Modifier                               int
 	IsGenerated, IsUnique, IsDeterministic bool
 	CanSelect                              bool
+	// tupleIndex is the column's index in a decoded tuple, as of the schema's snapshot.
+	tupleIndex int
 }
 
 // family converts between the keys and values of one family and the rows of its table.

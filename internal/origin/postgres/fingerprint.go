@@ -12,7 +12,7 @@ import (
 // or hide a change from the slot, without a decoded change. It takes no table lock.
 //
 // Where a change and its reversal between two markers would lose changes, the row's
-// xmin is included. After a slash follows a hash of the tables' files, which a
+// xmin or OID is included. After a slash follows a hash of the tables' files, which a
 // rewrite or a TRUNCATE of a partition replaces.
 //
 // $1 to $4 are the fields of Config.Tables, $5 is the publication, and $6 lists the types in use.
@@ -28,12 +28,12 @@ FROM (
 		FROM mapping m
 	UNION ALL SELECT ROW('table', id, link, relnamespace, relname, relreplident, relrowsecurity, relispartition)::text
 		FROM tree JOIN pg_class c ON c.oid = id
-	UNION ALL SELECT ROW('column', id, attnum, attname, atttypid, atttypmod, attcollation, attname = key_column AND ` + uniqueIndexCondition + `)::text
+	UNION ALL SELECT ROW('column', id, attnum, attname, atttypid, atttypmod, attcollation, CASE WHEN attname = key_column THEN ` + uniqueIndexID + ` END)::text
 		FROM mapping JOIN pg_attribute a ON attrelid = id
 		WHERE attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (value_column = '' OR attname IN (key_column, value_column))
 	UNION ALL SELECT ROW('publication', p.oid, p.xmin, id, (SELECT r.oid FROM pg_publication_rel r WHERE prrelid = id AND prpubid = p.oid))::text
 		FROM pg_publication p, mapping WHERE pubname = $5::name
-	UNION ALL SELECT ROW('label', oid, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])
+	UNION ALL SELECT ROW('label', oid, xmin, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])
 	UNION ALL SELECT ROW('field', attrelid, attnum, atttypid)::text
 		FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid WHERE t.oid = ANY ($6::oid[]) AND attnum > 0
 ) facts(fact)`

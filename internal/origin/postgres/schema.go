@@ -34,13 +34,16 @@ type serverFacts struct {
 	IsPublicationComplete *bool
 }
 
-// uniqueIndexCondition holds if at most one row has each value of the column a, also within a statement.
-const uniqueIndexCondition = `EXISTS (SELECT FROM pg_index i WHERE i.indrelid = a.attrelid AND i.indnkeyatts = 1 AND i.indkey[0] = a.attnum
+// uniqueIndexID identifies an index by which at most one row has each value of the column a,
+// also within a statement, or is NULL. A constraint's OID, unlike its index's, survives REINDEX CONCURRENTLY.
+const uniqueIndexID = `(SELECT min(coalesce(
+		(SELECT k.oid FROM pg_constraint k WHERE k.conrelid = i.indrelid AND k.conindid = i.indexrelid AND k.contype IN ('p', 'u')), i.indexrelid))
+	FROM pg_index i WHERE i.indrelid = a.attrelid AND i.indnkeyatts = 1 AND i.indkey[0] = a.attnum
 	AND i.indisunique AND i.indimmediate AND i.indisvalid AND i.indpred IS NULL)`
 
 const columnsQuery = `
 SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS typeName, (SELECT proname FROM pg_proc WHERE oid = t.typoutput) AS output,
-	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, ` + uniqueIndexCondition + ` AS isUnique,
+	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, ` + uniqueIndexID + ` IS NOT NULL AS isUnique,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true) AS isDeterministic,
 	has_column_privilege(a.attrelid, a.attnum, 'SELECT') AS canSelect
 FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
@@ -188,6 +191,9 @@ func (s *schema) addFamily(mapping Table, table *tableFacts, role string) {
 	f.prefix, f.suffix, _ = strings.Cut(mapping.Keys, "*")
 	// pgoutput omits generated columns.
 	stored := slices.DeleteFunc(slices.Clone(table.Columns), func(c column) bool { return c.IsGenerated })
+	for index := range stored {
+		stored[index].tupleIndex = index
+	}
 	for _, name := range []string{mapping.KeyColumn, cmp.Or(mapping.ValueColumn, mapping.KeyColumn)} {
 		index := slices.IndexFunc(stored, func(c column) bool { return c.Name == name })
 		if s.require(index >= 0, "", "%s has no column %q that is not generated, expected one of %s", table.Name, name, joinNames(stored)); index < 0 {

@@ -25,6 +25,8 @@ const (
 	lockTimeout          = 100 * time.Millisecond
 	lockedKeyDelay       = time.Second
 	codeLockNotAvailable = "55P03"
+	// groupLockTimeout bounds the sum of one group's lock waits, by a lower lock_timeout for a large group.
+	groupLockTimeout = 2 * time.Second
 )
 
 const (
@@ -44,6 +46,8 @@ type writer struct {
 	prepared    map[string]*pgconn.StatementDescription
 	lastID      uint64
 	lockedUntil map[string]time.Time
+	// lockTimeoutReduction is how far the connection's lock_timeout is below lockTimeout.
+	lockTimeoutReduction time.Duration
 	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
 	pending sync.Map
 }
@@ -123,8 +127,11 @@ func (s *session) sendWrites(writes []*pendingWrite) error {
 	if w.isClosed {
 		return errDisconnected
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout+time.Duration(len(writes))*lockTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout+groupLockTimeout)
 	defer cancel()
+	if err := w.setLockTimeout(ctx, len(writes)); err != nil {
+		return err
+	}
 	defer w.recordLockedKeys(writes)
 	var accepted []*pendingWrite
 	for _, write := range writes {
@@ -158,6 +165,16 @@ func (s *session) sendWrites(writes []*pendingWrite) error {
 		err = accepted[index].readResults(pipeline)
 	}
 	return errors.Join(err, pipeline.Close())
+}
+
+func (w *writer) setLockTimeout(ctx context.Context, writeCount int) error {
+	timeout := min(max(groupLockTimeout/time.Duration(writeCount), time.Millisecond), lockTimeout)
+	if lockTimeout-timeout == w.lockTimeoutReduction {
+		return nil
+	}
+	w.lockTimeoutReduction = lockTimeout - timeout
+	_, err := queryText(ctx, w.conn, "SELECT set_config('lock_timeout', $1, false)", strconv.FormatInt(timeout.Milliseconds(), 10))
+	return err
 }
 
 func (w *writer) recordLockedKeys(writes []*pendingWrite) {
