@@ -15,6 +15,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
 | [log-replay.md](log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
+| [postgres.md](postgres.md) | Following a database that applications write directly |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
 | [placement.md](placement.md) | Assigning and moving partitions |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |

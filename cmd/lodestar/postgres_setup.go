@@ -13,7 +13,7 @@ import (
 
 type postgresSetupCommand struct {
 	Config   string `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
-	Apply    bool   `help:"Run the SQL, in one transaction, instead of only printing it."`
+	Apply    bool   `help:"Run the SQL instead of only printing it."`
 	AdminURL string `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
 }
 
@@ -22,11 +22,22 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	problems, err := postgres.FindProblems(ctx, database)
-	if err != nil {
+	// A grant can reveal a table's own problems, which a second round solves.
+	for range 2 {
+		if err := c.solveProblems(ctx, database); err != nil {
+			return err
+		}
+	}
+	if err := postgres.CheckReady(ctx, database); err != nil {
 		return err
 	}
-	// The output is a script for psql.
+	fmt.Println("-- The database is ready.")
+	return nil
+}
+
+// solveProblems prints the problems as a script for psql, and runs it if it may.
+func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *postgres.Config) error {
+	problems, err := postgres.FindProblems(ctx, database)
 	for _, problem := range problems {
 		fmt.Printf("-- %s\n", strings.NewReplacer("\n", " ", "\r", " ").Replace(problem.Description))
 		if problem.Statement != "" {
@@ -35,18 +46,12 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 	}
 	switch {
 	case len(problems) == 0:
+		return err
 	case slices.ContainsFunc(problems, func(problem postgres.Problem) bool { return problem.Statement == "" }):
-		return errors.New("the database is not ready, and nothing was changed: first solve each problem above that has no statement")
+		return errors.New("the database is not ready: first solve each problem above that has no statement")
 	case !c.Apply:
 		return errors.New("the database is not ready: run the statements above, or repeat with --apply")
 	default:
-		if err := postgres.ApplyStatements(ctx, database, c.AdminURL, problems); err != nil {
-			return err
-		}
-		if err := postgres.CheckReady(ctx, database); err != nil {
-			return err
-		}
+		return postgres.ApplyStatements(ctx, database, c.AdminURL, problems)
 	}
-	fmt.Println("-- The database is ready.")
-	return nil
 }

@@ -26,7 +26,7 @@ const (
 	reasonStarting      = "the node is starting"
 	reasonOverloaded    = "too many requests are pending on the node"
 	reasonTimeout       = "no fresh value was available within the request timeout"
-	reasonNoHead        = "freshness cannot be proved because the log is unreachable"
+	reasonNoHead        = "freshness cannot be proved because the log, or a database that it follows, is unreachable or behind"
 	reasonNoAdmission   = "no admission server is reachable"
 	reasonNoOrigin      = service.ReasonNoOrigin
 	reasonLogReplaced   = "the log was replaced"

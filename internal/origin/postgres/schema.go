@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -48,6 +47,11 @@ SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS typeName, (SEL
 	has_column_privilege(a.attrelid, a.attnum, 'SELECT') AS canSelect
 FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
 WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum`
+
+// forbiddenSchemaQuery returns the schema that qualifies a table's name, if the role cannot look into it.
+const forbiddenSchemaQuery = `
+SELECT quote_ident(nspname) FROM pg_namespace, parse_ident($1, false) AS parts
+WHERE nspname = parts[cardinality(parts) - 1] AND NOT has_schema_privilege(oid, 'USAGE')`
 
 const tableQuery = `
 WITH RECURSIVE tree(id) AS (SELECT to_regclass($1)::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = id),
@@ -131,14 +135,8 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	}
 	s.checkServer(&server, config.getSlot())
 	for _, table := range config.Tables {
-		var facts tableFacts
-		exists, err := queryObject(ctx, conn, &facts, tableQuery, table.Table, config.getSlot())
-		if err != nil {
-			return nil, fmt.Errorf("look up table %s: %w", strconv.Quote(table.Table), err)
-		}
-		if s.require(exists, "", "table %s does not exist", strconv.Quote(table.Table)); exists {
-			s.checkTable(&facts, config.getSlot())
-			s.addFamily(table, &facts, server.Role)
+		if err := s.loadTable(ctx, conn, table, config.getSlot(), server.Role); err != nil {
+			return nil, fmt.Errorf("look up table %q: %w", table.Table, err)
 		}
 	}
 	if len(s.problems) == 0 {
@@ -148,6 +146,23 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	}
 	_, err := queryText(ctx, conn, "COMMIT")
 	return s, err
+}
+
+func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table, slot, role string) error {
+	forbidden, err := queryText(ctx, conn, forbiddenSchemaQuery, table.Table)
+	if err != nil {
+		return err
+	}
+	if s.require(forbidden == "", "GRANT USAGE ON SCHEMA "+forbidden+" TO "+role, "role %s may not use schema %s", role, forbidden); forbidden != "" {
+		return nil
+	}
+	var facts tableFacts
+	exists, err := queryObject(ctx, conn, &facts, tableQuery, table.Table, slot)
+	if s.require(exists, "", "table %q does not exist", table.Table); exists && err == nil {
+		s.checkTable(&facts, slot)
+		s.addFamily(table, &facts, role)
+	}
+	return err
 }
 
 func (s *schema) checkServer(server *serverFacts, slot string) {

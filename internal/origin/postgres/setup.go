@@ -43,13 +43,13 @@ func ApplyStatements(ctx context.Context, config *Config, adminURL string, probl
 	statements := []string{"BEGIN"}
 	for _, problem := range problems {
 		if problem.Statement == "" {
-			return fmt.Errorf("%s; nothing was changed", problem.Description)
+			return fmt.Errorf("%s; no statement was run", problem.Description)
 		}
 		statements = append(statements, problem.Statement)
 	}
 	for _, statement := range append(statements, "COMMIT") {
 		if _, err := queryText(ctx, conn, statement); err != nil {
-			return fmt.Errorf("%s: %w; nothing was changed", statement, err)
+			return fmt.Errorf("%s: %w; the transaction was rolled back", statement, err)
 		}
 	}
 	return nil

@@ -57,6 +57,17 @@ func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
 	f.expectGapCount(0)
 }
 
+func TestSetUpGrantsTheUseOfASchema(t *testing.T) {
+	f := newFleet(t, "CREATE ROLE reader LOGIN; CREATE SCHEMA shop; CREATE TABLE shop.items (id int PRIMARY KEY)")
+	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []Table{{Keys: "k:*", Table: "Shop.items", KeyColumn: "id"}}
+	if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "may not use schema shop") {
+		t.Fatalf("CheckReady = %v, expected it to name the schema", err)
+	}
+	f.setUpDatabase()
+	f.setUpDatabase()
+	f.requireNoError(CheckReady(t.Context(), f.config))
+}
+
 func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
 	for expected, change := range map[string]func(*Config){
 		"":                           func(*Config) {},
