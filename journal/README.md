@@ -28,6 +28,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |
+| [scale.md](scale.md) | The message budget of 400 small machines, and what broke at each size |
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
 | [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
