@@ -30,13 +30,7 @@ func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.
 		}
 	}
 	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil)
-	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
-	if errors.Is(err, rowstore.ErrNoDatabase) && fleet.Origin.Postgres != nil {
-		// The lost directory held only versions. No origin has assigned one per microsecond since 1970.
-		if err = postgres.Create(vfs.Default, originDirectory, keyspace.Index(time.Now().UnixMicro())); err == nil {
-			lastCommit, err = rowstore.BindLog(vfs.Default, originDirectory, logID)
-		}
-	}
+	lastCommit, err := bindOrigin(originDirectory, logID)
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
 	}
@@ -49,6 +43,24 @@ func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.
 		}
 	}
 	return keyspace.Offset{LogID: logID, Index: lastCommit}, nil
+}
+
+// bindOrigin returns the index after which the log must start. The directory of a
+// PostgreSQL origin holds only versions, and without the old log nothing shows whether
+// it is an old copy. It therefore restarts with a gap, above every earlier version.
+func bindOrigin(directory string, logID keyspace.LogID) (keyspace.Index, error) {
+	if logID.NeedsProgress() {
+		// No origin has assigned one version per microsecond since 1970.
+		start := keyspace.Index(time.Now().UnixMicro())
+		err := rowstore.Renumber(vfs.Default, directory, start)
+		if errors.Is(err, rowstore.ErrNoDatabase) {
+			err = postgres.Create(vfs.Default, directory, start)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return rowstore.BindLog(vfs.Default, directory, logID)
 }
 
 func checkEmpty(directory string) error {

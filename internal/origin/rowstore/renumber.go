@@ -1,0 +1,30 @@
+package rowstore
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+// Renumber makes the stopped origin in directory number its records above start, and
+// deletes its backend's state. BindLog must follow. A store that is not yet bound to a
+// log, or whose rows are the only copy of the data, is left unchanged.
+func Renumber(fs vfs.FS, directory string, start keyspace.Index) (err error) {
+	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	if !s.logID.NeedsProgress() {
+		return nil
+	}
+	batch := s.pebble.NewBatch()
+	return commitBatch(batch, pebble.Sync, errors.Join(
+		batch.Set(committedKey, appendIndex(nil, max(s.committed, start)), nil),
+		batch.Delete(stateKey, nil),
+	))
+}
