@@ -6,6 +6,9 @@ A cold node with 15M entries (1.83 GB on the wire) took as long as a Valkey repl
 against 16.6 s (13.6-19.6), one core on each side, two runs on a busy machine. The target is half of Valkey's time. In the
 reference fleet the limit is a link of 55-80 MB/s that the transfer shares with the lookups of the same node.
 
+It now takes 4.4 s (4.3-10.3) against 16.3 s (11.8-17.8), on an idle machine and with TLS. Before the yield described below, and beside other benchmarks, it took
+8.2 s (6.3-8.5) against 14.1 s (13.2-16.7), and the earlier code 12.8 s (12.0-17.6).
+
 ## Roofline
 
 The recipient is the slower side. It must touch 2 GB for the first time. On this virtual machine that costs 3.2 s per 2 GiB if

@@ -42,7 +42,7 @@ Raft commit later.
 
 ## Writes
 
-One commit is in progress at a time, at most one per millisecond. It sorts its writes by row key, stores only each key's last row,
+One commit is in progress at a time. It sorts its writes by row key, stores only each key's last row,
 and stores the outbox as one Pebble value per published batch. Only a delete reads. These choices and the Pebble options were not
 measured separately.
 
@@ -60,6 +60,28 @@ The first row looked like a Pebble stall. The later 150k/s runs logged every com
 generator stopped growing a slice of 27M latencies inside its turn, and the backlog gained the stall allowance below. The copy is
 the likely cause, but the first run had no commit log, so that is not proved. A run at 1.5M/s never got all its replies; the
 generator's turns had no bound then, and probably overflowed its own socket buffer. That rate is unmeasured.
+
+### Holding 300k writes/s
+
+`go run ./bench writes` adds what the runs above lack: a real log, 400 connections and 135 subscribers. It first gave a p99 of 295 ms at 150k/s and 577 ms at 300k/s, with refusals
+at both (two runs of 12 s, no TLS). After the changes below the medians were 94 ms and 99 ms, with TLS. The profile had three parts: socket calls, the serial commit, and compaction.
+
+| Change | Own gain |
+| --- | --- |
+| Memtables of 64 MiB, and a first level that compacts at 24 instead of 4. Outbox records fill half of each memtable, so its flushes were small. | Write amplification 3.2 to 2.3, and CPU time 308 s to 257 s, side by side for 90 s |
+| An integer sort, shared allocations and a higher garbage collection target; the heap was collected 17 times a second | Not measured apart from the next row |
+| Up to 12 ms between commits with many connections, since each commit costs a socket write per connection | With the previous rows, 3.2 cores to 2.7 at 150k/s, on the busy machine |
+| Rows inserted in up to four concurrent batches | 9.6% refused to 4.2%, under different outside load, so not a clean comparison |
+
+| 10 minutes at 300k/s | Refused | p99 |
+| --- | ---: | ---: |
+| Serial commit; 5 cores, load average 32-236 | 9.6% | 1,085 ms |
+| Concurrent batches; 5 cores, load average 57-214 | 4.2% | 1,002 ms |
+| Concurrent batches; 8 cores of an otherwise idle machine | 0.01% | 129 ms |
+
+I first blamed the shared disk. A diagnostic run showed flushes of about 1 ms, the host stealing 2-3 of the 10 cores, and the commit busy all the time, mostly inserting in Pebble's skip list.
+Concurrent batches give up Pebble's atomicity, so the outbox records are written first and a restart completes the rows from them. That needs records that carry their values, so a commit with a plain
+invalidation or with a PostgreSQL position stays one batch. The last run's 18,101 refusals were not located in time. The backlog limit starts at 109 ms of writes at that rate, so the first second is a candidate.
 
 ### The backlog limit
 

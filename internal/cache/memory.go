@@ -23,8 +23,8 @@ type MemoryPlan struct {
 	ClientBytes int64
 	// FilterBytes bounds the existence filters.
 	FilterBytes int64
-	// PeerBytes bounds each of: pending writes, one peer's unsent replies, and
-	// transfer chunks in flight.
+	// PeerBytes bounds each of: pending writes, one peer's unsent replies, transfer
+	// chunks in flight, and a snapshot's unwritten changes.
 	PeerBytes int
 	// MaxThreadCount bounds GOMAXPROCS.
 	MaxThreadCount int
