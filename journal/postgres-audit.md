@@ -1,0 +1,53 @@
+# Independent audit of the PostgreSQL origin
+
+A tester that wrote none of the origin listed the promises of `docs/postgres.md`, read the code, and checked each promise from outside.
+
+## Method
+
+Nine groups ran side by side, each with its own PostgreSQL 15.18 server, a fleet of four nodes, and a role with a password and only the
+documented privileges. The server's time zone, date style and `bytea` format were not the defaults. In each group:
+
+- four writers made upserts, deletes, rollbacks, savepoints and `LS.SET`s on 1,000 skewed keys, and twelve readers recorded plain and `STRICT` replies;
+- a checker, which shares no code with Lodestar's, looked for values never committed, stale reads, two values at one version, versions
+  out of commit order, and versions that fall on a node;
+- misses ran against a budget of 3,000, counted in the server's statement log;
+- a script made one change or fault at a time, and read the affected keys on every node.
+
+The groups covered row changes and types, restarts and pauses, slots and restores, schema changes, large transactions, exports, lost
+disks, a synchronous standby with a failover, and set-up's refusals. No second had more than 2,999 keys, and no log or argument had the password.
+
+## Faults
+
+The random load found none. Each was suspected from the code, and then reproduced.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A transaction dropped the key's index, inserted and deleted a duplicate, and restored the index. The key stayed absent, for `STRICT` too. | The fingerprint said only that an index exists. | It has the constraint's OID, or the index's if there is no constraint. |
+| A transaction gave a mapped column's name to another column, updated the row, and renamed both back. The old value stayed fresh. | The decoder bound columns by name. | It also compares their indexes in the tuple. |
+| An enum label was renamed and renamed back around an update. The temporary label was served. | The fingerprint had only the label. | It has the label's `xmin`. |
+| 200 `SET`s of locked rows stopped all writes for 9.9 s, and then ended the session. | Waits of 100 ms added up on one connection. | A group shares 2 s of lock waits. The same test now measures 2.1 s. |
+| After `create-log` on an old copy of the origin's directory, nodes returned lower versions than before. | Without the old log, nothing exposes an old copy. | `create-log` always renumbers a PostgreSQL origin from the clock, with a gap. |
+
+The first three share a lesson: markers sample the catalogs, so the fingerprint needs something that a reversal cannot restore.
+The window is not 10 ms, but a whole transaction or a whole outage of the origin.
+
+Options that were rejected without a trial:
+
+- The index's own OID would make each `REINDEX CONCURRENTLY` a gap.
+- The `xmin` of a column's catalog row would make `SET NOT NULL` and column grants gaps.
+- A column's tuple index in the fingerprint would make dropping any earlier column a gap. Instead, a moved column ends the session, and is
+  a gap only if the reloaded catalogs still disagree.
+
+## Wrong guesses
+
+Old tuples with a default that was added without a rewrite, partitions with a dropped column, empty and NULL keys, foreign logical
+messages, prepared transactions, and a restored server whose WAL had passed the origin's position were all handled correctly.
+
+## Costs that remain
+
+- A million-row transaction made every family refuse reads: the first fresh reply came after 11.1 s, and after 5.4 s when the table was not
+  even mapped. The machine was oversubscribed.
+- A new partition without `REPLICA IDENTITY FULL` makes every family refuse until `postgres-setup --apply` runs.
+- One `TRUNCATE` was once counted as two gaps. The cause was not traced.
+- `verify --chaos --size small --duration 45s --postgres`, seed 1, kept every promise but missed its last step at a load average above 200:
+  `STRICT` reads were still refused after 3 minutes.
