@@ -34,8 +34,13 @@ func compareLatency(ctx context.Context, env *harness.Env) error {
 	trace := load.NewTrace(fleetConfig.GetDataset(), harness.ZipfExponent)
 	return runTestbed(ctx, env, 1, fleetConfig, func(b *testbed) error {
 		steadyTargets := b.targets
-		if err := b.addBusyTargets(ctx); err != nil {
-			return err
+		for _, t := range steadyTargets {
+			if t.fleet == nil {
+				continue
+			}
+			if err := b.addBusyTargets(ctx, t); err != nil {
+				return err
+			}
 		}
 		busyTargets := b.targets
 		for _, request := range []shape{singleGet, pageGet} {
@@ -74,9 +79,9 @@ func (b *testbed) measureLatency(ctx context.Context, t *target, traffic load.Op
 	}, err
 }
 
-// addBusyTargets adds the measured node as a donor, and a second node that writes a full snapshot.
-func (b *testbed) addBusyTargets(ctx context.Context) error {
-	donor := *b.targets[len(b.targets)-1]
+// addBusyTargets adds the node of steady as a donor, and a second node that writes a full snapshot.
+func (b *testbed) addBusyTargets(ctx context.Context, steady *target) error {
+	donor := *steady
 	recipient := donor.fleet.GetServer(otherNodeName)
 	donor.name += ", donating"
 	donor.prepare = func(ctx context.Context) error {
@@ -100,7 +105,7 @@ func (b *testbed) addBusyTargets(ctx context.Context) error {
 	// Most snapshots only append changes. The first after warming from a donor is a full one.
 	fleetConfig := b.config
 	fleetConfig.TransferRate = unlimitedBytes
-	writer, err := b.addFleet(ctx, lodestarName+", full snapshot", fleetConfig)
+	writer, err := b.addFleet(ctx, steady.name+", full snapshot", steady.executable, fleetConfig)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -28,11 +29,11 @@ const (
 
 // settings are the flags that the benchmarks of this package share.
 type settings struct {
-	WriteRate  float64 `default:"1000" help:"Writes per second during every read benchmark; a node of the reference fleet applies about 1,100."`
-	Baseline   string  `type:"existingfile" help:"A second lodestar executable to measure beside the first."`
-	Peers      bool    `default:"true" negatable:"" help:"Measure Valkey and memcached too."`
-	Only       string  `help:"Run only the comparisons whose title contains this text."`
-	CoreCounts []int   `default:"1,4" help:"The servers' core counts in the throughput comparisons."`
+	WriteRate  float64  `default:"1000" help:"Writes per second during every read benchmark; a node of the reference fleet applies about 1,100."`
+	Baseline   []string `type:"existingfile" help:"Other lodestar executables to measure beside the first."`
+	Peers      bool     `default:"true" negatable:"" help:"Measure Valkey and memcached too."`
+	Only       string   `help:"Run only the comparisons whose title contains this text."`
+	CoreCounts []int    `default:"1,4" help:"The servers' core counts in the throughput comparisons."`
 }
 
 var flags settings
@@ -44,6 +45,8 @@ type target struct {
 	protocol load.Protocol
 	// fleet is nil for a peer.
 	fleet *harness.Fleet
+	// executable is empty unless the target is a baseline.
+	executable string
 	// prepare and finish, unless nil, run before and after each timed run.
 	prepare, finish func(ctx context.Context) error
 }
@@ -75,22 +78,24 @@ func runTestbed(ctx context.Context, env *harness.Env, coreCount int, config loc
 				return err
 			}
 		}
-		if flags.Baseline != "" {
-			current := env.Lodestar
-			env.Lodestar = flags.Baseline
-			_, err := b.addFleet(ctx, lodestarName+" baseline", config)
-			if env.Lodestar = current; err != nil {
+		for _, executable := range flags.Baseline {
+			if _, err := b.addFleet(ctx, lodestarName+" "+filepath.Base(executable), executable, config); err != nil {
 				return err
 			}
 		}
-		if _, err := b.addFleet(ctx, lodestarName, config); err != nil {
+		if _, err := b.addFleet(ctx, lodestarName, "", config); err != nil {
 			return err
 		}
 		return function(b)
 	})
 }
 
-func (b *testbed) addFleet(ctx context.Context, name string, config localcluster.Config) (*target, error) {
+// addFleet starts a fleet of executable, or of --lodestar if executable is empty.
+func (b *testbed) addFleet(ctx context.Context, name, executable string, config localcluster.Config) (*target, error) {
+	if executable != "" {
+		defer func(current string) { b.env.Lodestar = current }(b.env.Lodestar)
+		b.env.Lodestar = executable
+	}
 	coresByName := map[string]harness.Cores{}
 	for _, processName := range config.GetProcessNames(nil) {
 		coresByName[processName] = b.supportCores
@@ -100,7 +105,7 @@ func (b *testbed) addFleet(ctx context.Context, name string, config localcluster
 	if err != nil {
 		return nil, err
 	}
-	added := &target{Server: fleet.GetServer(measuredNodeName), name: name, fleet: fleet}
+	added := &target{Server: fleet.GetServer(measuredNodeName), name: name, fleet: fleet, executable: executable}
 	b.targets = append(b.targets, added)
 	return added, added.Pause()
 }
