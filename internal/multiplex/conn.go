@@ -196,9 +196,12 @@ func (c *Conn) Release(canStayParked bool) {
 	defer c.mutex.Unlock()
 	if canStayParked && !c.isReadable && !c.isInterrupted {
 		c.owner = ownedByNobody
-	} else {
-		c.resumeLocked()
+		return
 	}
+	if c.loop != nil {
+		c.loop.hasResumed = true
+	}
+	c.resumeLocked()
 }
 
 func (c *Conn) resumeLocked() {

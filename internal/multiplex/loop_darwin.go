@@ -3,7 +3,7 @@ package multiplex
 import "errors"
 
 // Loop is not implemented on macOS, where each connection stays with its goroutine.
-type Loop struct{}
+type Loop struct{ hasResumed bool }
 
 // NewLoop returns errors.ErrUnsupported.
 func NewLoop() (*Loop, error) { return nil, errors.ErrUnsupported }

@@ -6,20 +6,29 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/internal/rawsocket"
 )
 
-// maxEventCount bounds the connections that are served before other goroutines get the processor.
-const maxEventCount = 64
+const (
+	// maxEventCount bounds the connections that are served before other goroutines get the processor.
+	maxEventCount = 64
+	// After a round of minBusyEventCount connections, a loop waits in epoll_wait itself for up
+	// to busyDuration. Waiting in the runtime's poller left a fifth of four cores idle.
+	minBusyEventCount = 4
+	busyDuration      = time.Millisecond
+)
 
 // Loop waits for the input of parked connections. It is an epoll instance that
 // the Go runtime's own poller waits for, so it holds no thread while it is idle.
 type Loop struct {
 	file       *os.File
 	descriptor int
+	// hasResumed is true if Release has made a goroutine runnable in this round. Only Run's goroutine uses it.
+	hasResumed bool
 
 	mutex sync.Mutex // guards conns
 	// conns is indexed by file descriptor.
@@ -51,25 +60,43 @@ func (l *Loop) Run(handle func(ready []*Conn)) {
 	if err != nil {
 		return
 	}
+	// With one processor, only the runtime's poller would notice the input of other goroutines.
+	canBlock := runtime.GOMAXPROCS(0) > 1
 	// One Read spans all waits, because each Read starts by discarding earlier notifications.
 	_ = raw.Read(func(uintptr) bool {
+		var busySince time.Time
 		for {
-			count, errno := rawsocket.PollEvents(l.descriptor, events)
+			count, errno := l.pollEvents(events, !busySince.IsZero())
 			if errno == unix.EINTR {
 				continue
 			} else if errno != 0 {
 				panic(os.NewSyscallError("epoll_wait", errno))
 			}
+			l.hasResumed = false
 			if ready := l.acquireConns(events[:count], conns); len(ready) > 0 {
 				handle(ready)
 			}
 			clear(conns[:count])
-			if count < len(events) {
+			if canBlock && busySince.IsZero() && count >= minBusyEventCount {
+				busySince = time.Now()
+			}
+			if count == len(events) {
+				runtime.Gosched()
+			} else if busySince.IsZero() || count == 0 || l.hasResumed || time.Since(busySince) >= busyDuration {
 				return false
 			}
-			runtime.Gosched()
 		}
 	})
+}
+
+// pollEvents returns the count of events. If there are none and canWait, it waits for up to busyDuration.
+func (l *Loop) pollEvents(events []unix.EpollEvent, canWait bool) (count int, errno unix.Errno) {
+	if count, errno = rawsocket.PollEvents(l.descriptor, events); count > 0 || errno != 0 || !canWait {
+		return count, errno
+	}
+	count, err := unix.EpollWait(l.descriptor, events, int(busyDuration.Milliseconds()))
+	errno, _ = err.(unix.Errno) //nolint:errorlint // EpollWait does not wrap its error.
+	return count, errno
 }
 
 // acquireConns returns, in conns, the connections of events that were parked. An event
