@@ -14,9 +14,6 @@ const (
 	// maxChunkDuration bounds a chunk by the transfer rate, so that lookups on a
 	// slow link do not queue behind it.
 	maxChunkDuration = 20 * time.Millisecond
-	// A chunk is scanned in steps that the transfer rate paces, so that reads run between
-	// them. A step of minScanStepBytes holds about one leaf of the store's index.
-	minScanStepBytes = 64 << 10
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
 	maxChunksPerTurn = 2
 	// maxRateCredit is how long unused rate carries over, which covers a late timer.
@@ -33,9 +30,6 @@ type donor struct {
 	busyUntil clock.Instant
 	// isDeferred and isTimerSet each mean that a call of serveTransfers is pending.
 	isDeferred, isTimerSet bool
-	// chunk, entries and unreadEntries hold the latest scan, whose number is scanID.
-	scanID                 uint64
-	chunk                  wire.TransferChunk
 	entries, unreadEntries []byte
 }
 
@@ -43,8 +37,6 @@ type queuedTransfer struct {
 	wire.TransferRequest
 	conn       rpc.Conn
 	receivedAt clock.Instant
-	// scanID is 0 until the first step of the request's scan.
-	scanID uint64
 }
 
 func (n *Node) handleTransferRequest(conn rpc.Conn, request *wire.TransferRequest) {
@@ -93,10 +85,6 @@ func (n *Node) serveTransfers() {
 			hasReadyRequest = hasReadyRequest || !isBehind
 			return false
 		default:
-			if !n.advanceScan(p, request) {
-				sentCount, hasReadyRequest = maxChunksPerTurn, true
-				return false
-			}
 			sentCount++
 			n.sendChunk(p, request)
 			return true
@@ -113,35 +101,16 @@ func (n *Node) serveTransfers() {
 	}
 }
 
-// advanceScan adds to the chunk of request what the transfer rate allows. It restarts
-// the chunk if another request has used the buffers since the previous step.
-func (n *Node) advanceScan(p *partition, request *queuedTransfer) (isComplete bool) {
-	d, rate := &n.donor, float64(n.options.TransferRate)
-	chunk := &d.chunk
-	evidence := wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)}
-	if request.scanID == 0 || request.scanID != d.scanID {
-		d.scanID++
-		request.scanID, d.entries, d.unreadEntries = d.scanID, d.entries[:0], d.unreadEntries[:0]
-		*chunk = wire.TransferChunk{ID: request.ID, Status: wire.TransferOK, Evidence: evidence, NextCursor: request.Cursor}
-	}
-	// I2: the evidence must hold for the entries of every step.
-	chunk.Evidence.WrittenAt = max(chunk.Evidence.WrittenAt, evidence.WrittenAt)
-	chunk.Evidence.AsOf = min(chunk.Evidence.AsOf, evidence.AsOf)
-
-	previousBytes := len(d.entries) + len(d.unreadEntries)
-	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(rate*maxChunkDuration.Seconds()))
-	stepBytes := min(maxBytes-previousBytes, max(minScanStepBytes, int(rate*n.env.Now().Sub(d.busyUntil).Seconds())))
-	chunk.NextCursor, chunk.IsLast = n.store.ScanByUsage(p.id, chunk.NextCursor, request.IsHotOnly, stepBytes, &d.entries, &d.unreadEntries)
-	size := len(d.entries) + len(d.unreadEntries)
-	n.chargeTransfer(size - previousBytes)
-	return chunk.IsLast || size == previousBytes || previousBytes+stepBytes == maxBytes || maxBytes-size < minScanStepBytes
-}
-
-// sendChunk sends the chunk that advanceScan has completed.
 func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
-	d := &n.donor
-	chunk := d.chunk
-	chunk.Wait, chunk.HotBytes = n.env.Now().Sub(request.receivedAt), uint32(len(d.entries))
+	d, rate := &n.donor, n.options.TransferRate
+	chunk := wire.TransferChunk{
+		ID: request.ID, Status: wire.TransferOK, Wait: n.env.Now().Sub(request.receivedAt),
+		Evidence: wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)},
+	}
+	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(float64(rate)*maxChunkDuration.Seconds()))
+	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
+	chunk.NextCursor, chunk.IsLast = n.store.ScanByUsage(p.id, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
+	chunk.HotBytes = uint32(len(d.entries))
 	d.entries = append(d.entries, d.unreadEntries...)
 	chunk.Entries = d.entries
 	if filter := p.filter.Load(); filter != nil {
@@ -150,11 +119,7 @@ func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
 		}
 	}
 	request.conn.Send(&chunk)
-	n.chargeTransfer(len(chunk.Filter))
-	n.metrics.transferSentBytes.Add(float64(len(chunk.Entries) + len(chunk.Filter)))
-}
-
-// chargeTransfer delays the donor's next step by the duration of size bytes at the transfer rate.
-func (n *Node) chargeTransfer(size int) {
-	n.donor.busyUntil = n.donor.busyUntil.Add(time.Duration(size) * time.Second / time.Duration(n.options.TransferRate))
+	size := len(chunk.Entries) + len(chunk.Filter)
+	d.busyUntil = d.busyUntil.Add(time.Duration(size) * time.Second / time.Duration(rate))
+	n.metrics.transferSentBytes.Add(float64(size))
 }
