@@ -43,7 +43,7 @@ On 10 busy cores, with the server beside the fleet (`docs/performance.md` has th
   has the constraint's OID and the enum labels' `xmin`, and the decoder checks each column's position.
 - **One connection for writes** keeps their order, but 200 writes of locked rows delayed all others by 100 ms each. A key is now refused for 1 s after a
   lock timeout, and a group's waits are bounded together. A slow commit of another transaction on a hot row still costs refusals: on overloaded cores
-  the full `baseline` acknowledged 99.53% of its writes. Several connections, divided by key, are the next thing to try.
+  the full `baseline` acknowledged 99.53% of its writes, against 100% on an idle machine. Several connections, divided by key, are the next thing to try.
 - **`ALTER PUBLICATION ... ADD TABLE` does not wait for open transactions**, and their earlier changes are never decoded. After any gap but a truncation
   or rewrite, decoding therefore starts only when they have ended.
 
