@@ -51,3 +51,10 @@ messages, prepared transactions, and a restored server whose WAL had passed the 
 - One `TRUNCATE` was once counted as two gaps. The cause was not traced.
 - `verify --chaos --size small --duration 45s --postgres`, seed 1, kept every promise but missed its last step at a load average above 200:
   `STRICT` reads were still refused after 3 minutes.
+  One run of the same seed on ten reserved cores passed. That suggests CPU starvation, and does not prove it.
+
+## The repeat after the fixes
+
+The first repeat failed in one group, because the driver restarted the origin 300 ms after `SIGKILL`, and its port was still in use.
+The driver now waits for the exit. All nine groups then passed in 72 s, with 28,635 writes and 75,113 fresh reads. The oldest replaced
+value that was served as fresh was 1.71 s old. With all groups on ten cores, the million-row transaction took 22.9 s.
