@@ -41,6 +41,9 @@ On 10 busy cores, with the server beside the fleet (`docs/performance.md` has th
 - **"An index exists" and column names were thought enough for the hash.** An independent test dropped the unique index, inserted and deleted a
   duplicate, and restored the index in one transaction; the key stayed absent. Swapping two columns' names and back left a stale value. The hash now
   has the constraint's OID and the enum labels' `xmin`, and the decoder checks each column's position.
+- **Up to 256 undecoded markers** made a backlog sustain itself. Each marker after a change costs the origin a sync, so with syncs slower than the
+  10 ms between markers the queue stayed full, and every marker took over 2 s. On overloaded cores a random-fault run had no ready node for three minutes.
+  Two markers may now wait, so their rate follows the disk. A test with 50 ms syncs covers it.
 - **One connection for writes** keeps their order, but 200 writes of locked rows delayed all others by 100 ms each. A key is now refused for 1 s after a
   lock timeout, and a group's waits are bounded together. A slow commit of another transaction on a hot row still costs refusals: on overloaded cores
   the full `baseline` acknowledged 99.53% of its writes, against 100% on an idle machine. Several connections, divided by key, are the next thing to try.

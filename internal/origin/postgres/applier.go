@@ -82,7 +82,10 @@ func (a *applier) run(s *session, transactions <-chan *transaction) (err error) 
 	for err == nil {
 		select {
 		case <-commitTimer:
-			commitTimer, err = nil, a.commitGroup(s)
+			// A backlog goes into one group, until a marker or the group's size ends that.
+			if commitTimer = time.After(commitInterval); len(transactions) == 0 {
+				commitTimer, err = nil, a.commitGroup(s)
+			}
 		case t, isOpen := <-transactions:
 			if !isOpen {
 				return a.saveGroup()

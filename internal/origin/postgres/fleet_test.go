@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -59,6 +60,8 @@ type testFleet struct {
 	config *Config
 	budget int
 	disk   *vfs.MemFS
+	// originDisk, unless nil, wraps disk for the origin.
+	originDisk vfs.FS
 	// listeners maps each address to the loopback address that serves it.
 	listeners sync.Map
 
@@ -157,7 +160,7 @@ func (f *testFleet) startOrigin() {
 	f.stopOrigin = f.startRole(originAddress, func(loop *rpc.Loop, logger *slog.Logger) (rpc.Handler, func(), error) {
 		started, err := Start(loop, host.Options{
 			Options: origin.Options{Logs: []rpc.Address{logAddress}, Budget: f.budget, OnFatal: f.reportFatal, Logger: logger, Registerer: prometheus.NewRegistry()},
-			FS:      f.disk, Directory: "/origin", InlineLimit: 4 << 10, StartedAt: time.Now(),
+			FS:      cmp.Or[vfs.FS](f.originDisk, f.disk), Directory: "/origin", InlineLimit: 4 << 10, StartedAt: time.Now(),
 		}, new(*f.config))
 		if err != nil {
 			return nil, nil, err

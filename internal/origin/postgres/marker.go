@@ -22,8 +22,9 @@ const (
 	idleMarkerInterval = 500 * time.Millisecond
 	// markerTimeout is the age from which a marker proves nothing.
 	markerTimeout = 2 * time.Second
-	// maxUndecodedMarkers bounds the markers that wait while decoding is behind.
-	maxUndecodedMarkers = 256
+	// maxUndecodedMarkers paces markers by the applier, to which each can cost a sync.
+	// A long queue of them would keep itself, and every later marker, behind.
+	maxUndecodedMarkers = 2
 )
 
 // markerStatement commits a message whose prefix is $7. It is transactional, so it

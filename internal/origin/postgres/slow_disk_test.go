@@ -1,0 +1,39 @@
+package postgres
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Each marker that follows a change costs a sync, so markers must not queue up faster than the disk syncs.
+func TestProgressContinuesOnASlowDisk(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.originDisk = errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	}))
+	f.start(priceTable)
+	f.expectValue("price:{2}", "2.00")
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	conn := f.connect()
+	load.Go(func() {
+		for sleep(ctx, 2*time.Millisecond) == nil {
+			_ = conn.Exec(ctx, "UPDATE products SET price = price + 1 WHERE id = 1").Close() // It fails when the load stops.
+			if s := f.backend.session.Load(); s != nil {
+				s.markers.requestMarker()
+			}
+		}
+	})
+	time.Sleep(3 * time.Second)
+	f.execute("UPDATE products SET price = 9 WHERE id = 2")
+	f.expectValue("price:{2}", "9.00")
+}
