@@ -171,7 +171,7 @@ func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply, o *observation) *
 			Entry: keyspace.Entry{Key: f.key, Value: reply.Value, Version: reply.Version, Kind: reply.Kind},
 			hash:  f.hash, writtenAt: evidence.WrittenAt, asOf: evidence.AsOf,
 			// I2: the age counts from when the request was sent.
-			validAt: sent.sentAt.Add(-max(evidence.Age, 0)), source: service.SourcePeer,
+			validAt: sent.sentAt.Add(-max(evidence.Age, 0)), minAge: max(evidence.Age, 0), source: service.SourcePeer,
 		}
 		if reply.IsFromOrigin {
 			o.source = service.SourceOrigin

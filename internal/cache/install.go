@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
@@ -23,10 +24,19 @@ type observation struct {
 	asOf      keyspace.Index
 	// validAt is when the version was last known to be current, or clock.Never.
 	validAt clock.Instant
-	source  service.Source
+	// minAge is the age that another node's clock measured, or 0.
+	minAge time.Duration
+	source service.Source
 	// isReplayed marks a snapshot entry or a log record: every later record of
 	// the key is still to be applied.
 	isReplayed bool
+}
+
+// getAge returns the age of o for a request that was received at receivedAt. It
+// never subtracts this node's time from another's: the drift of both clocks would
+// stay in the smaller result, and could exceed the margin of freshness.Bound (I2).
+func (o *observation) getAge(receivedAt clock.Instant) time.Duration {
+	return max(receivedAt.Sub(o.validAt), o.minAge)
 }
 
 // install is the only path into the store (I3). Everything that the node learns

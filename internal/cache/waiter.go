@@ -55,7 +55,7 @@ func (n *Node) getDeadline(request *service.Request) clock.Instant {
 // canAccept reports whether o is a fresh answer for this read. Each waiter is
 // judged by its own start time (I4).
 func (w *waiter) canAccept(o *observation) bool {
-	return o.asOf >= w.required && freshness.IsFresh(o.validAt, w.receivedAt)
+	return o.asOf >= w.required && o.getAge(w.receivedAt) < freshness.Bound
 }
 
 // answer is an observation on its way to waiters. Clients may retain a value, so
@@ -127,7 +127,7 @@ func (n *Node) refuseWaiter(w *waiter, refusal service.Result, lastKnown *answer
 
 func (n *Node) canServeStale(o *observation, receivedAt clock.Instant) bool {
 	maxStale, isAllowed := n.options.MaxStaleByFamily[string(keyspace.GetFamily(o.Key))]
-	return isAllowed && receivedAt.Sub(o.validAt) <= maxStale
+	return isAllowed && o.getAge(receivedAt) <= maxStale
 }
 
 // makeRefusal returns a refusal. A retryAfter of 0 selects a jittered default.
@@ -148,7 +148,7 @@ func (n *Node) sendFetchReply(w *waiter, outcome *wire.FetchReply, o *observatio
 	} else if o != nil {
 		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.source == service.SourceOrigin
 		// The Fetch was sent before receivedAt, so this age holds from its send time.
-		reply.Evidence = wire.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: max(w.receivedAt.Sub(o.validAt), 0)}
+		reply.Evidence = wire.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(w.receivedAt)}
 	}
 	w.conn.Send(reply)
 	reply.Value = nil
