@@ -22,6 +22,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [client.md](client.md) | The Go client's protocol, routes and batching |
 | [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
 | [load-per-core.md](load-per-core.md) | The highest load that survives a cold restart, and raw system calls |
+| [alternatives.md](alternatives.md) | The main job on cache-aside and on Valkey replicas |
 | [stock-clients.md](stock-clients.md) | Testing client settings, client-side caches, and authentication on RESP |
 | [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy and CPU cost |

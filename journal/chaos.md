@@ -92,7 +92,13 @@ values of 8-32 kB. Eight reached a verdict, and all eight passed. The others got
 Those twelve seeds ran again at 189d838, seed 1109 with `--transfer-rate 8MiB`. No port was taken, and eight passed. The other four
 (1104 to 1107) are exactly the large-value runs at 256 KiB/s, and none got a verdict: 1105 timed out waiting for a node to leave, and
 three were stopped after 11 minutes. The generator's timeouts do not scale with the data size over the transfer rate, and a run that
-ends on a timeout does not check its history. Both are still to fix.
+ends on a timeout did not check its history. Both were fixed in 1e1480f.
+
+## A transfer that never ended
+
+With verdicts, those four seeds were started together on six cores, which was far too few. Two were interrupted. In 1105 and 1106 no promise was violated, but a leaving node
+had not handed over after 6.5 minutes. Alone, 1105 passed, which could have been taken for the answer. The fault was real: a recipient abandoned its requests at each 50 ms
+stall, while the donor kept them queued and spent its rate on them. `bulk-transfer.md` has the fix. At de8022a all four pass, two on each 8-core machine, with 60 MiB, the new minimum.
 
 ## Not covered
 

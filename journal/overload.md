@@ -66,6 +66,25 @@ Downtime counted towards retention, so after an outage longer than `--retention`
 every node discarded its snapshots. The first fix capped each record's age at a restart. That revived trimmed records,
 and `TestGapBoundaryIsExact` failed. Now all ages shift together, only as far as leaves the newest record half the retention.
 
+## Eight cores
+
+At de8022a, 29 scenarios ran at full size on 8-core machines, one at a time, with no promise violated. Eight missed a target. Five of them were then run beside
+bde2b38, which has no TLS and none of the speed work, on the same machines. That commit misses them too, so the machines are too small for these scenarios.
+The runs also show that a fleet and its load generator collapse together once their shared cores are saturated.
+
+| Scenario and target | First run | Paired runs, de8022a | Paired runs, bde2b38 |
+| --- | ---: | --- | --- |
+| `origin-kill`, 99.99% fresh | 98.96% | 98.68, 99.98, 99.67 | 99.35, 93.69, 98.22 |
+| `origin-pause`, 99.99% fresh | 97.24% | 98.42, 99.40, 99.73, 99.43 | 98.36, 98.26, 99.91, 99.90 |
+| `all-wipe`, every read answered in time | 97.8% | 97.4, 94.3, 99.6 | 66.7, 60.9, 98.5 |
+| `crawler`, real misses get 90% of the budget | 86.6% | 79.6, 86.4, 89.8 | 82.4, 78.5, 88.0 |
+| `small-memory`, 80% fresh | 1.5% | 0, 10.9, 0.7, 0 | 0 in all four |
+| `all-wipe-export`, 99.9% of writes | 99.58% | Not run | Not run |
+| `region-cut`, `region-cut-inbound`, 99.99% fresh | 99.98%, 99.62% | Not run | Not run |
+
+In each first run the load generator sent at least 18,000 reads late, except in `crawler` (480). Why that share depends on the machine is not known.
+Of the four scenarios that ran on 14 cores of a busy machine, `long-pause` missed: its node was local again after about 4 s, and 20 s later the generator fell behind.
+
 ## Unexplained
 
 At 27710b1, run two at a time on the busy machine, `crawler` acknowledged 95.8% of writes and gave real misses 81% of the budget,

@@ -1,7 +1,7 @@
 # Separate machines
 
 Loopback cannot lose an unsynced write, drop a packet or give two processes different wall clocks. These runs did. No promise was
-violated in eleven runs (about 85M key reads). They found three faults that are fixed, and two that are open; all five cost availability.
+violated in eleven runs (about 85M key reads). They found five faults, all fixed; each cost availability.
 
 ## Set-up
 
@@ -71,12 +71,23 @@ Figures are a region's share in one second, by completion time. Power loss drops
 3. **A cut between the origin and the log leader alone stopped all writes** for its 10 s (fixed in 1ae743e). The leader now hands
    over to a replica that the origin reaches: one second at 74%. Forwarding publishes through followers would need a second path
    for rejections and backpressure, and was not tried.
-4. **Open: a cut between r0 and r1 alone fails r1's writes**, a third of all. Its nodes follow r2's replica and stay ready, so the
-   client does not move. A refused write could be resent through another region.
-5. **Changed since, and not rerun (`overload.md`): one cold restart of r2 made 1,184 origin reads in a second**, with two regions warm. The suspected cause is that a fill
+4. **A cut between r0 and r1 alone failed r1's writes**, a third of all (fixed in 1e1480f and 1d2abae). Its nodes followed r2's replica and stayed
+   ready, so the client did not move. A node now refuses writes after 500 ms of silence from the origin, and the client resends those through another region.
+5. **Fixed as `overload.md` describes: one cold restart of r2 made 1,184 origin reads in a second**, with two regions warm. The suspected cause is that a fill
    treats a peer whose link is starting or stalled as a miss. A restart of all cache nodes with their snapshots shows a similar burst.
 
 One further power run was abandoned after 25 s, because the start script had not started the admission servers.
+
+## Repeat with mutual TLS, at de8022a
+
+The same machines and load, set up by `deploy/scale/prepare.sh` with a budget of 900/s, for one run of 210 s. It had, in turn: power loss of the origin, power loss of
+all log replicas, a cut between r0 and r1, a cut around r2's cache nodes, 5% loss in r1, 20 IOPS on all replicas, r0's clocks an hour ahead and r2's an hour behind, an empty
+restart of r2, and power loss of every machine. No promise was violated in 9.5M reads; the greatest staleness was 1.79 s.
+
+- The cut between r0 and r1 cost 15% of one second's writes, and under 1% of the next (fault 4).
+- The origin's peak was 128 reads in a second, through both the empty restart and the restart of everything (fault 5).
+- The second of the heal around r2's nodes was 98.5% fresh, against 92.5% before. The cause is still not known.
+- In the second in which the slow disks recovered, 33% of writes were acknowledged. That was not investigated.
 
 ## The budget across origin restarts
 

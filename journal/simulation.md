@@ -139,3 +139,12 @@ messages/s from 30 to 1,002 nodes) because queries share rounds. Two costs grow 
 
 Neither was changed. Sending map differences would remove the second. The steady phase of the 30-node and 102-node fleets still
 contains cold-start transfer requests, which inflate their pings.
+
+## An age that shrank
+
+A repeat of 100,100 seeds at b6e4426 had one failure, seed 50126: evidence with an age of 272 ms for a version that had been replaced 296 ms before the request.
+That is 8% short, where no clock drifts more than 4.5%. The relaying node had received an age of 945 ms, measured on another clock, and had subtracted the 673 ms by which
+the request preceded its own fetch. Each term was within its drift, and the difference was not. No client got a wrong answer in that seed, but by calculation a hot copy of such
+a reply could be served up to about 160 ms past the bound. The subtraction was as old as the read path, and the first 100,000 seeds had missed it.
+
+I2 is now stronger: an age never falls from one hop to the next. Reporting the age at the time of the reply would also have been safe, but counts a slow fill twice.
