@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/snapshot"
 )
@@ -11,7 +12,8 @@ const (
 	// A snapshot is written every quarter of the log's retention, within these limits.
 	minSnapshotInterval = time.Second
 	maxSnapshotInterval = time.Minute
-	snapshotBlockBytes  = 256 << 10
+	// snapshotBlockBytes bounds the time for which one scan and its write delay reads.
+	snapshotBlockBytes = 64 << 10
 	// snapshotRate, in bytes per second, leaves the disk to other processes, and the
 	// core of a small machine to reads.
 	snapshotRate = 32 << 20
@@ -127,6 +129,8 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 	var block []byte
 	var cursor keyspace.Hash
 	var isLast bool
+	// busyUntil is when the blocks so far have been paid for at snapshotRate.
+	var busyUntil clock.Instant
 	var step func(error)
 	step = func(err error) {
 		switch {
@@ -140,9 +144,10 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 			block, cursor, isLast = n.store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
 			snapshotBytes += len(block)
 			startedAt := n.env.Now()
+			busyUntil = max(busyUntil, startedAt.Add(-maxRateCredit)).Add(time.Duration(len(block)) * time.Second / snapshotRate)
 			n.runOnDisk(func() error { return writer.WriteBlock(block) }, func(err error) {
 				busyPause := min(busyPauseFactor*n.env.Now().Sub(startedAt), maxBusyPause)
-				n.env.After(max(time.Duration(len(block))*time.Second/snapshotRate, busyPause), func() { step(err) })
+				n.env.After(max(busyUntil.Sub(n.env.Now()), busyPause), func() { step(err) })
 			})
 		}
 	}
