@@ -69,8 +69,59 @@ User time is spread thin. Waiting in the prefetch loops is 15% of it, decoding a
 and nothing else is much above 5%. Only fewer or cheaper socket writes would move `MGET` much further,
 and it ends at 1.4 times Valkey: the ratio moved between 1.2 and 2.3 with the machine's load and the data set, more than any one change moved it.
 
-The tail while donating or writing a snapshot is probably their 256 KiB steps, during which the only core serves nothing. Smaller steps were not tried: a recipient has one chunk
-per partition in flight, so they would slow recovery across regions. Values of 64 KiB and more are still copied twice before the kernel copies them.
+## Four cores: waiting in `epoll_wait`
 
-A node's limit cannot be 85% live data on the base data set. Entries of 117 bytes with 16 bytes of overhead are 88% live at best, and `PlanMemory` sets aside 16% of a 2 GiB
-limit for the executable, the Go heap, client buffers and existence filters. Lending those reserves to the store would need the store to give pages back under load.
+Unpipelined `GET` cost about what memcached's does (77.5 against 86.4 thousand keys per CPU-second, 84% of it kernel time), but the node used 3.1 of its four cores and
+memcached 3.9. Each memcached thread waits in its own `epoll_wait`, while every idle loop was woken through the runtime's one poller.
+The figures are thousand keys/s on uniform keys, 300,000 items, median (range) of three alternating runs on a contended host.
+
+| How an idle loop waits | Unpipelined `GET` | Depth 32 | `MGET` |
+| --- | ---: | ---: | ---: |
+| In the runtime's poller (before) | 263 (256-282) | 4,793 (3,055-5,027) | 4,168 (4,122-4,665) |
+| In `epoll_wait` until it is idle for 1 ms | 359 (327-372) | 5,952 (5,813-6,158) | 4,672 (2,563-5,484) |
+| In `epoll_wait` for 1 ms after a round of four connections, unless it resumed a goroutine (97051c7) | 327 (275-332) | 5,573 (5,538-5,633) | 4,632 (4,395-5,006) |
+
+The second row was level with memcached (335 against 331 in another run). It was rejected because four such loops never enter the scheduler, so log records and
+resumed connections would wait for preemption, which takes 10 ms. The third is chosen, and is off with one processor. A later, noisier run gave it only 209 (113-300) against 194 (173-230).
+At 160,000 requests/s its p99 was 2.9 against 1.4 ms in one set of seven runs and 2.8 against 3.7 ms in another, so its effect on latency is unresolved.
+Yielding once before the wait, to wake another poller, gave 257 (210-264) in the noisy run, and 239 (146-293) with a threshold of 16 connections; neither was distinguishable, or kept.
+
+## The tail while donating or writing a snapshot
+
+Steal time made p99.9 useless here: the same donor code gave 2.0 and 7.5 ms in one comparison. I therefore sampled the node's core at 10 kHz with `perf`, under 15,000 `MGET`s a second
+on 3M entries, and counted *stalls*: runs of the node's samples outside the read path. The unit is stalls per CPU-second of serving reads; two figures are two sets of three runs.
+
+| Node | 0.5 ms or more | 1 ms or more | 2 ms or more | MB/s |
+| --- | ---: | ---: | ---: | ---: |
+| Only reads, and the benchmark's scrapes of `/metrics` | 14, 17 | 5, 6 | 3, 3 | |
+| Snapshot in blocks of 256 KiB (before) | 267, 246 | 74, 68 | 21, 22 | 23.1, 21.9 |
+| Blocks of 64 KiB | 113 | 53 | 11 | 21.5 |
+| The same, with a block's own time counted toward the rate (chosen) | 125 | 66 | 19 | 26.5 |
+| Donating, one scan per chunk (kept) | 119, 76 | 15, 11 | 6, 5 | 50.5, 37.4 |
+| Donating, the scan in steps of 64 KiB (77fe285, removed) | 134 | 19 | 6 | 33.5 |
+
+The suspicion was half right. Smaller blocks halve the short stalls, and p99.9 was lower in all three comparisons (9.0 to 8.5, 9.6 to 5.4 and 11.3 to 6.2 ms), though within the noise. The long stalls remain. The largest
+parts of what is left are each partition's `fdatasync` and file creation, about 40% of the stalled time, which the kernel runs on the node's only core. Start-up from blocks of 64 KiB took 344 (335-470) ns per entry, against 401 (237-467).
+
+A donor's stalls are 30% scan, 17% TLS and the socket write, and 5-9% encoding. Steps left the last two whole, and a late timer's rate credit merged steps again. Chunks of 32 KiB gave no
+measurable gain (p99.9 of 4.0 against 5.3 ms, with ranges of 3.5-12.9 and 1.0-8.6), and with one chunk per partition in flight they would divide the rate across regions by eight.
+
+## Large values
+
+The bottleneck is the two copies in user space: out of the store, where the sequence lock validates the copy, and into the output buffer. `memmove` is 22% of the node's time at 64 KiB and 25% at 1 MiB.
+The peers pass their stored value to the kernel, and spend 2-10% in user space against Lodestar's 32-35%. Sending from the store would need entries that stay pinned during a write, and
+skipping the second copy would need a vectored write through the connection's wrappers. Neither is a small change, and neither was built.
+
+## Where a node's memory goes
+
+At a limit of 4 GiB, ten overwrites leave 28.8M entries: 86.3% of the store's limit and 78.4% of the node's. `PlanMemory` reserves 374 MiB, or 9.1%: 128 for client buffers, 128 for the
+working heap, 85 for existence filters and 33 for the executable. Reaching 85% would leave 62 MiB for all four. They bound what clients and misses can make the node allocate, so lending them to the store would need it to give pages back under load.
+Only the filters' reserve has slack: 28.8M keys need 45 MiB. Trimming it would gain 0.8 points, but a node that owns more keys than it can hold would lose filters, and send reads of absent keys to the origin. It is unchanged.
+
+| Entries | Store, B per entry | Process, B per entry | Outside the store | Go heap goal |
+| ---: | ---: | ---: | ---: | ---: |
+| 3M | 15.3 | 36.6 | 64 MB | 39 MB |
+| 30M | 13.2 | 18.2 | 150 MB | 251 MB |
+
+By their sizes, filters are 1.6 B per entry (49 MB at 30M) and the executable at most 35 MB, which leaves about 66 MB of Go heap and runtime. The filters are in the heap, so `SetGCPercent(400)` allows four times their size
+in garbage, and a node that runs longer than this benchmark can grow to that goal. The garbage stays within the reserve and displaces no entry. Moving the filters out of the heap would lower resident memory; that was not tried.
