@@ -51,3 +51,9 @@ On 10 busy cores, with the server beside the fleet (`docs/performance.md` has th
   or rewrite, decoding therefore starts only when they have ended.
 
 The seeded simulation does not include this origin, so discard records and progress queries have unit tests, mutants and real-server tests only.
+
+## The random-fault test measured speed
+
+`TestScenariosOnPostgres/chaos` did not finish on two cores, idle or not. Its seed draws values of 4 to 32 KB, which at 600 writes/s is about 18 MB/s of WAL, more than
+those cores decode. Nodes then refuse for ever, as they must, so the test was a throughput test in disguise. At the small size it now offers an eighth of the load, with the same seed,
+faults, value sizes and checks, and passes on two cores in 78 s. The full size keeps the full load. Decoding of large values was not profiled.
