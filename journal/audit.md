@@ -181,3 +181,26 @@ costs a read only if the warm owner has evicted the key.
 | `small-memory` | Stricter: the store shrinks from 19.3 to 17.0 MiB. |
 | Ten mutants with new patterns | As strict. Each removes the same rule and is caught by the same test; none was deleted. |
 | The other modified tests | Renames, new arguments, new error texts and added cases. |
+
+## The final check
+
+Reading found no wrong answer or data loss in the snapshot changes, the parallel commit, the node name rule, the replica list rule or the
+relayed age. Two temporary tests agreed: 42 crashes and power losses during parallel commits and trims kept every acknowledged commit whole,
+and a node that waits for its name refuses reads. The list rule cannot help if a replica's file and disk are both rolled back while no other running replica has the new list; that was not tested.
+
+Both drivers ran once at 2e009aa, together on ten cores, at a load average of 38 to 113.
+
+| Driver | Result |
+| --- | --- |
+| Simulated origin, seed 9001 | Exit code 1. No violation in 419,532 operations and 127 faults, and the 214 direct checks passed. One 1 MiB read, pipelined after its write, got `RETRYAFTER` after 1.9 s. That is an allowed reply, and the second run with a 1 MiB timeout; the cause was not traced. |
+| PostgreSQL | No failure. |
+
+| Changed test | Verdict |
+| --- | --- |
+| `TestRollingRestartFailsNoReadOfClusterClients` without `t.Parallel` | Weaker: it lost its background load after a failure. The parallel form passed one run at a load average of about 110, without the Python and Node clients. |
+| An eighth of the load in `--chaos --size small --postgres` | Weaker: fewer writes race each fault, on every machine. Lowering the load only for the recovery check would keep the races. |
+| `TestControlTrafficPerNodeIsBounded` | As strict. Its larger fleet fell from 90 to 72 nodes, and 90 also passes. |
+| `TestReceivedAtFollowsTheSend` | Stricter: it adds split commands. |
+| The step timeout | As strict: 180 s in every built-in scenario. |
+| PostgreSQL's budget and set-up tests, and two mutant patterns | As strict. The narrower log pattern still matches the only read statement. |
+| The 45-minute timeout of `go test` | It detects a hang later, and changes no assertion. |
