@@ -204,3 +204,6 @@ Both drivers ran once at 2e009aa, together on ten cores, at a load average of 38
 | The step timeout | As strict: 180 s in every built-in scenario. |
 | PostgreSQL's budget and set-up tests, and two mutant patterns | As strict. The narrower log pattern still matches the only read statement. |
 | The 45-minute timeout of `go test` | It detects a hang later, and changes no assertion. |
+
+Both weaker tests were then changed: `t.Parallel` is restored, and the PostgreSQL load falls only for the recovery checks. One failure stays open: at a load average of 300 on
+12 cores, the rolling-restart test's clients each had a read refused after the 1 s request timeout. It passes on two cores that run nothing else.

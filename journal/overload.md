@@ -83,6 +83,8 @@ The runs also show that a fleet and its load generator collapse together once th
 | `region-cut`, `region-cut-inbound`, 99.99% fresh | 99.98%, 99.62% | Not run | Not run |
 
 In each first run the load generator sent at least 18,000 reads late, except in `crawler` (480). Why that share depends on the machine is not known.
+On a 32-core machine, with 18 and 14 cores each, in three alternating pairs of 2e009aa and bde2b38: `small-memory` passed all six runs, at 87.4% fresh against 88.4%.
+`origin-kill` passed two of three for each commit, and missed with 99.91% and 99.60%. The lost point of `small-memory` was not traced; its nodes' reserve for the executable grew 2 MiB more than their limit.
 Of the four scenarios that ran on 14 cores of a busy machine, `long-pause` missed: its node was local again after about 4 s, and 20 s later the generator fell behind.
 
 ## Unexplained

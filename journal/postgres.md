@@ -55,5 +55,8 @@ The seeded simulation does not include this origin, so discard records and progr
 ## The random-fault test measured speed
 
 `TestScenariosOnPostgres/chaos` did not finish on two cores, idle or not. Its seed draws values of 4 to 32 KB, which at 600 writes/s is about 18 MB/s of WAL, more than
-those cores decode. Nodes then refuse for ever, as they must, so the test was a throughput test in disguise. At the small size it now offers an eighth of the load, with the same seed,
-faults, value sizes and checks, and passes on two cores in 78 s. The full size keeps the full load. Decoding of large values was not profiled.
+those cores decode. Nodes then refuse for ever, as they must, so the test was a throughput test in disguise. The first replacement offered an eighth of the load throughout, and an
+independent check rejected it, because fewer writes raced each fault. At the small size it now keeps the full load during the faults, and lowers it only for the recovery checks, as
+that check proposed. Decoding of large values was not profiled.
+
+Once at most two markers could be undecoded, the mutant that skips the wait for decoding survived one of two runs, because its test depended on timing. It now has a deterministic test.

@@ -79,7 +79,7 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
 		if c.Size == scenario.SizeSmall {
 			// With large values, the full load is 18 MB/s of WAL, which two cores cannot decode.
-			generated.LoadScale /= 8
+			generated.ReduceLoadDuringRecovery()
 		}
 	}
 	return generated, err

@@ -14,10 +14,8 @@ import (
 // A standalone client has one address, so only a cluster client can leave a node
 // that stops. It must either refresh its slot map during the drain delay or retry
 // a read, and node-redis does neither.
-//
-// It is not parallel: beside the package's other fleets, a node on a small machine
-// can be starved for longer than the request timeout.
 func TestRollingRestartFailsNoReadOfClusterClients(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, false)
 	restart := func(node *localcluster.Process, downtime time.Duration) {
 		requireNoError(t, node.Stop(t.Context()))
