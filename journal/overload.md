@@ -87,6 +87,9 @@ On a 32-core machine, with 18 and 14 cores each, in three alternating pairs of 2
 `origin-kill` passed two of three for each commit, and missed with 99.91% and 99.60%. The lost point of `small-memory` was not traced; its nodes' reserve for the executable grew 2 MiB more than their limit.
 Of the four scenarios that ran on 14 cores of a busy machine, `long-pause` missed: its node was local again after about 4 s, and 20 s later the generator fell behind.
 
+At 54bcb3a, two at a time on 18 and 14 cores of an otherwise idle machine, the other seven that had missed each ran once and passed: `long-pause` (local after 2.6 s), `all-wipe`,
+`all-wipe-export`, `crawler` (92.7%), `origin-pause`, `region-cut` and `region-cut-inbound`. Nothing was changed for them, so they remain sensitive to a shortage of CPU.
+
 ## Unexplained
 
 At 27710b1, run two at a time on the busy machine, `crawler` acknowledged 95.8% of writes and gave real misses 81% of the budget,
