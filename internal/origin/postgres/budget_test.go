@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/service"
 )
@@ -30,7 +31,7 @@ func TestBudgetHoldsInTheServersLog(t *testing.T) {
 	newKey := func() []byte { return fmt.Appendf(nil, "price:{%d}", lastItem.Add(1)) }
 	for index := range 40 {
 		load.Go(func() {
-			for sleep(ctx, 10*time.Millisecond) == nil {
+			for clock.Sleep(ctx, 10*time.Millisecond) == nil {
 				if index%2 == 0 {
 					f.submit(service.Request{Key: newKey()})
 				} else {

@@ -115,12 +115,3 @@ func formatArray(elements []string) string {
 	}
 	return text.String() + "}"
 }
-
-// sleep returns the cause if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return context.Cause(ctx)
-}

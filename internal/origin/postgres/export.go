@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/existence"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
@@ -85,7 +86,7 @@ func (b *backend) awaitProgressAfterScan(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, exportMarkerTimeout)
 	defer cancel()
 	for {
-		if _, err := b.AwaitProgress(); err == nil || sleep(ctx, minRetryDelay) != nil {
+		if _, err := b.AwaitProgress(); err == nil || clock.Sleep(ctx, minRetryDelay) != nil {
 			return err
 		}
 	}
@@ -160,7 +161,7 @@ func (e *exporter) scanTable(ctx context.Context, conn *pgconn.PgConn, f *family
 		if err := cmp.Or(err, queryErr, e.scanned.addWrites(writes)); err != nil {
 			return err
 		}
-		if err := sleep(ctx, time.Duration(rowCount)*time.Second/time.Duration(rate)-time.Since(startedAt)); err != nil || rowCount < pageRows {
+		if err := clock.Sleep(ctx, time.Duration(rowCount)*time.Second/time.Duration(rate)-time.Since(startedAt)); err != nil || rowCount < pageRows {
 			return err
 		}
 		query, arguments = f.buildSelect("> $1"+order), []string{string(lastKey)}

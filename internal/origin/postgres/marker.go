@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -147,7 +148,7 @@ func (s *session) emitMarkers(conn *pgconn.PgConn) error {
 		} else {
 			s.markers.requestMarker()
 		}
-		if err := sleep(s.ctx, markerInterval-time.Since(startedAt)); err != nil {
+		if err := clock.Sleep(s.ctx, markerInterval-time.Since(startedAt)); err != nil {
 			return err
 		}
 		select {

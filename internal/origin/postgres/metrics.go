@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/lodestar/internal/clock"
 )
 
 const slotPollInterval = time.Second
@@ -49,11 +51,11 @@ func (b *backend) monitorSlot(ctx context.Context) {
 				var slot struct{ RetainedBytes float64 }
 				if _, err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.getSlot()); err == nil {
 					b.metrics.slotLagBytes.Set(slot.RetainedBytes)
-					err = sleep(ctx, slotPollInterval)
+					err = clock.Sleep(ctx, slotPollInterval)
 				}
 			}
 			closeConnection(conn)
 		}
-		_ = sleep(ctx, slotPollInterval) // The session reports the same failure.
+		_ = clock.Sleep(ctx, slotPollInterval) // The session reports the same failure.
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -130,7 +131,7 @@ func (b *backend) runSessions(ctx context.Context) error {
 		if time.Since(startedAt) > time.Second {
 			delay = minRetryDelay
 		}
-		if err := sleep(ctx, delay); err != nil {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}
@@ -143,7 +144,7 @@ func (b *backend) waitInTurns(ctx context.Context, condition func() bool) error 
 		if b.env.Do(func() { isMet = condition() }); isMet {
 			return nil
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/origin"
 )
 
@@ -167,7 +168,7 @@ func (s *session) awaitPermits(keys []keyRead) (int, error) {
 		if count := s.permits.takePermits(min(len(keys), maxQueryKeys), request.budget); count > 0 {
 			return count, nil
 		}
-		if err := sleep(s.ctx, pollInterval); err != nil {
+		if err := clock.Sleep(s.ctx, pollInterval); err != nil {
 			return 0, err
 		}
 	}

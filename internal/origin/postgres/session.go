@@ -13,6 +13,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"example.com/lodestar/internal/clock"
 )
 
 // terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited.
@@ -110,7 +112,7 @@ func (s *session) terminateEarlierSessions(control *pgconn.PgConn) error {
 			s.permits = newPermitGate()
 			return nil
 		}
-		if err := sleep(s.ctx, pollInterval); err != nil {
+		if err := clock.Sleep(s.ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/clock"
 )
 
 // prepareSlot returns the LSN from which to decode. Without a gap, that is the
@@ -68,7 +70,7 @@ func (s *session) awaitOpenTransactions(control *pgconn.PgConn) (pglogrepl.LSN, 
 			s.failure.Store(&errRecovering)
 		}
 		if err == nil {
-			err = sleep(s.ctx, minRetryDelay)
+			err = clock.Sleep(s.ctx, minRetryDelay)
 		}
 	}
 	return 0, err

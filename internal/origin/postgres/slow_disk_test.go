@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/lodestar/internal/clock"
 )
 
 // Each marker that follows a change costs a sync, so markers must not queue up faster than the disk syncs.
@@ -26,7 +28,7 @@ func TestProgressContinuesOnASlowDisk(t *testing.T) {
 	defer stopLoad()
 	conn := f.connect()
 	load.Go(func() {
-		for sleep(ctx, 2*time.Millisecond) == nil {
+		for clock.Sleep(ctx, 2*time.Millisecond) == nil {
 			_ = conn.Exec(ctx, "UPDATE products SET price = price + 1 WHERE id = 1").Close() // It fails when the load stops.
 			if s := f.backend.session.Load(); s != nil {
 				s.markers.requestMarker()
