@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/heaplimit"
 	"example.com/lodestar/internal/httpapi"
 	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/pki"
@@ -52,8 +53,8 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	plan.ReserveForPeers(len(fleet.Regions) * fleet.Cache.InitialNodes)
 	// The heap is small and holds no entries, so its limit paces the collector.
-	debug.SetMemoryLimit(plan.HeapBytes)
 	debug.SetGCPercent(400)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
 	budget := service.NewBufferBudget(plan.ClientBytes)
@@ -64,6 +65,10 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer heaplimit.Enforce(plan.HeapBytes, func(excessBytes int64) {
+		process.Logger.Warn("the live heap needs more than its share of cache.memory; raise cache.memory, or set cache.initial_nodes to the size of a region",
+			"share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
+	})()
 	switch unlock, err := lockDataDirectory(process.DataDirectory); {
 	case errors.Is(err, errDirectoryInUse):
 		return err

@@ -11,6 +11,8 @@ const (
 	bytesPerThread = 32 << 20
 	// fillBytes is an upper estimate of the heap that one fill holds.
 	fillBytes = 1 << 10
+	// idlePeerBytes is the heap and stack of the two TLS connections with one other node.
+	idlePeerBytes = 64 << 10
 )
 
 // MemoryPlan divides a limit on resident memory among its users.
@@ -51,4 +53,12 @@ func PlanMemory(limitBytes int64) (MemoryPlan, error) {
 	plan.HeapBytes = workingBytes + plan.ClientBytes + plan.FilterBytes
 	plan.StoreBytes = limitBytes - ExecutableBytes - plan.HeapBytes
 	return plan, nil
+}
+
+// ReserveForPeers moves the memory for the connections with peerCount nodes from
+// the store to the heap. The store keeps at least half of its share.
+func (p *MemoryPlan) ReserveForPeers(peerCount int) {
+	reservedBytes := min(int64(peerCount)*idlePeerBytes, p.StoreBytes/2)
+	p.StoreBytes -= reservedBytes
+	p.HeapBytes += reservedBytes
 }

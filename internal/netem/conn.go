@@ -12,7 +12,9 @@ import (
 
 const (
 	// windowBytes bounds the bytes in flight in one direction, like a TCP window.
-	windowBytes     = 4 << 20
+	windowBytes = 4 << 20
+	// The read buffer grows from minSegmentBytes, because most of a large fleet's connections carry only pings.
+	minSegmentBytes = 1 << 10
 	maxSegmentBytes = 32 << 10
 	maxSegmentCount = 1024
 )
@@ -60,10 +62,10 @@ func (n *Network) wrapConn(socket net.Conn, outbound, inbound string) net.Conn {
 // fails or ctx ends.
 func (n *Network) relay(ctx context.Context, destination io.Writer, source io.Reader, route string) {
 	window := semaphore.NewWeighted(windowBytes)
-	segments := make(chan segment, maxSegmentCount)
+	segments := make(chan *segment, maxSegmentCount)
 	go func() {
 		defer close(segments)
-		buffer := make([]byte, maxSegmentBytes)
+		buffer := make([]byte, minSegmentBytes)
 		for isLast := false; !isLast; {
 			size, err := source.Read(buffer)
 			isLast = err != nil
@@ -71,9 +73,12 @@ func (n *Network) relay(ctx context.Context, destination io.Writer, source io.Re
 				return
 			}
 			select {
-			case segments <- segment{bytes.Clone(buffer[:size]), time.Now().Add(n.roundTrip / 2), isLast}:
+			case segments <- &segment{bytes.Clone(buffer[:size]), time.Now().Add(n.roundTrip / 2), isLast}:
 			case <-ctx.Done():
 				return
+			}
+			if size == len(buffer) && size < maxSegmentBytes {
+				buffer = make([]byte, 2*size)
 			}
 		}
 	}()

@@ -1,0 +1,20 @@
+package cache
+
+import "testing"
+
+func TestPeerMemoryComesFromTheStore(t *testing.T) {
+	for _, test := range []struct {
+		limitBytes, expectedBytes int64
+		peerCount                 int
+	}{{256 << 20, 0, 0}, {256 << 20, 25 << 20, 400}, {MinMemoryLimit, 23 << 17, 400}} {
+		before, err := PlanMemory(test.limitBytes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		after := before
+		after.ReserveForPeers(test.peerCount)
+		if added, removed := after.HeapBytes-before.HeapBytes, before.StoreBytes-after.StoreBytes; added != test.expectedBytes || removed != added {
+			t.Errorf("%+v: the heap gained %d bytes and the store lost %d, expected %d each", test, added, removed, test.expectedBytes)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+// Package heaplimit sets the Go runtime's memory limit, and keeps it above the live heap.
+//
+// The runtime collects continuously once the live heap reaches the limit. That
+// frees nothing and takes the processor from the process's work. See journal/stalls.md.
+package heaplimit
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+// A collection starts only after the heap has grown by 1/headroomDivisor of its live size.
+const headroomDivisor = 8
+
+type limiter struct {
+	plannedBytes int64
+	onExcess     func(excessBytes int64)
+
+	mutex               sync.Mutex // guards the fields below
+	isStopped           bool
+	limitBytes          int64
+	reportedExcessBytes int64
+}
+
+// Enforce sets the memory limit to plannedBytes. After each collection it raises the limit
+// as far as the live heap requires, or lowers it again. It calls onExcess when the limit
+// first exceeds plannedBytes, and whenever the excess has doubled. stop restores the previous limit.
+func Enforce(plannedBytes int64, onExcess func(excessBytes int64)) (stop func()) {
+	l := &limiter{plannedBytes: plannedBytes, limitBytes: plannedBytes, onExcess: onExcess}
+	previousBytes := debug.SetMemoryLimit(plannedBytes)
+	l.scheduleAdjustment()
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isStopped = true
+		debug.SetMemoryLimit(previousBytes)
+	}
+}
+
+// scheduleAdjustment has adjustLimit run after the next collection, so an idle process needs no timer.
+func (l *limiter) scheduleAdjustment() {
+	// An object with a pointer is not batched with others, which could keep it alive.
+	runtime.AddCleanup(new(*byte), (*limiter).adjustLimit, l)
+}
+
+func (l *limiter) adjustLimit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	liveBytes, goalBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	if limitBytes := max(l.limitBytes+liveBytes+liveBytes/headroomDivisor-goalBytes, l.plannedBytes); limitBytes != l.limitBytes {
+		l.limitBytes = limitBytes
+		debug.SetMemoryLimit(limitBytes)
+	}
+	if excessBytes := l.limitBytes - l.plannedBytes; excessBytes > 2*l.reportedExcessBytes {
+		l.reportedExcessBytes = excessBytes
+		l.onExcess(excessBytes)
+	}
+	l.scheduleAdjustment()
+}
