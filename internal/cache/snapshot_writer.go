@@ -56,7 +56,22 @@ func (n *Node) requestSnapshot() {
 	}
 	n.snapshots.isWriting, n.snapshots.isRequested = true, false
 	n.updateChangeBufferLimit()
-	n.snapshotFrom(0)
+	// One listing spares a disk operation and a pause for each of the thousands of unfollowed partitions.
+	var hasFiles map[keyspace.Partition]bool
+	n.runOnDisk(func() (err error) {
+		hasFiles, err = snapshot.ListPartitions(n.options.FS, n.snapshots.directory)
+		return err
+	}, func(err error) {
+		if err != nil {
+			n.finishSnapshot(err)
+			return
+		}
+		for index := range n.partitions {
+			p := &n.partitions[index]
+			p.hasNoFiles = !hasFiles[p.id]
+		}
+		n.snapshotFrom(0)
+	})
 }
 
 func (n *Node) finishSnapshot(err error) {
@@ -94,10 +109,7 @@ func (n *Node) snapshotFrom(index int) {
 	case p.state == stateVisible:
 		n.writeSnapshot(p, done)
 	case p.state == stateUnfollowed && !p.hasNoFiles:
-		n.runOnDisk(func() error { return snapshot.Remove(n.options.FS, n.snapshots.directory, p.id) }, func(err error) {
-			p.hasNoFiles = err == nil
-			done(err)
-		})
+		n.runOnDisk(func() error { return snapshot.Remove(n.options.FS, n.snapshots.directory, p.id) }, done)
 	default:
 		n.snapshotFrom(index + 1)
 	}
@@ -112,7 +124,7 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 		PartitionCount: n.options.PartitionCount, IsComplete: p.isWarm,
 	}
 	epoch, filter := p.epoch, encodeFilter(p)
-	p.changes, p.isWritingFiles, p.hasNoFiles = changeRecorder{}, true, false
+	p.changes, p.isWritingFiles = changeRecorder{}, true
 	if p.isWarm {
 		n.startRecording(p, header.Offset.Index)
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	fileNameFormat  = "partition-%05d"
 	fileSuffix      = ".snap"
 	changeSuffix    = ".changes"
 	temporarySuffix = ".tmp"
@@ -25,11 +26,27 @@ func GetDirectory(fs vfs.FS, dataDirectory string) string {
 }
 
 func getPath(fs vfs.FS, directory string, partition keyspace.Partition) string {
-	return fs.PathJoin(directory, fmt.Sprintf("partition-%05d%s", partition, fileSuffix))
+	return fs.PathJoin(directory, fmt.Sprintf(fileNameFormat, partition)+fileSuffix)
 }
 
 func getChangePath(fs vfs.FS, directory string, partition keyspace.Partition) string {
 	return strings.TrimSuffix(getPath(fs, directory, partition), fileSuffix) + changeSuffix
+}
+
+// ListPartitions returns the set of the partitions that have any file. A missing directory is not an error.
+func ListPartitions(fs vfs.FS, directory string) (map[keyspace.Partition]bool, error) {
+	names, err := fs.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("list the snapshots: %w", err)
+	}
+	partitions := map[keyspace.Partition]bool{}
+	for _, name := range names {
+		var partition keyspace.Partition
+		if _, err := fmt.Sscanf(name, fileNameFormat, &partition); err == nil {
+			partitions[partition] = true
+		}
+	}
+	return partitions, nil
 }
 
 // Remove deletes the files of partition. A missing file or directory is not an error.
