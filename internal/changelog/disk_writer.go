@@ -2,6 +2,8 @@ package changelog
 
 import (
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,6 +11,9 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/rpc"
 )
+
+// minLoggedWriteDuration is the duration of a batch, with its syncs, from which it is logged.
+const minLoggedWriteDuration = 250 * time.Millisecond
 
 // diskWrite appends data to a segment or, if segment is 0, replaces the checkpoint.
 type diskWrite struct {
@@ -31,6 +36,7 @@ type diskWriter struct {
 	directory    string
 	segmentBytes uint32
 	onFailure    func(error)
+	logger       *slog.Logger
 
 	// end is where the next frame goes. Its segment has no file while its offset is 0.
 	end, previousEnd diskPosition
@@ -112,6 +118,9 @@ func (w *diskWriter) startBatch() {
 		if err != nil {
 			w.onFailure(fmt.Errorf("write to %s: %w", w.directory, err))
 			return
+		}
+		if duration := w.env.Now().Sub(w.startedAt); duration >= minLoggedWriteDuration {
+			w.logger.Warn("a write to the log's disk was slow", "duration", duration, "bytes", batch.byteCount)
 		}
 		w.inProgress, w.durableEnd = nil, end
 		w.startBatch()

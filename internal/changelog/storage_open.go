@@ -38,7 +38,7 @@ func openStorage(env rpc.Env, options *Options) (*storage, error) {
 
 func newEmptyStorage(env rpc.Env, options *Options) *storage {
 	s := &storage{env: env, options: options, openedWallTime: options.GetWallTime(), firstSegment: 1, writer: diskWriter{
-		env: env, fs: options.FS, directory: options.Directory, onFailure: options.OnFailure, end: diskPosition{segment: 1},
+		env: env, fs: options.FS, directory: options.Directory, onFailure: options.OnFailure, logger: options.Logger, end: diskPosition{segment: 1},
 		segmentBytes: uint32(min(max(options.RetentionBytes/8, minSegmentBytes), maxSegmentBytes)),
 	}}
 	s.resetTo(appliedState{members: make(membership, len(options.Replicas))})

@@ -73,7 +73,7 @@ func (s *Store) commitRecords(batch *pebble.Batch, outboxBatches []origin.Batch,
 	if state != nil {
 		err = errors.Join(err, batch.Set(stateKey, state, nil))
 	}
-	return outboxBatches, commitBatch(batch, pebble.Sync, err)
+	return outboxBatches, s.commitBatch(batch, pebble.Sync, err)
 }
 
 // slottedWrite is a write with the first part of its row key.

@@ -45,7 +45,7 @@ func (s *Store) TrimOutbox(through keyspace.Index) error {
 	if s.isCommitting.Load() {
 		options = pebble.NoSync
 	}
-	return commitBatch(batch, options, errors.Join(err, batch.Set(trimPointKey, appendIndex(nil, trimmed), nil)))
+	return s.commitBatch(batch, options, errors.Join(err, batch.Set(trimPointKey, appendIndex(nil, trimmed), nil)))
 }
 
 // scanOutbox visits the untrimmed batches that end at or before through. Their

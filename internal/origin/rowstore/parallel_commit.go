@@ -35,7 +35,7 @@ func (s *Store) commitInParts(outboxBatches []origin.Batch, sorted []slottedWrit
 	s.isCommitting.Store(true)
 	defer s.isCommitting.Store(false)
 	batch := s.newBatch()
-	if err := commitBatch(batch, pebble.NoSync, addOutboxBatches(batch, outboxBatches)); err != nil {
+	if err := s.commitBatch(batch, pebble.NoSync, addOutboxBatches(batch, outboxBatches)); err != nil {
 		return err
 	}
 	var parts errgroup.Group
@@ -49,13 +49,14 @@ func (s *Store) commitInParts(outboxBatches []origin.Batch, sorted []slottedWrit
 		sorted = sorted[size:]
 		parts.Go(func() error {
 			rows := s.newBatch()
-			return commitBatch(rows, pebble.NoSync, addRows(rows, part, hasValue))
+			return s.commitBatch(rows, pebble.NoSync, addRows(rows, part, hasValue))
 		})
 	}
 	if err := parts.Wait(); err != nil {
 		return err
 	}
-	return s.pebble.Set(committedKey, appendIndex(nil, s.committed), pebble.Sync)
+	marker := s.newBatch()
+	return s.commitBatch(marker, pebble.Sync, marker.Set(committedKey, appendIndex(nil, s.committed), nil))
 }
 
 // completeCommit finishes a commitInParts that a crash interrupted, if there was one.
@@ -74,5 +75,5 @@ func (s *Store) completeCommit() error {
 	if batch.Empty() {
 		return errors.Join(err, batch.Close())
 	}
-	return commitBatch(batch, pebble.Sync, errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil)))
+	return s.commitBatch(batch, pebble.Sync, errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil)))
 }

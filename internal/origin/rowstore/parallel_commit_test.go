@@ -152,7 +152,7 @@ func TestRestartCompletesRowsFromTheOutbox(t *testing.T) {
 		writes[index].Index, writes[index].IsDelete = keyspace.Index(index+1), false
 	}
 	batch := store.newBatch()
-	requireNoError(t, commitBatch(batch, pebble.Sync, addOutboxBatches(batch, origin.BuildBatches(writes, testInlineLimit))))
+	requireNoError(t, store.commitBatch(batch, pebble.Sync, addOutboxBatches(batch, origin.BuildBatches(writes, testInlineLimit))))
 	restarted := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	if restarted.committed != largeCommitSize {
 		t.Fatalf("the last commit is index %d, expected %d", restarted.committed, largeCommitSize)

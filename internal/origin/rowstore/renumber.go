@@ -23,7 +23,7 @@ func Renumber(fs vfs.FS, directory string, start keyspace.Index) (err error) {
 		return nil
 	}
 	batch := s.pebble.NewBatch()
-	return commitBatch(batch, pebble.Sync, errors.Join(
+	return s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(committedKey, appendIndex(nil, max(s.committed, start)), nil),
 		batch.Delete(stateKey, nil),
 	))

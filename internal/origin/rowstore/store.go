@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -21,6 +22,9 @@ import (
 // databaseDirectory is Pebble's directory within the origin's data directory.
 const databaseDirectory = "database"
 
+// slowCommitDuration is the duration from which a commit is logged, with what it waited for.
+const slowCommitDuration = 250 * time.Millisecond
+
 // ErrNoDatabase marks a data directory in which Create has not completed.
 var ErrNoDatabase = errors.New("no origin database")
 
@@ -28,6 +32,7 @@ var ErrNoDatabase = errors.New("no origin database")
 type Store struct {
 	descriptor
 	pebble       *pebble.DB
+	logger       *slog.Logger
 	inlineLimit  int
 	isCommitting atomic.Bool
 	// committed belongs to Commit.
@@ -64,8 +69,8 @@ func Create(fs vfs.FS, directory string, description Description, start keyspace
 	if existing != nil {
 		return fmt.Errorf("create an origin database in %s: %w", directory, iofs.ErrExist)
 	}
-	batch := db.NewBatch()
-	return commitBatch(batch, pebble.Sync, errors.Join(
+	s, batch := &Store{pebble: db, logger: slog.Default()}, db.NewBatch()
+	return s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(descriptorKey, wire.Append(nil, &descriptor{Description: description}), nil),
 		batch.Set(committedKey, appendIndex(nil, start), nil),
 	))
@@ -84,7 +89,7 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 	defer func() { err = errors.Join(err, s.Close()) }()
 	s.logID = logID
 	batch := s.pebble.NewBatch()
-	return s.committed, commitBatch(batch, pebble.Sync, errors.Join(
+	return s.committed, s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(descriptorKey, wire.Append(nil, &s.descriptor), nil),
 		batch.Set(trimPointKey, appendIndex(nil, s.committed), nil),
 		batch.DeleteRange(outboxBounds.LowerBound, outboxBounds.UpperBound, nil),
@@ -124,7 +129,7 @@ func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{pebble: db, inlineLimit: options.InlineLimit}
+	s := &Store{pebble: db, logger: options.Logger, inlineLimit: options.InlineLimit}
 	if err := s.loadMetadata(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%w in %s", err, directory), db.Close())
 	}
@@ -173,11 +178,16 @@ func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, e
 }
 
 // commitBatch commits batch unless building it gave buildErr, and closes it.
-func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions, buildErr error) error {
+func (s *Store) commitBatch(batch *pebble.Batch, options *pebble.WriteOptions, buildErr error) error {
 	if buildErr != nil {
 		return errors.Join(buildErr, batch.Close())
 	}
-	return errors.Join(batch.Commit(options), batch.Close())
+	err := batch.Commit(options)
+	if stats := batch.CommitStats(); stats.TotalDuration >= slowCommitDuration {
+		s.logger.Warn("a commit to the origin's disk was slow", "duration", stats.TotalDuration, "sync_wait", stats.CommitWaitDuration,
+			"wal_rotation", stats.WALRotationDuration, "memtable_stall", stats.MemTableWriteStallDuration, "level0_stall", stats.L0ReadAmpWriteStallDuration)
+	}
+	return errors.Join(err, batch.Close())
 }
 
 // NewPebbleLogger adapts logger to Pebble.
