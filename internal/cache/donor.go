@@ -15,19 +15,16 @@ const (
 	// slow link do not queue behind it.
 	maxChunkDuration = 20 * time.Millisecond
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
-	maxChunksPerTurn = 2
-	// maxRateCredit is how long unused rate carries over, which covers a late timer.
-	maxRateCredit      = 2 * time.Millisecond
+	maxChunksPerTurn   = 2
 	maxQueuedTransfers = 1024
 	// donorLogTimeout is how long a request waits for the log to reach its required index.
 	donorLogTimeout = time.Second
 )
 
-// donor answers transfer requests at a limited rate, so that they yield to reads.
+// donor answers transfer requests at the rate of pacing.send, so that they yield to reads.
 type donor struct {
-	queue []queuedTransfer
-	// busyUntil is when the bytes sent so far have been paid for at the transfer rate.
-	busyUntil clock.Instant
+	queue  []queuedTransfer
+	pacing pacing
 	// isDeferred and isTimerSet each mean that a call of serveTransfers is pending.
 	isDeferred, isTimerSet bool
 	entries, unreadEntries []byte
@@ -69,7 +66,10 @@ func (n *Node) deferTransfers() {
 
 func (n *Node) serveTransfers() {
 	d, now := &n.donor, n.env.Now()
-	d.busyUntil = max(d.busyUntil, now.Add(-maxRateCredit))
+	if len(d.queue) == 0 {
+		return
+	}
+	pacer := &n.usePacing().send
 	sentCount, hasReadyRequest := 0, false
 	d.queue = removeIf(d.queue, func(request *queuedTransfer) bool {
 		p := &n.partitions[request.Partition]
@@ -81,7 +81,7 @@ func (n *Node) serveTransfers() {
 			status = wire.TransferCold
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case request.conn.GetBufferedBytes() > n.options.Memory.PeerBytes/2:
-		case isBehind || d.busyUntil > now || sentCount == maxChunksPerTurn:
+		case isBehind || pacer.getWait(now) > 0 || sentCount == maxChunksPerTurn:
 			hasReadyRequest = hasReadyRequest || !isBehind
 			return false
 		default:
@@ -94,7 +94,7 @@ func (n *Node) serveTransfers() {
 	})
 	if hasReadyRequest && !d.isTimerSet {
 		d.isTimerSet = true
-		n.env.After(max(d.busyUntil.Sub(now), 0), func() {
+		n.env.After(pacer.getWait(now), func() {
 			d.isTimerSet = false
 			n.serveTransfers()
 		})
@@ -102,12 +102,12 @@ func (n *Node) serveTransfers() {
 }
 
 func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
-	d, rate := &n.donor, n.options.TransferRate
+	d, pacer := &n.donor, &n.donor.pacing.send
 	chunk := wire.TransferChunk{
 		ID: request.ID, Status: wire.TransferOK, Wait: n.env.Now().Sub(request.receivedAt),
 		Evidence: wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)},
 	}
-	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(float64(rate)*maxChunkDuration.Seconds()))
+	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(pacer.rate*maxChunkDuration.Seconds()))
 	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
 	chunk.NextCursor, chunk.IsLast = n.store.ScanByUsage(p.id, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
 	chunk.HotBytes = uint32(len(d.entries))
@@ -120,6 +120,6 @@ func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
 	}
 	request.conn.Send(&chunk)
 	size := len(chunk.Entries) + len(chunk.Filter)
-	d.busyUntil = d.busyUntil.Add(time.Duration(size) * time.Second / time.Duration(rate))
+	pacer.chargeBytes(n.env.Now(), size)
 	n.metrics.transferSentBytes.Add(float64(size))
 }

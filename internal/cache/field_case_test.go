@@ -69,7 +69,7 @@ func TestTransferSlowerThanRetentionDoesNotRestart(t *testing.T) {
 		writeInterval = 20 * time.Millisecond
 	)
 	f := startFleetWithCatalog(t, 2)
-	f.nodes["r1-0"].options.TransferRate = MinTransferRate
+	f.nodes["r1-0"].setTransferRate(MinTransferRate)
 	node, startedAt := f.startNode("r0-0", vfs.NewMem()), f.world.GetElapsed()
 	for step := 0; !node.isWarm(); step++ {
 		elapsed := f.world.GetElapsed() - startedAt

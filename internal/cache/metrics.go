@@ -19,6 +19,7 @@ type metrics struct {
 	staleReads, refusedReads prometheus.Counter
 	writesByStatus           [service.StatusInvalid + 1]prometheus.Counter
 	readWait, writeDuration  prometheus.Histogram
+	transferQueueDelay       prometheus.Histogram
 
 	fillsRejectedByFence, fillsRejectedByFloor, fillsExpired prometheus.Counter
 	originFetches, logGaps, logBytes                         prometheus.Counter
@@ -27,6 +28,7 @@ type metrics struct {
 
 	restoringPartitions, warmingPartitions, warmPartitions prometheus.Gauge
 	proofAge, logLag, entryCount, storeBytes, fillCount    prometheus.Gauge
+	transferSendRate, transferReceiveRate                  prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics {
@@ -50,14 +52,19 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 	rejections := newCounters("fills_rejected_total", "reason", "Fetched values that were too old to use.")
 	snapshotErrors := newCounters("snapshot_errors_total", "operation", "Snapshot files that could not be written or loaded.")
 	partitions := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "lodestar_partitions", Help: "Partitions that the node follows."}, []string{"state"}).WithLabelValues
+	transferRates := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "lodestar_transfer_rate_bytes_per_second", Help: "The current limit on bulk transfers; 0 without any.",
+	}, []string{"direction"}).WithLabelValues
 	m := &metrics{
 		staleReads: reads("stale"), refusedReads: reads("refused"),
 		fillsRejectedByFence: rejections("fence"), fillsRejectedByFloor: rejections("floor"), fillsExpired: rejections("expired"),
 		snapshotWriteErrors: snapshotErrors("write"), snapshotLoadErrors: snapshotErrors("load"),
 		restoringPartitions: partitions("restoring"), warmingPartitions: partitions("warming"), warmPartitions: partitions("warm"),
+		transferSendRate: transferRates("send"), transferReceiveRate: transferRates("receive"),
 
-		readWait:      newLatencyHistogram("read_wait_seconds", "Time from arrival to a fresh answer, of the reads that the hit path did not answer."),
-		writeDuration: newLatencyHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
+		readWait:           newLatencyHistogram("read_wait_seconds", "Time from arrival to a fresh answer, of the reads that the hit path did not answer."),
+		writeDuration:      newLatencyHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
+		transferQueueDelay: newLatencyHistogram("transfer_queue_delay_seconds", "Samples of the delay of timers and pings, by which bulk transfers are paced."),
 
 		originFetches:         newCounter("origin_fetches_total", "Fetches sent to admission."),
 		logGaps:               newCounter("log_gaps_total", "Gaps in the log that the node has met."),
@@ -125,4 +132,6 @@ func (n *Node) updateGauges() {
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
 	m.fillCount.Set(float64(n.reads.fills.count))
+	m.transferSendRate.Set(n.donor.pacing.send.getActiveRate())
+	m.transferReceiveRate.Set(n.donor.pacing.receive.getActiveRate())
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,10 @@ const (
 	busyRetryDelay = 50 * time.Millisecond
 	// coldRetryInterval is how long a donor's report that it is cold is believed.
 	coldRetryInterval = time.Second
+	// donorWaitHalfLife ages a donor's reported wait, so that a slow donor is tried again.
+	donorWaitHalfLife = time.Second
+	// costPerRequest is what each request in flight to a donor adds to its cost.
+	costPerRequest = 20 * time.Millisecond
 )
 
 // recipient warms partitions from donors. A chunk is a fill of many keys: it is
@@ -36,10 +41,17 @@ type recipient struct {
 	lastRequestID uint64
 	hasReceived   bool
 	window        transferWindow
-	// baseRoundTrips holds each donor's least round trip since the transfers began.
-	baseRoundTrips map[*peer]time.Duration
+	donorDelays   map[*peer]donorDelay
 	// hashes is scratch space of installEntries.
 	hashes []keyspace.Hash
+}
+
+// donorDelay is what a donor's chunks have shown since the transfers began.
+type donorDelay struct {
+	baseRoundTrip time.Duration
+	// wait is the time that the chunk received at receivedAt spent in the donor's queue.
+	wait       time.Duration
+	receivedAt clock.Instant
 }
 
 // transfer is the progress of one partition: a pass over the hottest entries, and
@@ -51,8 +63,10 @@ type transfer struct {
 	// chunkBytes bounds the next chunk, and filterBytes the filter that it may carry.
 	// filterBytes is 0 once the filter has arrived.
 	chunkBytes, filterBytes int
-	request                 *chunkRequest
-	retryAt                 clock.Instant
+	// expectedBytes is the size of the last chunk, which the next request pays in advance.
+	expectedBytes int
+	request       *chunkRequest
+	retryAt       clock.Instant
 	// failedDonor is used only if no other donor is responsive.
 	failedDonor    *peer
 	coldDonors     []*peer
@@ -76,7 +90,7 @@ type chunkRequest struct {
 func (n *Node) startTransfer(p *partition) {
 	r := &n.recipient
 	if len(r.transfers) == 0 {
-		r.window, r.baseRoundTrips = newTransferWindow(n.env.Now()), map[*peer]time.Duration{}
+		r.window, r.donorDelays = newTransferWindow(n.env.Now()), map[*peer]donorDelay{}
 	}
 	p.transfer = &transfer{partition: p, isHotPass: true, chunkBytes: minChunkBytes}
 	if p.filter.Load() == nil {
@@ -142,7 +156,7 @@ func (n *Node) requestChunks() {
 // getMaxChunksPerDonor bounds the requests to one donor by what it would buffer, had it this node's memory.
 func (n *Node) getMaxChunksPerDonor() int { return max(n.options.Memory.PeerBytes/2/maxChunkBytes, 1) }
 
-// requestChunk requests the next chunk of t if it has a donor. It returns false if the window is full.
+// requestChunk requests the next chunk of t if it has a donor. It returns false if the rate or the window forbids it.
 func (n *Node) requestChunk(t *transfer) (hasRoom bool) {
 	p := t.partition
 	donor, mayHaveDonor := n.chooseDonor(t)
@@ -162,9 +176,11 @@ func (n *Node) requestChunk(t *transfer) (hasRoom bool) {
 		filterBytes = t.filterBytes
 	}
 	reservedBytes := t.chunkBytes + filterBytes
-	if !r.window.reserveBytes(reservedBytes) {
+	pacer := &n.usePacing().receive
+	if pacer.getWait(n.env.Now()) > 0 || !r.window.reserveBytes(reservedBytes) {
 		return false
 	}
+	pacer.chargeBytes(n.env.Now(), t.expectedBytes)
 	r.lastRequestID++
 	floor := n.getFloor(p)
 	t.request = &chunkRequest{
@@ -187,7 +203,7 @@ func (n *Node) chooseDonor(t *transfer) (best *peer, mayHaveDonor bool) {
 		t.coldDonors = nil
 	}
 	regions := n.GetPlacement().Regions
-	bestCost := 0
+	var bestCost time.Duration
 	for offset := range regions {
 		// The first of equal donors wins, so partitions start at different regions.
 		index := (int(t.partition.id) + offset) % len(regions)
@@ -203,15 +219,17 @@ func (n *Node) chooseDonor(t *transfer) (best *peer, mayHaveDonor bool) {
 	return best, mayHaveDonor
 }
 
-// getDonorCost prefers the node's own region, and then the least loaded donor.
-func (n *Node) getDonorCost(t *transfer, region *placement.Region, donor *peer) int {
+// getDonorCost prefers the node's own region, and then the donor with the shortest queue.
+func (n *Node) getDonorCost(t *transfer, region *placement.Region, donor *peer) time.Duration {
 	switch {
 	case donor == t.failedDonor:
-		return n.getMaxChunksPerDonor() + 1
+		return math.MaxInt64
 	case region == n.membership.region:
 		return -1
 	default:
-		return donor.chunkCount
+		delay := n.recipient.donorDelays[donor]
+		halfLifeCount := max(n.env.Now().Sub(delay.receivedAt)/donorWaitHalfLife, 0)
+		return delay.wait>>halfLifeCount + time.Duration(donor.chunkCount)*costPerRequest
 	}
 }
 
@@ -223,6 +241,8 @@ func (n *Node) handleChunk(chunk *wire.TransferChunk) {
 	request := n.recipient.requests[index]
 	t := request.transfer
 	n.endChunkRequest(request)
+	n.usePacing().receive.chargeBytes(n.env.Now(), len(chunk.Entries)+len(chunk.Filter)-t.expectedBytes)
+	t.expectedBytes = len(chunk.Entries)
 	switch {
 	case chunk.Status == wire.TransferCold:
 		t.coldDonors, t.coldReportedAt = append(t.coldDonors, request.donor), n.env.Now()
@@ -245,10 +265,10 @@ func (n *Node) recordChunkDelay(request *chunkRequest, chunk *wire.TransferChunk
 	r, now := &n.recipient, n.env.Now()
 	roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 	base := min(roundTrip, request.donor.link.GetRoundTrip())
-	if previous, isKnown := r.baseRoundTrips[request.donor]; isKnown {
-		base = min(base, previous)
+	if previous, isKnown := r.donorDelays[request.donor]; isKnown {
+		base = min(base, previous.baseRoundTrip)
 	}
-	r.baseRoundTrips[request.donor] = base
+	r.donorDelays[request.donor] = donorDelay{baseRoundTrip: base, wait: chunk.Wait, receivedAt: now}
 	r.window.recordChunk(request.sentAt, now, roundTrip, base)
 }
 

@@ -59,7 +59,7 @@ func TestColdNodeServesAtOnceAndWarmsFromDonors(t *testing.T) {
 func TestSlowTransferSurvivesWritesTrimsAndDeadDonor(t *testing.T) {
 	f := startFleetWithCatalog(t, 3)
 	for _, donor := range []string{"r0-0", "r2-0"} {
-		f.nodes[donor].options.TransferRate = 4 << 10
+		f.nodes[donor].setTransferRate(4 << 10)
 	}
 	node := f.startNode("r1-0", vfs.NewMem())
 	for step := 0; !node.isWarm(); step++ {

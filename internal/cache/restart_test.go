@@ -70,7 +70,7 @@ func TestStatusPredictsTheEndOfWarmUp(t *testing.T) {
 	}
 	f.run(time.Second)
 	donor := f.nodes["r0-0"]
-	donor.options.TransferRate = f.transferRate
+	donor.setTransferRate(f.transferRate)
 	f.nodes["r1-0"].process.Kill()
 	node := f.startNode("r1-0", vfs.NewMem())
 	f.waitUntil(time.Minute, "half of the transfer", func() bool { return node.isStarted && node.GetStatus(false).Cache.WarmFraction >= 0.5 })

@@ -25,7 +25,7 @@ func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
 			}
 			f.run(time.Second)
 			donor := f.nodes["r1-0"]
-			donor.options.TransferRate = MinTransferRate
+			donor.setTransferRate(MinTransferRate)
 			node := f.startNode("r0-0", vfs.NewMem())
 			for step := 0; !node.isWarm(); step++ {
 				if step == 300 {

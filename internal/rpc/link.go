@@ -24,6 +24,9 @@ const (
 	// delay then adds little to it.
 	minBatchRoundTrip = 20 * time.Millisecond
 
+	// The least round trip rises by the elapsed time over baseDriftDivisor, 6 ms per minute, so that it follows a longer route.
+	baseDriftDivisor = 10_000
+
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
 )
@@ -78,6 +81,9 @@ type Link struct {
 	receivedAt       clock.Instant
 	silentCheckCount int
 	roundTrip        time.Duration
+	// lastRoundTrip is the latest ping's, which ended at pongReceivedAt, and baseRoundTrip the connection's least.
+	lastRoundTrip, baseRoundTrip time.Duration
+	pongReceivedAt               clock.Instant
 }
 
 // NewLink starts connecting to address, in a group of its own. It must be called in a turn of env.
@@ -102,6 +108,16 @@ func (l *Link) GetAddress() Address { return l.address }
 
 // GetRoundTrip returns the smoothed round-trip time, or 0 before the first connection.
 func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
+
+// GetQueueDelay returns by how much the latest ping exceeded the least round trip
+// of the connection, or a pending one already does.
+func (l *Link) GetQueueDelay() time.Duration {
+	roundTrip := l.lastRoundTrip
+	if l.isPingPending {
+		roundTrip = max(roundTrip, l.env.Now().Sub(l.pingSentAt))
+	}
+	return roundTrip - l.baseRoundTrip
+}
 
 // GetBufferedBytes returns the bytes that were sent and not yet written.
 func (l *Link) GetBufferedBytes() int {
@@ -224,8 +240,10 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 	}
 	l.isPingPending = false
 	sample := l.receivedAt.Sub(l.pingSentAt)
+	driftedBase := l.baseRoundTrip + l.receivedAt.Sub(l.pongReceivedAt)/baseDriftDivisor
+	l.lastRoundTrip, l.baseRoundTrip, l.pongReceivedAt = sample, sample, l.receivedAt
 	if l.isConnected {
-		l.roundTrip = stall.SmoothRoundTrip(l.roundTrip, sample)
+		l.roundTrip, l.baseRoundTrip = stall.SmoothRoundTrip(l.roundTrip, sample), min(sample, driftedBase)
 		return
 	}
 	l.roundTrip, l.isConnected, l.isStarting, l.isFirstAttempt, l.redialDelay = sample, true, false, false, minRedialDelay

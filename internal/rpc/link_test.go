@@ -58,3 +58,28 @@ func TestLinkTracksRemoteProcess(t *testing.T) {
 		t.Fatalf("connectCount = %d and disconnectCount = %d, expected 2 and 2", connectCount, disconnectCount)
 	}
 }
+
+func TestLinkMeasuresQueueDelayAboveItsLeastRoundTrip(t *testing.T) {
+	world, remoteAddress := rpctest.NewWorld(1), rpc.Address{Region: "r1", HostPort: "remote:1"}
+	oneWayDelay := 30 * time.Millisecond
+	world.GetDelay = func(_, _ rpc.Address) time.Duration { return oneWayDelay }
+	remote := world.Start(remoteAddress)
+	remote.Listen(handlerFuncs{closes: make(chan error, 100)})
+	link := rpc.NewLink(world.Start(rpc.Address{Region: "r0", HostPort: "local:1"}), remoteAddress, rpc.LinkCallbacks{})
+	world.Run(time.Second)
+	expectDelay := func(expected time.Duration) {
+		t.Helper()
+		link.Probe()
+		world.Run(500 * time.Millisecond)
+		if delay := link.GetQueueDelay(); (delay - expected).Abs() > time.Millisecond {
+			t.Fatalf("GetQueueDelay at %v = %v, expected %v", world.GetElapsed(), delay, expected)
+		}
+	}
+	expectDelay(0)
+	oneWayDelay = 40 * time.Millisecond
+	expectDelay(20 * time.Millisecond)
+	world.Run(5 * time.Minute) // the route has changed
+	expectDelay(0)
+	remote.Pause()
+	expectDelay(420 * time.Millisecond)
+}

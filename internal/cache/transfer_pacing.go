@@ -1,0 +1,113 @@
+package cache
+
+import (
+	"math"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/status"
+)
+
+const (
+	// The least rates warm a node of 2 GB within 100 s, given two donors per recipient.
+	minSendRate    = 10 << 20
+	minReceiveRate = 24 << 20
+	// maxReceiveRate is above any link's speed: only donors have a configured limit.
+	maxReceiveRate = 1 << 40
+	// maxRateCredit covers a late timer, and maxReceiveCredit a late tick.
+	maxRateCredit    = 2 * time.Millisecond
+	maxReceiveCredit = 2 * tickInterval
+
+	delaySampleInterval = 50 * time.Millisecond
+	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
+	probedPeerCount = 2
+	// pacingIdleTimeout is how long the rates outlast the last transfer, and how
+	// long a node counts as serving after its last request.
+	pacingIdleTimeout = 2 * time.Second
+)
+
+// pacing makes bulk transfers yield to requests. It samples the delay of a timer,
+// which shows a busy processor, and of pings, which also shows the queues between
+// the process and the network. Neither depends on which process uses the processor.
+type pacing struct {
+	send, receive rateController
+	// isActive is set while samples are taken. usedAt is when a transfer last needed the rates.
+	isActive bool
+	usedAt   clock.Instant
+
+	// peerFetchCount counts the fetches from other nodes. requestCount adds the
+	// clients' reads and writes, as of the last sample.
+	peerFetchCount, requestCount float64
+	servingUntil                 clock.Instant
+}
+
+func (n *Node) countRequests() float64 {
+	count := n.donor.pacing.peerFetchCount
+	for _, counter := range append(n.metrics.readsBySource[:], n.metrics.writesByStatus[:]...) {
+		if counter != nil {
+			count += status.ReadMetric(counter)
+		}
+	}
+	return count
+}
+
+// usePacing returns the rates, and starts them if no transfer was in progress.
+func (n *Node) usePacing() *pacing {
+	p, now := &n.donor.pacing, n.env.Now()
+	if p.usedAt = now; !p.isActive {
+		p.isActive = true
+		p.send = newRateController(now, minSendRate, float64(n.options.TransferRate), maxRateCredit)
+		p.receive = newRateController(now, minReceiveRate, maxReceiveRate, maxReceiveCredit)
+		if p.requestCount, p.servingUntil = n.countRequests(), now; p.requestCount > 0 {
+			// The next samples show whether those requests were recent.
+			p.servingUntil = now.Add(4 * delaySampleInterval)
+		}
+		n.sampleQueueDelay(now)
+	}
+	return p
+}
+
+// sampleQueueDelay adjusts the rates. Its timer was due at dueAt.
+func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
+	p, now := &n.donor.pacing, n.env.Now()
+	if now.Sub(p.usedAt) > pacingIdleTimeout && now >= p.send.busyUntil {
+		p.isActive, p.send, p.receive = false, rateController{}, rateController{}
+		return
+	}
+	if count := n.countRequests(); count != p.requestCount {
+		p.requestCount, p.servingUntil = count, now.Add(pacingIdleTimeout)
+	}
+	isServing, queueDelay := now < p.servingUntil, time.Duration(0)
+	if isServing {
+		queueDelay = max(now.Sub(dueAt), n.probeQueueDelay())
+		n.metrics.transferQueueDelay.Observe(queueDelay.Seconds())
+	}
+	p.send.recordSample(now, queueDelay, isServing)
+	p.receive.recordSample(now, queueDelay, isServing)
+	n.env.After(delaySampleInterval, func() { n.sampleQueueDelay(now.Add(delaySampleInterval)) })
+}
+
+// probeQueueDelay returns the least queue delay of the links to a few peers, or 0
+// without any, and pings them again. It prefers the node's region, whose replies
+// come soonest. Each node starts at its own index, which spreads the pings.
+func (n *Node) probeQueueDelay() time.Duration {
+	peers, probedCount, leastDelay := n.membership.peers, 0, time.Duration(math.MaxInt64)
+	for _, isSameRegion := range []bool{true, false} {
+		for offset := 0; offset < len(peers) && probedCount < probedPeerCount; offset++ {
+			p := peers[(int(n.membership.self)+offset)%len(peers)]
+			if p == nil || (p.link.GetAddress().Region == n.options.Member.Region) != isSameRegion {
+				continue
+			}
+			// This node's own queue stalls every link that it probes.
+			if state := p.link.GetState(); state == rpc.LinkUp || state == rpc.LinkStalled && p.isBrieflyStalled() {
+				probedCount, leastDelay = probedCount+1, min(leastDelay, p.link.GetQueueDelay())
+				p.link.Probe()
+			}
+		}
+	}
+	if probedCount == 0 {
+		return 0
+	}
+	return leastDelay
+}
