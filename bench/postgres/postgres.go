@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ var flags struct {
 	Duration    time.Duration `default:"8s" help:"Length of each load."`
 	Connections int           `default:"32" help:"Connections that commit one row at a time."`
 	Rates       []int         `default:"50000,100000" help:"Rows per second of the paced loads."`
+	Only        string        `help:"Run only the loads whose name contains this text."`
 }
 
 func init() {
@@ -55,7 +57,11 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 	for _, rate := range flags.Rates {
 		contenders = append(contenders, b.newContender(fmt.Sprintf("%d rows/s, 100 per transaction", rate), b.newSQLLoad(8, 100, rate)))
 	}
-	contenders = append(contenders, b.newContender("One transaction of every row", b.updateEveryRow), b.newContender("Through Lodestar, 512 in flight", b.writeThroughFleet))
+	contenders = append(contenders,
+		b.newContender("One transaction of every row", b.updateEveryRow),
+		b.newContender(fmt.Sprintf("One transaction of %d values of %d KiB", largeValueCount, largeValueBytes>>10), b.updateLargeValues),
+		b.newContender("Through Lodestar, 512 in flight", b.writeThroughFleet))
+	contenders = slices.DeleteFunc(contenders, func(c harness.Contender) bool { return !strings.Contains(c.Name, flags.Only) })
 	_, err = env.Compare(ctx, "Writes", contenders...)
 	return err
 }

@@ -2,16 +2,23 @@ package postgres
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // updateFormat gives the rows of a range new values of 32 bytes.
 const updateFormat = "UPDATE %s SET value = sha256(value) WHERE id >= $1 AND id < $2"
+
+const (
+	largeValueCount = 4096
+	largeValueBytes = 32 << 10
+)
 
 // newSQLLoad commits runs of adjacent rows. With a rate, in rows per second, each
 // connection follows a fixed schedule. Without, it commits as fast as it can.
@@ -48,6 +55,20 @@ func (b *testbed) updateEveryRow(ctx context.Context) (int64, error) {
 	}
 	defer conn.Close(ctx)
 	return updateRows(ctx, conn, 0, flags.Items)
+}
+
+// updateLargeValues writes incompressible values, to a table that no other load uses.
+func (b *testbed) updateLargeValues(ctx context.Context) (int64, error) {
+	conn, err := b.connectWriter(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	value := make([]byte, largeValueBytes)
+	_, _ = cryptorand.Read(value) // It never fails.
+	statement := fmt.Sprintf("UPDATE %s SET value = $1 WHERE id < %d", b.tables.Config.Tables[2].Table, largeValueCount)
+	tag, err := conn.ExecParams(ctx, statement, [][]byte{value}, nil, []int16{pgtype.BinaryFormatCode}, nil).Close()
+	return tag.RowsAffected(), err
 }
 
 func (b *testbed) connectWriter(ctx context.Context) (*pgconn.PgConn, error) {
