@@ -39,6 +39,8 @@ type applier struct {
 	*backend
 	// state is ahead of the store by the changes in group.
 	state state
+	// saved is the state in the store.
+	saved state
 	// durableLSN is the applied commit LSN in the store.
 	durableLSN atomic.Uint64
 	savedAt    time.Time
@@ -51,6 +53,8 @@ type applier struct {
 
 	group      []origin.Write
 	groupBytes int
+	// unchecked lists the transactions in group whose DDL, if any, no fingerprint has included.
+	unchecked []transactionID
 	// groupWrites holds the writes through Lodestar whose changes are in group.
 	groupWrites []groupedWrite
 }
@@ -69,6 +73,7 @@ func newApplier(b *backend) (*applier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the position in PostgreSQL's WAL: %w", err)
 	}
+	a.saved = a.state
 	if a.fingerprint, a.isDiscarding = a.state.fingerprint, a.state.fingerprint == ""; !a.isDiscarding {
 		a.durableLSN.Store(uint64(a.state.applied.commitLSN))
 		b.readable.Store(new(a.state.generation))
@@ -78,6 +83,7 @@ func newApplier(b *backend) (*applier, error) {
 
 // run applies transactions until the channel is closed or the session must end.
 func (a *applier) run(s *session, transactions <-chan *transaction) (err error) {
+	defer a.dropGroup()
 	var commitTimer <-chan time.Time
 	for err == nil {
 		select {
@@ -88,7 +94,7 @@ func (a *applier) run(s *session, transactions <-chan *transaction) (err error) 
 			}
 		case t, isOpen := <-transactions:
 			if !isOpen {
-				return a.saveGroup()
+				return nil
 			}
 			s.queuedBytes.Release(int64(min(t.byteCount, maxQueuedBytes)))
 			err = a.applyTransaction(s, t)
@@ -99,10 +105,7 @@ func (a *applier) run(s *session, transactions <-chan *transaction) (err error) 
 			}
 		}
 	}
-	if errors.Is(err, errStore) {
-		return err
-	}
-	return errors.Join(err, a.saveGroup())
+	return err
 }
 
 func (a *applier) applyTransaction(s *session, t *transaction) error {
@@ -111,13 +114,21 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	}
 	a.visibility.addCommit(t.id)
 	if t.gapCause != "" {
-		return a.beginGap(t.gapCause)
+		// A marker that does not see t would start a generation that the next marker ends.
+		return errors.Join(a.beginGap(t.gapCause), a.checkCatalogs(s, []transactionID{t.id}))
 	}
 	if a.isDiscarding {
 		return nil
 	}
-	isWriteFound := false
+	isFirst, isWriteFound := true, false
 	err := t.scanChanges(func(change origin.Write) error {
+		if a.isDiscarding {
+			return nil
+		}
+		if isFirst {
+			isFirst, a.unchecked = false, append(a.unchecked, t.id)
+			a.state.applied, a.state.isPartial = t.position, true
+		}
 		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
 			a.groupWrites, isWriteFound = append(a.groupWrites, groupedWrite{t.write, len(a.group)}), true
 		}
@@ -135,7 +146,7 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	if err != nil {
 		return err
 	}
-	if a.state.applied = t.position; a.isGroupFull() {
+	if a.state.isPartial = false; a.isGroupFull() {
 		return a.commitGroup(s)
 	}
 	return nil
@@ -169,22 +180,40 @@ func (a *applier) applyEmptyWrite(write *pendingWrite) error {
 	return nil
 }
 
-func (a *applier) applyMarker(s *session, t *transaction) error {
-	if !hasSameDefinitions(t.marker.fingerprint, s.schema.fingerprint) {
+// checkCatalogs begins a gap if the catalogs have changed by the end of the transactions ids.
+func (a *applier) checkCatalogs(s *session, ids []transactionID) error {
+	fingerprint, err := s.loadFingerprintAfter(ids)
+	if err == nil {
+		err = a.checkFingerprint(s, fingerprint)
+	}
+	if a.isDiscarding {
+		s.firstMarkerID = s.markers.requestMarker().id
+	}
+	return err
+}
+
+func (a *applier) checkFingerprint(s *session, fingerprint string) error {
+	if !hasSameDefinitions(fingerprint, s.schema.fingerprint) {
 		// The next session also waits for the open transactions, which may have seen the old definitions.
 		return errors.Join(errSchemaChanged, a.beginGap("the schema changed"))
 	}
-	if t.marker.fingerprint != a.fingerprint {
-		if err := a.beginGap("a table was truncated or rewritten"); err != nil {
-			return err
-		}
+	if fingerprint != a.fingerprint {
+		return a.beginGap("a table was truncated or rewritten")
 	}
+	return nil
+}
+
+func (a *applier) applyMarker(s *session, t *transaction) error {
+	if err := a.checkFingerprint(s, t.marker.fingerprint); err != nil {
+		return err
+	}
+	a.unchecked = slices.DeleteFunc(a.unchecked, t.marker.snapshot.isVisible)
 	a.visibility.handleMarker(t.id, &t.marker.snapshot)
 	barriers := s.markers.removeThrough(t.marker.id)
 	if a.state.fingerprint == "" {
 		s.markers.requestMarker() // Each step of a recovery takes one.
 	}
-	if a.isDiscarding && !a.visibility.isComplete {
+	if a.isDiscarding && (!a.visibility.isComplete || t.marker.id < s.firstMarkerID) {
 		return nil // The barriers time out, since the caches are not yet discarded.
 	}
 	a.state.applied = t.position
@@ -202,7 +231,10 @@ func (a *applier) applyMarker(s *session, t *transaction) error {
 			return err
 		}
 	}
-	if becomesReadable {
+	if a.isDiscarding {
+		return nil // The group's catalog check met a gap.
+	}
+	if a.state.fingerprint != "" && a.readable.Load() == nil {
 		a.readable.Store(new(a.state.generation))
 	}
 	if a.state.fingerprint != "" && (a.failure.Swap(nil) != nil || t.marker.id == 1 || becomesReadable) {
@@ -224,7 +256,8 @@ func (a *applier) beginGap(cause string) error {
 	a.logger.Warn("met a gap in PostgreSQL's changes; every cached entry will be discarded", "cause", cause)
 	a.metrics.gaps.Inc()
 	a.readable.Store(nil)
-	a.isDiscarding, a.state.fingerprint = true, ""
+	a.dropGroup()
+	a.isDiscarding, a.state.fingerprint, a.state.isPartial = true, "", false
 	return a.saveGroup()
 }
 
@@ -252,8 +285,13 @@ func (a *applier) startGeneration(t *transaction) error {
 	return a.publishCommit(a.Reset(wire.Append(nil, &a.state)))
 }
 
-// commitGroup is saveGroup, and then waits while the log is far behind.
+// commitGroup checks the catalogs, saves the group, and then waits while the log is far behind.
 func (a *applier) commitGroup(s *session) error {
+	if len(a.unchecked) > 0 {
+		if err := a.checkCatalogs(s, a.unchecked); err != nil {
+			return err
+		}
+	}
 	if err := a.saveGroup(); err != nil {
 		return err
 	}
@@ -272,16 +310,22 @@ func (a *applier) saveGroup() error {
 			Existed: write.existed, IsRewritten: !isSameValue(change, &write.Write),
 		}
 	}
-	clear(a.group)
-	a.group, a.groupBytes, a.groupWrites = a.group[:0], 0, nil
+	a.dropGroup()
 	return nil
+}
+
+// dropGroup returns to the saved state. Writes in the group that were not saved stay unknown.
+func (a *applier) dropGroup() {
+	clear(a.group)
+	a.group, a.groupBytes, a.groupWrites, a.unchecked = a.group[:0], 0, nil, a.unchecked[:0]
+	a.state = a.saved
 }
 
 func (a *applier) publishCommit(batches []origin.Batch, err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errStore, err)
 	}
-	if a.savedAt = time.Now(); a.isDiscarding {
+	if a.saved, a.savedAt = a.state, time.Now(); a.isDiscarding {
 		a.durableLSN.Store(0) // The position may belong to another history.
 	} else {
 		a.durableLSN.Store(uint64(a.state.applied.commitLSN))

@@ -67,6 +67,23 @@ func TestTransactionsApplyInCommitOrder(t *testing.T) {
 	f.expectValue("price:{2}", "30.00")
 }
 
+func TestPreparedTransactionsApplyAtTheirCommit(t *testing.T) {
+	f := newFleet(t, productsSchema, "max_prepared_transactions = 2").start(priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("BEGIN; UPDATE products SET price = 10 WHERE id = 1; PREPARE TRANSACTION 'committed'")
+	f.execute("BEGIN; UPDATE products SET price = 20 WHERE id = 2; PREPARE TRANSACTION 'aborted'")
+	f.execute("UPDATE products SET price = 30 WHERE id = 3; CHECKPOINT")
+	f.expectValue("price:{3}", "30.00")
+	f.expectValue("price:{1}", "1.00")
+	f.stopOrigin()
+	f.execute("COMMIT PREPARED 'committed'")
+	f.execute("ROLLBACK PREPARED 'aborted'")
+	f.startOrigin()
+	f.expectValue("price:{1}", "10.00")
+	f.expectValue("price:{2}", "2.00")
+	f.expectGapCount(0)
+}
+
 func TestUnchangedToastColumnKeepsItsValue(t *testing.T) {
 	f := startFleet(t, `
 		CREATE TABLE pages (id int PRIMARY KEY, views int, body text);

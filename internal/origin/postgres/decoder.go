@@ -46,10 +46,14 @@ type decoder struct {
 	conn         *pgconn.PgConn
 	transactions chan<- *transaction
 	// expected is the transaction that must come first, until it has. It is zero after a gap.
-	expected    position
-	bindings    map[uint32][]binding
-	current     *transaction
-	isRepeated  bool
+	expected   position
+	bindings   map[uint32][]binding
+	current    *transaction
+	isRepeated bool
+	// isExpectedPartial is set if the expected transaction must be applied again.
+	isExpectedPartial bool
+	// described is the relation of the last Relation message, until the next other message.
+	described   *pglogrepl.RelationMessage
 	confirmedAt time.Time
 	texts       [][]byte
 	// hasMarker is set once the stream is past the schema's snapshot.
@@ -60,7 +64,7 @@ func newDecoder(s *session, conn *pgconn.PgConn, transactions chan<- *transactio
 	d := &decoder{session: s, conn: conn, transactions: transactions, bindings: map[uint32][]binding{}}
 	s.queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
 	if !s.applier.isDiscarding {
-		d.expected = s.applier.state.applied
+		d.expected, d.isExpectedPartial = s.applier.state.applied, s.applier.state.isPartial
 	}
 	return d
 }
@@ -119,6 +123,7 @@ func (d *decoder) handleMessage(message pglogrepl.Message) error {
 		return d.beginTransaction(message)
 	case *pglogrepl.RelationMessage:
 		d.bindRelation(message)
+		d.described = message
 	case *pglogrepl.InsertMessage:
 		return d.addRow(message.RelationID, nil, message.Tuple, true)
 	case *pglogrepl.UpdateMessage:
@@ -126,6 +131,7 @@ func (d *decoder) handleMessage(message pglogrepl.Message) error {
 	case *pglogrepl.DeleteMessage:
 		return d.addRow(message.RelationID, message.OldTuple, nil, message.OldTupleType == pglogrepl.DeleteMessageTupleTypeOld)
 	case *pglogrepl.TruncateMessage:
+		d.described = nil
 		if slices.ContainsFunc(message.RelationIDs, func(id uint32) bool { return len(d.bindings[id]) > 0 }) {
 			d.current.gapCause = "a table was truncated"
 		}
@@ -144,7 +150,7 @@ func (d *decoder) beginTransaction(begin *pglogrepl.BeginMessage) error {
 	if d.isRepeated = d.expected != (position{}); d.isRepeated && d.current.position != d.expected {
 		return errDiscontinuous
 	}
-	d.expected = position{}
+	d.expected, d.isRepeated = position{}, d.isRepeated && !d.isExpectedPartial
 	return nil
 }
 
@@ -195,8 +201,22 @@ func (d *decoder) bindRelation(relation *pglogrepl.RelationMessage) {
 	d.bindings[relation.RelationID] = bindings
 }
 
+// checkPartition finds partitions that were attached, or changed, only between two fingerprints.
+// pgoutput names the root in a change, but describes the partition just before its first one.
+func (d *decoder) checkPartition(rootID uint32) {
+	partition := d.described
+	if d.described = nil; partition == nil || partition.RelationID == rootID {
+		return
+	}
+	expectedRootID, isMapped := d.schema.rootIDs[partition.RelationID]
+	if (isMapped || len(d.bindings[rootID]) > 0) && (expectedRootID != rootID || partition.ReplicaIdentity != 'f') {
+		d.current.gapCause = "table " + partition.RelationName + " had another parent or replica identity than in the catalogs"
+	}
+}
+
 // addRow adds the change of one row. oldTuple or newTuple is nil if the row did not or does not exist.
 func (d *decoder) addRow(relationID uint32, oldTuple, newTuple *pglogrepl.TupleData, hasFullOldTuple bool) error {
+	d.checkPartition(relationID)
 	if d.isRepeated {
 		return nil
 	}

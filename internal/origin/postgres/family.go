@@ -37,7 +37,9 @@ var (
 type column struct {
 	Name, TypeName string
 	// Output names the type's output function, which a domain shares with its base type.
-	Output                                 string
+	Output string
+	// NameType, unless empty, is a type within the column's that prints another object's name.
+	NameType                               string
 	Type                                   uint32
 	Modifier                               int
 	IsGenerated, IsUnique, IsDeterministic bool

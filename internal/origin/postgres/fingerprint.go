@@ -34,19 +34,22 @@ FROM (
 	UNION ALL SELECT ROW('publication', p.oid, p.xmin, id, (SELECT r.oid FROM pg_publication_rel r WHERE prrelid = id AND prpubid = p.oid))::text
 		FROM pg_publication p, mapping WHERE pubname = $5::name
 	UNION ALL SELECT ROW('label', oid, xmin, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])
+	UNION ALL SELECT ROW('money', current_setting('lc_monetary'))::text WHERE 'money'::regtype = ANY ($6::oid[])
 	UNION ALL SELECT ROW('field', attrelid, attnum, atttypid)::text
 		FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid WHERE t.oid = ANY ($6::oid[]) AND attnum > 0
 ) facts(fact)`
 
-// typeClosureQuery lists the types in $1, and those that they are built from.
-const typeClosureQuery = `
-WITH RECURSIVE used(id) AS (
-	SELECT unnest($1::oid[])
+// With a query for types between them, these define used: those types, and the ones that they are built from.
+const (
+	typeClosureHead = "WITH RECURSIVE used(id) AS ("
+	typeClosureTail = `
 	UNION SELECT part FROM used JOIN pg_type t ON t.oid = id, LATERAL (
 		SELECT t.typelem UNION ALL SELECT t.typbasetype
 		UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
-		UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part))
-SELECT array_agg(id) FROM used WHERE id <> 0`
+		UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part))`
+)
+
+const typeClosureQuery = typeClosureHead + "SELECT unnest($1::oid[])" + typeClosureTail + " SELECT array_agg(id) FROM used WHERE id <> 0"
 
 // hasSameDefinitions reports whether two fingerprints differ at most in the tables' files.
 func hasSameDefinitions(first, second string) bool {

@@ -308,3 +308,29 @@ func (f *testFleet) expectGapCount(expected float64) {
 		f.Fatalf("gap count is %v, expected %v", testutil.ToFloat64(f.backend.metrics.gaps), expected)
 	}
 }
+
+// getCommittedIndex returns the index of the origin's last record.
+func (f *testFleet) getCommittedIndex() keyspace.Index {
+	view, err := f.backend.OpenView()
+	f.requireNoError(err)
+	defer view.Close()
+	return view.Committed
+}
+
+// expectOnlyAGap reads key until it has its final value, and checks that the only records are one gap's.
+func (f *testFleet) expectOnlyAGap(key, initial, final string) {
+	f.Helper()
+	f.waitUntil(key+" is "+final, func() bool {
+		result := f.submit(service.Request{Key: []byte(key)})
+		value := formatValue(result)
+		if result.Status == service.StatusOK && value != initial && value != final {
+			f.Fatalf("%s is %q, which no query could return; expected %q or %q", key, value, initial, final)
+		}
+		return result.Status == service.StatusOK && value == final
+	})
+	f.expectValue(key, final)
+	f.expectGapCount(1)
+	if count := f.getCommittedIndex(); count != keyspace.SlotCount {
+		f.Fatalf("record count is %d, expected only the %d of a gap", count, keyspace.SlotCount)
+	}
+}

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -104,34 +103,6 @@ func TestHiddenChangesAreGaps(t *testing.T) {
 			f.expectGapCount(1)
 			f.execute("DELETE FROM products")
 			f.expectValue("price:{1}", absent)
-		})
-	}
-}
-
-func TestRestoredBackupIsAGap(t *testing.T) {
-	for name, laterStatement := range map[string]string{
-		"behind the origin": "SELECT 1",
-		"past the origin":   "CREATE TABLE unmapped AS SELECT generate_series(1, 500000)",
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, productsSchema, priceTable)
-			f.expectValue("price:{1}", "1.00")
-			f.requireNoError(f.server.Stop("fast"))
-			f.requireNoError(f.server.Run("cp", "-a", "data", "backup"))
-			f.requireNoError(f.server.Resume())
-			f.execute("CREATE TABLE padding AS SELECT generate_series(1, 50000); UPDATE products SET price = 5; INSERT INTO products VALUES (200, 5)")
-			f.expectValue("price:{1}", "5.00")
-			f.expectValue("price:{200}", "5.00")
-			f.stopOrigin()
-			f.requireNoError(f.server.Stop("immediate"))
-			f.requireNoError(os.RemoveAll(f.server.GetDataDirectory()))
-			f.requireNoError(f.server.Run("mv", "backup", "data"))
-			f.requireNoError(f.server.Resume())
-			f.execute(laterStatement)
-			f.startOrigin()
-			f.expectValue("price:{1}", "1.00")
-			f.expectValue("price:{200}", absent)
-			f.expectGapCount(1)
 		})
 	}
 }

@@ -30,3 +30,21 @@ func TestLockTimeoutsOfAGroupAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupOfLockedRowsKeepsTheSession(t *testing.T) {
+	f := startFleet(t, productsSchema+"; INSERT INTO products SELECT generate_series(101, 201), 1", priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.executeOn(f.connect(), "BEGIN; SELECT id FROM products WHERE id <= 200 FOR UPDATE")
+	session, writes := f.backend.session.Load(), make([]origin.Write, 201)
+	for index := range writes {
+		writes[index] = origin.Write{Key: fmt.Appendf(nil, "price:{%d}", index+1), Value: []byte("6")}
+	}
+	for index, outcome := range f.backend.ApplyWrites(writes)()[:200] {
+		if outcome.Status != wire.WriteRefused {
+			t.Fatalf("write %d has status %d (%s), expected a refusal", index, outcome.Status, outcome.Reason)
+		}
+	}
+	if f.expectValue("price:{201}", "6.00"); f.backend.session.Load() != session {
+		t.Fatal("the session ended, expected it to outlast the lock waits")
+	}
+}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // Each transaction restores the names and types in the catalogs, so no marker sees its schema.
@@ -25,10 +26,73 @@ func TestRevertedSchemaChangesAreGaps(t *testing.T) {
 			f := startFleet(t, schema, Table{Keys: "mood:*", Table: "moods", KeyColumn: "id", ValueColumn: "value"})
 			f.expectValue("mood:1", "sad")
 			f.execute(statements)
-			f.expectValue("mood:1", "glad")
-			f.expectGapCount(1)
+			f.expectOnlyAGap("mood:1", "sad", "glad")
 		})
 	}
+}
+
+const migration = "UPDATE products SET price = 5 WHERE id = 1; ALTER TABLE products ALTER price TYPE numeric(10, 2) USING price * 100"
+
+func TestValueThatAMigrationRewritesIsNeverPublished(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute(migration)
+	f.expectOnlyAGap("price:{1}", "1.00", "500.00")
+}
+
+// Markers commit after the migration here, but their snapshots do not include it.
+func TestInvisibleSchemaChangeIsOneGap(t *testing.T) {
+	for name, change := range map[string]struct{ statement, expected string }{
+		"migration":  {migration, "500.00"},
+		"truncation": {"TRUNCATE products", absent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			makeVisible := f.commitInvisibly(change.statement)
+			time.Sleep(time.Second)
+			makeVisible()
+			f.expectOnlyAGap("price:{1}", "1.00", change.expected)
+		})
+	}
+}
+
+// The catalogs are the same before and after each transaction.
+func TestRevertedPartitionChangesAreGaps(t *testing.T) {
+	const schema = `
+		CREATE TABLE items (id int UNIQUE, value text, serial int) PARTITION BY RANGE (id);
+		CREATE TABLE low PARTITION OF items (PRIMARY KEY (serial)) FOR VALUES FROM (0) TO (10);
+		INSERT INTO items VALUES (1, 'first', 1);
+		CREATE TABLE notes (id int PRIMARY KEY, value text); INSERT INTO notes VALUES (1, 'first');
+		CREATE TABLE unmapped (LIKE notes) PARTITION BY RANGE (id);
+		CREATE PUBLICATION lodestar FOR TABLE unmapped WITH (publish_via_partition_root = true)`
+	for name, change := range map[string]struct{ statements, key, initial, final string }{
+		"temporary partition": {`CREATE TABLE high PARTITION OF items FOR VALUES FROM (10) TO (20);
+			INSERT INTO items VALUES (11, 'dropped', 2); DROP TABLE high`, "item:11", absent, absent},
+		"identity of a partition": {`ALTER TABLE low REPLICA IDENTITY DEFAULT; DELETE FROM items;
+			ALTER TABLE low REPLICA IDENTITY FULL`, "item:1", "first", absent},
+		"temporary parent": {`ALTER TABLE unmapped ATTACH PARTITION notes DEFAULT; UPDATE notes SET value = 'second';
+			ALTER TABLE unmapped DETACH PARTITION notes`, "note:1", "first", "second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, schema,
+				Table{Keys: "item:*", Table: "items", KeyColumn: "id", ValueColumn: "value"}, Table{Keys: "note:*", Table: "notes", KeyColumn: "id", ValueColumn: "value"})
+			f.expectValue(change.key, change.initial)
+			f.execute(change.statements)
+			f.expectValue(change.key, change.final)
+			f.expectOnlyAGap(change.key, change.initial, change.final)
+		})
+	}
+}
+
+func TestChangedMonetaryLocaleIsAGap(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE fees (id int PRIMARY KEY, value money); INSERT INTO fees VALUES (1, 1)",
+		Table{Keys: "fee:*", Table: "fees", KeyColumn: "id", ValueColumn: "value"})
+	f.expectValue("fee:1", "$1.00")
+	f.execute("ALTER SYSTEM SET lc_monetary = 'POSIX'") // Every system has it. Others print other symbols and scales.
+	f.execute("SELECT pg_reload_conf()")
+	f.waitUntil("the gap is committed", func() bool { return f.getCommittedIndex() > 0 })
+	f.expectOnlyAGap("fee:1", "$1.00", "$1.00")
 }
 
 func TestDroppingAnEarlierUnmappedColumnIsNoGap(t *testing.T) {

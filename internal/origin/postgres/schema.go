@@ -42,6 +42,9 @@ const uniqueIndexID = `(SELECT min(coalesce(
 
 const columnsQuery = `
 SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS typeName, (SELECT proname FROM pg_proc WHERE oid = t.typoutput) AS output,
+	(` + typeClosureHead + `SELECT a.atttypid` + typeClosureTail + `
+		SELECT min(typname) FROM used JOIN pg_type p ON p.oid = id
+		WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)') AS nameType,
 	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, ` + uniqueIndexID + ` IS NOT NULL AS isUnique,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true) AS isDeterministic,
 	has_column_privilege(a.attrelid, a.attnum, 'SELECT') AS canSelect
@@ -60,6 +63,7 @@ members AS (
 	FROM tree JOIN pg_class m ON m.oid = id JOIN pg_namespace n ON n.oid = m.relnamespace)
 SELECT c.oid::int8 AS id, c.name, c.relispartition AS isPartition, c.relrowsecurity AS hasRowSecurity,
 	c.relkind = 'r' AND (SELECT count(*) FROM members) > 1 AS hasChildren,
+	(SELECT json_agg(oid::int8) FROM members) AS memberIDs,
 	(SELECT json_agg(name ORDER BY name) FROM members WHERE relkind NOT IN ('r', 'p') OR relpersistence <> 'p') AS undecodable,
 	(SELECT json_agg(name ORDER BY name) FROM members WHERE relreplident <> 'f') AS withoutIdentity,
 	(SELECT coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
@@ -71,6 +75,7 @@ type tableFacts struct {
 	ID                                       uint32
 	Name                                     string
 	IsPartition, HasRowSecurity, HasChildren bool
+	MemberIDs                                []uint32
 	Undecodable, WithoutIdentity             []string
 	// IsFiltered is nil unless the table is in the publication.
 	IsFiltered *bool
@@ -89,6 +94,8 @@ type schema struct {
 	families map[string]*family
 	// ordered is parallel to Config.Tables.
 	ordered []*family
+	// rootIDs maps each mapped table, and each of its partitions, to the table.
+	rootIDs map[uint32]uint32
 	// fingerprint is the result of fingerprintQuery for fingerprintArguments.
 	fingerprint          string
 	fingerprintArguments []string
@@ -128,7 +135,7 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	if _, err := queryText(ctx, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
 		return nil, err
 	}
-	s := &schema{families: map[string]*family{}}
+	s := &schema{families: map[string]*family{}, rootIDs: map[uint32]uint32{}}
 	var server serverFacts
 	if _, err := queryObject(ctx, conn, &server, serverQuery, config.getSlot()); err != nil {
 		return nil, fmt.Errorf("read the server's settings: %w", err)
@@ -161,6 +168,9 @@ func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table
 	if s.require(exists, "", "table %q does not exist", table.Table); exists && err == nil {
 		s.checkTable(&facts, slot)
 		s.addFamily(table, &facts, role)
+		for _, id := range facts.MemberIDs {
+			s.rootIDs[id] = facts.ID
+		}
 	}
 	return err
 }
@@ -224,6 +234,9 @@ func (s *schema) addFamily(mapping Table, table *tableFacts, role string) {
 	s.require(slices.Contains(keyTypes, key.Type), "", "key column %q of %s has type %s, expected an integer, text, varchar or uuid", key.Name, table.Name, key.TypeName)
 	s.require(key.IsDeterministic, "", "key column %q of %s has a nondeterministic collation, so a row would have several keys", key.Name, table.Name)
 	s.require(key.IsUnique, "", "key column %q of %s has no unique index of its own that is neither partial nor deferrable", key.Name, table.Name)
+	for _, current := range f.columns {
+		s.require(current.NameType == "", "", "column %q of %s has values of type %s, whose text changes when another object is renamed", current.Name, table.Name, current.NameType)
+	}
 	s.require(!slices.ContainsFunc(f.columns, func(c column) bool { return !c.CanSelect }),
 		"GRANT SELECT ON "+table.Name+" TO "+role, "role %s may not read %s", role, table.Name)
 	s.families[mapping.getFamily()], s.ordered = f, append(s.ordered, f)

@@ -47,6 +47,10 @@ type session struct {
 	reads   chan *readRequest
 	permits *permitGate
 	writer  writer
+	// catalogCheck and firstMarkerID belong to the applier.
+	catalogCheck catalogCheck
+	// firstMarkerID is the first marker whose snapshot includes the cause of the last gap.
+	firstMarkerID uint64
 	// queuedBytes bounds the transactions between the decoder and the applier.
 	queuedBytes *semaphore.Weighted
 
@@ -134,6 +138,7 @@ func (s *session) serve(control *pgconn.PgConn, start pglogrepl.LSN) error {
 		})
 	}
 	open(&s.writer.conn, writeSettings)
+	open(&s.catalogCheck.conn, markerSettings)
 	for index := range readers {
 		open(&readers[index], readSettings)
 	}

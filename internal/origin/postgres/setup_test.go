@@ -20,12 +20,14 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 		CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
 		CREATE TABLE partial (id int); CREATE UNIQUE INDEX ON partial (id) WHERE id > 0;
 		CREATE TABLE pair (id int, other int, PRIMARY KEY (id, other));
+		CREATE DOMAIN names AS regclass[]; CREATE TABLE naming (id int PRIMARY KEY, value names);
 		CREATE TABLE padded (id char(4) PRIMARY KEY);
 		CREATE TABLE computed (source int, id int GENERATED ALWAYS AS (source) STORED UNIQUE)`, "wal_level = replica")
 	for table, expected := range map[string]string{
 		"products": "wal_level is replica", "missing": "does not exist", "a_view": "not a logged table", "unlogged": "not a logged table",
 		"secured": "row security", "parent": "inheritance children", "part": "is a partition", "deferred": "no unique index", "partial": "no unique index",
 		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": "invalid name syntax",
+		"naming": "regclass",
 	} {
 		f.config.Tables = []Table{{Keys: "k:*", Table: table, KeyColumn: "id"}}
 		if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), expected) {

@@ -11,15 +11,19 @@ import (
 	"example.com/lodestar/internal/clock"
 )
 
-// Each marker that follows a change costs a sync, so markers must not queue up faster than the disk syncs.
-func TestProgressContinuesOnASlowDisk(t *testing.T) {
-	f := newFleet(t, productsSchema)
+func (f *testFleet) delayOriginSyncs(delay time.Duration) {
 	f.originDisk = errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(delay)
 		}
 		return nil
 	}))
+}
+
+// Each marker that follows a change costs a sync, so markers must not queue up faster than the disk syncs.
+func TestProgressContinuesOnASlowDisk(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.delayOriginSyncs(50 * time.Millisecond)
 	f.start(priceTable)
 	f.expectValue("price:{2}", "2.00")
 	ctx, stopLoad := context.WithCancel(t.Context())

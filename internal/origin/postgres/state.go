@@ -12,7 +12,7 @@ import (
 
 const (
 	storeKind          = "PostgreSQL"
-	stateFormatVersion = 1
+	stateFormatVersion = 2
 )
 
 // Create creates the origin's data directory, without contacting the database.
@@ -50,8 +50,10 @@ func (g *generation) buildBaseRow(state *origin.Write) origin.Row {
 // state is committed together with the rows.
 type state struct {
 	generation
-	// applied is the last transaction that the rows include in full.
+	// applied is the last marker, or transaction with a change, that the rows include.
 	applied position
+	// isPartial is set if the rows include only some changes of applied.
+	isPartial bool
 	// fingerprint is that of the generation's schema. It is empty from a gap until
 	// the next generation can be read.
 	fingerprint string
@@ -62,8 +64,8 @@ type state struct {
 // Code implements wire.Coder.
 func (s *state) Code(c *wire.Codec) {
 	version := stateFormatVersion
-	if wire.Int(c, &version); version != stateFormatVersion {
-		c.Fail("format version is %d, expected %d", version, stateFormatVersion)
+	if wire.Int(c, &version); version < 1 || version > stateFormatVersion {
+		c.Fail("format version is %d, expected 1 to %d", version, stateFormatVersion)
 	}
 	wire.Int(c, &s.baseIndex)
 	wire.Int(c, &s.startLSN)
@@ -71,4 +73,7 @@ func (s *state) Code(c *wire.Codec) {
 	wire.Int(c, &s.applied.commitUnixMicro)
 	wire.String(c, &s.fingerprint)
 	wire.Bool(c, &s.hasBeenReadable)
+	if version >= 2 {
+		wire.Bool(c, &s.isPartial)
+	}
 }
