@@ -117,6 +117,10 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 		// A marker that does not see t would start a generation that the next marker ends.
 		return errors.Join(a.beginGap(t.gapCause), a.checkCatalogs(s, []transactionID{t.id}))
 	}
+	if t.hasMovedColumns {
+		// The next session could not decode the earlier transactions.
+		return errors.Join(errColumnsMoved, a.commitGroup(s))
+	}
 	if a.isDiscarding {
 		return nil
 	}

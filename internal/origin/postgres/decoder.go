@@ -230,10 +230,9 @@ func (d *decoder) addRow(relationID uint32, oldTuple, newTuple *pglogrepl.TupleD
 			return nil
 		}
 		if bound.hasMoved {
-			if d.hasMarker {
-				return errColumnsMoved
+			if t.hasMovedColumns = d.hasMarker; !d.hasMarker {
+				t.gapCause = "a change to " + bound.table + " has a mapped column's name at another index than the catalogs"
 			}
-			t.gapCause = "a change to " + bound.table + " has a mapped column's name at another index than the catalogs"
 			return nil
 		}
 		if !bytes.Equal(before.Key, after.Key) {

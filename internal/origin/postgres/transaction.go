@@ -33,6 +33,8 @@ type transaction struct {
 	write  *pendingWrite
 	// gapCause, unless empty, says why the changes are incomplete.
 	gapCause string
+	// hasMovedColumns is set if the session's schema cannot decode the changes, and a newer one may.
+	hasMovedColumns bool
 }
 
 func getChangeBytes(change *origin.Write) int {
