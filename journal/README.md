@@ -18,6 +18,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres.md](postgres.md) | Following a database that applications write directly |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
 | [placement.md](placement.md) | Assigning and moving partitions |
+| [node-names.md](node-names.md) | The lease that keeps two processes from answering under one name |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](client.md) | The Go client's protocol, routes and batching |
 | [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |

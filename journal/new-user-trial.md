@@ -44,7 +44,7 @@ Rotating the CA and a password, an export, a join, a drain and moving a log repl
 
 Making the second process with a name exit was rejected: after a crash and a move to another address, the holder is its own dead process, and
 systemd would restart a real duplicate in a loop. Waiting costs such a move at most the heartbeat timeout of 1.5 s and one map. A displaced node
-can still answer between its return and its next map, so a unique name stays an assumption in `docs/guarantees.md`.
+could still answer between its return and its next map, which a [lease](node-names.md) later closed.
 
 ## What held
 

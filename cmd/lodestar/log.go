@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +35,8 @@ func (c *logCommand) Run(ctx context.Context) error {
 			GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Retention: fleet.Log.Retention.Duration, RetentionBytes: int64(fleet.Log.RetentionBytes),
 			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration,
-			Logger: process.Logger, Registerer: process.Registry,
+			MaxStale: slices.Max(append(slices.Collect(maps.Values(fleet.GetMaxStaleByFamily())), 0)),
+			Logger:   process.Logger, Registerer: process.Registry,
 		})
 	})
 	if err != nil {

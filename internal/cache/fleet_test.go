@@ -77,7 +77,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 // startNode starts or restarts a node on disk.
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
-	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: name})}
+	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
 	plan, err := PlanMemory(MinMemoryLimit)
 	if err != nil {
 		f.Fatal(err)

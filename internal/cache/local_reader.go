@@ -34,7 +34,9 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 		return 0
 	}
 	lookups := r.readEntries(r.checkProofs(receivedAt, keys))
-	r.buildResults(receivedAt, lookups, results)
+	hitCount := r.buildResults(receivedAt, lookups, results)
+	hitCount -= r.node.withdrawUnleasedHits(receivedAt, keys, results[:len(lookups)])
+	r.node.metrics.readsBySource[service.SourceLocal].Add(float64(hitCount))
 	return len(lookups)
 }
 
@@ -71,8 +73,8 @@ func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
 }
 
 // buildResults answers each lookup from its entry, a hot copy or the existence filter, if any may.
-func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []service.Result) {
-	n, hitCount := r.node, 0
+func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []service.Result) (hitCount int) {
+	n := r.node
 	for index := range lookups {
 		lookup := &lookups[index]
 		kind, version, value := lookup.Kind, lookup.Version, lookup.Value
@@ -96,7 +98,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			hitCount++
 		}
 	}
-	n.metrics.readsBySource[service.SourceLocal].Add(float64(hitCount))
+	return hitCount
 }
 
 // isNeverWritten reports whether the partition's existence filter excludes the key.

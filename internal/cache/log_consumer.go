@@ -58,6 +58,7 @@ func (n *Node) startLogConsumer() {
 		r.link = rpc.NewLink(n.env, address, rpc.LinkCallbacks{
 			OnConnect: func() {
 				if r == l.source {
+					n.name.firstQueryID = 0
 					n.subscribe()
 					n.sendHeartbeat()
 				}
@@ -100,8 +101,9 @@ func (n *Node) handleLogMessage(from *replica, message wire.Message) {
 func (n *Node) switchSource(next *replica) {
 	n.options.Logger.Info("changed log replica", "from", n.log.source.link.GetAddress(), "to", next.link.GetAddress())
 	n.log.source.link.Send(&wire.Subscribe{})
-	n.log.source = next
+	n.log.source, n.name.firstQueryID = next, 0
 	n.subscribe()
+	n.sendHeartbeat()
 }
 
 // subscribe replaces the subscription with one for the partitions that are now

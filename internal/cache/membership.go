@@ -36,8 +36,6 @@ type membership struct {
 	// unansweredHeartbeatCount counts the consecutive heartbeats that went to a
 	// replica that supplies heads, while the node had no map of the current log.
 	unansweredHeartbeatCount int
-	// nameConflict is set while the node waits for its name, which the map gives to another address.
-	nameConflict error
 	// onLeft is set while the node is leaving.
 	onLeft func()
 }
@@ -75,7 +73,9 @@ func (n *Node) sendHeartbeat() {
 			}
 		}
 	}
-	n.log.source.link.Send(&heartbeat)
+	if n.log.source.link.Send(&heartbeat) && n.name.firstQueryID == 0 {
+		n.name.firstQueryID = n.log.tracker.GetLastID() + 1
+	}
 	if m.unansweredHeartbeatCount++; hasMap || !n.isSupplyingHeads(n.log.source) {
 		m.unansweredHeartbeatCount = 0
 	}
@@ -99,11 +99,12 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
 		return
 	}
+	n.observeName(message.LogID, next)
 	if conflict := n.checkName(next); conflict != nil {
 		n.handleNameConflict(conflict)
 		return
 	}
-	m.nameConflict = nil
+	n.name.conflict = nil
 	region := next.FindRegion(n.options.Member.Region)
 	if region == nil {
 		return
@@ -114,30 +115,9 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	n.connectNodes(next.Nodes)
 	n.connectOtherOwners(next)
 	n.followPlacement()
-}
-
-// checkName returns an error if current gives this node's name to another address.
-func (n *Node) checkName(current *placement.Map) error {
-	own := n.options.Member
-	index := current.FindNode(own.Name)
-	if index == placement.NoNode || current.Nodes[index].RPCAddr == own.RPCAddr {
-		return nil
+	if n.isDraining {
+		n.sendHeartbeat() // With the epoch that lists the node as dead, it shortens the name's lease.
 	}
-	holder := current.Nodes[index]
-	return fmt.Errorf("the name %q belongs to the node at %s in region %s: stop that node, or give this one a unique --name", own.Name, holder.RPCAddr, holder.Region)
-}
-
-// handleNameConflict keeps two processes from answering under one name. A node
-// that has not started waits, because the holder may be its own earlier process.
-func (n *Node) handleNameConflict(conflict error) {
-	if n.membership.region != nil {
-		n.options.OnFatal(conflict)
-		return
-	}
-	if n.membership.nameConflict == nil {
-		n.options.Logger.Warn("waiting for this node's name", "cause", conflict)
-	}
-	n.membership.nameConflict = conflict
 }
 
 // connectNodes keeps a link to every other node, so that failover needs no dial.

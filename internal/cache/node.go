@@ -43,8 +43,9 @@ type Node struct {
 	placement  atomic.Pointer[placement.Map]
 	isReady    atomic.Bool
 
-	// isStarted is set once the node has a head read after its start (I5), a
-	// map and its links. Until then, requests wait in earlyRequests.
+	// isStarted is set once the node has a head read after its start (I5), a map,
+	// the lease of its name and its links. Until then, requests wait in earlyRequests,
+	// as do the reads whose answer found the lease expired.
 	isStarted       bool
 	earlyRequests   []*service.Request
 	isDraining      bool
@@ -56,6 +57,7 @@ type Node struct {
 
 	log        logConsumer
 	membership membership
+	name       nameLease
 	reads      reads
 	writes     writes
 	server     peerServer
@@ -80,6 +82,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	for _, address := range options.Admissions {
 		n.reads.admissions = append(n.reads.admissions, n.connectPeer(address))
 	}
+	n.name.reset()
 	n.startLogConsumer()
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
 	rpc.Repeat(env, hotDecayInterval, func() {
@@ -124,12 +127,14 @@ func (n *Node) CheckReady() error {
 	switch {
 	case n.isDraining:
 		return errDraining
-	case n.membership.nameConflict != nil:
-		return n.membership.nameConflict
+	case n.name.conflict != nil:
+		return n.name.conflict
 	case !n.hasRecentHead():
 		return errNoHead
 	case n.membership.region == nil:
 		return errNoPlacement
+	case n.checkNameLease() != nil:
+		return n.checkNameLease()
 	case !n.isStarted:
 		return errConnecting
 	case n.countPartitions(stateLoading)+n.countPartitions(stateReplaying) > 0:
@@ -141,12 +146,9 @@ func (n *Node) CheckReady() error {
 
 // updateReadiness starts the node when it can, and publishes its readiness.
 func (n *Node) updateReadiness() {
-	if !n.isStarted && n.membership.hasFollowed && !n.hasStartingLink() {
+	if !n.isStarted && n.membership.hasFollowed && n.hasNameLease() && !n.hasStartingLink() {
 		n.isStarted = true
-		for _, request := range n.earlyRequests {
-			n.startRequest(request)
-		}
-		n.earlyRequests = nil
+		n.startEarlyRequests()
 	}
 	err := n.CheckReady()
 	if err == nil && !n.isReady.Load() {
@@ -170,14 +172,50 @@ func (n *Node) hasStartingLink() bool {
 func (n *Node) startRequest(request *service.Request) {
 	n.scheduleTick()
 	switch {
-	case !n.isStarted && len(n.earlyRequests) >= n.options.Memory.MaxWaiterCount:
-		request.Done(n.makeRefusal(reasonStarting, 0))
 	case !n.isStarted:
-		n.earlyRequests = append(n.earlyRequests, request)
+		n.postponeRequest(request)
+	case n.isNameInUse(request.Key, request.ReceivedAt):
+		n.refuseRequest(request, reasonNameInUse)
 	case request.Operation == service.OperationRead:
 		n.startClientRead(request)
 	default:
 		n.startWrite(request)
+	}
+}
+
+// postponeRequest holds request until the node has started and has its lease, or until the deadline.
+func (n *Node) postponeRequest(request *service.Request) {
+	if len(n.earlyRequests) >= n.options.Memory.MaxWaiterCount {
+		n.refusePostponedRequest(request)
+		return
+	}
+	n.earlyRequests = append(n.earlyRequests, request)
+	n.scheduleTick()
+}
+
+func (n *Node) refusePostponedRequest(request *service.Request) {
+	if n.isStarted {
+		n.refuseRequest(request, reasonNameExpired)
+	} else {
+		request.Done(n.makeRefusal(reasonStarting, 0))
+	}
+}
+
+func (n *Node) refuseRequest(request *service.Request, reason string) {
+	if request.Operation == service.OperationRead {
+		n.refuseWaiter(&waiter{request: request}, n.makeRefusal(reason, 0), nil)
+	} else {
+		n.completeWrite(request, n.makeRefusal(reason, 0))
+	}
+}
+
+func (n *Node) startEarlyRequests() {
+	if n.isStarted {
+		requests := n.earlyRequests
+		n.earlyRequests = nil
+		for _, request := range requests {
+			n.startRequest(request)
+		}
 	}
 }
 
@@ -192,14 +230,14 @@ func (n *Node) tick() {
 	n.isTickScheduled = false
 	if !n.isStarted {
 		n.updateReadiness()
-		n.earlyRequests = removeIf(n.earlyRequests, func(request **service.Request) bool {
-			isExpired := n.env.Now() >= n.getDeadline(*request)
-			if isExpired {
-				(*request).Done(n.makeRefusal(reasonStarting, 0))
-			}
-			return isExpired
-		})
 	}
+	n.earlyRequests = removeIf(n.earlyRequests, func(request **service.Request) bool {
+		isExpired := n.env.Now() >= n.getDeadline(*request)
+		if isExpired {
+			n.refusePostponedRequest(*request)
+		}
+		return isExpired
+	})
 	n.tickStrictReads()
 	n.tickFills()
 	n.tickWrites()

@@ -71,6 +71,9 @@ func (n *Node) handleHead(from *replica, reply *wire.HeadReply) {
 		n.followPlacement()
 	}
 	n.publishProofs()
+	if from == l.source {
+		n.renewName(reply.ID, sentAt)
+	}
 	n.startStrictReads(reply.ID, reply.Head.Index)
 }
 

@@ -85,6 +85,10 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchHit}, &a.observation)
 		return
 	}
+	if !n.canAnswerKey(w.request.Key) {
+		n.postponeRequest(w.request)
+		return
+	}
 	if a.Version < w.request.MinVersion {
 		w.request.Done(service.Result{Status: service.StatusInvalid, Reason: reasonNoSuchVersion})
 		return
@@ -114,7 +118,8 @@ func (n *Node) refuseWaiter(w *waiter, refusal service.Result, lastKnown *answer
 			o = &lastKnown.observation
 		}
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchRefused, RetryAfter: refusal.RetryAfter, Reason: refusal.Reason}, o)
-	case lastKnown != nil && request.AllowsStale && !request.IsStrict && request.MinVersion == 0:
+	case lastKnown != nil && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
+		n.canAnswerKey(request.Key) && lastKnown.validAt >= n.getExclusiveAt(request.Key):
 		result := lastKnown.makeResult()
 		result.IsStale = true
 		n.metrics.staleReads.Inc()

@@ -54,6 +54,8 @@ func (n *Node) startWrite(request *service.Request) {
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case len(w.pending) >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
+	case !n.canAnswerKey(request.Key):
+		n.completeWrite(request, n.makeRefusal(reasonNameExpired, 0))
 	case w.isOriginClosing:
 		n.completeWrite(request, n.makeRefusal(reasonOriginClosing, 0))
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):
@@ -67,6 +69,9 @@ func (n *Node) startWrite(request *service.Request) {
 }
 
 func (n *Node) completeWrite(request *service.Request, result service.Result) {
+	if result.Status == service.StatusOK && !n.canAnswerKey(request.Key) {
+		result = service.Result{Status: service.StatusUnknown, Reason: reasonNameExpired}
+	}
 	n.countWrite(request, result.Status)
 	request.Done(result)
 }

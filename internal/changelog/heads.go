@@ -44,6 +44,10 @@ func (r *Replica) handleHeadQuery(c *client, id uint64) {
 }
 
 func (r *Replica) sendHead(c *client, id uint64) {
+	// A head renews the lease of the node's name, so the map must precede it (I5).
+	if r.sendPlacement(c); r.lacksPlacement(c) {
+		return
+	}
 	if c.subscription != nil && c.subscription.state == subscriptionLive {
 		r.deliverRecords(c.subscription, true)
 	}

@@ -35,9 +35,10 @@ type Options struct {
 	// TailBytes is the size of the newest entries that stay in memory. The default is 64 MiB.
 	TailBytes int
 
-	// InitialNodes and FailureGrace are passed to placement.NewController.
+	// InitialNodes, FailureGrace and MaxStale are passed to placement.NewController.
 	InitialNodes int
 	FailureGrace time.Duration
+	MaxStale     time.Duration
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -16,11 +16,12 @@ func (r *Replica) startController() {
 		}
 	}
 	r.leadership.controller = placement.NewController(placement.ControllerOptions{
-		PartitionCount: r.storage.partitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
+		PartitionCount: r.storage.partitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace, MaxStale: r.options.MaxStale,
 	}, committed, r.env.Now())
 }
 
 func (r *Replica) tickController() {
+	r.leadership.controller.HandleCommit(r.env.Now(), r.storage.applied.mapEpoch)
 	if next := r.leadership.controller.Tick(r.env.Now()); next != nil {
 		r.propose(command{kind: commandPlacement, epoch: next.Epoch, payload: wire.Append(nil, next)})
 	}
@@ -44,10 +45,15 @@ func (r *Replica) recordHeartbeat(heartbeat *wire.Heartbeat) {
 	}
 }
 
+// lacksPlacement reports whether c is a cache node that has not been sent the applied map.
+func (r *Replica) lacksPlacement(c *client) bool {
+	return c.isCacheNode && r.storage.applied.mapEpoch > max(c.reportedMapEpoch, c.sentMapEpoch)
+}
+
 // sendPlacement skips a congested connection; its next heartbeat gets the latest map.
 func (r *Replica) sendPlacement(c *client) {
 	applied := &r.storage.applied
-	if r.hasVerifiedLog() && applied.mapEpoch > max(c.reportedMapEpoch, c.sentMapEpoch) && c.conn.GetBufferedBytes() < 2*maxConsumerBufferedBytes {
+	if r.hasVerifiedLog() && r.lacksPlacement(c) && c.conn.GetBufferedBytes() < 2*maxConsumerBufferedBytes {
 		c.sentMapEpoch = applied.mapEpoch
 		c.conn.Send(&wire.Placement{LogID: r.storage.logID, Map: applied.encodedMap})
 	}

@@ -317,3 +317,18 @@ func TestPlacementIsRelayedPushedAndKept(t *testing.T) {
 		}
 	}
 }
+
+// A head renews the lease of a node's name, so it must not overtake a map.
+func TestMapPrecedesHead(t *testing.T) {
+	c := startCluster(t, nil)
+	node, replica := c.startConsumer(1), c.servers[1]
+	node.link.Send(&wire.Heartbeat{Member: wire.Member{Name: "cache-0", Region: "r1"}})
+	c.waitUntil("the first map arrives", time.Second, func() bool { return len(node.placements) == 1 })
+	replica.process.Do(func() {
+		replica.storage.applied.mapEpoch++ // The flush that applies a map answers heads first.
+		replica.announcedMapEpoch++
+	})
+	if node.readHead(); len(node.placements) != 2 {
+		t.Fatalf("%d maps arrived before the head, expected 2", len(node.placements))
+	}
+}

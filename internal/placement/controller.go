@@ -39,6 +39,8 @@ type ControllerOptions struct {
 	// FailureGrace is how long a dead node keeps its partitions. Zero selects
 	// DefaultFailureGrace.
 	FailureGrace time.Duration
+	// MaxStale is the longest max_stale of any family.
+	MaxStale time.Duration
 }
 
 // Controller turns heartbeats into maps. It does no I/O, and equal inputs give
@@ -48,6 +50,8 @@ type Controller struct {
 	options ControllerOptions
 	members map[string]*member
 	regions []*regionState // sorted by name
+
+	formerHolders []*formerHolder
 
 	epoch       uint64
 	hasChanges  bool
@@ -67,6 +71,10 @@ type member struct {
 	// isExpired means dead for longer than the failure grace.
 	isExpired  bool
 	ownedCount int
+	// aliveEpoch is at or past the last map that listed the node as alive.
+	aliveEpoch uint64
+	// hasStopped means that the process at this address has only NameLease.
+	hasStopped bool
 
 	// The remaining fields are scratch space for rebalance and buildMap.
 	plannedCount, incomingCount, quota int
@@ -86,6 +94,9 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 	for index, node := range committed.Nodes {
 		members[index] = c.addMember(node, now)
 	}
+	for _, holder := range committed.FormerHolders {
+		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now})
+	}
 	for _, assignment := range committed.Regions {
 		c.ensureRegion(assignment.Name).restoreAssignment(assignment, members)
 	}
@@ -96,6 +107,9 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbeat) {
 	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
+	if heartbeat.IsStopping {
+		c.recordStop(heartbeat)
+	}
 	// A name belongs to one process until that stops or is dead.
 	if m != nil && m.IsAlive && m.RPCAddr != node.RPCAddr {
 		return
@@ -110,6 +124,12 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 		}
 		m, c.hasChanges = c.addMember(node, now), true
 	}
+	if m.RPCAddr != node.RPCAddr {
+		c.addFormerHolder(m)
+		c.removeFormerHolder(node.Member)
+		m.hasStopped, m.aliveEpoch = false, c.epoch
+	}
+	m.hasStopped = m.hasStopped && !node.IsAlive
 	if m.Node != node || m.isLeaving != heartbeat.IsLeaving {
 		c.hasChanges = c.hasChanges || m.Node != node
 		m.Node, m.isLeaving, m.isExpired, m.region.needsRebalance = node, heartbeat.IsLeaving, false, true
@@ -203,14 +223,16 @@ func (c *Controller) ensureRegion(name string) *regionState {
 }
 
 func (c *Controller) addMember(node Node, now clock.Instant) *member {
-	m := &member{Node: node, region: c.ensureRegion(node.Region), heartbeatAt: now}
+	m := &member{Node: node, region: c.ensureRegion(node.Region), heartbeatAt: now, aliveEpoch: c.epoch}
 	c.members[node.Name] = m
+	c.removeFormerHolder(node.Member)
 	m.region.addMember(m, now)
 	return m
 }
 
 func (c *Controller) removeMember(m *member) {
 	delete(c.members, m.Name)
+	c.addFormerHolder(m)
 	m.region.removeMember(m)
 	c.hasChanges = true
 }
@@ -221,10 +243,16 @@ func (c *Controller) buildMap() *Map {
 		for _, m := range region.members {
 			m.index = NodeIndex(len(built.Nodes))
 			built.Nodes = append(built.Nodes, m.Node)
+			if m.IsAlive {
+				m.aliveEpoch = c.epoch
+			}
 		}
 		if region.isAssigned() {
 			built.Regions = append(built.Regions, Region{Name: region.name, Owners: listIndexes(region.owners), Successors: listIndexes(region.successors)})
 		}
+	}
+	for _, holder := range c.formerHolders {
+		built.FormerHolders = append(built.FormerHolders, holder.FormerHolder)
 	}
 	return built
 }

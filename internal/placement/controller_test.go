@@ -16,6 +16,7 @@ import (
 const (
 	testTickInterval = 50 * time.Millisecond
 	testGrace        = 10 * time.Second
+	testMaxStale     = 10 * time.Minute
 )
 
 type testNode struct {
@@ -36,7 +37,7 @@ type testFleet struct {
 }
 
 func newTestFleet(tb testing.TB, partitionCount keyspace.PartitionCount, initialNodes int) *testFleet {
-	f := &testFleet{tb: tb, options: ControllerOptions{PartitionCount: partitionCount, InitialNodes: initialNodes, FailureGrace: testGrace}}
+	f := &testFleet{tb: tb, options: ControllerOptions{PartitionCount: partitionCount, InitialNodes: initialNodes, FailureGrace: testGrace, MaxStale: testMaxStale}}
 	f.changeLeader()
 	return f
 }
@@ -61,6 +62,9 @@ func (f *testFleet) run(duration time.Duration) {
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(testTickInterval) {
 		if time.Duration(f.now)%(250*time.Millisecond) == 0 {
 			f.sendHeartbeats()
+		}
+		if f.current != nil {
+			f.controller.HandleCommit(f.now, f.current.Epoch)
 		}
 		if next := f.controller.Tick(f.now); next != nil {
 			f.commitMap(next)

@@ -1,6 +1,6 @@
 // Package placement decides which cache node owns each partition in each
-// region. Placement is never a safety matter: an old or wrong map costs time,
-// never a right answer.
+// region. Ownership is never a safety matter: an old or wrong assignment costs
+// time, never a right answer. Names are one (name_lease.go).
 package placement
 
 import (
@@ -40,6 +40,8 @@ type Map struct {
 	Nodes          []Node
 	// Regions lists the regions that have had their first assignment.
 	Regions []Region
+	// FormerHolders lists the addresses that may still answer under a name that they have lost.
+	FormerHolders []FormerHolder
 }
 
 // FindRegion returns the region with this name, or nil.
@@ -78,6 +80,7 @@ func (m *Map) Code(c *wire.Codec) {
 			m.checkAssignment(c, region.Successors)
 		}
 	})
+	wire.TrailingSlice(c, &m.FormerHolders, codeFormerHolder)
 }
 
 // codeSuccessors lists only the partitions that have a successor, which are few.

@@ -16,6 +16,8 @@ func FuzzDecodeMap(f *testing.F) {
 		Regions: []Region{{Name: "r0", Owners: []NodeIndex{0, 1}, Successors: []NodeIndex{1, NoNode}}},
 	}
 	f.Add(wire.Append(nil, valid))
+	valid.FormerHolders = []FormerHolder{{Name: "a", RPCAddr: "a:2", Epoch: 2}}
+	f.Add(wire.Append(nil, valid))
 	for _, owners := range [][]NodeIndex{{0, 2}, {0}} {
 		valid.Regions[0].Owners = owners
 		f.Add(wire.Append(nil, valid))

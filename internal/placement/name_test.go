@@ -3,6 +3,8 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/wire"
 )
 
 func TestSecondProcessWaitsForTheName(t *testing.T) {
@@ -21,5 +23,59 @@ func TestSecondProcessWaitsForTheName(t *testing.T) {
 		if actual := f.current.Nodes[f.current.FindNode(first.Name)]; actual != (Node{Member: second.Member, IsAlive: true}) {
 			t.Fatalf("node = %+v after the first process died, expected it alive as %+v", actual, second.Member)
 		}
+	}
+}
+
+func TestFormerHolderIsListedUntilItsLeaseEnds(t *testing.T) {
+	tests := map[string]struct {
+		stop          func(f *testFleet, node *testNode)
+		expectedLease time.Duration
+	}{
+		"crash":   {func(f *testFleet, _ *testNode) { f.run(2 * time.Second) }, testMaxStale},
+		"removal": {func(f *testFleet, _ *testNode) { f.run(testGrace + 3*time.Second) }, testMaxStale},
+		"stop": {func(f *testFleet, node *testNode) {
+			for range 2 {
+				f.controller.HandleHeartbeat(f.now, &wire.Heartbeat{Member: node.Member, IsStopping: true, MapEpoch: f.current.Epoch})
+				f.run(250 * time.Millisecond)
+			}
+		}, NameLease},
+		"delayed stop of an earlier process": {func(f *testFleet, node *testNode) {
+			heartbeat := &wire.Heartbeat{Member: node.Member, IsStopping: true, MapEpoch: f.current.Epoch}
+			f.run(2 * time.Second)
+			f.controller.HandleHeartbeat(f.now, heartbeat)
+		}, testMaxStale},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			f := startTestFleet(t, 4)
+			first := f.nodes[1]
+			first.isStopped = true
+			test.stop(f, first)
+			second := f.addNodes("r0", 1)
+			second.Name, second.RPCAddr = first.Name, "127.0.0.1:1"
+			if f.run(test.expectedLease + FormerHolderMargin); f.current.FindHandover(second.Member) == 0 || f.current.FindHandover(first.Member) != 0 {
+				t.Fatalf("former holders = %+v, expected only the first address", f.current.FormerHolders)
+			}
+			if f.run(test.expectedLease/8 + 2*time.Second); len(f.current.FormerHolders) > 0 {
+				t.Fatalf("former holders = %+v after the lease, expected none", f.current.FormerHolders)
+			}
+		})
+	}
+}
+
+func TestLeaseOfFormerHolderRunsFromTheCommitAndSurvivesTheLeader(t *testing.T) {
+	f := startTestFleet(t, 4)
+	node := f.nodes[1]
+	node.isStopped = true
+	f.run(2 * time.Second)
+	node.RPCAddr, node.isStopped = "127.0.0.1:1", false
+	f.controller.HandleHeartbeat(f.now, &wire.Heartbeat{Member: node.Member})
+	f.controller.HandleCommit(f.now, f.current.Epoch)
+	f.now = f.now.Add(time.Hour)
+	f.run(time.Second)
+	f.changeLeader()
+	f.addNodes("r0", 1)
+	if f.run(time.Second); f.current.FindHandover(node.Member) == 0 {
+		t.Fatal("the map lists no former holder")
 	}
 }

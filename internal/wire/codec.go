@@ -137,6 +137,17 @@ func Slice[T any](c *Codec, values *[]T, codeElement func(*Codec, *T)) {
 	}
 }
 
+// TrailingSlice is Slice for a last field that earlier encodings lack. An empty
+// slice takes no bytes, and decodes as nil.
+func TrailingSlice[T any](c *Codec, values *[]T, codeElement func(*Codec, *T)) {
+	if c.isDecoding && len(c.data) > 0 || !c.isDecoding && len(*values) > 0 {
+		Slice(c, values, codeElement)
+	}
+	if c.isDecoding && len(*values) == 0 {
+		*values = nil
+	}
+}
+
 // Offset codes a log offset.
 func Offset(c *Codec, offset *keyspace.Offset) {
 	Int(c, &offset.LogID)

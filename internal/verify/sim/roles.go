@@ -78,7 +78,7 @@ func (s *simulation) startReplica(p *process) {
 			FS: p.openDisk(), Directory: dataDirectory, Replicas: listAddresses(s.replicas), ReplicaIndex: m.rank,
 			GetWallTime: func() time.Time { return s.getWallTime(m) }, OnFailure: func(cause error) { s.exitProcess(p, cause) },
 			Retention: s.Retention, RetentionBytes: s.RetentionBytes, TailBytes: s.TailBytes,
-			InitialNodes: s.NodesPerRegion, FailureGrace: s.FailureGrace, Logger: s.newLogger(m), Registerer: p.registry,
+			InitialNodes: s.NodesPerRegion, FailureGrace: s.FailureGrace, MaxStale: s.MaxStale, Logger: s.newLogger(m), Registerer: p.registry,
 		})
 		requireNoError(err)
 		p.Listen(replica)

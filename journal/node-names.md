@@ -1,0 +1,35 @@
+# Node names
+
+Promise 3 is per node name. The controller gave a name to a second address once the first had been silent for 1.5 s, and the first process exited
+when it saw that map. One that was paused, or cut off from the log, did not see it. It kept answering: fresh through other regions for as long as
+it reached them, and marked-stale for `max_stale`. `TestTwoProcessesNeverAnswerUnderOneName` shows both.
+
+## What cannot be had
+
+To the controller, a region that is cut off looks like one that has died and restarts at new addresses. The first must serve marked-stale
+replies for `max_stale`; the second would like to answer the same keys at once under the same names. One of them has to yield.
+
+| Option | Verdict |
+| --- | --- |
+| One lease of about 2 s | Ends marked-stale replies in a cut-off region, and forwarding on a node that has lost only the log. |
+| One lease of `max_stale` | A node that moves after a crash would serve no price for 10 minutes. |
+| Dial the former holder, and trust a refused connection | A firewall can send that too. |
+| Give the second process another name | No wait, but no client's reply changes; it only relabels the violation. |
+| A lease for each process instead of each address | Every restart after a crash would wait. The bound port already separates two processes at one address. |
+| A lease by family: 10 s, or `max_stale` | Chosen. Only a name that changes its address waits, and only the families that opted in wait long. |
+
+## Mechanism
+
+- **No new message.** A replica sends a pending map before a head, so a head proves that the node still had its name when it sent the query. A
+  restart at the same address gets its lease with its first head, which it needed anyway.
+- **The map lists former holders**, also removed members, until their lease has ended. The list is a trailing field, so earlier maps decode unchanged.
+  A new leader restarts the timers.
+- **A clean stop shortens the lease to 10 s.** The first idea, trusting any stopping heartbeat, is wrong: a delayed one can arrive after another
+  process has started at that address. It counts only with the epoch of a map that lists the address as dead, and only a map that lists it as alive renews the long lease.
+- **The lease is checked when a version is returned**, not when the request arrives. A request that waits through a pause could otherwise return a version
+  newer than the successor's. The hit path cannot read the clock, which is a system call, so the install path closes it instead. A batch of hits
+  costs two more atomic loads.
+- **The successor waits 1.9 s longer** than the lease, so that its fresh evidence dates from after the former holder's last reply.
+
+The price on the old side: a node that reaches no log replica for 10 s no longer forwards reads of price and stock, and refuses writes. It has
+failed `/readyz` since 1.5 s. In 1,000 simulated seeds, no liveness check failed.
