@@ -42,6 +42,17 @@ A returning old host is a danger to I8: a restarted replica that hears from "eve
 carries its sender's address, and one from an unlisted address is rejected. That did not cover a replica that restarts with both an old disk and an old file while the old host runs too,
 so a status also carries the whole list, and peers with another list verify nobody ([audit](audit.md)).
 
+That still failed when every file was old. With one old disk and the old host back, a test got head 10 after 20 was acknowledged: the three agreed on their list, and the
+lagging replica with the only current disk was elected. That disk does know the replacement, because a replica acknowledges each membership change of a move.
+
+| Option | Verdict |
+| --- | --- |
+| Distrust any peer whose member ID is not the current one | One replica with an old disk at its own address would then block a restart of all three forever. |
+| Store the address list on disk | A new format, and a changed file is also the legitimate way to move. |
+| Put 15 bits of the address's hash into a rejoining member's ID | Chosen: no format changes. A voter with another ID at another address is a replaced host, and verifies nobody. |
+
+An old host that returns with an *empty* disk cannot be told from a deliberate move back. It is a lost disk, so with another old one it is beyond the assumption of one in three.
+
 ## Timing large fleets
 
 102 nodes with TLS keep about 27 of 32 cores busy without any load, so their timings mostly measure the machine. On 10 cores, healthy processes missed the 1 s reply timeout and a

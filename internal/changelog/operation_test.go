@@ -58,8 +58,17 @@ func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
 // The replaced host lacks what its replacement acknowledged, so its position
 // does not cover what a replica with an old disk may have lost.
 func TestReplicaWithAnOldListIsNotVerifiedByTheReplacedHost(t *testing.T) {
+	t.Run("current disk", func(t *testing.T) { checkOldListIsNotVerified(t, false) })
+	t.Run("old disk", func(t *testing.T) { checkOldListIsNotVerified(t, true) })
+}
+
+func checkOldListIsNotVerified(t *testing.T, hasOldDisk bool) {
 	c := startCluster(t, nil)
 	c.publishRecords(10)
+	var restartDisk *vfs.MemFS
+	if hasOldDisk {
+		restartDisk = c.copyDisk(1)
+	}
 	c.killReplica(2)
 	oldServer, oldAddresses, newAddresses := c.servers[2], c.addresses, slices.Clone(c.addresses)
 	newAddresses[2].HostPort = "new-host:1"
@@ -75,7 +84,7 @@ func TestReplicaWithAnOldListIsNotVerifiedByTheReplacedHost(t *testing.T) {
 	c.killReplica(2)
 	c.servers[2], c.addresses = oldServer, oldAddresses
 	c.startReplica(2)
-	c.restartReplica(1, nil)
+	c.restartReplica(1, restartDisk)
 	restarted := c.servers[1]
 	if c.Run(3 * time.Second); restarted.node != nil {
 		t.Fatal("replica 1 was verified although replica 0 has another list")
@@ -86,6 +95,45 @@ func TestReplicaWithAnOldListIsNotVerifiedByTheReplacedHost(t *testing.T) {
 	}
 
 	c.servers[2], c.addresses = newServer, newAddresses
+	c.startReplica(2)
+	c.waitUntilReady()
+	c.checkAllRecords()
+}
+
+// Every config file is restored from before a move, and so is the disk of replica 0.
+// Only it and the replacement had the last records. testConsumer fails on a stale head.
+func TestReplacedHostFormsNoLogWithOldFilesAndOneOldDisk(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publishRecords(10)
+	c.killReplica(2)
+	oldDisk, oldServer, oldAddresses, newAddresses := c.copyDisk(0), c.servers[2], c.addresses, slices.Clone(c.addresses)
+	newAddresses[2].HostPort = "new-host:1"
+	newServer := &testServer{disk: vfs.NewCrashableMem()}
+	c.servers[2], c.addresses = newServer, newAddresses
+	c.startReplica(2)
+	for _, server := range c.servers[:2] {
+		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(newAddresses)) })
+	}
+	c.waitUntilReady()
+	c.Run(time.Second)
+	c.killReplica(1)
+	c.publishRecords(10)
+
+	c.origin.process.Kill()
+	c.killReplica(2)
+	c.servers[2], c.addresses = oldServer, oldAddresses
+	c.restartReplica(0, oldDisk)
+	c.startAll()
+	for rank := range c.servers {
+		c.startConsumer(rank).startFollowing()
+	}
+	c.Run(10 * time.Second)
+
+	c.killReplica(2)
+	c.servers[2], c.addresses = newServer, newAddresses
+	for _, server := range c.servers[:2] {
+		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(newAddresses)) })
+	}
 	c.startReplica(2)
 	c.waitUntilReady()
 	c.checkAllRecords()

@@ -44,7 +44,7 @@ func (r *Replica) getRequiredPosition() (required logPosition, isKnown bool) {
 			required = p.leastPosition
 		}
 	}
-	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2 && r.doPeersShareList()
+	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2 && r.doPeersShareList() && r.findReplacedPeer() == nil
 	if confirmed != nil && (!isKnown || confirmed.compare(required) < 0) {
 		return *confirmed, true
 	}
@@ -127,7 +127,8 @@ func (r *Replica) handleConfirmation(confirmation *wire.Confirmation) error {
 
 // replaceMemberID makes the leader replace this replica's member (repairMembership).
 func (r *Replica) replaceMemberID(reason string) {
-	r.storage.memberID = newMemberID(r.options.ReplicaIndex, 2+r.env.Random().Uint64N(1<<47))
+	rank := r.options.ReplicaIndex
+	r.storage.memberID = newRejoinedMemberID(rank, r.options.Replicas[rank].HostPort, r.env.Random().Uint32())
 	r.storage.saveCheckpoint()
 	r.metrics.rejoins.Inc()
 	r.options.Logger.Warn("rejoining as a new member", "reason", reason, "member", fmt.Sprintf("%x", r.storage.memberID))

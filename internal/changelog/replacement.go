@@ -42,3 +42,18 @@ func (r *Replica) doPeersShareList() bool {
 	list := r.formatReplicaList()
 	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.status != nil && p.status.ReplicaList != list })
 }
+
+// findReplacedPeer returns a peer that is a former member at a former address, by
+// this replica's own disk, or nil. That shows a replaced host even if every config
+// file is old. Such a peer lacks its replacement's acknowledgements (I8).
+func (r *Replica) findReplacedPeer() *peer {
+	for _, p := range r.peers {
+		if p.status == nil || p.status.LogID != r.storage.logID || !p.status.IsVoter {
+			continue
+		}
+		if current := r.storage.applied.members[p.rank].id; current != memberID(p.status.MemberID) && current.hasJoinedElsewhere(p.status.HostPort) {
+			return p
+		}
+	}
+	return nil
+}

@@ -117,6 +117,8 @@ func (r *Replica) CheckReady() error {
 		return errors.New("the replica is shutting down")
 	case r.storage.logID == 0:
 		return errors.New("the directory holds no log; waiting to join an existing one")
+	case r.node == nil && r.findReplacedPeer() != nil:
+		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or empty its directory to move back", r.findReplacedPeer().status.HostPort)
 	case r.node == nil:
 		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
 	case r.node.BasicStatus().Lead == raft.None:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,6 +33,27 @@ func newMemberID(rank int, incarnation uint64) memberID {
 }
 
 func (id memberID) getRank() int { return int(id & 0xff) }
+
+// The incarnation of a member that has rejoined is a flag, 15 bits of a hash of its
+// address, and 32 random bits. Other members lack the flag.
+const (
+	addressTagShift = 32
+	addressTagFlag  = 1 << 15
+)
+
+func computeAddressTag(hostPort string) uint64 {
+	return addressTagFlag | uint64(crc32.ChecksumIEEE([]byte(hostPort)))%addressTagFlag
+}
+
+func newRejoinedMemberID(rank int, hostPort string, random uint32) memberID {
+	return newMemberID(rank, computeAddressTag(hostPort)<<addressTagShift|uint64(random))
+}
+
+// hasJoinedElsewhere reports whether the member is known to have joined at an address other than hostPort.
+func (id memberID) hasJoinedElsewhere(hostPort string) bool {
+	tag := uint64(id) >> 8 >> addressTagShift
+	return tag&addressTagFlag != 0 && tag != computeAddressTag(hostPort)
+}
 
 // member has id 0 between the removal of a member and the addition of its replacement.
 type member struct {
