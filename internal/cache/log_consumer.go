@@ -48,6 +48,9 @@ type logConsumer struct {
 type replica struct {
 	link           *rpc.Link
 	headReceivedAt clock.Instant
+	// firstLeaseQueryID, unless 0, is the first query that followed a heartbeat on
+	// this connection. From then on, the replica sends each map before a head.
+	firstLeaseQueryID freshness.QueryID
 }
 
 func (n *Node) startLogConsumer() {
@@ -57,8 +60,8 @@ func (n *Node) startLogConsumer() {
 		r := &replica{headReceivedAt: clock.Never}
 		r.link = rpc.NewLink(n.env, address, rpc.LinkCallbacks{
 			OnConnect: func() {
+				r.firstLeaseQueryID = 0
 				if r == l.source {
-					n.name.firstQueryID = 0
 					n.subscribe()
 					n.sendHeartbeat()
 				}
@@ -101,9 +104,8 @@ func (n *Node) handleLogMessage(from *replica, message wire.Message) {
 func (n *Node) switchSource(next *replica) {
 	n.options.Logger.Info("changed log replica", "from", n.log.source.link.GetAddress(), "to", next.link.GetAddress())
 	n.log.source.link.Send(&wire.Subscribe{})
-	n.log.source, n.name.firstQueryID = next, 0
+	n.log.source = next
 	n.subscribe()
-	n.sendHeartbeat()
 }
 
 // subscribe replaces the subscription with one for the partitions that are now

@@ -73,8 +73,8 @@ func (n *Node) sendHeartbeat() {
 			}
 		}
 	}
-	if n.log.source.link.Send(&heartbeat) && n.name.firstQueryID == 0 {
-		n.name.firstQueryID = n.log.tracker.GetLastID() + 1
+	if source := n.log.source; source.link.Send(&heartbeat) && source.firstLeaseQueryID == 0 {
+		source.firstLeaseQueryID = n.log.tracker.GetLastID() + 1
 	}
 	if m.unansweredHeartbeatCount++; hasMap || !n.isSupplyingHeads(n.log.source) {
 		m.unansweredHeartbeatCount = 0

@@ -39,8 +39,6 @@ type nameLease struct {
 	// conflict is set while the node waits for its name, which the map gives to another address.
 	conflict error
 
-	// firstQueryID, unless 0, is the first query that followed a heartbeat on the source's connection.
-	firstQueryID freshness.QueryID
 	// listedAt and aliveAt are the latest instants as of which the map listed this node, and as alive.
 	listedAt, aliveAt clock.Instant
 
@@ -113,8 +111,8 @@ func (n *Node) observeName(logID keyspace.LogID, next *placement.Map) {
 
 // renewName extends the lease with the source's reply to a head query.
 func (n *Node) renewName(queryID freshness.QueryID, sentAt clock.Instant) {
-	l := &n.name
-	if !l.isListed || l.mapLogID != n.log.id || l.firstQueryID == 0 || queryID < l.firstQueryID {
+	l, firstQueryID := &n.name, n.log.source.firstLeaseQueryID
+	if !l.isListed || l.mapLogID != n.log.id || firstQueryID == 0 || queryID < firstQueryID {
 		return
 	}
 	l.listedAt = max(l.listedAt, sentAt)
