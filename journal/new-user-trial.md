@@ -52,4 +52,4 @@ Every HTTP, RESP and RPC port refused missing and wrong credentials, and read an
 in a Lodestar process's arguments. Config and token files with CRLF or a BOM, and settings in other letter case, loaded. Prometheus found every
 process with the shipped files, and all 38 dashboard queries returned data.
 
-The three CA commands do not know whether their files were distributed. Run in a row, they lock the operator out until the files are copied.
+The three CA commands did not know whether their files were distributed. Run in a row, they locked the operator out; they [now ask the fleet](transport-security.md).

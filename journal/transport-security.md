@@ -15,8 +15,12 @@ Any process that reached a port could publish a record, donate a value, spend th
   wrong guess cost a node tens of milliseconds. Chosen passwords need 16 characters.
 - **The credentials file is JSON**, although the config is TOML: half of a copied TOML list is a valid shorter list, which would revoke users.
 - **Files are polled each second** instead of reloaded on a signal, so a rotation is only a copy.
-- **Removing a CA leaves open connections alone.** Closing them would reset every link of the fleet within the same second, and writes in flight
-  would end as unknown. After a leak the operator restarts the processes in turn.
+- **Removing a CA closes its connections, but not the fleet's own.** At first it left all open, so a leaked key kept its access until every process had been restarted.
+  Closing all would end the writes in flight as unknown, and cost admission its shares for a window; staggering only spreads that. Go's TLS has no post-handshake
+  authentication. So a dialer sends a connection's exported keying material over a second connection with the new certificates, which both ends then
+  credit to the first. The rotation test still fails no operation, and now also holds a connection with the old key to each process.
+- **A rotation step asks the fleet.** The three commands in a row used to leave the operator trusting only a CA that no server had. A marker file cannot know what was
+  copied, so each process reports the CAs that it trusts and uses. A renewal under the same CA asks nobody, because expired certificates must stay renewable.
 
 ## A burst of handshakes
 

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/operate"
 	"example.com/lodestar/internal/pki"
 )
 
@@ -18,7 +20,7 @@ type certsCommand struct {
 	Renew       renewCertsCommand  `cmd:"" help:"Give every role new keys and certificates, for the hosts that the config file names."`
 	Issue       issueCertsCommand  `cmd:"" help:"Write a role's directory for one machine, with its own keys and further hosts."`
 	AddCA       addCACommand       `cmd:"" name:"add-ca" help:"Create a CA that signs from now on. The earlier ones stay trusted."`
-	RemoveOldCA removeOldCACommand `cmd:"" name:"remove-old-ca" help:"Trust only the newest CA."`
+	RemoveOldCA removeOldCACommand `cmd:"" name:"remove-old-ca" help:"Trust only the newest CA, which also ends the open connections of any other."`
 }
 
 // AfterApply gives the subcommands the fleet.
@@ -30,11 +32,43 @@ type validityFlag struct {
 	Validity time.Duration `default:"8760h" help:"Lifetime of the certificates."`
 }
 
-type renewCertsCommand struct {
-	validityFlag `embed:""`
+// rotationFlags keep a step of a CA's rotation from overtaking the distribution of the
+// previous one, which would cut processes off from each other and from the operator.
+type rotationFlags struct {
+	Wait      time.Duration `default:"10s" help:"Time to wait for every process to have the previous step of a CA's rotation."`
+	Force     bool          `help:"Do not ask the processes. One that lacks the previous step is cut off until it gets the new files."`
+	TokenFile string        `env:"LODESTAR_TOKEN_FILE" placeholder:"FILE" help:"File that holds a token or password. The default is the operator's, in the secrets directory."`
 }
 
-func (c *renewCertsCommand) Run(fleet *config.Fleet) error {
+func (f *rotationFlags) waitForFleet(ctx context.Context, fleet *config.Fleet, wait func(context.Context, *operate.Operator) error) error {
+	if f.Force {
+		return nil
+	}
+	loaded, err := fleet.LoadOperator(f.TokenFile)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, f.Wait)
+	defer cancel()
+	if err := wait(ctx, newOperator(loaded)); err != nil {
+		return fmt.Errorf("nothing was changed: %w. Copy each role's directory to its machines and try again; for machines that are down, copy it there and pass --force", err)
+	}
+	return nil
+}
+
+type renewCertsCommand struct {
+	validityFlag  `embed:""`
+	rotationFlags `embed:""`
+}
+
+func (c *renewCertsCommand) Run(ctx context.Context, fleet *config.Fleet) error {
+	signer, needsRenewal, err := fleet.GetSecrets().GetSigner()
+	if err == nil && needsRenewal {
+		err = c.waitForFleet(ctx, fleet, func(ctx context.Context, o *operate.Operator) error { return o.WaitUntilTrusted(ctx, signer) })
+	}
+	if err != nil {
+		return err
+	}
 	return printOnSuccess(fleet.GetSecrets().RenewCertificates(fleet.ListCertificateHosts(), c.Validity), distributeMessage)
 }
 
@@ -57,9 +91,19 @@ func (addCACommand) Run(fleet *config.Fleet) error {
 		distributeMessage+"\nGive every client "+fleet.GetSecrets().GetTrustPath()+". Only then run lodestar certs renew.")
 }
 
-type removeOldCACommand struct{}
+type removeOldCACommand struct {
+	rotationFlags `embed:""`
+}
 
-func (removeOldCACommand) Run(fleet *config.Fleet) error {
+func (c *removeOldCACommand) Run(ctx context.Context, fleet *config.Fleet) error {
+	signer, needsRenewal, err := fleet.GetSecrets().GetSigner()
+	// RemoveOldAuthorities refuses by itself before the renewal.
+	if err == nil && !needsRenewal {
+		err = c.waitForFleet(ctx, fleet, func(ctx context.Context, o *operate.Operator) error { return o.WaitUntilRenewed(ctx, signer) })
+	}
+	if err != nil {
+		return err
+	}
 	return printOnSuccess(fleet.GetSecrets().RemoveOldAuthorities(), distributeMessage)
 }
 

@@ -55,12 +55,10 @@ func loadIdentity(t *testing.T, directory secrets.Directory, role pki.Role) *pki
 	return identity
 }
 
-// isPingAnswered sends messages and then a ping to m's RPC port. Without certificates it uses plain TCP.
-func (d *deployment) isPingAnswered(m *machine, certificates []tls.Certificate, messages ...wire.Message) bool {
+// dialRPC connects to m's RPC port. Without certificates it uses plain TCP.
+func (d *deployment) dialRPC(m *machine, certificates []tls.Certificate) net.Conn {
 	conn, err := net.Dial("tcp", m.RPCAddr)
 	requireSuccess(d.t, err)
-	defer conn.Close()
-	requireSuccess(d.t, conn.SetDeadline(time.Now().Add(waitTimeout)))
 	if certificates != nil {
 		conn = tls.Client(conn, &tls.Config{
 			RootCAs: d.loadTrust(), ServerName: string(m.Role) + ".role." + pki.ServerName,
@@ -68,12 +66,25 @@ func (d *deployment) isPingAnswered(m *machine, certificates []tls.Certificate, 
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificates[0], nil },
 		})
 	}
-	request := []byte(wire.Preamble)
+	return conn
+}
+
+// isPingAnswered sends messages and then a ping on a new connection.
+func (d *deployment) isPingAnswered(m *machine, certificates []tls.Certificate, messages ...wire.Message) bool {
+	conn := d.dialRPC(m, certificates)
+	defer conn.Close()
+	return d.exchangePing(m, conn, wire.Preamble, messages...)
+}
+
+// exchangePing reports whether a ping that follows preamble and messages is answered.
+func (d *deployment) exchangePing(m *machine, conn net.Conn, preamble string, messages ...wire.Message) bool {
+	requireSuccess(d.t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	request := []byte(preamble)
 	for _, message := range append(messages, &wire.Ping{}) {
 		request = wire.AppendFrame(request, message)
 	}
 	_, _ = conn.Write(request)
-	_, err = io.ReadFull(conn, wire.AppendFrame([]byte(wire.Preamble), &wire.Pong{}))
+	_, err := io.ReadFull(conn, wire.AppendFrame([]byte(preamble), &wire.Pong{}))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		d.t.Fatalf("%s neither answered nor closed the connection", m.Name)
 	}
@@ -288,6 +299,7 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 	newToken := d.addCredential("app", "write")
 	distribute(hasStatus(newToken, http.StatusOK))
 	d.run("certs", "add-ca")
+	startLodestar(t, "certs", "renew", "--wait", "3s", "--dir", d.directory).expectExit("nothing was changed")
 	probeDirectory := secrets.Directory(t.TempDir())
 	d.run("certs", "issue", "--role", "cache", "--output", probeDirectory.GetRolePath(pki.RoleCache))
 	distribute(func(m *machine) bool {
@@ -297,6 +309,7 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 	waitForLoad()
 
 	d.run("certs", "renew", "--validity", "48h")
+	startLodestar(t, "certs", "remove-old-ca", "--wait", "3s", "--dir", d.directory).expectExit("nothing was changed")
 	distribute(func(m *machine) bool {
 		conn, err := tls.Dial("tcp", m.HTTPAddr, settings.Load().tlsConfig)
 		requireSuccess(t, err)
@@ -305,8 +318,19 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 	})
 	d.run("credentials", "remove", "app", "--keep-newest")
 	distribute(hasStatus(oldToken, http.StatusUnauthorized))
+	// Someone with a leaked key holds a connection to each process.
+	leakedConns := map[*machine]net.Conn{}
+	for _, m := range d.machines {
+		leakedConns[m] = d.dialRPC(m, oldIdentity.RPCServer.Certificates)
+		defer leakedConns[m].Close()
+		if !d.exchangePing(m, leakedConns[m], wire.Preamble) {
+			t.Fatalf("%s rejected the old CA before its removal", m.Name)
+		}
+	}
 	d.run("certs", "remove-old-ca")
-	distribute(func(m *machine) bool { return !d.isPingAnswered(m, oldIdentity.RPCServer.Certificates) })
+	distribute(func(m *machine) bool {
+		return !d.isPingAnswered(m, oldIdentity.RPCServer.Certificates) && !d.exchangePing(m, leakedConns[m], "")
+	})
 	requireSuccess(t, stopLoad())
 	if err := revoked.Set(t.Context(), "intruder", "1", 0).Err(); err == nil {
 		t.Error("a connection wrote after its credential was removed")

@@ -78,17 +78,22 @@ func (p *Process) serveRPC(handler rpc.Handler) error {
 		})
 	}
 	for {
-		conn, err := p.rpcListener.Accept()
+		accepted, err := p.rpcListener.Accept()
 		if err != nil {
 			break // The listener is closed.
 		}
-		sender := pki.GetCertificateRole(conn.(*transport.TLSConn).ConnectionState().PeerCertificates[0])
-		if queue := queues[sender]; queue != nil {
-			queue.Push(conn)
-			continue
+		conn := accepted.(*transport.TLSConn)
+		state := conn.ConnectionState()
+		switch sender := pki.GetCertificateRole(state.PeerCertificates[0]); {
+		case queues[sender] == nil:
+			p.reportDrop("rpc", dropRole, conn.RemoteAddr(), fmt.Errorf("role of the peer is %q, expected one of %v", sender, callersByRole[p.Self.Role]))
+			_ = conn.Close()
+		case state.NegotiatedProtocol == pki.ReauthenticationProtocol:
+			go p.peers.serveReauthentication(conn, sender)
+		default:
+			p.peers.trackConnection(p.peers.accepted, &peerConnection{conn: conn, role: sender})
+			queues[sender].Push(conn)
 		}
-		p.reportDrop("rpc", dropRole, conn.RemoteAddr(), fmt.Errorf("role of the peer is %q, expected one of %v", sender, callersByRole[p.Self.Role]))
-		_ = conn.Close()
 	}
 	for _, queue := range queues {
 		_ = queue.Close()

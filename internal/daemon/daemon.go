@@ -65,6 +65,7 @@ type Process struct {
 
 	options        Options
 	credentials    *Credentials
+	peers          peerConnections
 	rolesByAddress sync.Map // host:port to pki.Role
 	drainOnce      sync.Once
 	isDraining     atomic.Bool
@@ -94,6 +95,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	p = &Process{
 		Fleet: fleet, Self: self, DataDirectory: cmp.Or(options.DataDir, filepath.Join(fleet.GetDataRoot(), self.Name)),
 		Registry: prometheus.NewRegistry(), Mux: http.NewServeMux(), options: options,
+		peers:         peerConnections{accepted: map[connectionID]*peerConnection{}, dialed: map[connectionID]*peerConnection{}},
 		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
 	}
 	p.Logger = logging.New(os.Stderr, options.Options, p.Registry).With("process", self.Name)
@@ -156,7 +158,7 @@ type Role interface {
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
 	p.registerMetrics(checkReady)
-	p.Handle(auth.AccessRead, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler))
+	p.Handle(auth.AccessRead, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler, p.getAuthorityStatus))
 	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
 		err := errStopping
 		if !p.isDraining.Load() {
@@ -168,6 +170,10 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 	group.Go(func() error { return p.serveRPC(handler) })
 	group.Go(func() error {
 		p.credentials.Watch(groupContext)
+		return nil
+	})
+	group.Go(func() error {
+		p.watchPeerAuthorities(groupContext)
 		return nil
 	})
 	group.Go(func() error {

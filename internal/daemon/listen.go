@@ -126,18 +126,24 @@ func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Co
 	if listed, isListed := p.rolesByAddress.Load(hostPort); isListed {
 		role, _ = listed.(pki.Role)
 	}
-	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	stream, err := p.network.Dial(connectContext, region, hostPort)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := p.rpcHandshaker.SecureClient(ctx, stream, p.credentials.identity.Load().RPCClients[role])
+	identity := p.credentials.identity.Load()
+	conn, err := p.dialTLS(ctx, region, hostPort, identity.RPCClients[role])
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		p.Logger.Warn("rejected the certificate of a peer", "address", hostPort, "expected_role", role, "error", err)
 	}
 	if err != nil {
 		return nil, err
 	}
+	p.peers.trackConnection(p.peers.dialed, &peerConnection{conn: conn, role: role, region: region, hostPort: hostPort, ownAuthorityName: identity.RoleAuthorityName})
 	return conn, nil
+}
+
+func (p *Process) dialTLS(ctx context.Context, region, hostPort string, config *tls.Config) (*transport.TLSConn, error) {
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	stream, err := p.network.Dial(connectContext, region, hostPort)
+	if err != nil {
+		return nil, err
+	}
+	return p.rpcHandshaker.SecureClient(ctx, stream, config)
 }

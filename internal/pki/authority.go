@@ -46,6 +46,9 @@ func ParseAuthority(content []byte) (*Authority, error) {
 	return &Authority{pair}, err
 }
 
+// GetName returns the common name of the authority, which has a random part.
+func (a *Authority) GetName() string { return a.pair.Leaf.Subject.CommonName }
+
 // GetCertificatePEM returns the authority's certificate, without its key.
 func (a *Authority) GetCertificatePEM() []byte { return encodeCertificate(a.pair.Leaf.Raw) }
 

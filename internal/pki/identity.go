@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// ReauthenticationProtocol is the ALPN name of an RPC connection that only renews the certificates of another.
+const ReauthenticationProtocol = "lodestar-reauthentication/1"
+
 // Identity is the immutable content of a role's directory.
 type Identity struct {
 	// RPCServer accepts only the role certificates of the fleet.
@@ -23,19 +26,32 @@ type Identity struct {
 	ClientServer *tls.Config
 	// ExpiresAt is the earliest expiry of the certificates and their authorities.
 	ExpiresAt time.Time
+	// Authorities are the trusted ones.
+	Authorities []*x509.Certificate
+	// RoleAuthorityName and ServerAuthorityName name the signers of the two certificates.
+	RoleAuthorityName, ServerAuthorityName string
+}
+
+// IsTrusted reports whether authority is one of Authorities.
+func (i *Identity) IsTrusted(authority *x509.Certificate) bool {
+	return slices.ContainsFunc(i.Authorities, authority.Equal)
 }
 
 // LoadIdentity reads directory, and checks that its certificates are valid, are
 // signed by an authority that it trusts, and belong to role.
 func LoadIdentity(directory string, role Role) (*Identity, error) {
-	trust, err := LoadTrust(filepath.Join(directory, TrustFileName))
+	authorities, err := loadAuthorities(filepath.Join(directory, TrustFileName))
 	if err != nil {
 		return nil, err
 	}
-	return LoadIdentityWithTrust(directory, role, trust)
+	identity, err := LoadIdentityWithTrust(directory, role, newCertPool(authorities))
+	if err == nil {
+		identity.Authorities = authorities
+	}
+	return identity, err
 }
 
-// LoadIdentityWithTrust is LoadIdentity with trust instead of the directory's ca.pem.
+// LoadIdentityWithTrust is LoadIdentity with trust instead of the directory's ca.pem. It sets no Authorities.
 func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*Identity, error) {
 	rolePair, roleExpiry, roleError := loadPair(filepath.Join(directory, RoleCertificateFileName), role.getDNSName(), trust)
 	serverPair, serverExpiry, serverError := loadPair(filepath.Join(directory, ServerCertificateFileName), ServerName, trust)
@@ -56,12 +72,15 @@ func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*
 		},
 		RPCClients: map[Role]*tls.Config{},
 		ExpiresAt:  slices.MinFunc([]time.Time{roleExpiry, serverExpiry}, time.Time.Compare),
+
+		RoleAuthorityName: rolePair.Leaf.Issuer.CommonName, ServerAuthorityName: serverPair.Leaf.Issuer.CommonName,
 	}
 	for _, serverRole := range Roles {
 		client := identity.RPCServer.Clone()
 		client.ServerName = serverRole.getDNSName()
 		identity.RPCClients[serverRole] = client
 	}
+	identity.RPCServer.NextProtos = []string{ReauthenticationProtocol}
 	return identity, nil
 }
 
@@ -82,11 +101,26 @@ func loadPair(path, dnsName string, trust *x509.CertPool) (pair tls.Certificate,
 
 // LoadTrust reads the authorities in path. A partly written file is an error.
 func LoadTrust(path string) (*x509.CertPool, error) {
+	authorities, err := loadAuthorities(path)
+	if err != nil {
+		return nil, err
+	}
+	return newCertPool(authorities), nil
+}
+
+func newCertPool(authorities []*x509.Certificate) *x509.CertPool {
+	trust := x509.NewCertPool()
+	for _, authority := range authorities {
+		trust.AddCert(authority)
+	}
+	return trust
+}
+
+func loadAuthorities(path string) (authorities []*x509.Certificate, err error) {
 	remainder, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	trust := x509.NewCertPool()
 	for {
 		var block *pem.Block
 		if block, remainder = pem.Decode(remainder); block == nil {
@@ -96,9 +130,9 @@ func LoadTrust(path string) (*x509.CertPool, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		trust.AddCert(certificate)
+		authorities = append(authorities, certificate)
 		if len(bytes.TrimSpace(remainder)) == 0 {
-			return trust, nil
+			return authorities, nil
 		}
 	}
 }

@@ -24,6 +24,32 @@ func (d Directory) RenewCertificates(hosts Hosts, validity time.Duration) error 
 	})
 }
 
+// GetSigner returns the name of the newest authority, and whether a role's certificate is still from another.
+func (d Directory) GetSigner() (name string, needsRenewal bool, err error) {
+	err = d.runLocked(func() error {
+		authority, err := d.loadAuthority()
+		if err == nil {
+			// An expired certificate gives another error: it must be renewable while it keeps the fleet unreachable.
+			_, needsRenewal = errors.AsType[x509.UnknownAuthorityError](d.checkSigner(authority))
+			name = authority.GetName()
+		}
+		return err
+	})
+	return name, needsRenewal, err
+}
+
+// checkSigner returns an error if a role's certificate is not a valid one of authority.
+func (d Directory) checkSigner(authority *pki.Authority) error {
+	trust := x509.NewCertPool()
+	trust.AppendCertsFromPEM(authority.GetCertificatePEM())
+	for _, role := range pki.Roles {
+		if _, err := pki.LoadIdentityWithTrust(d.GetRolePath(role), role, trust); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // AddAuthority creates an authority that signs from now on. The earlier ones stay trusted.
 func (d Directory) AddAuthority() error {
 	return d.runLocked(func() error {
@@ -43,12 +69,8 @@ func (d Directory) RemoveOldAuthorities() error {
 		if err != nil {
 			return err
 		}
-		trust := x509.NewCertPool()
-		trust.AppendCertsFromPEM(authority.GetCertificatePEM())
-		for _, role := range pki.Roles {
-			if _, err := pki.LoadIdentityWithTrust(d.GetRolePath(role), role, trust); err != nil {
-				return fmt.Errorf("run lodestar certs renew, and distribute the result, first: %w", err)
-			}
+		if err := d.checkSigner(authority); err != nil {
+			return fmt.Errorf("run lodestar certs renew, and distribute the result, first: %w", err)
 		}
 		return d.writeCopies(pki.TrustFileName, authority.GetCertificatePEM(), operatorDirectoryName)
 	})

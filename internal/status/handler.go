@@ -21,7 +21,7 @@ type Reporter interface {
 }
 
 // NewHandler returns the handler of Path for a process that starts now.
-func NewHandler(name, region string, env rpc.Env, reporter Reporter) http.Handler {
+func NewHandler(name, region string, env rpc.Env, reporter Reporter, getAuthorities func() *Authorities) http.Handler {
 	startedAt := time.Now()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var process Process
@@ -33,6 +33,7 @@ func NewHandler(name, region string, env rpc.Env, reporter Reporter) http.Handle
 		}
 		process.Name, process.Region, process.HTTPAddr = name, region, request.Host
 		process.StartedUnixMS, process.UptimeSeconds = startedAt.UnixMilli(), time.Since(startedAt).Seconds()
+		process.Authorities = getAuthorities()
 		WriteJSON(writer, process)
 	})
 }

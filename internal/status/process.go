@@ -45,8 +45,9 @@ type Process struct {
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
 	// StartedUnixMS changes when the process restarts.
-	StartedUnixMS int64   `json:"started_unix_ms,omitempty"`
-	UptimeSeconds float64 `json:"uptime_seconds,omitempty"`
+	StartedUnixMS int64        `json:"started_unix_ms,omitempty"`
+	UptimeSeconds float64      `json:"uptime_seconds,omitempty"`
+	Authorities   *Authorities `json:"authorities,omitempty"`
 
 	Cache     *Cache     `json:"cache,omitempty"`
 	Log       *Log       `json:"log,omitempty"`
@@ -55,6 +56,13 @@ type Process struct {
 
 	// Placement is set by a cache node or a log replica that is asked for it.
 	Placement *Placement `json:"placement,omitempty"`
+}
+
+// Authorities names certificate authorities.
+type Authorities struct {
+	Trusted []string `json:"trusted"`
+	// InUse have signed the process's certificates, or those with which it opened a connection that is still open.
+	InUse []string `json:"in_use"`
 }
 
 // NewProcess returns a status whose state follows from a readiness check.

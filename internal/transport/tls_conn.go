@@ -22,6 +22,8 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 // TLSConn is a connection whose handshake has completed.
 type TLSConn struct {
 	*tls.Conn
+	// OnClose, if not nil, runs in each call of Close. Set it before the connection is shared.
+	OnClose func()
 	records *recordStream
 	// canBatch is false for a connection whose memory has a budget.
 	canBatch   bool
@@ -50,6 +52,9 @@ func (c *TLSConn) Write(data []byte) (writtenBytes int, err error) {
 
 // Close differs from that of tls.Conn in that a peer that does not read cannot hold it for 5 s.
 func (c *TLSConn) Close() error {
+	if c.OnClose != nil {
+		c.OnClose()
+	}
 	defer time.AfterFunc(closeNotifyTimeout, func() { _ = c.records.Close() }).Stop()
 	return c.Conn.Close()
 }
