@@ -227,6 +227,9 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 		return
 	}
 	operation.call.sentTo = nil
+	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonOverBudget {
+		l.hedgesResumeAt = now.Add(hedgePause)
+	}
 	// A marked-stale reply is better than the refusal that a redirect may end in.
 	if result := operation.getResult(); reply.Status == service.StatusOK || !result.IsStale {
 		result.setReply(reply, *l.nodeName, now)

@@ -20,6 +20,9 @@ const (
 	// hedgeCost is the number of reads that earn one hedge: at most 5% are hedged.
 	hedgeCost      = 20
 	maxHedgeCredit = 1000 * hedgeCost
+	// hedgePause follows a node's refusal for the origin's budget. Its slow reads then
+	// wait for admission, as a hedge on another node would.
+	hedgePause = time.Second
 )
 
 // The methods in this file require Client.mutex.
@@ -159,7 +162,7 @@ func (c *Client) handleDisconnect(l *link, cause error) {
 func (c *Client) hedgeSlowReads(l *link, now time.Time) {
 	for attempt := range l.pending.listSentBefore(&l.hedgeCursor, now.Sub(c.startedAt)-hedgeDelay) {
 		operation := attempt.operation
-		if c.hedgeCredit < hedgeCost || !operation.isRead() || operation.isDone || operation.isHedged || operation.primary != l {
+		if c.hedgeCredit < hedgeCost || now.Before(l.hedgesResumeAt) || !operation.isRead() || operation.isDone || operation.isHedged || operation.primary != l {
 			continue
 		}
 		// Another node of the owner's region would forward the read to the same owner.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -354,5 +355,29 @@ func TestOnlyNodePauses(t *testing.T) {
 			t.Errorf("refusal = %+v with %d submissions, expected a retry-after and none", refusal, fleet.countSubmissions())
 		}
 		requireNothingPending(t, client)
+	})
+}
+
+func TestBudgetRefusalPausesHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 1)
+		keys, node := fleet.putKeys(100), fleet.nodes[0]
+		client := fleet.connectClient(Options{})
+		node.Evict(keys...)
+		node.SetHolding(true)
+		waitForRefusal := startAsync(func() (Result, error) { return client.Get(t.Context(), keys[0]) })
+		node.TakeHeld(t, 1)[0].Done(servicetest.Refuse(time.Second, service.ReasonOverBudget))
+		if _, err := waitForRefusal(); !errors.As(err, new(*RefusedError)) {
+			t.Fatalf("Get error = %v, expected a refusal", err)
+		}
+		for _, expectsHedge := range []bool{false, true} {
+			ctx, cancel := context.WithTimeout(t.Context(), freshLimit)
+			results, _ := client.MGet(ctx, keys)
+			cancel()
+			if isHedged := slices.ContainsFunc(results, func(result KeyResult) bool { return result.Err == nil }); isHedged != expectsHedge {
+				t.Errorf("isHedged = %v, expected %v", isHedged, expectsHedge)
+			}
+			time.Sleep(hedgePause)
+		}
 	})
 }

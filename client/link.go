@@ -46,6 +46,8 @@ type link struct {
 	// pending holds the attempts that may have been sent.
 	pending     attemptTable
 	hedgeCursor uint64
+	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
+	hedgesResumeAt time.Time
 	// batchSentAt is the time since the client's start.
 	batchSentAt time.Duration
 	// isAwaitingCallers is true while the link is in Client.awaitingLinks.

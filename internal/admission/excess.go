@@ -1,9 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
 
-// maxMeanRetryAfter bounds the retry-after of a budget refusal, before jitter.
-const maxMeanRetryAfter = 8 * time.Second
+	"example.com/lodestar/internal/service"
+)
 
 // excessDemand sizes the retry-after of budget refusals. With a fixed delay, the
 // retries of a lasting overload multiply the load on every node.
@@ -15,7 +16,7 @@ type excessDemand struct {
 // recordRefusal returns the time that permitCount permits need for the recent refusals.
 func (e *excessDemand) recordRefusal(permitCount int) time.Duration {
 	e.refusalCount++
-	return time.Duration(min(e.refusalCount/float64(max(permitCount, 1))*float64(window), float64(maxMeanRetryAfter)))
+	return time.Duration(min(e.refusalCount/float64(max(permitCount, 1))*float64(window), float64(service.MaxMeanRetryAfter)))
 }
 
 func (e *excessDemand) decayCount(elapsed time.Duration) {

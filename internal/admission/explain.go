@@ -20,7 +20,7 @@ func (s *Server) ExplainKey(request *status.ExplainRequest) status.Step {
 	if found := s.findKeptResult(fetch); found != nil {
 		return status.Step{Action: status.ActionServe, Reason: fmt.Sprintf("it has just read version %d, and keeps the result", found.reply.Version)}
 	}
-	demand := max(s.demand.addDemand(keyspace.HashKey(fetch.Key), 0)+1, 1)
+	demand := max(s.demand.AddReads(keyspace.HashKey(fetch.Key), 0)+1, 1)
 	switch plan := s.planFetch(fetch, getDemandLevel(demand), 0); {
 	case plan.isRefused && plan.cause.isServerSpecific():
 		return status.Step{Action: status.ActionDecline, Reason: refusals[plan.cause].reason}

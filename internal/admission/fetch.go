@@ -103,7 +103,7 @@ func (s *Server) recordDemand(fetch *wire.Fetch) int {
 	if fetch.IsLowPriority {
 		return getDemandLevel(uint16(readCount))
 	}
-	return getDemandLevel(s.demand.addDemand(keyspace.HashKey(fetch.Key), readCount))
+	return getDemandLevel(s.demand.AddReads(keyspace.HashKey(fetch.Key), readCount))
 }
 
 // findRefusal returns the cause, if any, that refuses fetch whatever its demand.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/popularity"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -165,13 +166,13 @@ func TestRefusedRequestsAccumulateDemand(t *testing.T) {
 }
 
 func TestDemandDecays(t *testing.T) {
-	sketch := new(demandSketch)
-	sketch.addDemand(1<<63, 1000)
-	sketch.decayCounters(2 * demandHalfLife)
-	if demand := sketch.addDemand(1<<63, 0); demand != 250 {
+	sketch := popularity.NewSketch(demandBlockCount)
+	sketch.AddReads(1<<63, 1000)
+	sketch.DecayBlocks(decayedBlocksPerTick * int(2*demandHalfLife/tickInterval))
+	if demand := sketch.AddReads(1<<63, 0); demand != 250 {
 		t.Fatalf("demand = %d, expected 250", demand)
 	}
-	if level := getDemandLevel(sketch.addDemand(1<<63, math.MaxUint32)); level >= levelCount || level <= getDemandLevel(1<<15) {
+	if level := getDemandLevel(sketch.AddReads(1<<63, math.MaxUint32)); level >= levelCount || level <= getDemandLevel(1<<15) {
 		t.Fatalf("level = %d for the largest demand, expected the highest level below %d", level, levelCount)
 	}
 }

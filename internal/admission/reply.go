@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -40,7 +41,7 @@ var refusals = [refusalCount]struct {
 	label, reason string
 	retryAfter    time.Duration
 }{
-	refusalOverBudget:        {"over_budget", "origin read budget is exhausted", 500 * time.Millisecond},
+	refusalOverBudget:        {"over_budget", service.ReasonOverBudget, 500 * time.Millisecond},
 	refusalTimeout:           {"timeout", "origin read did not finish within the timeout", 500 * time.Millisecond},
 	refusalNoPermits:         {"no_permits", "admission server has no usable permit yet", 500 * time.Millisecond},
 	refusalOriginUnavailable: {"origin_unavailable", "origin is unavailable", time.Second},

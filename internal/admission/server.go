@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/popularity"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
@@ -73,7 +74,7 @@ type Server struct {
 
 	leases  leaseTable
 	queue   *queue
-	demand  *demandSketch
+	demand  *popularity.Sketch
 	results resultCache
 	excess  excessDemand
 
@@ -96,7 +97,7 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		reads:      map[uint64]*fillLease{},
 		leases:     leaseTable{byKey: map[string]*fillLease{}},
 		queue:      newQueue(options.FamilyWeights),
-		demand:     new(demandSketch),
+		demand:     popularity.NewSketch(demandBlockCount),
 		results:    resultCache{byKey: map[string]*result{}},
 		wakeupAt:   noWakeup,
 		suspension: suspension{endedAt: clock.Never},
@@ -144,7 +145,7 @@ func (s *Server) handleTick() {
 	s.maintainSession()
 	s.permits.advanceTime(s.env.Now())
 	s.results.evictResults(s.env.Now())
-	s.demand.decayCounters(tickInterval)
+	s.demand.DecayBlocks(decayedBlocksPerTick)
 	s.excess.decayCount(tickInterval)
 	s.metrics.permits.Set(float64(s.permits.activeCount))
 	s.metrics.queuedKeys.Set(float64(s.queue.root.leaseCount))

@@ -21,6 +21,11 @@ const maxFetchDelay = 2 * time.Second
 // alternative is an origin read.
 const briefStallDuration = 500 * time.Millisecond
 
+// admissionIntervalPerNode spaces each node's batches of fetches, so that an admission
+// server receives at most 20,000 per second from a fleet of any size, and half of that
+// while it refuses.
+const admissionIntervalPerNode = 50 * time.Microsecond
+
 // peer is a process that answers Fetch: a cache node or an admission server.
 type peer struct {
 	link *rpc.Link
@@ -53,8 +58,11 @@ type fetch struct {
 func (f *fetch) isInFlight() bool { return !f.isHeld && f.peer.link.HasSent(f.sentAt) }
 
 func (n *Node) connectPeer(address rpc.Address) *peer {
-	p := new(peer)
-	p.link = n.getPeerLinks().NewLink(address, rpc.LinkCallbacks{
+	p, group := new(peer), n.getPeerLinks()
+	if slices.Contains(n.options.Admissions, address) {
+		group = rpc.NewLinkGroup(n.env) // The links of a group share one batch interval.
+	}
+	p.link = group.NewLink(address, rpc.LinkCallbacks{
 		OnMessage: func(message wire.Message) {
 			switch message := message.(type) {
 			case *wire.FetchReply:
@@ -85,14 +93,25 @@ func (n *Node) sendFetch(f *fill, target *peer, mode wire.FetchMode) {
 		// The read gets a full timeout even if the waiters have little of theirs
 		// left, so that their retries find the value.
 		sent.Region, sent.Timeout = n.options.Member.Region, n.options.RequestTimeout-replyMargin
+		sent.WaiterCount = max(sent.WaiterCount, uint32(f.missCount))
+		target.link.SetMinBatchInterval(n.getAdmissionInterval())
 	}
 	n.reads.fetches.add(sent)
 	if mode == wire.FetchForward {
 		n.holdForward(sent)
-	} else {
-		target.link.SendBatched(&sent.Fetch)
+	} else if target.link.SendBatched(&sent.Fetch); f.demand.isUrgent() {
+		target.link.SendBatch()
 	}
 	f.fetches, f.route.asked = append(f.fetches, sent), append(f.route.asked, target)
+}
+
+// getAdmissionInterval returns the least time between batches to an admission server.
+func (n *Node) getAdmissionInterval() time.Duration {
+	interval := time.Duration(len(n.GetPlacement().Nodes)) * admissionIntervalPerNode
+	if n.reads.overload.normal.isInForce(n.env.Now()) {
+		return 2 * interval
+	}
+	return interval
 }
 
 // takeFetch removes and returns the fetch with this ID, or returns nil.
@@ -111,6 +130,9 @@ func (n *Node) abandonFetches(closed *peer) {
 			n.takeFetch(sent.ID) // the next tick advances the fill
 		}
 	}
+	for index := range n.partitions {
+		n.partitions[index].refill.forgetOwner(closed) // It may return with a snapshot.
+	}
 	n.abandonChunks(closed)
 }
 
@@ -127,6 +149,9 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	if f.isFinished {
 		return
 	}
+	if reply.Status == wire.FetchHit {
+		n.recordFetchHit(sent)
+	}
 	if fetched != nil {
 		n.install(f.partition, fetched, f.fence, store.PutDemanded)
 	}
@@ -139,7 +164,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		}
 		refusal := n.makeRefusal(reply.Reason, reply.RetryAfter)
 		if sent.Mode == wire.FetchOrigin {
-			n.reads.missLimit.recordRefusal(n.env.Now(), refusal)
+			n.recordAdmissionRefusal(sent, refusal)
 		}
 		n.refuseFill(f, refusal, fetched)
 	case reply.Status == wire.FetchHit && (fetched == nil || sent.Mode == wire.FetchOrigin):
@@ -148,6 +173,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		n.restartRoute(f, 0) // the remaining waiters need later evidence
 	case sent.Mode == wire.FetchLookup:
 		f.route.recordLookup(reply.Status)
+		f.partition.refill.recordLookup(sent.peer, reply.Status)
 	}
 	n.advanceFill(f)
 }

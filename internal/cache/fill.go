@@ -20,6 +20,8 @@ type fill struct {
 
 	waiters []waiter
 	demand  demand
+	// missCount is how often the key has missed recently, or 0 if that was not counted.
+	missCount uint16
 
 	route      route
 	fetches    []*fetch
@@ -59,6 +61,9 @@ func (d *demand) add(w *waiter) {
 	d.isLowPriority, d.isForwarded = d.isLowPriority && w.isLowPriority, d.isForwarded || w.request == nil
 }
 
+// isUrgent reports whether enough reads wait to justify messages of their own.
+func (d *demand) isUrgent() bool { return d.readCount >= urgentReadCount }
+
 func (n *Node) findFill(p *partition, key []byte) *fill {
 	if p.fillCount == 0 {
 		return nil
@@ -90,10 +95,18 @@ func (n *Node) finishFill(f *fill) {
 
 // joinFill makes w wait for the fill of key, which it starts if there is none.
 func (n *Node) joinFill(w *waiter, key []byte) {
-	p := n.locateKey(key)
-	f := n.findFill(p, key)
+	p, hash := n.locateKey(key), keyspace.HashKey(key)
+	f, missCount := n.findFill(p, key), n.countMiss(w, hash)
 	if f == nil {
-		f = n.startFill(p, key)
+		limit := n.reads.overload.getLimit(w.isLowPriority)
+		isLimited := limit.isInForce(n.env.Now()) && n.isMissingEverywhere(p, hash, key)
+		if isLimited && !limit.admitMiss(n.env.Now(), missCount) {
+			n.refuseWaiter(w, n.issueLimitRefusal(limit), nil)
+			return
+		}
+		if f = n.startFill(p, key); f != nil {
+			f.route.isAdmitted = isLimited
+		}
 	}
 	if f == nil || n.reads.waiterCount >= n.options.Memory.MaxWaiterCount {
 		n.refuseWaiter(w, n.makeRefusal(reasonOverloaded, 0), nil)
@@ -103,8 +116,12 @@ func (n *Node) joinFill(w *waiter, key []byte) {
 	n.reads.waiterCount++
 	n.deferForwards()
 	f.waiters = append(f.waiters, *w)
-	wasForwarded := f.demand.isForwarded
+	wasForwarded, wasUrgent := f.demand.isForwarded, f.demand.isUrgent()
 	f.demand.add(w)
+	f.missCount = max(f.missCount, missCount)
+	if f.demand.isUrgent() && !wasUrgent {
+		n.expediteFill(f)
+	}
 	if len(f.waiters) == 1 || f.demand.isForwarded != wasForwarded {
 		n.advanceFill(f)
 	}

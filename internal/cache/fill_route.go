@@ -17,6 +17,9 @@ const (
 	roundInterval = 20 * time.Millisecond
 	// similarRoundTrip is the difference within which peers count as equally near.
 	similarRoundTrip = 10 * time.Millisecond
+	// urgentReadCount is the number of waiting reads from which a fill asks all
+	// regions at once, and its fetches wait for no batch.
+	urgentReadCount = 32
 )
 
 // route is the progress of a fill's current round. A round asks the region's
@@ -39,7 +42,7 @@ type route struct {
 func (r *route) recordLookup(status wire.FetchStatus) {
 	r.sawBusy = r.sawBusy || status == wire.FetchBusy
 	r.sawRestoring = r.sawRestoring || status == wire.FetchRestoring
-	r.sawWarmMiss = r.sawWarmMiss || status == wire.FetchWarmMiss
+	r.sawWarmMiss = r.sawWarmMiss || status == wire.FetchWarmMiss || status == wire.FetchRefillMiss
 }
 
 // stepKind is what a fill does next.
@@ -102,25 +105,41 @@ func (n *Node) advanceFill(f *fill) {
 		return
 	}
 	next := n.planStep(f, isResident)
-	if n.refuseExcessMiss(f, next) {
-		return
-	}
 	switch next.kind {
 	case stepForward:
 		n.sendFetch(f, next.target, wire.FetchForward)
 	case stepLookUpNearest:
 		n.sendFetch(f, next.target, wire.FetchLookup)
 	case stepLookUpAll:
-		for owner := next.target; owner != nil; owner = n.findNearestOwner(f) {
-			n.sendFetch(f, owner, wire.FetchLookup)
-		}
+		n.askRemainingOwners(f)
 	case stepFetchFromOrigin:
-		n.metrics.originFetches.Inc()
-		n.sendFetch(f, next.target, wire.FetchOrigin)
+		if !n.refuseExcessFetch(f) {
+			n.metrics.originFetches.Inc()
+			n.sendFetch(f, next.target, wire.FetchOrigin)
+		}
 	case stepRestartRound:
 		n.restartRoute(f, roundInterval)
 	case stepRefuse:
 		n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
+	}
+}
+
+func (n *Node) askRemainingOwners(f *fill) {
+	for owner := n.findNearestOwner(f); owner != nil; owner = n.findNearestOwner(f) {
+		n.sendFetch(f, owner, wire.FetchLookup)
+	}
+}
+
+// expediteFill applies urgentReadCount to the step that f has already taken.
+func (n *Node) expediteFill(f *fill) {
+	isLookingUp := false
+	for _, pending := range f.fetches {
+		if isLookingUp = pending.Mode == wire.FetchLookup; !pending.isInFlight() {
+			pending.peer.link.SendBatch()
+		}
+	}
+	if isLookingUp {
+		n.askRemainingOwners(f)
 	}
 }
 
@@ -134,7 +153,7 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 	// A key that a warm, proved partition lacks is probably in no cache, so all
 	// regions are asked at once. Any other key is probably in the nearest.
 	isComplete := p.isWarm && freshness.IsFresh(p.getProof(), n.env.Now())
-	if nearest := n.findNearestOwner(f); nearest != nil && isComplete {
+	if nearest := n.findNearestOwner(f); nearest != nil && (isComplete || f.demand.isUrgent()) {
 		return step{kind: stepLookUpAll, target: nearest}
 	} else if nearest != nil {
 		return step{kind: stepLookUpNearest, target: nearest}

@@ -22,7 +22,7 @@ type metrics struct {
 	transferQueueDelay       prometheus.Histogram
 
 	fillsRejectedByFence, fillsRejectedByFloor, fillsExpired prometheus.Counter
-	originFetches, logGaps, logBytes                         prometheus.Counter
+	originFetches, limitedMisses, logGaps, logBytes          prometheus.Counter
 	transferReceivedBytes, transferSentBytes                 prometheus.Counter
 	snapshotRounds, snapshotWriteErrors, snapshotLoadErrors  prometheus.Counter
 
@@ -66,6 +66,7 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		writeDuration:      newLatencyHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
 		transferQueueDelay: newLatencyHistogram("transfer_queue_delay_seconds", "Samples of the delay of timers and pings, by which bulk transfers are paced."),
 
+		limitedMisses:         newCounter("misses_limited_total", "Misses that the node refused by itself, while admission was refusing."),
 		originFetches:         newCounter("origin_fetches_total", "Fetches sent to admission."),
 		logGaps:               newCounter("log_gaps_total", "Gaps in the log that the node has met."),
 		logBytes:              newCounter("log_received_bytes_total", "Bytes of log records applied."),

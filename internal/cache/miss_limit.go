@@ -4,58 +4,153 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/popularity"
 	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/wire"
 )
 
 const (
-	// fleetMissRate is the misses per second that all nodes together pursue while
-	// admission refuses. It is about what one admission server can answer.
-	fleetMissRate = 400_000
 	// missLimitDuration is how long one refusal keeps the limit in force.
 	missLimitDuration = time.Second
-	// missBurstDuration is how much of the rate can be used at once. A low-priority
-	// miss leaves half of that to the others.
-	missBurstDuration = 200 * time.Millisecond
+	// missTokenRate is the misses per second that a node pursues even if all are refused.
+	missTokenRate = 100
+	maxMissTokens = 512
+
+	// A pursued miss costs one token, and a successful one earns these. Admission is
+	// offered twice what it grants, so the budget stays in use, and the rate doubles
+	// with each round trip once it grants more.
+	tokensPerOriginHit = 2
+	tokensPerPeerHit   = 1
+	// A peer's hit on a key that was read only once shows that peers hold keys which
+	// the limit would refuse. If they hold a tenth of those, every miss is pursued.
+	tokensPerUnpopularPeerHit = 10
+
+	// missesPerDecayedBlock keeps the sketch's error below one read. Its half-life is
+	// about 130,000 misses on a node of 1 GiB or more.
+	missesPerDecayedBlock = 4
+	// refusalSmoothing is the number of admission's refusals over which localPerRemote is averaged.
+	refusalSmoothing = 16
 )
 
-// missLimit refuses some misses on the node while the origin's budget is exhausted.
-// Otherwise a large fleet that is cold everywhere would send millions of fetches per
-// second, nearly all to be refused. The zero value limits nothing.
+// missLimit keeps a node from sending admission much more than it grants. Otherwise
+// a fleet that is cold everywhere would send millions of fetches per second, nearly
+// all to be refused. It is a token bucket whose last tokens go only to the keys that
+// were read most. The zero value limits nothing.
 type missLimit struct {
-	endsAt clock.Instant
+	endsAt     clock.Instant
+	tokens     float64
+	refilledAt clock.Instant
+
 	// refusal is admission's latest.
 	refusal service.Result
-	// paidUntil is when the misses so far have been paid for at the node's share of the rate.
-	paidUntil clock.Instant
+	// localCount counts the limit's refusals since then, and localPerRemote is its mean.
+	localCount     int
+	localPerRemote float64
 }
+
+func (l *missLimit) isInForce(now clock.Instant) bool { return l.endsAt != 0 && now < l.endsAt }
 
 func (l *missLimit) recordRefusal(now clock.Instant, refusal service.Result) {
-	l.endsAt, l.refusal = now.Add(missLimitDuration), refusal
+	if !l.isInForce(now) {
+		*l = missLimit{tokens: maxMissTokens, refilledAt: now}
+	}
+	l.localPerRemote += (float64(l.localCount) - l.localPerRemote) / refusalSmoothing
+	l.endsAt, l.refusal, l.localCount = now.Add(missLimitDuration), refusal, 0
 }
 
-// admitMiss reports whether one more miss may leave a node of a fleet of nodeCount.
-func (l *missLimit) admitMiss(now clock.Instant, nodeCount int, isLowPriority bool) bool {
-	if l.endsAt == 0 || now >= l.endsAt {
+func (l *missLimit) addTokens(count float64) { l.tokens = min(l.tokens+count, maxMissTokens) }
+
+// admitMiss reports whether to pursue a key that recently missed missCount times.
+func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
+	if !l.isInForce(now) {
 		return true
 	}
-	l.paidUntil = max(l.paidUntil, now.Add(-missBurstDuration))
-	if l.paidUntil >= now || isLowPriority && l.paidUntil >= now.Add(-missBurstDuration/2) {
+	l.addTokens(now.Sub(l.refilledAt).Seconds() * missTokenRate)
+	if l.refilledAt = now; l.tokens-1 < maxMissTokens/2/float64(max(missCount, 1)) {
+		l.localCount++
 		return false
 	}
-	l.paidUntil = l.paidUntil.Add(time.Duration(nodeCount) * time.Second / fleetMissRate)
+	l.tokens--
 	return true
 }
 
-// refuseExcessMiss refuses f if next would start a miss past the limit, and reports whether it did.
-func (n *Node) refuseExcessMiss(f *fill, next step) bool {
-	limit := &n.reads.missLimit
-	if f.route.isAdmitted || next.kind != stepLookUpAll && next.kind != stepFetchFromOrigin {
+// getMeanRetryAfter extends the time that the budget needs for admission's own
+// refusals by those that admission never saw.
+func (l *missLimit) getMeanRetryAfter() time.Duration {
+	if l.refusal.Reason != service.ReasonOverBudget {
+		return l.refusal.RetryAfter
+	}
+	return min(time.Duration(float64(l.refusal.RetryAfter)*(1+l.localPerRemote)), service.MaxMeanRetryAfter)
+}
+
+// overload is what a node knows of admission's refusals.
+type overload struct {
+	// Each priority has its own limit, so that a crawler's refusals limit no other miss.
+	normal, lowPriority missLimit
+	// The latest overload is the refusals from startedAt to refusedAt, with no gap of
+	// maxRefillPause. missCounts is nil before the first one.
+	startedAt, refusedAt clock.Instant
+	missCounts           *popularity.Sketch
+	countedMisses        uint
+}
+
+func (o *overload) getLimit(isLowPriority bool) *missLimit {
+	if isLowPriority {
+		return &o.lowPriority
+	}
+	return &o.normal
+}
+
+// countMiss returns how often a key has missed recently, or 0 if misses are not counted.
+func (n *Node) countMiss(w *waiter, hash keyspace.Hash) uint16 {
+	o := &n.reads.overload
+	if w.isLowPriority || !o.normal.isInForce(n.env.Now()) {
+		return 0
+	}
+	if o.countedMisses++; o.countedMisses%missesPerDecayedBlock == 0 {
+		o.missCounts.DecayBlocks(1)
+	}
+	return o.missCounts.AddReads(hash, w.readCount)
+}
+
+func (n *Node) recordAdmissionRefusal(sent *fetch, refusal service.Result) {
+	o, now := &n.reads.overload, n.env.Now()
+	if o.missCounts == nil || now.Sub(o.refusedAt) >= maxRefillPause {
+		// The sketch takes a sixteenth of the fills' memory, which the limit leaves mostly unused.
+		o.startedAt, o.missCounts = now, popularity.NewSketch(n.options.Memory.MaxFillCount)
+	}
+	o.refusedAt = now
+	o.getLimit(sent.IsLowPriority).recordRefusal(now, refusal)
+}
+
+// recordFetchHit pays the miss limit for a fetch that has found its key.
+func (n *Node) recordFetchHit(sent *fetch) {
+	switch limit, f := n.reads.overload.getLimit(sent.IsLowPriority), sent.fill; {
+	case !f.route.isAdmitted:
+	case sent.Mode == wire.FetchOrigin:
+		limit.addTokens(tokensPerOriginHit)
+	case f.missCount <= 1:
+		limit.addTokens(tokensPerUnpopularPeerHit)
+	default:
+		limit.addTokens(tokensPerPeerHit)
+	}
+}
+
+// issueLimitRefusal counts and returns a refusal by limit.
+func (n *Node) issueLimitRefusal(limit *missLimit) service.Result {
+	n.metrics.limitedMisses.Inc()
+	mean := limit.getMeanRetryAfter()
+	return n.makeRefusal(limit.refusal.Reason, mean/2+time.Duration(n.env.Random().Int64N(int64(mean))))
+}
+
+// refuseExcessFetch refuses f if its fetch from admission is past the limit, and reports whether it did.
+func (n *Node) refuseExcessFetch(f *fill) bool {
+	limit := n.reads.overload.getLimit(f.demand.isLowPriority)
+	if f.route.isAdmitted || limit.admitMiss(n.env.Now(), f.missCount) {
+		f.route.isAdmitted = true
 		return false
 	}
-	if f.route.isAdmitted = limit.admitMiss(n.env.Now(), len(n.GetPlacement().Nodes), f.demand.isLowPriority); f.route.isAdmitted {
-		return false
-	}
-	retryAfter := limit.refusal.RetryAfter
-	n.refuseFill(f, n.makeRefusal(limit.refusal.Reason, retryAfter/2+time.Duration(n.env.Random().Int64N(int64(retryAfter)))), nil)
+	n.refuseFill(f, n.issueLimitRefusal(limit), nil)
 	return true
 }

@@ -1,37 +1,204 @@
 package cache
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/wire"
 )
 
-func TestMissLimitAppliesOnlyWhileAdmissionRefuses(t *testing.T) {
-	var limit missLimit
-	now := clock.Instant(time.Hour)
-	// offerMisses offers 10,000 misses of each priority in one second, on one of 400 nodes.
-	offerMisses := func(isRefusing bool) (normalCount, lowCount int) {
-		for range 10_000 {
-			if now = now.Add(100 * time.Microsecond); isRefusing {
-				limit.recordRefusal(now, service.Result{})
-			}
-			if limit.admitMiss(now, 400, true) {
-				lowCount++
-			}
-			if limit.admitMiss(now, 400, false) {
-				normalCount++
-			}
+// floodRate is the reads per second of floodMisses.
+const floodRate = 5000
+
+// floodResult counts the outcomes of a flood, and the fetches that the fleet sent meanwhile.
+type floodResult struct {
+	answeredCount, immediateRefusalCount int
+	lookupCount, originFetchCount        int
+}
+
+// floodMisses reads keys that were never read before. It calls onStep, if any, every 10 ms.
+func (n *testNode) floodMisses(duration time.Duration, session *service.Session, onStep func()) (result floodResult) {
+	const stepsPerSecond = 100
+	f := n.fleet
+	f.world.OnDeliver = func(_, _ rpc.Address, _ []byte, message wire.Message) {
+		if fetch, isFetch := message.(*wire.Fetch); isFetch && fetch.Mode == wire.FetchLookup {
+			result.lookupCount++
+		} else if isFetch && fetch.Mode == wire.FetchOrigin {
+			result.originFetchCount++
 		}
-		return normalCount, lowCount
 	}
-	for _, phase := range []struct {
-		isRefusing                  bool
-		expectedNormal, expectedLow int
-	}{{false, 10_000, 10_000}, {true, 1147, 53}, {true, 1000, 0}, {false, 1001, 1}, {false, 10_000, 10_000}} {
-		if normal, low := offerMisses(phase.isRefusing); normal != phase.expectedNormal || low != phase.expectedLow {
-			t.Errorf("%+v: admitted %d and %d of low priority", phase, normal, low)
+	var calls []*call
+	for range duration * stepsPerSecond / time.Second {
+		for range floodRate / stepsPerSecond {
+			key := fmt.Appendf(nil, "price:{%v-%d}", f.world.GetElapsed(), len(calls))
+			calls = append(calls, n.start(service.Request{Key: key, Session: session}))
 		}
+		if onStep != nil {
+			onStep()
+		}
+		f.run(time.Second / stepsPerSecond)
+	}
+	f.world.OnDeliver = nil
+	for _, c := range calls {
+		switch {
+		case c.wait().Status == service.StatusOK:
+			result.answeredCount++
+		case c.Reason != service.ReasonOverBudget || c.RetryAfter <= 0:
+			f.Fatalf("result = %+v, expected a refusal for the budget with a retry-after", c.Result)
+		case c.latency == 0:
+			result.immediateRefusalCount++
+		}
+	}
+	return result
+}
+
+// startOverloadedFleet returns the owner in r0 of an empty fleet, after 3 s of overload.
+func startOverloadedFleet(t *testing.T, budget int) (*testFleet, *testNode) {
+	f := startFleet(t, 3)
+	f.backend.budget = budget
+	f.nodes["r0-0"].floodMisses(3*time.Second, nil, nil)
+	return f, f.nodes["r0-0"]
+}
+
+// cacheElsewhere makes count keys resident on r1-0 only.
+func (f *testFleet) cacheElsewhere(count int) (keys []string) {
+	var calls []*call
+	for item := range count {
+		keys = append(keys, fmt.Sprintf("stock:{%d}", item))
+		f.writeUnseen(keys[item])
+		calls = append(calls, f.nodes["r1-0"].get(keys[item]))
+	}
+	for _, c := range calls {
+		c.expectFresh(1, service.SourceOrigin)
+	}
+	return keys
+}
+
+func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
+	const budget, seconds = 200, 5
+	f, node := startOverloadedFleet(t, budget)
+	readCount := f.backend.originReadCount
+	result := node.floodMisses(seconds*time.Second, nil, nil)
+	if used := f.backend.originReadCount - readCount; used < budget*seconds*95/100 {
+		t.Errorf("origin reads = %d, expected at least 95%% of %d", used, budget*seconds)
+	}
+	pursuedLimit := (missTokenRate+tokensPerOriginHit*budget)*seconds + maxMissTokens
+	if result.originFetchCount > pursuedLimit || result.lookupCount > 2*pursuedLimit || result.immediateRefusalCount < floodRate*seconds-pursuedLimit {
+		t.Errorf("result = %+v, expected at most %d misses to leave the node", result, pursuedLimit)
+	}
+}
+
+func TestRetryAfterCoversLocalRefusals(t *testing.T) {
+	_, node := startOverloadedFleet(t, 1)
+	if mean := node.reads.overload.normal.getMeanRetryAfter(); mean != service.MaxMeanRetryAfter {
+		t.Errorf("mean retry-after = %v, expected %v", mean, service.MaxMeanRetryAfter)
+	}
+}
+
+func TestRepeatedMissPassesTheLimit(t *testing.T) {
+	f, node := startOverloadedFleet(t, 1)
+	f.writeUnseen(priceKey)
+	var calls []*call
+	isFetched := false
+	node.floodMisses(time.Second, nil, func() {
+		if len(calls) < 2 {
+			calls = append(calls, node.get(priceKey))
+			isFetched = node.findFill(node.locateKey([]byte(priceKey)), []byte(priceKey)) != nil
+		}
+	})
+	if calls[0].latency != 0 || !isFetched {
+		t.Errorf("first read took %v and isFetched = %v, expected an immediate refusal and then a fill", calls[0].latency, isFetched)
+	}
+}
+
+func TestMissLimitEndsWithTheOverload(t *testing.T) {
+	f, node := startOverloadedFleet(t, 200)
+	f.backend.budget = 0
+	node.floodMisses(missLimitDuration, nil, nil)
+	if result := node.floodMisses(time.Second, nil, nil); result.answeredCount != floodRate {
+		t.Errorf("result = %+v, expected %d answers", result, floodRate)
+	}
+}
+
+func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
+	f := startFleet(t, 3)
+	f.backend.refusesFetches = true
+	node := f.nodes["r0-0"]
+	node.floodMisses(time.Second, &service.Session{AbsentMissScore: maxAbsentMissScore}, nil)
+	f.backend.refusesFetches = false
+	if result := node.floodMisses(time.Second/2, nil, nil); result.answeredCount != floodRate/2 {
+		t.Errorf("result = %+v, expected %d answers", result, floodRate/2)
+	}
+}
+
+func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
+	for name, prepare := range map[string]func(*testFleet){
+		"the origin has caught up": func(f *testFleet) { f.run(maxRefillPause) },
+		"the peer returns with a snapshot": func(f *testFleet) {
+			f.nodes["r1-0"].saveNow()
+			f.backend.refusesFetches = true
+			f.nodes["r0-0"].floodMisses(time.Second, nil, nil)
+			f.waitUntil(time.Second, "the restored node", f.startNode("r1-0", f.nodes["r1-0"].disk).isWarm)
+			f.run(300 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, 3)
+			keys, node := f.cacheElsewhere(100), f.nodes["r0-0"]
+			prepare(f)
+			f.backend.refusesFetches = true
+			node.floodMisses(time.Second, nil, nil)
+			var calls []*call
+			result := node.floodMisses(time.Second, nil, func() { calls = append(calls, node.get(keys[len(calls)])) })
+			for _, c := range calls {
+				c.expectFresh(1, service.SourcePeer)
+			}
+			if limit := 2 * missTokenRate; result.originFetchCount > limit {
+				t.Errorf("fetches from admission = %d, expected at most %d", result.originFetchCount, limit)
+			}
+		})
+	}
+}
+
+func TestRefillingNodeAsksPeersThatHoldItsMisses(t *testing.T) {
+	f := startFleet(t, 3)
+	keys, node := f.cacheElsewhere(3000), f.nodes["r0-0"]
+	f.backend.refusesFetches = true
+	node.floodMisses(time.Second, nil, nil)
+	// A quarter of the misses are now on the peer, in random order.
+	var calls []*call
+	for index, key := range keys {
+		for range f.world.Random().IntN(7) {
+			node.get(fmt.Sprintf("price:{%d}", f.world.Random().Uint64()))
+		}
+		calls = append(calls, node.get(key))
+		if index%2 == 0 {
+			f.run(2 * time.Millisecond)
+		}
+	}
+	for _, c := range calls[len(calls)/2:] {
+		c.expectFresh(1, service.SourcePeer)
+	}
+}
+
+func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
+	const roundTrip = 60 * time.Millisecond
+	for readCount, expected := range map[int]time.Duration{urgentReadCount - 1: 2 * roundTrip, urgentReadCount: roundTrip} {
+		f := startFleet(t, 3)
+		f.writeUnseen(priceKey)
+		f.run(time.Second)
+		node := f.nodes["r0-0"]
+		node.locateKey([]byte(priceKey)).isWarm = false
+		var last *call
+		for range readCount {
+			last = node.get(priceKey)
+		}
+		if latency := last.expectFresh(1, service.SourceOrigin).latency; latency.Truncate(10*time.Millisecond) != expected {
+			t.Errorf("latency of %d reads = %v, expected %v", readCount, latency, expected)
+		}
+		f.expectOriginReads(1)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -26,8 +27,11 @@ type mockBackend struct {
 	isInvalidationOnly bool
 	originLatency      time.Duration
 	refusesFetches     bool
-	originReadCount    int
-	lastFetch          wire.Fetch
+	// budget, unless 0, is the origin reads that admission grants in each second.
+	budget, readsInSecond int
+	budgetSecond          time.Duration
+	originReadCount       int
+	lastFetch             wire.Fetch
 	// headDelay delays head replies after the head is read.
 	headDelay time.Duration
 	// The nodes with these names get no heads, or no records.
@@ -115,8 +119,11 @@ func (b *mockBackend) HandleMessage(conn rpc.Conn, message wire.Message) {
 
 func (b *mockBackend) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 	b.lastFetch = *fetch
-	if b.refusesFetches {
-		refusal := &wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: "over budget"}
+	if second := time.Duration(b.env.Now()).Truncate(time.Second); second != b.budgetSecond {
+		b.budgetSecond, b.readsInSecond = second, 0
+	}
+	if b.readsInSecond++; b.refusesFetches || b.budget > 0 && b.readsInSecond > b.budget {
+		refusal := &wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: service.ReasonOverBudget}
 		b.env.After(b.originLatency, func() { conn.Send(refusal) })
 		return
 	}

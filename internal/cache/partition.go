@@ -51,6 +51,7 @@ type partition struct {
 	transfer *transfer
 	// isWarm is true once a complete snapshot or transfer has been installed.
 	isWarm bool
+	refill refill
 
 	changes changeRecorder
 	// isWritingFiles is set during a rewrite of the snapshot or an append to its changes.
@@ -108,6 +109,7 @@ func (n *Node) followPartition(p *partition, state partitionState) {
 	p.epoch++
 	p.floor = max(p.floor, n.log.head, n.log.through)
 	p.state, p.start, p.restoreThrough, p.hiddenUntil = state, p.floor, 0, 0
+	p.refill = refill{startedEmpty: true, startedAt: n.env.Now()}
 	if state == stateVisible {
 		n.startTransfer(p)
 	}

@@ -92,6 +92,9 @@ func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation
 	case p.isRestoring():
 		return wire.FetchRestoring, o
 	case !isResident && p.isWarm && freshness.IsFresh(p.getProof(), w.receivedAt):
+		if n.isRefilling(p) {
+			return wire.FetchRefillMiss, o
+		}
 		return wire.FetchWarmMiss, o
 	case !isResident:
 		return wire.FetchMiss, o

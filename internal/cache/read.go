@@ -11,7 +11,7 @@ import (
 // reads is the state of the reads that the hit path could not answer.
 type reads struct {
 	admissions []*peer
-	missLimit  missLimit
+	overload   overload
 	// fills coalesces reads by key. activeFills has the same fills in a
 	// deterministic order, and finished ones until the next tick.
 	fills       fillTable

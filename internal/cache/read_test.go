@@ -158,7 +158,7 @@ func TestAdmissionRefusalReachesEveryWaiter(t *testing.T) {
 	f := startFleet(t, 1)
 	f.backend.refusesFetches = true
 	for _, c := range []*call{f.nodes["r0-0"].get(priceKey), f.nodes["r0-1"].get(priceKey)} {
-		if c.expectStatus(service.StatusRefused); c.RetryAfter != time.Second || c.Reason != "over budget" {
+		if c.expectStatus(service.StatusRefused); c.RetryAfter != time.Second || c.Reason != service.ReasonOverBudget {
 			t.Fatalf("result = %+v, expected admission's retry-after and reason", c.Result)
 		}
 	}

@@ -162,7 +162,7 @@ func (n *Node) requestChunk(t *transfer) (hasRoom bool) {
 	donor, mayHaveDonor := n.chooseDonor(t)
 	if !mayHaveDonor {
 		// Every other owner is cold too, so there is nothing to transfer.
-		p.isWarm = true
+		p.isWarm, p.refill.isConfirmed = true, true
 		n.stopTransfer(p)
 	}
 	if donor == nil && slices.Contains(t.coldDonors, n.getOwner(n.membership.region, p)) {

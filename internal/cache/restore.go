@@ -146,6 +146,7 @@ func (l *snapshotLoad) loadChange() {
 			l.finish(l.blockErr)
 		default:
 			if p.isWarm = l.reader.Header.IsComplete; p.isWarm {
+				p.refill = refill{}
 				l.node.startRecording(p, p.start)
 				p.changes.setFile(l.reader.Changes, l.snapshotBytes)
 			}

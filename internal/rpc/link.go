@@ -184,7 +184,7 @@ func (l *Link) clearBatch() {
 // batch. A caller that waits for a reply calls it periodically, so that GetState
 // detects a stall.
 func (l *Link) Probe() {
-	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && l.env.Now().Sub(l.pingSentAt) >= probeInterval {
+	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && l.env.Now().Sub(l.pingSentAt) >= max(probeInterval, l.minBatchInterval) {
 		l.sendPing()
 	}
 }

@@ -1,5 +1,14 @@
 package service
 
+import "time"
+
 // ReasonNoOrigin is the Reason of a write that a node refused because it cannot
 // reach the origin. A node of another region may reach it.
 const ReasonNoOrigin = "the origin is unreachable"
+
+// ReasonOverBudget is the Reason of a read that needs the origin while more reads
+// do than its budget allows. All regions share that budget.
+const ReasonOverBudget = "origin read budget is exhausted"
+
+// MaxMeanRetryAfter bounds the retry-after of ReasonOverBudget, before jitter.
+const MaxMeanRetryAfter = 8 * time.Second

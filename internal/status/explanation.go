@@ -46,6 +46,7 @@ type Lookup string
 // Lookups names each answer.
 var Lookups = map[wire.FetchStatus]Lookup{
 	wire.FetchHit: "hit", wire.FetchMiss: "miss", wire.FetchWarmMiss: "warm_miss", wire.FetchBusy: "busy", wire.FetchRestoring: "restoring",
+	wire.FetchRefillMiss: "refill_miss",
 }
 
 // KeyView is what one cache node knows about a key. It never holds the value.

@@ -83,6 +83,9 @@ const (
 	// FetchDeclined is FetchRefused from an admission server, for a cause that
 	// another server may not share.
 	FetchDeclined
+	// FetchRefillMiss is FetchWarmMiss for a partition that was empty in every region,
+	// while the origin has not caught up. A node that does not know it takes it for FetchMiss.
+	FetchRefillMiss
 )
 
 // Fetch asks for one key on behalf of a fill. Each Fetch gets one FetchReply,
@@ -95,7 +98,7 @@ type Fetch struct {
 	Required keyspace.Offset
 	// Timeout is the time within which the receiver must reply.
 	Timeout time.Duration
-	// WaiterCount is the number of reads that wait for the key.
+	// WaiterCount is the number of reads that wait for the key, or that the sender recently refused.
 	WaiterCount uint32
 	// Region is the sender's region; it is set with FetchOrigin only.
 	Region string

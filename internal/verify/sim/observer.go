@@ -106,7 +106,7 @@ func (n *cacheNode) observeFetchReply(reply *wire.FetchReply) {
 	delete(n.fetches, reply.ID)
 	n.simulation.count([...]string{
 		wire.FetchHit: "fetch: hit", wire.FetchMiss: "fetch: miss", wire.FetchBusy: "fetch: busy", wire.FetchRefused: "fetch: refused",
-		wire.FetchWarmMiss: "fetch: miss", wire.FetchRestoring: "fetch: restoring", wire.FetchDeclined: "fetch: declined",
+		wire.FetchWarmMiss: "fetch: miss", wire.FetchRefillMiss: "fetch: miss", wire.FetchRestoring: "fetch: restoring", wire.FetchDeclined: "fetch: declined",
 	}[reply.Status])
 	if reply.Kind != 0 {
 		n.checkEvidence(fetch.key, reply.Version, &reply.Evidence, fetch.sentAt)
