@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/wire"
 )
@@ -106,6 +107,10 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	s.recordFault("join", s.injectJoin(fault{}))
 	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[1]}))
 	r.Churn = runPhase()
+	// The maps of a handover that outlasts the churn would be attributed to the load.
+	if !s.awaitStage("partitions are moving", 0, s.listMovingRegions) {
+		return
+	}
 	s.startLoad()
 	r.Load = runPhase()
 	s.world.Run(s.RequestTimeout) // checkRates counts the reads that have finished
@@ -119,6 +124,18 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	if runPhase().MapCount == 0 {
 		s.addViolation("maps during churn under load = 0, expected at least 1")
 	}
+}
+
+// listMovingRegions lists each running node's regions in which a partition has a successor.
+func (s *simulation) listMovingRegions() (problems []string) {
+	for _, m := range filter(s.caches, (*machine).isRunning) {
+		for _, region := range m.process.node.GetPlacement().Regions {
+			if slices.ContainsFunc(region.Successors, func(successor placement.NodeIndex) bool { return successor != placement.NoNode }) {
+				problems = append(problems, fmt.Sprintf("%v has a map with a successor in region %s", m, region.Name))
+			}
+		}
+	}
+	return problems
 }
 
 // getRate returns count per node and second.
