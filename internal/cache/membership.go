@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -130,7 +131,8 @@ func (n *Node) connectNodes(nodes []placement.Node) {
 		unused[p.link.GetAddress()] = p
 	}
 	m.peers = make([]*peer, len(nodes))
-	for index, node := range nodes {
+	for _, index := range listDialOrder(nodes, n.options.Member.Region, n.env.Random()) {
+		node := &nodes[index]
 		address := rpc.Address{Region: node.Region, HostPort: node.RPCAddr}
 		if m.peers[index] = unused[address]; m.peers[index] == nil && index != int(m.self) {
 			m.peers[index] = n.connectPeer(address)
@@ -142,6 +144,21 @@ func (n *Node) connectNodes(nodes []placement.Node) {
 			p.link.Close()
 		}
 	}
+}
+
+// listDialOrder returns the indexes of nodes, first those of ownRegion, to which reads
+// are forwarded. The order is otherwise random: nodes that start together would
+// else all dial the same node at the same time, and their handshakes would stall it.
+func listDialOrder(nodes []placement.Node, ownRegion string, random *rand.Rand) []int {
+	var local, remote []int
+	for _, index := range random.Perm(len(nodes)) {
+		if nodes[index].Region == ownRegion {
+			local = append(local, index)
+		} else {
+			remote = append(remote, index)
+		}
+	}
+	return append(local, remote...)
 }
 
 // isAssigned reports whether this node is the owner or the successor of the partition at index.
