@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,6 +35,14 @@ type keyFlags struct {
 	Key        bytesArgument `arg:"" help:"The key."`
 	Node       string        `xor:"node" help:"Send the request to this cache node. The default is any that is ready."`
 	Region     string        `xor:"node" help:"Send the request to a node of this region."`
+}
+
+// AfterApply rejects the empty key, which has no HTTP path. It is most often an unset shell variable.
+func (f *keyFlags) AfterApply() error {
+	if len(f.Key) == 0 {
+		return errors.New("the key is empty, expected at least 1 byte")
+	}
+	return nil
 }
 
 func (f *keyFlags) sendRequest(ctx context.Context, method string, value []byte, query url.Values) (*operate.KeyResult, error) {

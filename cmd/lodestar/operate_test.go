@@ -161,6 +161,9 @@ func (f *operatedFleet) checkKeyCommands() {
 		return !isSuccess && strings.Contains(output, `"k" is absent, at version `+version)
 	})
 	f.expectResult(false, "either a value or --stdin", "set", "k")
+	for _, arguments := range [][]string{{"set", ""}, {"set", "", "value"}, {"get", ""}, {"del", ""}} {
+		f.expectResult(false, "the key is empty", arguments...)
+	}
 	f.expectResult(false, "1025", "get", strings.Repeat("k", 1025))
 	f.expectResult(false, `no cache node named "x"`, "get", "k", "--node", "x")
 	f.expectResult(false, `region "r9" has none`, "get", "k", "--region", "r9")

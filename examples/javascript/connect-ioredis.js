@@ -23,10 +23,12 @@ export function createIoredis(settings) {
   if (!settings.isCluster) {
     return new Redis({ ...seeds[0], ...redisOptions });
   }
-  return new Cluster(seeds, {
+  const cluster = new Cluster(seeds, {
     redisOptions,
     retryDelayOnFailover: 0,
     slotsRefreshInterval: 2000,
     commandTimeoutIncludesOfflineQueue: true,
   });
+  // A command only times out, and ioredis's own message omits the cause, such as WRONGPASS.
+  return cluster.on("error", (error) => console.error(`ioredis: ${"lastNodeError" in error ? error.lastNodeError : error}`));
 }

@@ -49,6 +49,20 @@ func TestExamples(t *testing.T) {
 	})
 }
 
+func TestIoredisExampleNamesAWrongPassword(t *testing.T) {
+	runOnEachFleet(t, func(t *testing.T, f *fleet) {
+		waitUntil(t, func() error {
+			command := exec.CommandContext(t.Context(), findNode(t), filepath.Join(examplesDirectory, "javascript", "ioredis-example.js"))
+			command.Env = append(os.Environ(), "LODESTAR_ADDRESSES="+strings.Join(f.writer.Addresses, ","),
+				"LODESTAR_CA_FILE="+f.writer.CAFile, "LODESTAR_USERNAME=writer", "LODESTAR_PASSWORD=wrong")
+			if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "WRONGPASS") {
+				return fmt.Errorf("output = %q, expected a failure with WRONGPASS", output)
+			}
+			return nil
+		})
+	})
+}
+
 func TestExampleTypes(t *testing.T) {
 	for language, getArgv := range map[string]func(*testing.T) []string{
 		"python": func(t *testing.T) []string {
