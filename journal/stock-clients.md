@@ -18,8 +18,16 @@ that code. Each library runs behind one small driver, and one Go test judges all
 With the settings, every cluster client completed an error-free round of 16 keys within 4.1 s of a kill and 5.2 s of a pause, in one
 run on a busy machine. A round itself takes about 1 s.
 
-Concurrent `DoCache` calls in rueidis share one request, so a late caller can get an answer that predates its call. Failing every
-`DoCache` would close that, and would break programs that otherwise run unchanged. The documented `DisableCache` closes it instead.
+Concurrent `DoCache` calls in rueidis share one request, so a late caller can get an answer that predates its call. With evidence
+1.9 s old and a reply that waits 1 s behind a miss, that caller's answer was 2.9 s old, under default settings.
+
+| Option | Result |
+| --- | --- |
+| Fail every `DoCache` | Closes it entirely, and breaks programs that otherwise run unchanged. |
+| Demand evidence under 0.9 s | No added latency, but during an election resident keys would turn into fills and origin reads. |
+| Make these reads `STRICT` | Chosen. The answer is as old as the request at most, for one head query; `DisableCache` avoids that cost. |
+
+No server can order a caller that sent nothing, so it can still miss a write that returned on another connection during the shared request.
 
 ## Authentication on RESP
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
+
+	"example.com/lodestar/internal/service"
 )
 
 // checkNothingIsCached changes a key between reads. Each read must return its current
@@ -87,5 +89,24 @@ func TestRueidisCachesNothing(t *testing.T) {
 		if _, err := rueidis.NewClient(option); err == nil || !strings.Contains(err.Error(), "disable client-side caching") {
 			t.Errorf("error with BCAST = %v, expected one that says to disable client-side caching", err)
 		}
+	}
+}
+
+// Concurrent DoCache calls share a request, so a value that was almost 2 s old at
+// the first call would be too old for the last.
+func TestRueidisSharedReadStartsFromACurrentValue(t *testing.T) {
+	server, ctx := startFaultyServer(t, false), t.Context()
+	server.node.Put("key", "replaced")
+	server.node.SetInterceptor(func(request *service.Request) (service.Result, bool) {
+		return service.Result{Status: service.StatusOK, Exists: true, Version: 2, Value: []byte("current")}, request.IsStrict
+	})
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: server.endpoint.Addresses})
+	requireNoError(t, err)
+	defer client.Close()
+	if value, err := client.DoCache(ctx, client.B().Get().Key("key").Cache(), time.Hour).ToString(); value != "current" {
+		t.Errorf("GET = %q with error %v, expected the value of a strict read", value, err)
+	}
+	if values, err := client.DoCache(ctx, client.B().Mget().Key("key").Cache(), time.Hour).AsStrSlice(); strings.Join(values, "") != "current" {
+		t.Errorf("MGET = %q with error %v, expected the value of a strict read", values, err)
 	}
 }

@@ -16,6 +16,9 @@ type transaction struct {
 	commandCount  int
 	reservedBytes int
 	hasFailed     bool
+	// isCaching follows CLIENT CACHING YES. Such a client also gives the reply to callers
+	// that arrive after the request, so a value may not have aged before it: reads are strict.
+	isCaching bool
 }
 
 func isTransactionControl(definition *command) bool {
@@ -30,7 +33,7 @@ func (c *connection) handleMulti([][]byte) []byte {
 	if c.transaction != nil {
 		return appendErrorf(nil, "ERR MULTI calls can not be nested")
 	}
-	c.transaction, c.expectsMulti = &transaction{}, false
+	c.transaction, c.expectsMulti = &transaction{isCaching: c.expectsMulti}, false
 	return okReply
 }
 
@@ -66,6 +69,7 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 			definition.name))
 	}
 	if !c.transaction.hasFailed {
+		options.isStrict = options.isStrict || c.transaction.isCaching
 		r, outcome := c.newQueuedReply(definition, arguments, options)
 		if outcome != reservationGranted {
 			return c.deferOrRefuse(outcome, size)
