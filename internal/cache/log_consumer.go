@@ -70,6 +70,7 @@ func (n *Node) startLogConsumer() {
 			OnMessage:    func(message wire.Message) { n.handleLogMessage(r, message) },
 			OnDisconnect: func() { r.headReceivedAt = clock.Never },
 		})
+		r.link.SetRequestInterval(headQueryInterval)
 		l.replicas = append(l.replicas, r)
 	}
 	nearestIndex := slices.IndexFunc(n.options.Logs, func(address rpc.Address) bool { return address.Region == n.options.Member.Region })

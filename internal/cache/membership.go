@@ -18,8 +18,8 @@ const (
 	// of the node's region: a replica answers each with its map, if it has one.
 	unassignedHeartbeatCount = 4
 	// writeIntervalPerNode spaces each node's batches of writes, so that the origin
-	// receives at most 20,000 per second from a fleet of any size.
-	writeIntervalPerNode = 50 * time.Microsecond
+	// receives at most 8,000 per second from a fleet of any size.
+	writeIntervalPerNode = 125 * time.Microsecond
 )
 
 // membership is the node's view of the placement map.

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// headRoundInterval is the least time between ReadIndex rounds.
-	headRoundInterval = 5 * time.Millisecond
+	// headRoundInterval is the least time between ReadIndex rounds. Each costs the leader
+	// up to six messages, so with the load of many subscriptions it is up to twice as long.
+	headRoundInterval                = 5 * time.Millisecond
+	headRoundIntervalPerSubscription = 75 * time.Microsecond
 	// headRetryInterval is the time after which waiting queries get another
 	// round, since Raft drops a round silently.
 	headRetryInterval = 100 * time.Millisecond
@@ -78,6 +80,7 @@ func (r *Replica) startHeadRound() {
 		return
 	}
 	r.heads.lastRound++
+	r.heads.rounds.interval = min(max(time.Duration(len(r.subscriptions))*headRoundIntervalPerSubscription, headRoundInterval), 2*headRoundInterval)
 	// The run ID keeps a reply to an earlier run from confirming a round of this one.
 	requestContext := binary.LittleEndian.AppendUint64(nil, r.recovery.runID)
 	r.node.ReadIndex(binary.LittleEndian.AppendUint64(requestContext, r.heads.lastRound))

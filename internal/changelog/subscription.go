@@ -16,8 +16,8 @@ const (
 	// A frame costs far more than its records, so the interval grows with the
 	// subscriptions. maxDeliveryInterval is below the time for which a cache node
 	// lets a lookup wait for the log.
-	deliveryIntervalPerSubscription = 150 * time.Microsecond
-	maxDeliveryInterval             = 30 * time.Millisecond
+	deliveryIntervalPerSubscription = 330 * time.Microsecond
+	maxDeliveryInterval             = 45 * time.Millisecond
 	// progressInterval is the least time between frames without records.
 	progressInterval = 50 * time.Millisecond
 	// frameTargetBytes ends a frame. With one more entry a frame has at most

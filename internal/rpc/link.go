@@ -11,6 +11,9 @@ import (
 const (
 	// probeInterval is the least time between pings on a link that is in use.
 	probeInterval = 25 * time.Millisecond
+	// maxProbeInterval is the time after which a link in use is pinged although
+	// messages arrive, to measure the round trip.
+	maxProbeInterval = time.Second
 	// startTimeout is how long a first connection attempt counts as LinkStarting.
 	startTimeout = time.Second
 	// idleCheckCount is the number of silent checks before an idle link is pinged.
@@ -76,6 +79,9 @@ type Link struct {
 	batchSentAt      clock.Instant
 	minBatchInterval time.Duration
 
+	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
+	expectedSilence time.Duration
+
 	isPingPending    bool
 	pingSentAt       clock.Instant
 	receivedAt       clock.Instant
@@ -101,7 +107,15 @@ func (l *Link) Demand() {
 }
 
 // SetMinBatchInterval makes SendBatched send at most once per interval, also to a near peer.
-func (l *Link) SetMinBatchInterval(interval time.Duration) { l.minBatchInterval = interval }
+func (l *Link) SetMinBatchInterval(interval time.Duration) {
+	l.minBatchInterval = interval
+	l.SetRequestInterval(interval)
+}
+
+// SetRequestInterval says that a busy link sends a request once per interval, so
+// that the replies show that the peer is alive. A pong would double the packets of a
+// peer whose replies take time, because it leaves at once.
+func (l *Link) SetRequestInterval(interval time.Duration) { l.expectedSilence = 2 * interval }
 
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
@@ -184,7 +198,12 @@ func (l *Link) clearBatch() {
 // batch. A caller that waits for a reply calls it periodically, so that GetState
 // detects a stall.
 func (l *Link) Probe() {
-	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && l.env.Now().Sub(l.pingSentAt) >= max(probeInterval, l.minBatchInterval) {
+	now := l.env.Now()
+	interval := max(probeInterval, l.minBatchInterval)
+	if now.Sub(l.receivedAt) < l.expectedSilence {
+		interval = maxProbeInterval
+	}
+	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && now.Sub(l.pingSentAt) >= interval {
 		l.sendPing()
 	}
 }

@@ -151,3 +151,29 @@ func TestLinkDropsItsBatchWithTheConnection(t *testing.T) {
 		t.Fatalf("arrivals on the next connection = %v, expected only its first ping", f.arrivalTimes[address])
 	}
 }
+
+func TestRepliesReplacePingsUntilThePeerFallsSilent(t *testing.T) {
+	const requestInterval = 50 * time.Millisecond
+	f := newLinkFixture(0, 15*time.Millisecond)
+	address := rpc.Address{Region: "r1", HostPort: "server:1"}
+	server := f.world.Start(address)
+	server.Listen(handlerFuncs{onMessage: func(conn rpc.Conn, _ wire.Message) { conn.Send(&wire.HeadReply{}) }, closes: make(chan error, 1)})
+	link := rpc.NewLink(f.world.Start(rpc.Address{Region: "r0", HostPort: "client:1"}), address, rpc.LinkCallbacks{OnMessage: func(wire.Message) {}})
+	link.SetRequestInterval(requestInterval)
+	sendRequests := func(count int) {
+		for range count {
+			link.Send(&wire.HeadQuery{})
+			f.world.Run(requestInterval)
+		}
+	}
+	sendRequests(20)
+	f.clearArrivals()
+	sendRequests(100)
+	if pingCount := len(f.pingTimes[address]); pingCount != 5 || link.GetState() != rpc.LinkUp {
+		t.Fatalf("pingCount = %d in 5 s and state = %v, expected 5 and LinkUp", pingCount, link.GetState())
+	}
+	f.world.IsBlocked = func(_, to rpc.Address) bool { return to == address }
+	if sendRequests(4); link.GetState() != rpc.LinkStalled {
+		t.Fatalf("state = %v after 4 unanswered requests, expected LinkStalled", link.GetState())
+	}
+}
