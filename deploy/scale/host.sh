@@ -65,12 +65,15 @@ start_process() {
 
 pause_process() { send_signal STOP "$1"; }
 resume_process() { send_signal CONT "$1"; }
-kill_process() { send_signal KILL "$1" || true; }
-wait_for_exit() { while send_signal 0 "$1" 2>/dev/null; do sleep 0.05; done; }
+
+# kill_process returns once every thread has ended, because the last one closes the listening ports.
+kill_process() {
+	send_signal KILL "$1" || return 0
+	while grep -qs '^State:[[:space:]]*[^Z[:space:]]' "/proc/$(<"$output_directory/$1.pid")"/task/*/status; do sleep 0.05; done
+}
 
 wipe_process() {
 	kill_process "$1"
-	wait_for_exit "$1"
 	rm -rf "${data_directory:?}/$1"
 }
 
@@ -163,6 +166,7 @@ run)
 	fi
 	visit_processes start_load < <(select_processes '$4 == host && $2 == "load"')
 	inject_faults
+	sleep 2 # The report needs a CPU sample after the plan's end.
 	exit_code=0
 	for pid in "${load_pids[@]}"; do wait "$pid" || exit_code=$?; done
 	exit $exit_code
@@ -173,7 +177,6 @@ fetch)
 	;;
 stop)
 	visit_processes kill_process < <(list_servers)
-	visit_processes wait_for_exit < <(list_servers)
 	kill_process "$host-cpu"
 	;;
 sample-cpu)
