@@ -28,6 +28,20 @@ func prefetchRanges(ranges []memoryRange) {
 	prefetchTails(ranges)
 }
 
+// prefetchedBytes is the prefix of a range that prefetchRanges requests.
+const prefetchedBytes = 6 * cacheLineBytes
+
+// prefetchWhole requests size bytes at address, up to a few KiB.
+func prefetchWhole(address unsafe.Pointer, size int) {
+	var ranges [12]memoryRange
+	count := 0
+	for offset := 0; offset < size && count < len(ranges); offset += prefetchedBytes {
+		ranges[count] = memoryRange{unsafe.Add(address, offset), size - offset}
+		count++
+	}
+	prefetchRanges(ranges[:count])
+}
+
 func prefetchCell(address unsafe.Pointer, size int) { prefetchRanges([]memoryRange{{address, size}}) }
 func prefetchLine(address unsafe.Pointer)           { prefetchLines([]memoryRange{{address, 1}}) }
 

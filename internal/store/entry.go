@@ -106,9 +106,11 @@ func (g *geometry) copyValue(destination []byte, view *entryView) {
 // copyChunks returns the part of destination that the chunks do not fill.
 func (g *geometry) copyChunks(destination []byte, view *entryView) []byte {
 	chunk := g.getChunk(view.firstChunk)
-	for range view.chunkCount {
+	for index := range view.chunkCount {
 		next := g.getChunk(chunk.next)
-		prefetchCell(unsafe.Pointer(next), g.chunkBytes)
+		if index+1 < view.chunkCount {
+			prefetchWhole(unsafe.Pointer(next), g.chunkBytes)
+		}
 		destination = destination[copy(destination, g.getChunkPayload(chunk)):]
 		chunk = next
 	}

@@ -90,6 +90,7 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 	for count < len(lookups) {
 		group := lookups[count:min(count+len(state.probes), len(lookups))]
 		s.prefetchGroup(group, &state)
+		hasLongValue := false
 		for index := range group {
 			outcome := s.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
@@ -99,6 +100,10 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 				return count, buffer
 			}
 			count++
+			if !hasLongValue && len(group[index].Value) > prefetchedBytes {
+				hasLongValue = true
+				s.prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
+			}
 		}
 	}
 	return count, buffer
@@ -174,6 +179,28 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 			s.selectCandidate(p, b, matches)
 			ranges[index].address, ranges[index].size = s.getCell(p.candidate.getCell())
 			prefetchRanges(ranges[index : index+1])
+		}
+	}
+}
+
+// prefetchLongValues requests what prefetchGroup leaves out, for the candidates
+// whose values fit in maxBytes: the rest of each cell, and each first chunk.
+func (s *Store) prefetchLongValues(probes []probe, cells []memoryRange, maxBytes int) {
+	var view entryView
+	for index := range probes {
+		if probes[index].candidate.bucket == nil {
+			continue
+		}
+		cell := cells[index]
+		s.decodeCell(cell.address, cell.size, &view)
+		if maxBytes -= view.valueSize; maxBytes < 0 {
+			return
+		}
+		if view.chunkCount > 0 {
+			prefetchWhole(unsafe.Pointer(s.getChunk(view.firstChunk)), s.chunkBytes)
+		}
+		if cell.size > prefetchedBytes {
+			prefetchWhole(unsafe.Add(cell.address, prefetchedBytes), cell.size-prefetchedBytes)
 		}
 	}
 }
