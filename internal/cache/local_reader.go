@@ -21,11 +21,16 @@ type localReader struct {
 	buffer   []byte
 	// largeBuffer is kept while each call starts with a value that buffer cannot hold.
 	largeBuffer []byte
+	// lentBuffer replaces both during ReadLocalInto.
+	lentBuffer []byte
+	// batchSize is how many values of the last call's mean size fit in buffer. Further
+	// keys would be hashed and prefetched in vain, and again in the next call.
+	batchSize int
 }
 
 // NewLocalReader implements service.Node.
 func (n *Node) NewLocalReader() service.LocalReader {
-	return &localReader{node: n, buffer: make([]byte, 0, localBufferBytes)}
+	return &localReader{node: n, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
 }
 
 // ReadLocal implements service.LocalReader. A turn may run between its stages.
@@ -40,13 +45,19 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 	return len(lookups)
 }
 
+// ReadLocalInto implements service.DirectReader.
+func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination []byte) service.Result {
+	var results [1]service.Result
+	r.lentBuffer = destination
+	r.ReadLocal(receivedAt, [][]byte{key}, results[:])
+	r.lentBuffer = nil
+	return results[0]
+}
+
 // checkProofs returns the lookups of a prefix of keys. I4: it precedes readEntries.
 func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []store.Lookup {
 	n := r.node
-	lookups := r.lookups[:min(len(keys), localBatchSize)]
-	if r.largeBuffer != nil {
-		lookups = lookups[:1]
-	}
+	lookups := r.lookups[:min(len(keys), r.batchSize)]
 	for index := range lookups {
 		lookup, key := &lookups[index], keys[index]
 		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), n.options.PartitionCount.LocateKey(key)
@@ -61,6 +72,10 @@ func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []sto
 
 // readEntries returns the prefix of lookups that it has read from the store.
 func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
+	if r.lentBuffer != nil {
+		count, _ := r.node.store.GetBatch(lookups, r.lentBuffer)
+		return lookups[:count]
+	}
 	buffer := r.buffer
 	if r.largeBuffer != nil {
 		buffer = r.largeBuffer
@@ -69,6 +84,7 @@ func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
 	if r.largeBuffer = nil; len(lookups[0].Value) > localBufferBytes {
 		r.largeBuffer = buffer
 	}
+	r.batchSize = min(max(count*localBufferBytes/max(len(buffer), 1), 1), localBatchSize)
 	return lookups[:count]
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/multiplex"
 	"example.com/lodestar/internal/service"
 )
@@ -182,4 +183,35 @@ func TestParkedConnectionEnds(t *testing.T) {
 	clients[0].expectEOF()
 	f.cancel()
 	clients[1].expectEOF()
+}
+
+// The loop reads a value into its output where the size of the previous one predicts.
+func TestLargeValueIsFollowedByAnyOther(t *testing.T) {
+	f := startFixture(t, 64<<20)
+	client, random := f.connect(), rand.New(rand.NewPCG(1, 2))
+	replies := map[string]string{"absent": "nil", "evicted": "e"}
+	f.node.Put("evicted", "e")
+	client.send("DEL absent")
+	client.readLine()
+	for _, size := range []int{0, 7, 999, 1000, largeValueBytes, 99_999, 100_000, 999_999, keyspace.MaxValueBytes} {
+		value := make([]byte, size)
+		for index := range value {
+			value[index] = byte('a' + random.IntN(26))
+		}
+		replies[strconv.Itoa(size)] = string(value)
+		f.node.Put(strconv.Itoa(size), string(value))
+	}
+	for first, firstReply := range replies {
+		for second, secondReply := range replies {
+			f.node.Evict("evicted")
+			for _, key := range []string{first, second} {
+				client.send("GET " + key)
+				client.expect(replies[key])
+			}
+			client.send("MGET " + first + " " + second)
+			client.expect("[" + firstReply + " " + secondReply + "]")
+			client.send("GET "+first, "LS.GET "+second)
+			client.expect(firstReply, "["+secondReply+" :...")
+		}
+	}
 }

@@ -62,11 +62,14 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 	if read.definition.hasArrayReply() {
 		output = appendArrayHeader(output, read.keyCount)
 	}
-	if format == formatValue && read.minVersion == 0 && !lookup.isExhausted() {
+	if format == formatValue && read.minVersion == 0 && !lookup.isExhausted() && !lookup.expectsLargeValue() {
 		output, progress.keyCount = appendSmallValues(output, lookup.peekResults(read.keyCount))
 		lookup.index += progress.keyCount
 	}
 	for ; progress.keyCount < read.keyCount && !lookup.isExhausted(); progress.keyCount++ {
+		if lookup.expectsLargeValue() && format.includesValue() && read.minVersion == 0 {
+			c.protocol.placeValue(output, format, lookup)
+		}
 		result := lookup.peekResult()
 		if result.Status != service.StatusOK || result.Version < read.minVersion {
 			break
@@ -112,4 +115,25 @@ func (c *connection) queueRead(read *batchedRead, keys [][]byte, encoded []byte,
 		return statusYield
 	}
 	return statusContinue
+}
+
+// placeValue reads the current key's value to where it will follow its header, in
+// the free capacity of output, so that appending it copies nothing. It assumes the
+// size of the last value, and does nothing if that would not fit.
+//
+// A result whose value it has placed fits in output, and the caller must append it next.
+func (p protocolVersion) placeValue(output []byte, format resultFormat, lookup *localLookup) {
+	if lookup.lastValueBytes+2*resultFramingBytes > cap(output)-len(output) {
+		return
+	}
+	locateValue := func(valueBytes int) int {
+		var header [resultFramingBytes]byte
+		return len(output) + len(p.appendResultStart(header[:0], format, &service.Result{Exists: true}, valueBytes))
+	}
+	start, limit := locateValue(lookup.lastValueBytes), cap(output)-resultFramingBytes
+	result := lookup.peekResultInto(output[start:start:limit])
+	// A longer header would overwrite the start of the value.
+	if actualStart := locateValue(len(result.Value)); actualStart > start && start+len(result.Value) <= limit {
+		result.Value = append(output[actualStart:actualStart], result.Value...)
+	}
 }

@@ -17,6 +17,9 @@ const (
 	// maxCopiedBytes of values are copied before a connection passes its workspace
 	// on. One command can name 4 GiB of values, and there are few workspaces.
 	maxCopiedBytes = 2 << 20
+	// From largeValueBytes up, a second copy of a value costs more than its
+	// lookup gains from being in a batch.
+	largeValueBytes = 32 << 10
 )
 
 // workspace is the scratch memory of one call of executeCommands.
@@ -36,10 +39,11 @@ type batchedRead struct {
 }
 
 func newWorkspace(reader service.LocalReader) *workspace {
+	directReader, _ := reader.(service.DirectReader)
 	return &workspace{
 		keys:   make([][]byte, 0, batchKeyCount+keyspace.MaxKeysPerCommand),
 		batch:  make([]batchedRead, 0, batchKeyCount),
-		lookup: localLookup{reader: reader},
+		lookup: localLookup{reader: reader, directReader: directReader},
 	}
 }
 
@@ -52,14 +56,18 @@ func (s *Server) acquireWorkspace() *workspace {
 
 // localLookup iterates over the local results of a list of keys, with as few ReadLocal calls as possible.
 type localLookup struct {
-	reader     service.LocalReader
-	receivedAt clock.Instant
+	reader service.LocalReader
+	// directReader is reader, or nil if that is no service.DirectReader.
+	directReader service.DirectReader
+	receivedAt   clock.Instant
 	// keys[readCount:] follow the keys of results[index:count].
 	keys                    [][]byte
 	readCount, index, count int
 	// copiedBytes is the size of the values read since the workspace was acquired.
 	copiedBytes int
-	results     [2 * batchKeyCount]service.Result
+	// lastValueBytes is the size of the last value read, and predicts the next.
+	lastValueBytes int
+	results        [2 * batchKeyCount]service.Result
 	// positions is a hash table of indexes in results, plus one.
 	positions [16 * batchKeyCount]uint16
 }
@@ -99,9 +107,25 @@ func (l *localLookup) readKeys() {
 	for index := range l.count {
 		l.copiedBytes += len(l.results[index].Value)
 	}
+	l.lastValueBytes = len(l.results[l.count-1].Value)
 	if l.count > 1 {
 		l.reconcileDuplicates(keys[:l.count])
 	}
+}
+
+// expectsLargeValue reports whether peekResultInto may replace the next peekResult, and is likely to gain.
+func (l *localLookup) expectsLargeValue() bool {
+	return l.lastValueBytes >= largeValueBytes && l.index == l.count && l.directReader != nil && !l.isExhausted()
+}
+
+// peekResultInto is peekResult, except that the value may be in destination.
+func (l *localLookup) peekResultInto(destination []byte) *service.Result {
+	result := &l.results[0]
+	*result = l.directReader.ReadLocalInto(l.receivedAt, l.keys[l.readCount], destination)
+	l.index, l.count, l.lastValueBytes = 0, 1, len(result.Value)
+	l.readCount++
+	l.copiedBytes += len(result.Value)
+	return result
 }
 
 // reconcileDuplicates enforces I5 within one ReadLocal call, whose lookups are

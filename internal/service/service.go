@@ -48,6 +48,13 @@ type LocalReader interface {
 	ReadLocal(receivedAt clock.Instant, keys [][]byte, results []Result) int
 }
 
+// DirectReader is a LocalReader that can save its caller a copy of a large value.
+type DirectReader interface {
+	// ReadLocalInto is ReadLocal for one key. If the value fits in the capacity of
+	// destination, it may be at its start. All of that capacity may be overwritten.
+	ReadLocalInto(receivedAt clock.Instant, key, destination []byte) Result
+}
+
 // Operation is what a Request does.
 type Operation uint8
 

@@ -219,6 +219,15 @@ func (r *localReader) ReadLocal(_ clock.Instant, keys [][]byte, results []servic
 	return len(keys)
 }
 
+// ReadLocalInto implements service.DirectReader.
+func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination []byte) service.Result {
+	var results [1]service.Result
+	if r.ReadLocal(receivedAt, [][]byte{key}, results[:]); results[0].Exists {
+		results[0].Value = append(destination[:0], results[0].Value...)
+	}
+	return results[0]
+}
+
 func get[T any](n *Node, field *T) T {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
