@@ -97,19 +97,16 @@ func prepareCommand(ctx context.Context, env *harness.Env, executable string, no
 	if err != nil {
 		return nil, err
 	}
-	script := "#!/bin/sh\ncase \" $* \" in\n"
+	coresByName := map[string]harness.Cores{}
 	for region := range regionCount {
-		script += fmt.Sprintf("' cache '*cache-r%d-*) exec taskset --cpu-list %d \"$MEASURED_EXECUTABLE\" \"$@\" ;;\n", region, nodeCores[region%len(nodeCores)])
+		coresByName[fmt.Sprintf("cache-r%d-*", region)] = harness.Cores{nodeCores[region%len(nodeCores)]}
 	}
-	script += "esac\nexec \"$MEASURED_EXECUTABLE\" \"$@\"\n"
-	err = errors.Join(
-		os.WriteFile(filepath.Join(directory, "launch"), []byte(script), 0o700),
-		os.WriteFile(filepath.Join(directory, "cold-restart.toml"), scenarioText, 0o600),
-	)
+	launcher, err := harness.WriteLauncher(directory, executable, coresByName)
+	err = errors.Join(err, os.WriteFile(filepath.Join(directory, "cold-restart.toml"), scenarioText, 0o600))
 	command := exec.CommandContext(ctx, "sh", "-ec",
-		`cp "$MEASURED_EXECUTABLE" lodestar; exec 3<lodestar; mv launch lodestar; exec /proc/self/fd/3 "$@"`,
-		"sh", "verify", "--scenario=./cold-restart.toml")
-	command.Dir, command.Env = directory, append(os.Environ(), "MEASURED_EXECUTABLE="+executable, "TMPDIR="+directory)
+		`cp "$1" lodestar; exec 3<lodestar; mv "$2" lodestar; shift 2; exec /proc/self/fd/3 "$@"`,
+		"sh", executable, launcher, "verify", "--scenario=./cold-restart.toml")
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	return command, err
 }

@@ -37,15 +37,8 @@ func (e *Env) StartFleet(ctx context.Context, config localcluster.Config, coresB
 	if err != nil {
 		return nil, err
 	}
-	// The Go runtime sizes itself by the cores that it starts on, so pinning a running process is too late.
-	quotedExecutable := "'" + strings.ReplaceAll(executable, "'", `'\''`) + "'"
-	script := "#!/bin/sh\ncase \" $* \" in\n"
-	for name, cores := range coresByName {
-		script += fmt.Sprintf("*' %s '*) exec taskset --cpu-list %s %s \"$@\" ;;\n", name, cores, quotedExecutable)
-	}
-	script += fmt.Sprintf("esac\nexec %s \"$@\"\n", quotedExecutable)
-	launcher := filepath.Join(directory, "launch")
-	if err := os.WriteFile(launcher, []byte(script), 0o700); err != nil {
+	launcher, err := WriteLauncher(directory, executable, coresByName)
+	if err != nil {
 		return nil, err
 	}
 	fleet, err := localcluster.Start(ctx, localcluster.Options{Config: config, Directory: filepath.Join(directory, "fleet"), Executable: launcher})
@@ -64,4 +57,18 @@ func (f *Fleet) GetServer(name string) *Server {
 		}
 	}
 	panic(fmt.Sprintf("the fleet has no process named %q", name))
+}
+
+// WriteLauncher writes a script to directory that runs executable, and returns its
+// path. The script pins a process whose name matches a shell pattern of coresByName.
+// The Go runtime sizes itself by the cores that it starts on, so pinning a running process is too late.
+func WriteLauncher(directory, executable string, coresByName map[string]Cores) (string, error) {
+	quotedExecutable := "'" + strings.ReplaceAll(executable, "'", `'\''`) + "'"
+	script := "#!/bin/sh\ncase \" $* \" in\n"
+	for name, cores := range coresByName {
+		script += fmt.Sprintf("*' '%s' '*) exec taskset --cpu-list %s %s \"$@\" ;;\n", name, cores, quotedExecutable)
+	}
+	script += fmt.Sprintf("esac\nexec %s \"$@\"\n", quotedExecutable)
+	path := filepath.Join(directory, "launch")
+	return path, os.WriteFile(path, []byte(script), 0o700)
 }

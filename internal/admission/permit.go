@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// window is the origin's one second plus a margin for clock drift (I6).
-	window = 1010 * time.Millisecond
+	window = wire.BudgetWindow
 	// burstFraction is the part of the permits that may be used at one instant.
 	burstFraction = 0.05
 	// minBurst keeps a late timer from lowering the rate of a small budget.

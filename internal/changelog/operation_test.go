@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/rpc"
 )
 
 func TestDrainingLeaderHandsOverWithoutAnElectionTimeout(t *testing.T) {
@@ -55,6 +57,18 @@ func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
 	}
 }
 
+// moveLastReplica replaces the stopped replica 2 with an empty one on another host.
+func (c *testCluster) moveLastReplica() (*testServer, []rpc.Address) {
+	c.servers[2], c.addresses = &testServer{disk: vfs.NewCrashableMem()}, slices.Clone(c.addresses)
+	c.addresses[2].HostPort = "new-host:1"
+	c.startReplica(2)
+	for _, server := range c.servers[:2] {
+		server.process.Do(func() { requireNoError(c.t, server.SetLogReplicas(c.addresses)) })
+	}
+	c.waitUntilReady()
+	return c.servers[2], c.addresses
+}
+
 // The replaced host lacks what its replacement acknowledged, so its position
 // does not cover what a replica with an old disk may have lost.
 func TestReplicaWithAnOldListIsNotVerifiedByTheReplacedHost(t *testing.T) {
@@ -70,15 +84,8 @@ func checkOldListIsNotVerified(t *testing.T, hasOldDisk bool) {
 		restartDisk = c.copyDisk(1)
 	}
 	c.killReplica(2)
-	oldServer, oldAddresses, newAddresses := c.servers[2], c.addresses, slices.Clone(c.addresses)
-	newAddresses[2].HostPort = "new-host:1"
-	newServer := &testServer{disk: vfs.NewCrashableMem()}
-	c.servers[2], c.addresses = newServer, newAddresses
-	c.startReplica(2)
-	for _, server := range c.servers[:2] {
-		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(newAddresses)) })
-	}
-	c.waitUntilReady()
+	oldServer, oldAddresses := c.servers[2], c.addresses
+	newServer, newAddresses := c.moveLastReplica()
 	c.publishRecords(10)
 
 	c.killReplica(2)
@@ -106,15 +113,8 @@ func TestReplacedHostFormsNoLogWithOldFilesAndOneOldDisk(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publishRecords(10)
 	c.killReplica(2)
-	oldDisk, oldServer, oldAddresses, newAddresses := c.copyDisk(0), c.servers[2], c.addresses, slices.Clone(c.addresses)
-	newAddresses[2].HostPort = "new-host:1"
-	newServer := &testServer{disk: vfs.NewCrashableMem()}
-	c.servers[2], c.addresses = newServer, newAddresses
-	c.startReplica(2)
-	for _, server := range c.servers[:2] {
-		server.process.Do(func() { requireNoError(t, server.SetLogReplicas(newAddresses)) })
-	}
-	c.waitUntilReady()
+	oldDisk, oldServer, oldAddresses := c.copyDisk(0), c.servers[2], c.addresses
+	newServer, newAddresses := c.moveLastReplica()
 	c.Run(time.Second)
 	c.killReplica(1)
 	c.publishRecords(10)

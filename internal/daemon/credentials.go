@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/pki"
 )
@@ -67,12 +68,7 @@ func (c *Credentials) GetClientTLSConfig() *tls.Config {
 // Watch loads changed files until ctx ends. While a file is invalid, its previous content stays in force.
 func (c *Credentials) Watch(ctx context.Context) {
 	var loggedDigest xxh3.Uint128
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(reloadInterval):
-		}
+	for clock.Sleep(ctx, reloadInterval) == nil {
 		digest := c.computeDigest()
 		if digest == c.loadedDigest {
 			continue

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/pki"
 	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/transport"
@@ -89,12 +90,7 @@ func (c *peerConnections) selectConnections(table map[connectionID]*peerConnecti
 
 // watchPeerAuthorities applies the loaded certificates to the open connections until ctx ends.
 func (p *Process) watchPeerAuthorities(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(reloadInterval):
-		}
+	for clock.Sleep(ctx, reloadInterval) == nil {
 		p.applyAuthorities(ctx)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/clock"
+
 	"example.com/lodestar/internal/rawsocket"
 )
 
@@ -58,7 +60,7 @@ func NewNetwork(region string, roundTrip time.Duration, faultsPath string) *Netw
 	if n.hasFaults {
 		n.loadFaults(faultsPath)
 		n.poller.Go(func() {
-			for sleep(ctx, faultPollInterval) == nil {
+			for clock.Sleep(ctx, faultPollInterval) == nil {
 				n.loadFaults(faultsPath)
 			}
 		})
@@ -78,7 +80,7 @@ func (n *Network) Dial(ctx context.Context, region, hostPort string) (net.Conn, 
 	outbound, inbound := Route{n.region, region}.String(), Route{region, n.region}.String()
 	if isEmulated {
 		// The TCP handshake takes one round trip.
-		if err := errors.Join(sleep(ctx, n.roundTrip), n.waitUntilOpen(ctx, outbound), n.waitUntilOpen(ctx, inbound)); err != nil {
+		if err := errors.Join(clock.Sleep(ctx, n.roundTrip), n.waitUntilOpen(ctx, outbound), n.waitUntilOpen(ctx, inbound)); err != nil {
 			return nil, err
 		}
 	}
@@ -97,21 +99,9 @@ func (n *Network) loadFaults(path string) {
 
 func (n *Network) waitUntilOpen(ctx context.Context, route string) error {
 	for slices.Contains(*n.blockedRoutes.Load(), route) {
-		if err := sleep(ctx, faultPollInterval); err != nil {
+		if err := clock.Sleep(ctx, faultPollInterval); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

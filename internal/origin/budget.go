@@ -11,8 +11,8 @@ import (
 const (
 	// MaxBudget is the largest budget, in key reads per second.
 	MaxBudget = 100_000_000
-	// loweringDelay is one sliding second, and a margin for the audit's resolution.
-	loweringDelay  = 1010 * time.Millisecond
+	// loweringDelay lets the reads of the previous budget leave the sliding second.
+	loweringDelay  = wire.BudgetWindow
 	saveRetryDelay = 5 * time.Millisecond
 
 	settingsFormatVersion = 1

@@ -6,6 +6,10 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
+// BudgetWindow is the sliding second of the budget, and a margin for the drift of
+// two clocks and for the audit's resolution (I6). The audit does not use it.
+const BudgetWindow = 1010 * time.Millisecond
+
 const (
 	typeWrite = firstOriginType + iota
 	typeWriteReply
