@@ -237,7 +237,9 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
 		return
 	}
-	if (reply.IsStale || reply.Status == service.StatusRefused) && !l.status.IsReady && c.redirectOperation(operation) {
+	// A ready node passes on the refusal of an owner that is not ready.
+	isCutOff := !l.status.IsReady || reply.Reason == service.ReasonNoHead
+	if (reply.IsStale || reply.Status == service.StatusRefused) && isCutOff && c.redirectOperation(operation) {
 		return
 	}
 	c.finishOperation(operation)

@@ -158,6 +158,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	switch {
 	case f.isFinished:
 		return
+	case reply.Status == wire.FetchRefused && sent.Mode == wire.FetchForward && reply.Reason == reasonNoHead && n.bypassOwner(f):
 	case reply.Status == wire.FetchRefused || reply.Status == wire.FetchDeclined && !n.skipAdmission(f, sent.peer):
 		if fetched != nil && f.fence.Check(fetched.Version, fetched.asOf) != fence.Admitted {
 			fetched = nil // installing it released a later invalidation

@@ -27,8 +27,9 @@ type fill struct {
 	fetches    []*fetch
 	isFinished bool
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
-	isRefresh   bool
-	isBehindLog bool
+	isRefresh        bool
+	isBehindLog      bool
+	hasBypassedOwner bool
 
 	// storage backs the slices and the first fetch, so that a fill with one waiter
 	// and one fetch is one allocation.

@@ -159,7 +159,7 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 		return step{kind: stepLookUpNearest, target: nearest}
 	}
 	isNewKey := isComplete || f.route.sawWarmMiss
-	mayHoldKey := isResident || p.isRestoring() && !isNewKey
+	mayHoldKey := isResident || p.isRestoring() && !isNewKey && n.shouldAwaitRestore(f)
 	switch {
 	case mayHoldKey && !n.hasRecentHead():
 		return step{kind: stepRefuse, reason: reasonNoHead}
@@ -170,6 +170,24 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 	default:
 		return n.planOriginFetch(f)
 	}
+}
+
+// shouldAwaitRestore reports whether f should wait for its partition's snapshot instead
+// of spending budget. A fleet of one region has no other copy to answer from, so
+// each restart would refuse the node's keys for as long as the snapshots take to load.
+func (n *Node) shouldAwaitRestore(f *fill) bool {
+	return len(n.GetPlacement().Regions) > 1 || f.partition.state != stateLoading || n.env.Now().Sub(f.startedAt) < n.options.RequestTimeout/4
+}
+
+// bypassOwner continues f with the other regions after its region's owner has refused
+// it for lack of a head, and reports whether it did. It does so once, so that a key
+// that no other region holds still gets the owner's refusal or marked-stale value.
+func (n *Node) bypassOwner(f *fill) bool {
+	if f.hasBypassedOwner || !n.hasRecentHead() || n.findNearestOwner(f) == nil {
+		return false
+	}
+	f.hasBypassedOwner, f.route.sawBusy = true, true
+	return true
 }
 
 // isAwaitingFetch reports whether f has a fetch on a responsive link. A fetch on

@@ -56,7 +56,7 @@ type partition struct {
 	changes changeRecorder
 	// isWritingFiles is set during a rewrite of the snapshot or an append to its changes.
 	isWritingFiles bool
-	// hasNoFiles is set once the files of an unfollowed partition have been removed.
+	// hasNoFiles is set if the last snapshot round found no file of the partition, and wrote none.
 	hasNoFiles bool
 }
 

@@ -12,6 +12,7 @@ import (
 type reads struct {
 	admissions []*peer
 	overload   overload
+	outage     outage
 	// fills coalesces reads by key. activeFills has the same fills in a
 	// deterministic order, and finished ones until the next tick.
 	fills       fillTable

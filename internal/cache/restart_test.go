@@ -44,6 +44,18 @@ func TestRestoringOwnerDelaysOnlyKeysThatItMayHold(t *testing.T) {
 	f.expectOriginReads(4)
 }
 
+func TestOnlyRegionAnswersFromTheOriginDuringASlowRestore(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.run(3 * time.Second)
+	f.restartIntoSlowRestore("r0-0")
+	for name, key := range map[string]string{"r0-0": priceKey, "r0-1": catalogKey} {
+		if c := f.nodes[name].get(key).expectFresh(1, service.SourceOrigin); c.latency < 250*time.Millisecond {
+			t.Errorf("latency at %s = %v, expected a wait of 250ms for the restore", name, c.latency)
+		}
+	}
+	f.expectOriginReads(2)
+}
+
 func TestDrainSavesFilledKeysAndNeverRemovesASnapshot(t *testing.T) {
 	f := startFleet(t, 1)
 	f.writeUnseen(priceKey)

@@ -26,7 +26,7 @@ const (
 	reasonStarting      = "the node is starting"
 	reasonOverloaded    = "too many requests are pending on the node"
 	reasonTimeout       = "no fresh value was available within the request timeout"
-	reasonNoHead        = "freshness cannot be proved because the log, or a database that it follows, is unreachable or behind"
+	reasonNoHead        = service.ReasonNoHead
 	reasonNoAdmission   = "no admission server is reachable"
 	reasonNoOrigin      = service.ReasonNoOrigin
 	reasonLogReplaced   = "the log was replaced"
@@ -138,7 +138,7 @@ func (n *Node) canServeStale(o *observation, receivedAt clock.Instant) bool {
 // makeRefusal returns a refusal. A retryAfter of 0 selects a jittered default.
 func (n *Node) makeRefusal(reason string, retryAfter time.Duration) service.Result {
 	if retryAfter <= 0 {
-		retryAfter = defaultRetryAfter + time.Duration(n.env.Random().Int64N(int64(2*defaultRetryAfter)))
+		retryAfter = defaultRetryAfter + time.Duration(n.env.Random().Int64N(int64(n.getRetryJitter(reason))))
 	}
 	return service.Result{Status: service.StatusRefused, Reason: reason, RetryAfter: retryAfter}
 }

@@ -30,6 +30,7 @@ type writes struct {
 	firstID uint64
 	// isOriginClosing refuses the writes that the origin's exit would leave unknown.
 	isOriginClosing bool
+	outage          outage
 }
 
 type pendingWrite struct {

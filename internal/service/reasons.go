@@ -6,6 +6,10 @@ import "time"
 // reach the origin. A node of another region may reach it.
 const ReasonNoOrigin = "the origin is unreachable"
 
+// ReasonNoHead is the Reason of a read that a node, or the owner that it asked,
+// refused because it gets no head from the log. A node of another region may get one.
+const ReasonNoHead = "freshness cannot be proved because the log, or a database that it follows, is unreachable or behind"
+
 // ReasonOverBudget is the Reason of a read that needs the origin while more reads
 // do than its budget allows. All regions share that budget.
 const ReasonOverBudget = "origin read budget is exhausted"
