@@ -64,7 +64,7 @@ func (s *Server) sendResult(conn rpc.Conn, id uint64, found *result) {
 		Kind: found.reply.Kind, Version: found.reply.Version, Value: found.reply.Value, Evidence: found.reply.Evidence,
 	}
 	s.reply.Evidence.Age += s.env.Now().Sub(found.sentAt)
-	conn.Send(&s.reply)
+	s.sendReply(conn)
 	s.metrics.hits.Inc()
 }
 
@@ -72,7 +72,7 @@ func (s *Server) sendResult(conn rpc.Conn, id uint64, found *result) {
 func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail string) {
 	s.metrics.refusals[cause].Inc()
 	if conn.GetBufferedBytes() > maxUnsentBytes {
-		conn.Close()
+		s.closeConnection(conn)
 		return
 	}
 	meanDelay := refusals[cause].retryAfter
@@ -89,7 +89,7 @@ func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail str
 	if detail != "" {
 		s.reply.Reason += ": " + detail
 	}
-	conn.Send(&s.reply)
+	s.sendReply(conn)
 }
 
 func (s *Server) refuseWaiter(refused *waiter, cause refusal, detail string) {

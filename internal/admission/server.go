@@ -70,6 +70,7 @@ type Server struct {
 	permits       permitPool
 	reads         map[uint64]*fillLease // the leases in flight, by OriginRead.ID
 	lastReadID    uint64
+	lastReadAt    clock.Instant
 	originLatency time.Duration
 
 	leases  leaseTable
@@ -77,10 +78,11 @@ type Server struct {
 	demand  *popularity.Sketch
 	results resultCache
 	excess  excessDemand
+	batcher replyBatcher
 
 	isDraining bool
 	wakeupAt   clock.Instant
-	// reply is reused for every reply, which Send encodes before it returns.
+	// reply is reused for every reply, which sendReply encodes or copies.
 	reply wire.FetchReply
 }
 
@@ -100,6 +102,8 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		demand:     popularity.NewSketch(demandBlockCount),
 		results:    resultCache{byKey: map[string]*result{}},
 		wakeupAt:   noWakeup,
+		lastReadAt: clock.Never,
+		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, paidUntil: clock.Never},
 		suspension: suspension{endedAt: clock.Never},
 	}
 	s.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{
@@ -131,15 +135,16 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	fetch, isFetch := message.(*wire.Fetch)
 	if !isFetch {
 		s.options.Logger.Warn("closed a connection that sent a message other than Fetch", "type", message.Type())
-		conn.Close()
+		s.closeConnection(conn)
 		return
 	}
+	s.batcher.recordFetch(conn)
 	s.handleFetch(conn, fetch)
 }
 
 // HandleClose implements rpc.Handler. The connection's waiters remain until
 // their leases end, because a lease does not depend on its requesters.
-func (*Server) HandleClose(rpc.Conn, error) {}
+func (s *Server) HandleClose(conn rpc.Conn, _ error) { delete(s.batcher.outboxes, conn) }
 
 func (s *Server) handleTick() {
 	s.maintainSession()

@@ -97,6 +97,10 @@ func (s *Server) dispatchReads() {
 	now := s.env.Now()
 	s.permits.advanceTime(now)
 	for s.queue.root.leaseCount > 0 && !s.isSuspended() {
+		if dueAt := s.lastReadAt.Add(s.batcher.getHold() / readBatchesPerHold); now != s.lastReadAt && now < dueAt {
+			s.scheduleWakeup(dueAt)
+			break
+		}
 		reserve := 0
 		if s.queue.normal.leaseCount == 0 {
 			reserve = s.permits.getReserve()
@@ -121,6 +125,7 @@ func (s *Server) sendRead(lease *fillLease) {
 	lease.flow.chargeRead()
 	lease.share, lease.sentAt = s.permits.takePermit(), s.env.Now()
 	s.lastReadID++
+	s.lastReadAt = lease.sentAt
 	s.reads[s.lastReadID] = lease
 	// A held share implies a connected link, unless the session is suspended.
 	s.origin.Send(&wire.OriginRead{ID: s.lastReadID, Share: lease.share.index, Key: []byte(lease.key)})
