@@ -22,9 +22,9 @@ const maxFetchDelay = 2 * time.Second
 const briefStallDuration = 500 * time.Millisecond
 
 // admissionIntervalPerNode spaces each node's batches of fetches, so that an admission
-// server receives at most 20,000 per second from a fleet of any size, and half of that
+// server receives at most 8,000 per second from a fleet of any size, and half of that
 // while it refuses.
-const admissionIntervalPerNode = 50 * time.Microsecond
+const admissionIntervalPerNode = 125 * time.Microsecond
 
 // peer is a process that answers Fetch: a cache node or an admission server.
 type peer struct {
