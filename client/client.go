@@ -46,6 +46,7 @@ type Client struct {
 	busyLinkCount int
 	// parked holds the operations that wait because every connected node is stalled.
 	parked            []*operation
+	outage            outage
 	pendingKeyCount   int
 	pendingWriteBytes int
 	callCount         uint

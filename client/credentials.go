@@ -46,27 +46,8 @@ func (c *Client) rotateCredentials() {
 func (c *Client) recordConnectFailure(l *link, err error) {
 	c.mutex.Lock()
 	defer c.unlock()
-	l.connectError = err
+	l.connectError, c.outage.isCurrent = err, false
 	if _, isRejected := errors.AsType[*AuthError](err); !isRejected {
 		l.isRotating = false
 	}
-}
-
-// explainNoNode returns the error of an operation for which no link is connected.
-// It requires Client.mutex.
-func (c *Client) explainNoNode() error {
-	reason := "no cache node is reachable"
-	var lastError error
-	for _, l := range c.links {
-		if rejection, isRejected := errors.AsType[*AuthError](l.connectError); isRejected {
-			return &AuthError{Node: l.member.Name, Reason: rejection.Reason}
-		}
-		if l.connectError != nil {
-			lastError = l.connectError
-		}
-	}
-	if lastError != nil {
-		reason += ": " + lastError.Error()
-	}
-	return newLocalRefusal(reason)
 }

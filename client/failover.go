@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -36,11 +37,13 @@ func (c *Client) routeOperation(operation *operation, now time.Time) {
 	case operation.routeCount >= maxRouteCount:
 		c.failOperation(operation, newLocalRefusal(fmt.Sprintf("%d nodes in a row failed", maxRouteCount)))
 	case c.moveOperation(operation, healthReady, now) || c.moveOperation(operation, healthResponsive, now):
-	case c.hasStalledLink():
+	case c.routes.hasLink(healthResponsive):
+		c.failOperation(operation, newLocalRefusal("no owner of the key is reachable, and the other nodes are busy"))
+	case c.getOutage().hasStalledLink:
 		operation.referenceCount++
 		c.parked = append(c.parked, operation)
 	default:
-		c.failOperation(operation, c.explainNoNode())
+		c.failOperation(operation, c.getOutage().newError())
 	}
 }
 
@@ -75,12 +78,6 @@ func (c *Client) assignOperation(operation *operation, l *link) bool {
 	return true
 }
 
-// hasStalledLink reports whether a link is expected back: it is stalled, or it
-// reconnects for new credentials.
-func (c *Client) hasStalledLink() bool {
-	return slices.ContainsFunc(c.links, func(l *link) bool { return l.isStalled || l.isRotating && l.connectError == nil })
-}
-
 // releaseParked routes the parked operations if that can now succeed or must
 // fail, and otherwise drops those whose callers have left.
 func (c *Client) releaseParked() {
@@ -88,7 +85,7 @@ func (c *Client) releaseParked() {
 		return
 	}
 	now := time.Now()
-	staysParked := !c.isClosed && !c.routes.hasLink(healthResponsive) && c.hasStalledLink()
+	staysParked := !c.isClosed && !c.routes.hasLink(healthResponsive) && c.getOutage().hasStalledLink
 	c.parked = slices.DeleteFunc(c.parked, func(operation *operation) bool {
 		if !operation.isDone {
 			if staysParked {
@@ -105,6 +102,7 @@ func (c *Client) releaseParked() {
 // that l has not sent if l has become worse.
 func (c *Client) updateHealth(l *link, now time.Time) {
 	previous := l.health
+	c.outage.isCurrent = false
 	if l.health = l.computeHealth(); l.health != previous {
 		c.routes.indexLinks(c.links)
 	}
@@ -132,10 +130,13 @@ func (c *Client) evacuateReads(l *link, now time.Time) {
 	if l.health == healthReady || l.health == healthUnusable && !l.isStalled || !c.routes.hasLink(l.health+1) {
 		return
 	}
-	for attempt := range l.pending.listAll() {
+	for attempt := range l.pending.listSentBefore(&l.evacuationCursor, math.MaxInt64) {
 		operation := attempt.operation
-		if operation.isRead() && !operation.isDone && operation.primary == l && !c.moveOperation(operation, healthReady, now) && l.isStalled {
-			c.moveOperation(operation, healthResponsive, now)
+		if !operation.isRead() || operation.isDone || operation.primary != l || operation.routeCount >= maxRouteCount {
+			continue
+		}
+		if !c.moveOperation(operation, healthReady, now) && (!l.isStalled || !c.moveOperation(operation, healthResponsive, now)) {
+			return // The next tick resumes at this read.
 		}
 	}
 }

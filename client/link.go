@@ -44,8 +44,9 @@ type link struct {
 	// queue holds the attempts that have certainly not been sent.
 	queue []*operation
 	// pending holds the attempts that may have been sent.
-	pending     attemptTable
-	hedgeCursor uint64
+	pending attemptTable
+	// The attempts before these IDs have been considered for a hedge, and for an evacuation.
+	hedgeCursor, evacuationCursor uint64
 	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
 	hedgesResumeAt time.Time
 	// batchSentAt is the time since the client's start.

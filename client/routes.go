@@ -15,6 +15,11 @@ const regionDistanceMargin = 25 * time.Millisecond
 // a failed owner. In a larger one, each would forward too few keys to fill a batch.
 const maxSubstituteRegionSize = 32
 
+// maxSubstituteBacklog is the number of unanswered requests from which a node of a
+// larger fleet takes only its own keys. Otherwise the first node to return from an
+// outage would receive the load of hundreds.
+const maxSubstituteBacklog = 128
+
 // health ranks links as targets for new requests.
 type health uint8
 
@@ -110,17 +115,25 @@ func (t *routeTable) selectLink(operation *operation, level health, isUrgent boo
 		return substitute
 	}
 	if operation.isHot && !isUrgent {
-		if l := selectByIndex(t.remoteLinks[level], index, excluded); l != nil {
+		if l := selectByIndex(t.remoteLinks[level], index, excluded); t.canSubstitute(l) {
 			return l
 		}
 	}
 	if owner := t.findRemoteOwner(operation.slot, level, excluded); owner != nil {
 		return owner
 	}
-	if substitute != nil {
+	if t.canSubstitute(substitute) {
 		return substitute
 	}
-	return selectByIndex(t.remoteLinks[level], index, excluded)
+	if remote := selectByIndex(t.remoteLinks[level], index, excluded); t.canSubstitute(remote) {
+		return remote
+	}
+	return nil
+}
+
+// canSubstitute reports whether l, which may be nil, can take a key that it does not own.
+func (t *routeTable) canSubstitute(l *link) bool {
+	return l != nil && (len(t.localLinks[healthUnusable]) <= maxSubstituteRegionSize || len(l.queue)+l.pending.count < maxSubstituteBacklog)
 }
 
 // avoidWarmingOwner sends a read to a warm owner in another region while the local
