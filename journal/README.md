@@ -26,7 +26,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [alternatives.md](alternatives.md) | The main job on cache-aside and on Valkey replicas |
 | [stock-clients.md](stock-clients.md) | Testing client settings, client-side caches, and authentication on RESP |
 | [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
-| [overload.md](overload.md) | Retry storms, small heaps, a lock convoy and CPU cost |
+| [overload.md](overload.md) | Retry storms, small heaps, a lock convoy, CPU cost, and every region empty at 400 nodes |
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |

@@ -90,6 +90,64 @@ Of the four scenarios that ran on 14 cores of a busy machine, `long-pause` misse
 At 54bcb3a, two at a time on 18 and 14 cores of an otherwise idle machine, the other seven that had missed each ran once and passed: `long-pause` (local after 2.6 s), `all-wipe`,
 `all-wipe-export`, `crawler` (92.7%), `origin-pause`, `region-cut` and `region-cut-inbound`. Nothing was changed for them, so they remain sensitive to a shortage of CPU.
 
+## Every region empty, at 400 nodes
+
+On 60 one-core machines only 91.9% of the reads were answered or refused in time. On 400, the origin ran at 25% of its budget: each admission
+server's tunnel carried about 50,000 packets a second each way, and its session with the origin starved behind them.
+
+Half of all reads miss, and 97% of the misses cannot be granted. Each still cost two lookups, two lookups served and a fetch. The limit of 400,000 misses
+a second in the fleet was ten times the budget, took the misses in arrival order, and skipped the lookups on warm fleets too, where a peer may hold the key.
+
+Twelve nodes on eight shared cores, 15,000 key reads/s each over 20M items, budget 1,200, no retries, from 5 s to 20 s after readiness; two runs each:
+
+| | Before | Miss limit by demand, before any fill |
+| --- | ---: | ---: |
+| Fetches at admission | 1.40M, 1.43M | 55,000, 55,000 |
+| CPU of a node | 37%, 39% | 26%, 30% |
+| Socket writes per second: node; admission (second run) | 2,921; 3,254 | 2,127; 2,169 |
+| Origin use | 98.6%, 98.3% | 98.9%, 98.6% |
+| Fresh | 51.4%, 51.4% | 50.1%, 50.0% |
+| Reads answered by a peer | 23,000, 23,700 | 13,100, 13,300 |
+
+In the profile, the node's read path (`startClientRead`, fetches served and replies) fell from 0.60 s to about 0.15 s in 8 s. The rest is system calls and the
+scheduler, as for hits. The price is 1.3 points of hit ratio: a node ranks keys by one region's reads, and does not look up the unpopular keys that another region has fetched.
+With 30 nodes at 4,200 reads/s each, one run each, it was 0.7 points, and a node's socket writes fell from 2,224 to 1,548 a second.
+
+Options for skipping the lookups, none of which but the last was built:
+
+| Evidence | Objection |
+| --- | --- |
+| None: keep every lookup, in batches of 100 ms | Exact, but leaves 24,000 lookups a second on each node, and every refusal takes longer than the client's hedge delay |
+| The peers' hit ratio is low | A crawler lowers it on a warm fleet, whose evicted keys would then be refused |
+| The peers hold no more entries than this node | Full nodes hold equal counts of different keys |
+| Peers push what they fetch, or exchange filters | A pushed value cannot pass the floor (I3); filters grow with the partition |
+| Every owner reports that the partition started empty (chosen) | Lasts for hours in a full refill, so peer hits on keys that were read once must raise the limit |
+
+Charging the token bucket only for refusals was rejected on paper: everything passes for one round trip, and then nothing. Paying for successes follows any budget
+without knowing it; without that payment, the origin fell to 86% of its budget in the unit test.
+
+**Wrong guess: fewer fetches are enough for admission's machine.** Each result was still a packet, and so was nearly each origin read, because every
+arriving fetch dispatched the few permits that had become free. One server, 400 nodes in overload, on virtual time (`TestLargeFleetInOverloadGetsFewPackets`):
+
+| Writes per second | Before | Batched |
+| --- | ---: | ---: |
+| To nodes | 21,535 | 3,925 |
+| To the origin | 16,240 | 260 |
+
+The budget was fully used in both. The slowest reply, at the onset, went from 0.96 s to 1.07 s; the node's own timeout then refuses the read.
+
+Found by reading, with no gain measured on machines:
+
+- Every node dialed its peers in the map's order, so nodes that start together sent each peer 130 to 400 handshakes at once, and a cold region's
+  links for forwarding came after all those to r0. The order is now random, own region first.
+- A cold owner asked one region after the other. With 32 waiters it asks both at once, and skips the batches: 60 ms instead of 120 ms on virtual time.
+  Asking admission beside the farther region would save 30 ms more, but would read the origin for keys that a peer holds.
+- The Go client hedged the reads that waited at admission, which doubled their demand. It no longer hedges on a node that refuses for the budget.
+
+The scale simulation expected no placement map during its load phase, and failed after these changes. So did the earlier code, in 6 of 24 seeds: a handover of the
+churn phase can queue behind the hot passes of 800 orphaned partitions. Giving handovers priority would delay partitions that the node already owns, so the
+load now starts after the last handover.
+
 ## Unexplained
 
 At 27710b1, run two at a time on the busy machine, `crawler` acknowledged 95.8% of writes and gave real misses 81% of the budget,

@@ -74,7 +74,7 @@ apart, and the reads of one that was still down went to one that had just starte
   and 1,209 of 54M reads were late or refused (99.9977%). It did not recur in the later runs. Among 400 machines such a node is likelier, and one is enough to miss 99.999% in a short window.
 - A generator took the previous run's generator, which was still checking, for a misconfigured peer. It now waits.
 - The burst of origin reads in `separate-machines.md` (fault 5) did not recur: each cold restart made the hot key's one read, and one made three more.
-- **Open: with every node cold, the nodes saturate.** The origin ran at 96.9% of its budget, but only 91.9% of the reads were answered or refused within 1.25 s, and the median page took 0.7 s.
+- **With every node cold, the nodes saturate** ([overload.md](overload.md#every-region-empty-at-400-nodes) has the fix). The origin ran at 96.9% of its budget, but only 91.9% of the reads were answered or refused within 1.25 s, and the median page took 0.7 s.
   The limit on misses is 6,700 per node at this size, and each miss asks two other regions first. At 400 nodes the limit is 1,000, but a node then has 56 such links instead of 40, so it may not be enough.
   The limit's own gain was not measured. Not tried: a longer batch interval while admission refuses.
 

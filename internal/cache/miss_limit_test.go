@@ -142,7 +142,8 @@ func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 			f.backend.refusesFetches = true
 			f.nodes["r0-0"].floodMisses(time.Second, nil, nil)
 			f.waitUntil(time.Second, "the restored node", f.startNode("r1-0", f.nodes["r1-0"].disk).isWarm)
-			f.run(300 * time.Millisecond)
+			// The other owners tell it that they are refilling, which it must not adopt.
+			f.nodes["r1-0"].floodMisses(time.Second, nil, nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
