@@ -33,3 +33,16 @@ replies for `max_stale`; the second would like to answer the same keys at once u
 
 The price on the old side: a node that reaches no log replica for 10 s no longer forwards reads of price and stock, and refuses writes. It has
 failed `/readyz` since 1.5 s. In 1,000 simulated seeds, no liveness check failed.
+
+## Measurements
+
+A local fleet of 3 x 2 nodes, 60 ms apart, on three cores of a busy machine; 56e45f9 against 7c9c0a7, in three alternating runs of six restarts.
+
+| Case | Before | After |
+| --- | --- | --- |
+| SIGKILL, wipe, restart at the same address, until `/readyz` | 211-246 ms | 215-237 ms |
+| The holder is paused, and a second process starts at other ports | | Price after 13.9 s; catalog still refused at 22 s. Once resumed, the holder returned no value, and exited. |
+| The holder gets SIGTERM, and the same | | Price after 13.4 s, catalog after 16.2 s |
+
+The first version sent a heartbeat at each change of replica, to renew the lease sooner. A replica sends maps to every connection that has ever carried one, so nodes got
+each map twice, which the simulated message budget caught.

@@ -40,9 +40,11 @@ func (p *peer) isUp() bool {
 }
 
 // isBrieflyStalled reports whether the peer may only be slow, or this node may be.
-func (p *peer) isBrieflyStalled() bool {
-	state := p.link.GetState()
-	return (state == rpc.LinkStalled || state == rpc.LinkStarting) && p.link.GetSilence() < briefStallDuration
+func (p *peer) isBrieflyStalled() bool { return isLinkBrieflyStalled(p.link) }
+
+func isLinkBrieflyStalled(link *rpc.Link) bool {
+	state := link.GetState()
+	return (state == rpc.LinkStalled || state == rpc.LinkStarting) && link.GetSilence() < briefStallDuration
 }
 
 // fetch is one request of a fill.
