@@ -96,7 +96,7 @@ func (a *applier) run(s *session, transactions <-chan *transaction) (err error) 
 			if !isOpen {
 				return nil
 			}
-			s.queuedBytes.Release(int64(min(t.byteCount, maxQueuedBytes)))
+			s.queuedBytes.Release(t.getQueuedBytes())
 			err = a.applyTransaction(s, t)
 			if t.release(); len(a.group) == 0 {
 				commitTimer = nil
@@ -124,8 +124,12 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	if a.isDiscarding {
 		return nil
 	}
+	aborted, err := s.findAborted(t.subtransactionIDs)
+	if err != nil {
+		return err
+	}
 	isFirst, isWriteFound := true, false
-	err := t.scanChanges(func(change origin.Write) error {
+	err = t.scanChanges(s.backend, aborted, func(change origin.Write) error {
 		if a.isDiscarding {
 			return nil
 		}
@@ -154,6 +158,10 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 		return a.commitGroup(s)
 	}
 	return nil
+}
+
+func isSameValue(first, second *origin.Write) bool {
+	return first.GetKind() == second.GetKind() && bytes.Equal(first.Value, second.Value)
 }
 
 func (a *applier) isGroupFull() bool {

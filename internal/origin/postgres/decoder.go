@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/semaphore"
-
-	"example.com/lodestar/internal/origin"
 )
 
 const (
@@ -26,19 +23,6 @@ const (
 
 // errDiscontinuous means that the stream does not continue the origin's history.
 var errDiscontinuous = errors.New("the slot does not resume at the last applied transaction, as after a restore or a recreated slot")
-
-// errColumnsMoved ends a session, so that the next one compares tuples with the current catalogs.
-var errColumnsMoved = errors.New("a mapped column has another index in its table's rows, as after DROP COLUMN")
-
-// binding locates the columns of one family in a relation's tuples.
-type binding struct {
-	*family
-	// indexes is parallel to the family's columns, or nil if the relation lacks one of them.
-	indexes []int
-	// hasMoved is set if indexes differs from the schema's. Either an earlier column
-	// was dropped, or another column has taken the name of a mapped one.
-	hasMoved bool
-}
 
 // decoder turns the replication stream into transactions.
 type decoder struct {
@@ -55,13 +39,18 @@ type decoder struct {
 	// described is the relation of the last Relation message, until the next other message.
 	described   *pglogrepl.RelationMessage
 	confirmedAt time.Time
-	texts       [][]byte
+	// streams holds the transactions that are sent before their commits. current is one of them while isInStream is set.
+	streams    map[transactionID]*transaction
+	isInStream bool
+	// These are reused for each row.
+	row                rowMessage
+	oldTexts, newTexts [][]byte
 	// hasMarker is set once the stream is past the schema's snapshot.
 	hasMarker bool
 }
 
 func newDecoder(s *session, conn *pgconn.PgConn, transactions chan<- *transaction) *decoder {
-	d := &decoder{session: s, conn: conn, transactions: transactions, bindings: map[uint32][]binding{}}
+	d := &decoder{session: s, conn: conn, transactions: transactions, bindings: map[uint32][]binding{}, streams: map[transactionID]*transaction{}}
 	s.queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
 	if !s.applier.isDiscarding {
 		d.expected, d.isExpectedPartial = s.applier.state.applied, s.applier.state.isPartial
@@ -70,9 +59,14 @@ func newDecoder(s *session, conn *pgconn.PgConn, transactions chan<- *transactio
 }
 
 func (d *decoder) run(start pglogrepl.LSN) error {
-	defer func() { d.current.release() }()
+	defer func() {
+		d.current.release()
+		for _, open := range d.streams {
+			open.release()
+		}
+	}()
 	slot := quoteIdentifier(d.config.getSlot())
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "messages 'true'", "publication_names '" + slot + "'"}}
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + slot + "'"}}
 	if err := pglogrepl.StartReplication(d.ctx, d.conn, slot, start, options); err != nil {
 		return fmt.Errorf("start replication: %w", err)
 	}
@@ -101,11 +95,7 @@ func (d *decoder) handleCopyData(data []byte) error {
 		if err != nil {
 			return err
 		}
-		message, err := pglogrepl.Parse(wal.WALData)
-		if err != nil {
-			return err
-		}
-		if err := d.handleMessage(message); err != nil {
+		if err := d.handleMessage(wal.WALData); err != nil {
 			return err
 		}
 	}
@@ -117,48 +107,61 @@ func (d *decoder) handleCopyData(data []byte) error {
 	return pglogrepl.SendStandbyStatusUpdate(d.ctx, d.conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: pglogrepl.LSN(d.applier.durableLSN.Load())})
 }
 
-func (d *decoder) handleMessage(message pglogrepl.Message) error {
+func (d *decoder) handleMessage(data []byte) error {
+	switch pglogrepl.MessageType(data[0]) {
+	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
+		if err := d.row.parse(data, d.isInStream); err != nil {
+			return err
+		}
+		return d.addRow()
+	default:
+	}
+	message, err := pglogrepl.ParseV2(data, d.isInStream)
+	d.described = nil
 	switch message := message.(type) {
 	case *pglogrepl.BeginMessage:
-		return d.beginTransaction(message)
-	case *pglogrepl.RelationMessage:
-		d.bindRelation(message)
-		d.described = message
-	case *pglogrepl.InsertMessage:
-		return d.addRow(message.RelationID, nil, message.Tuple, true)
-	case *pglogrepl.UpdateMessage:
-		return d.addRow(message.RelationID, message.OldTuple, message.NewTuple, message.OldTupleType == pglogrepl.UpdateMessageTupleTypeOld)
-	case *pglogrepl.DeleteMessage:
-		return d.addRow(message.RelationID, message.OldTuple, nil, message.OldTupleType == pglogrepl.DeleteMessageTupleTypeOld)
-	case *pglogrepl.TruncateMessage:
-		d.described = nil
+		d.current = &transaction{id: transactionID(message.Xid)}
+		return d.setPosition(position{message.FinalLSN, message.CommitTime.UnixMicro()})
+	case *pglogrepl.RelationMessageV2:
+		d.described = &message.RelationMessage
+		d.bindRelation(d.described)
+	case *pglogrepl.TruncateMessageV2:
 		if slices.ContainsFunc(message.RelationIDs, func(id uint32) bool { return len(d.bindings[id]) > 0 }) {
 			d.current.gapCause = "a table was truncated"
 		}
-	case *pglogrepl.LogicalDecodingMessage:
+	case *pglogrepl.LogicalDecodingMessageV2:
 		if message.Transactional && message.Prefix == d.token {
 			return d.handleOwnMessage(strings.Fields(string(message.Content)))
 		}
 	case *pglogrepl.CommitMessage:
 		return d.commitTransaction()
+	case *pglogrepl.StreamStartMessageV2:
+		d.startStreamBlock(transactionID(message.Xid))
+	case *pglogrepl.StreamStopMessageV2:
+		return d.stopStreamBlock()
+	case *pglogrepl.StreamAbortMessageV2:
+		d.abortStream(message)
+	case *pglogrepl.StreamCommitMessageV2:
+		return d.commitStream(message)
 	}
-	return nil
+	return err
 }
 
-func (d *decoder) beginTransaction(begin *pglogrepl.BeginMessage) error {
-	d.current = &transaction{position: position{begin.FinalLSN, begin.CommitTime.UnixMicro()}, id: transactionID(begin.Xid)}
-	if d.isRepeated = d.expected != (position{}); d.isRepeated && d.current.position != d.expected {
+// setPosition sets that of the current transaction, which must be the expected one if it is the first.
+func (d *decoder) setPosition(committed position) error {
+	if d.isRepeated = d.expected != (position{}); d.isRepeated && committed != d.expected {
 		return errDiscontinuous
 	}
-	d.expected, d.isRepeated = position{}, d.isRepeated && !d.isExpectedPartial
+	d.current.position, d.expected, d.isRepeated = committed, position{}, d.isRepeated && !d.isExpectedPartial
 	return nil
 }
 
 func (d *decoder) commitTransaction() error {
 	if d.isRepeated {
+		d.current.release()
 		return nil
 	}
-	if err := d.queuedBytes.Acquire(d.ctx, int64(min(d.current.byteCount, maxQueuedBytes))); err != nil {
+	if err := d.queuedBytes.Acquire(d.ctx, d.current.getQueuedBytes()); err != nil {
 		return err
 	}
 	select {
@@ -178,97 +181,4 @@ func (d *decoder) handleOwnMessage(fields []string) (err error) {
 		d.current.write = d.writer.takeWrite(fields[1:])
 	}
 	return err
-}
-
-func (d *decoder) bindRelation(relation *pglogrepl.RelationMessage) {
-	var bindings []binding
-	for _, f := range d.schema.ordered {
-		if f.tableID != relation.RelationID {
-			continue
-		}
-		bound := binding{family: f}
-		for _, expected := range f.columns {
-			index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
-				return c.Name == expected.Name && c.DataType == expected.Type
-			})
-			bound.indexes, bound.hasMoved = append(bound.indexes, index), bound.hasMoved || index != expected.tupleIndex
-		}
-		if slices.Contains(bound.indexes, -1) || f.isJSON && len(relation.Columns) != len(f.columns) {
-			bound.indexes = nil
-		}
-		bindings = append(bindings, bound)
-	}
-	d.bindings[relation.RelationID] = bindings
-}
-
-// checkPartition finds partitions that were attached, or changed, only between two fingerprints.
-// pgoutput names the root in a change, but describes the partition just before its first one.
-func (d *decoder) checkPartition(rootID uint32) {
-	partition := d.described
-	if d.described = nil; partition == nil || partition.RelationID == rootID {
-		return
-	}
-	expectedRootID, isMapped := d.schema.rootIDs[partition.RelationID]
-	if (isMapped || len(d.bindings[rootID]) > 0) && (expectedRootID != rootID || partition.ReplicaIdentity != 'f') {
-		d.current.gapCause = "table " + partition.RelationName + " had another parent or replica identity than in the catalogs"
-	}
-}
-
-// addRow adds the change of one row. oldTuple or newTuple is nil if the row did not or does not exist.
-func (d *decoder) addRow(relationID uint32, oldTuple, newTuple *pglogrepl.TupleData, hasFullOldTuple bool) error {
-	d.checkPartition(relationID)
-	if d.isRepeated {
-		return nil
-	}
-	t := d.current
-	d.metrics.decodedRows.Inc()
-	for _, bound := range d.bindings[relationID] {
-		before, isBeforeComplete := d.buildState(&bound, oldTuple, nil)
-		after, isAfterComplete := d.buildState(&bound, newTuple, oldTuple)
-		if !hasFullOldTuple || !isBeforeComplete || !isAfterComplete {
-			t.gapCause = "a change to " + bound.table + " lacks a mapped column or the old row"
-			return nil
-		}
-		if bound.hasMoved {
-			if t.hasMovedColumns = d.hasMarker; !d.hasMarker {
-				t.gapCause = "a change to " + bound.table + " has a mapped column's name at another index than the catalogs"
-			}
-			return nil
-		}
-		if !bytes.Equal(before.Key, after.Key) {
-			if err := t.addChange(d.backend, origin.Write{Key: before.Key, IsDelete: true}); err != nil {
-				return err
-			}
-		} else if isSameValue(&before, &after) && (t.write == nil || !bytes.Equal(t.write.Key, after.Key)) {
-			continue // Other columns changed. A write through Lodestar gets a new version regardless.
-		}
-		if err := t.addChange(d.backend, after); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func isSameValue(first, second *origin.Write) bool {
-	return first.GetKind() == second.GetKind() && bytes.Equal(first.Value, second.Value)
-}
-
-// buildState returns the key and value of tuple, and whether it has their columns.
-// An unchanged TOAST column is only in oldTuple.
-func (d *decoder) buildState(bound *binding, tuple, oldTuple *pglogrepl.TupleData) (origin.Write, bool) {
-	if tuple == nil || bound.indexes == nil {
-		return origin.Write{}, tuple == nil
-	}
-	d.texts = d.texts[:0]
-	for _, index := range bound.indexes {
-		current := tuple.Columns[index]
-		if current.DataType == pglogrepl.TupleDataTypeToast && oldTuple != nil {
-			current = oldTuple.Columns[index]
-		}
-		if current.DataType == pglogrepl.TupleDataTypeToast {
-			return origin.Write{}, false
-		}
-		d.texts = append(d.texts, current.Data)
-	}
-	return bound.buildWrite(d.texts), true
 }

@@ -23,8 +23,9 @@ const (
 	defaultExportRate     = 20_000
 	exportApplicationName = "lodestar-export"
 	// A page holds 1/pagesPerSecond of the rate, up to maxPageRows.
-	pagesPerSecond = 20
-	maxPageRows    = 4096
+	pagesPerSecond      = 20
+	maxPageRows         = 4096
+	exportMemTableBytes = 32 << 20
 	// exportMarkerTimeout is how long a finished scan waits for decoding or a session.
 	exportMarkerTimeout = time.Minute
 )
@@ -56,7 +57,7 @@ func (b *backend) export(ctx context.Context, options host.ExportOptions) (offse
 	}
 	defer closeConnection(conn)
 	e := &exporter{options: options, schema: s.schema, generation: g, rowCounts: map[*family]uint64{}}
-	if e.scanned, err = b.openScratch(); err != nil {
+	if e.scanned, err = b.openScratch(exportMemTableBytes); err != nil {
 		return offset, err
 	}
 	defer e.scanned.remove()
@@ -174,7 +175,7 @@ func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte,
 	if err := e.view.ScanRows(first, last, func(key []byte, row origin.Row) error { return visit(key, row, e.options.Preload > 0) }); err != nil {
 		return err
 	}
-	return e.scanned.scanWrites(first, last, func(state origin.Write) error {
+	return e.scanned.scanWrites(first, last, nil, func(state origin.Write) error {
 		if hasChanged, err := e.view.HasRow(state.Key); err != nil || hasChanged {
 			return err
 		}

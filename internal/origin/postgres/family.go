@@ -89,15 +89,20 @@ func (c *column) isCanonical(text string) bool {
 	return utf8.ValidString(text) && !strings.Contains(text, "\x00") && !isTooLong
 }
 
-// buildWrite returns the state of a row's key. texts is parallel to f.columns, and
-// nil stands for NULL. The result has no key if no client can name the row.
-func (f *family) buildWrite(texts [][]byte) origin.Write {
-	keySize := len(f.prefix) + len(texts[0]) + len(f.suffix)
-	if texts[0] == nil || keySize > keyspace.MaxKeyBytes {
-		return origin.Write{}
+// buildKey returns the key of the row whose key column is text, or nil if no client can name the row.
+func (f *family) buildKey(text []byte) []byte {
+	keySize := len(f.prefix) + len(text) + len(f.suffix)
+	if text == nil || keySize > keyspace.MaxKeyBytes {
+		return nil
 	}
-	write := origin.Write{Key: append(append(append(make([]byte, 0, keySize), f.prefix...), texts[0]...), f.suffix...)}
+	return append(append(append(make([]byte, 0, keySize), f.prefix...), text...), f.suffix...)
+}
+
+// buildWrite returns the state of a row's key, if it has one. texts is parallel to f.columns, and nil stands for NULL.
+func (f *family) buildWrite(texts [][]byte) origin.Write {
+	write := origin.Write{Key: f.buildKey(texts[0])}
 	switch {
+	case write.Key == nil:
 	case f.isJSON:
 		write.Value = f.buildObject(texts)
 	case texts[1] == nil:

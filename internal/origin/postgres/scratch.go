@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -13,19 +14,30 @@ import (
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
-// scratch is a temporary store, on disk, of the last write of each key.
+const (
+	keyLengthBytes = 2
+	sequenceBytes  = 8
+)
+
+// scratch is a temporary store, on disk, of writes.
+//
+// The key of a write is that of a row, with the key's length before it, and after it
+// a sequence number that falls. The writes of one key are thus adjacent, the last first.
 type scratch struct {
-	backend   *backend
-	directory string
-	pebble    *pebble.DB
+	backend    *backend
+	directory  string
+	pebble     *pebble.DB
+	writeCount uint64
 }
 
-func (b *backend) openScratch() (*scratch, error) {
+func (b *backend) openScratch(memTableBytes uint64) (*scratch, error) {
 	directory := b.fs.PathJoin(b.scratchDirectory, rand.Text())
-	db, err := pebble.Open(directory, &pebble.Options{
+	options := &pebble.Options{
 		FS: b.fs, Logger: rowstore.NewPebbleLogger(b.logger), DisableWAL: true,
-		MemTableSize: 32 << 20, L0CompactionThreshold: 32, L0StopWritesThreshold: 200,
-	})
+		MemTableSize: memTableBytes, L0CompactionThreshold: 32, L0StopWritesThreshold: 200,
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("create a temporary store: %w", err)
 	}
@@ -38,7 +50,9 @@ func (s *scratch) addWrites(writes []origin.Write) error {
 	var key, value []byte
 	for index := range writes {
 		write := &writes[index]
-		key = rowstore.AppendRowKey(key[:0], keyspace.GetSlot(write.Key), write.Key)
+		s.writeCount++
+		key = binary.BigEndian.AppendUint16(rowstore.AppendRowKey(key[:0], keyspace.GetSlot(write.Key), nil), uint16(len(write.Key)))
+		key = binary.BigEndian.AppendUint64(append(key, write.Key...), ^s.writeCount)
 		value = append(binary.AppendUvarint(append(value[:0], byte(write.GetKind())), uint64(write.Index)), write.Value...)
 		if err := batch.Set(key, value, nil); err != nil {
 			return errors.Join(err, batch.Close())
@@ -47,16 +61,24 @@ func (s *scratch) addWrites(writes []origin.Write) error {
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }
 
-// scanWrites visits the writes of the slots from first through last. Their bytes are valid only during the visit.
-func (s *scratch) scanWrites(first, last keyspace.Slot, visit func(origin.Write) error) error {
+// scanWrites visits the last write of each key in the slots from first through last, among
+// those for which isOmitted is nil or false. Their bytes are valid only during the visit.
+func (s *scratch) scanWrites(first, last keyspace.Slot, isOmitted func(*origin.Write) bool, visit func(origin.Write) error) error {
 	lower, upper := rowstore.GetRowKeyBounds(first, last)
+	var write origin.Write
+	var visitedKey []byte
 	return rowstore.ScanRange(s.pebble, lower, upper, func(rowKey, value []byte) error {
 		kind := keyspace.Kind(value[0])
 		index, size := binary.Uvarint(value[1:])
-		return visit(origin.Write{
-			Key: rowstore.ParseRowKey(rowKey), Value: value[1+size:], Index: keyspace.Index(index),
+		write = origin.Write{
+			Key: rowstore.ParseRowKey(rowKey[:len(rowKey)-sequenceBytes])[keyLengthBytes:], Value: value[1+size:], Index: keyspace.Index(index),
 			IsDelete: kind == keyspace.KindAbsent, IsOversized: kind == keyspace.KindInvalidated,
-		})
+		}
+		if bytes.Equal(write.Key, visitedKey) || isOmitted != nil && isOmitted(&write) {
+			return nil
+		}
+		visitedKey = append(visitedKey[:0], write.Key...)
+		return visit(write)
 	})
 }
 

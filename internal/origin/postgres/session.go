@@ -26,8 +26,9 @@ const serverStartQuery = "SELECT pg_postmaster_start_time()"
 
 var (
 	// The catalogs are reached by index whatever their statistics, and a marker is never planned twice.
-	markerSettings      = map[string]string{"synchronous_commit": "on", "enable_seqscan": "off", "plan_cache_mode": "force_generic_plan"}
-	replicationSettings = map[string]string{"replication": "database"}
+	markerSettings = map[string]string{"synchronous_commit": "on", "enable_seqscan": "off", "plan_cache_mode": "force_generic_plan"}
+	// Markers are decoded between the blocks of a stream, so those are small.
+	replicationSettings = map[string]string{"replication": "database", "logical_decoding_work_mem": "4MB"}
 	readSettings        = map[string]string{"statement_timeout": "1500ms", "default_transaction_read_only": "on"}
 	// The marker that follows a write makes it durable.
 	writeSettings = map[string]string{"synchronous_commit": "off", "lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}

@@ -2,6 +2,10 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
@@ -12,21 +16,25 @@ const (
 	maxTransactionBytes = 16 << 20
 	// changeOverheadBytes estimates the memory of a change besides its key and value.
 	changeOverheadBytes = 160
-	// maxUnindexedChanges is the count up to which a linear search beats a map.
-	maxUnindexedChanges = 8
+	// spillMemTableBytes is small, because many streams can have spilled at once.
+	spillMemTableBytes = 4 << 20
 )
 
-// transaction is one decoded commit. It keeps only the last state of each key,
+// transaction is one decoded commit. Only the last state of each key is applied,
 // since no query ever saw the earlier ones.
 type transaction struct {
 	position
 	id transactionID
 
-	changes    []origin.Write
-	indexByKey map[string]int
-	byteCount  int
+	// changes is in the order of the WAL. The Index of each is its subtransaction's ID in a stream.
+	changes   []origin.Write
+	byteCount int
+	// subtransactionIDs lists, with repetitions, the subtransactions of a stream's changes.
+	subtransactionIDs []transactionID
 	// spilled, unless nil, holds the changes that precede changes.
 	spilled *scratch
+	// spilling writes to spilled, so that the server need not wait for the decoder meanwhile.
+	spilling errgroup.Group
 
 	// marker and write are set for the session's own transactions.
 	marker *marker
@@ -37,80 +45,69 @@ type transaction struct {
 	hasMovedColumns bool
 }
 
-func getChangeBytes(change *origin.Write) int {
-	return len(change.Key) + len(change.Value) + changeOverheadBytes
-}
-
-func (t *transaction) findChange(key []byte) (int, bool) {
-	if t.indexByKey != nil {
-		index, isFound := t.indexByKey[string(key)]
-		return index, isFound
-	}
-	for index := range t.changes {
-		if bytes.Equal(t.changes[index].Key, key) {
-			return index, true
-		}
-	}
-	return 0, false
-}
-
-func (t *transaction) addChange(b *backend, change origin.Write) (err error) {
+func (t *transaction) addChange(change origin.Write, subtransactionID transactionID) {
 	if change.Key == nil {
-		return nil
+		return
 	}
-	t.byteCount += getChangeBytes(&change)
-	if index, isFound := t.findChange(change.Key); isFound {
-		t.byteCount -= getChangeBytes(&t.changes[index])
-		t.changes[index] = change
-		return nil
+	change.Index = keyspace.Index(subtransactionID)
+	t.changes, t.byteCount = append(t.changes, change), t.byteCount+len(change.Key)+len(change.Value)+changeOverheadBytes
+	if count := len(t.subtransactionIDs); subtransactionID != 0 && subtransactionID != t.id && (count == 0 || t.subtransactionIDs[count-1] != subtransactionID) {
+		t.subtransactionIDs = append(t.subtransactionIDs, subtransactionID)
 	}
-	if t.changes = append(t.changes, change); len(t.changes) > maxUnindexedChanges {
-		if t.indexByKey == nil {
-			t.indexByKey = map[string]int{}
-		}
-		for index := len(t.indexByKey); index < len(t.changes); index++ {
-			t.indexByKey[string(t.changes[index].Key)] = index
-		}
+}
+
+// getQueuedBytes returns the transaction's share of maxQueuedBytes.
+func (t *transaction) getQueuedBytes() int64 {
+	if t.spilled != nil {
+		return maxTransactionBytes
 	}
-	if t.byteCount < maxTransactionBytes {
-		return nil
-	}
+	return int64(min(t.byteCount, maxQueuedBytes))
+}
+
+func (t *transaction) spillChanges(b *backend) (err error) {
 	if t.spilled == nil {
-		if t.spilled, err = b.openScratch(); err != nil {
+		if t.spilled, err = b.openScratch(spillMemTableBytes); err != nil {
 			return err
 		}
 	}
-	return t.spillChanges()
-}
-
-func (t *transaction) spillChanges() error {
-	err := t.spilled.addWrites(t.changes)
-	t.changes, t.indexByKey, t.byteCount = nil, nil, 0
-	return err
-}
-
-// scanChanges visits the last state of each key. visit may retain it.
-func (t *transaction) scanChanges(visit func(origin.Write) error) error {
-	if t.spilled == nil {
-		for _, change := range t.changes {
-			if err := visit(change); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if err := t.spillChanges(); err != nil {
+	if err := t.spilling.Wait(); err != nil {
 		return err
 	}
-	return t.spilled.scanWrites(0, keyspace.SlotCount-1, func(change origin.Write) error {
-		change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
-		return visit(change)
-	})
+	changes := t.changes
+	t.changes, t.byteCount = nil, 0
+	t.spilling.Go(func() error { return t.spilled.addWrites(changes) })
+	return nil
+}
+
+// scanChanges visits the last state of each key, outside the aborted subtransactions. visit may retain it.
+func (t *transaction) scanChanges(b *backend, aborted map[transactionID]bool, visit func(origin.Write) error) error {
+	isAborted := func(change *origin.Write) bool { return aborted[transactionID(change.Index)] }
+	if t.spilled != nil {
+		if err := cmp.Or(t.spillChanges(b), t.spilling.Wait()); err != nil {
+			return err
+		}
+		return t.spilled.scanWrites(0, keyspace.SlotCount-1, isAborted, func(change origin.Write) error {
+			change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+			return visit(change)
+		})
+	}
+	visitedKeys := make(map[string]struct{}, len(t.changes))
+	for _, change := range slices.Backward(t.changes) {
+		if _, isVisited := visitedKeys[string(change.Key)]; isVisited || isAborted(&change) {
+			continue
+		}
+		visitedKeys[string(change.Key)] = struct{}{}
+		if err := visit(change); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // release frees the transaction's disk space.
 func (t *transaction) release() {
 	if t != nil && t.spilled != nil {
+		_ = t.spilling.Wait() // The changes are no longer needed.
 		t.spilled.remove()
 		t.spilled = nil
 	}

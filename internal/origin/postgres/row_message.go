@@ -1,0 +1,87 @@
+package postgres
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/jackc/pglogrepl"
+)
+
+// newTupleType precedes the new row in a message.
+const newTupleType = 'N'
+
+// tupleColumn is one column of a decoded row. text is nil for NULL, and for an unchanged TOAST value.
+type tupleColumn struct {
+	text        []byte
+	isUnchanged bool
+}
+
+// rowMessage is an Insert, Update or Delete message of pgoutput. pglogrepl's parser
+// allocates twice per column and copies each byte, which was most of the decoder's time.
+type rowMessage struct {
+	// subtransactionID is that of the change's subtransaction or transaction within a stream, and otherwise 0.
+	subtransactionID transactionID
+	relationID       uint32
+	// oldTuple or newTuple is empty if the message has none.
+	oldTuple, newTuple []tupleColumn
+	// isOldTupleComplete is false if the table's replica identity left out the old row, or some of it.
+	isOldTupleComplete bool
+}
+
+// parse replaces m with the message in data. The columns alias data.
+func (m *rowMessage) parse(data []byte, isInStream bool) error {
+	r := messageReader{data: data}
+	messageType := pglogrepl.MessageType(r.readByte())
+	*m = rowMessage{oldTuple: m.oldTuple[:0], newTuple: m.newTuple[:0], isOldTupleComplete: messageType == pglogrepl.MessageTypeInsert}
+	if isInStream {
+		m.subtransactionID = transactionID(r.readUint32())
+	}
+	m.relationID = r.readUint32()
+	for len(r.data) > 0 {
+		if tupleType := r.readByte(); tupleType == newTupleType {
+			m.newTuple = r.appendTuple(m.newTuple)
+		} else {
+			m.oldTuple, m.isOldTupleComplete = r.appendTuple(m.oldTuple), tupleType == pglogrepl.UpdateMessageTupleTypeOld
+		}
+	}
+	if r.isMalformed {
+		return fmt.Errorf("a message of type %q and %d bytes is malformed, expected rows in text format", byte(messageType), len(data))
+	}
+	return nil
+}
+
+// messageReader returns zeros once data is malformed.
+type messageReader struct {
+	data        []byte
+	isMalformed bool
+}
+
+func (r *messageReader) readBytes(count uint32) []byte {
+	if uint64(count) > uint64(len(r.data)) {
+		r.data, r.isMalformed = nil, true
+		return make([]byte, 4)
+	}
+	result := r.data[:count]
+	r.data = r.data[count:]
+	return result
+}
+
+func (r *messageReader) readByte() byte     { return r.readBytes(1)[0] }
+func (r *messageReader) readUint32() uint32 { return binary.BigEndian.Uint32(r.readBytes(4)) }
+
+func (r *messageReader) appendTuple(tuple []tupleColumn) []tupleColumn {
+	for range binary.BigEndian.Uint16(r.readBytes(2)) {
+		switch r.readByte() {
+		case pglogrepl.TupleDataTypeText:
+			tuple = append(tuple, tupleColumn{text: r.readBytes(r.readUint32())})
+		case pglogrepl.TupleDataTypeNull:
+			tuple = append(tuple, tupleColumn{})
+		case pglogrepl.TupleDataTypeToast:
+			tuple = append(tuple, tupleColumn{isUnchanged: true})
+		default:
+			r.data, r.isMalformed = nil, true
+			return tuple
+		}
+	}
+	return tuple
+}
