@@ -101,6 +101,21 @@ func (b *testbed) measureLag(ctx context.Context) (time.Duration, error) {
 	}
 }
 
+// measureRefusals returns for how long plain reads of a cached key are refused, until isDone is set.
+func (b *testbed) measureRefusals(ctx context.Context, isDone *atomic.Bool) (total time.Duration, _ error) {
+	for !isDone.Load() {
+		startedAt := time.Now()
+		_, err := b.client.Get(ctx, "stock:{0}")
+		time.Sleep(probeInterval)
+		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+			total += time.Since(startedAt)
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return total, nil
+}
+
 func (b *testbed) getSequencedCount(ctx context.Context) (int64, error) {
 	result, err := b.client.Set(ctx, "stock:{1}", nil)
 	return int64(result.Version), err // A version is 1 plus its record's index.
@@ -115,7 +130,7 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 		var rowCount int64
 		var loadDuration time.Duration
 		var lags []time.Duration
-		var isLoadDone atomic.Bool
+		var isLoadDone, isDecoded atomic.Bool
 		startedAt, firstCPUTime := time.Now(), b.origin.GetCPUTime()
 		group, groupContext := errgroup.WithContext(ctx)
 		group.Go(func() (err error) {
@@ -125,6 +140,7 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 			return err
 		})
 		group.Go(func() error {
+			defer isDecoded.Store(true)
 			for isLast := false; !isLast; time.Sleep(probeInterval) {
 				isLast = isLoadDone.Load()
 				lag, err := b.measureLag(groupContext)
@@ -133,6 +149,11 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 				}
 			}
 			return nil
+		})
+		var refusedDuration time.Duration
+		group.Go(func() (err error) {
+			refusedDuration, err = b.measureRefusals(groupContext, &isDecoded)
+			return err
 		})
 		if err := group.Wait(); err != nil {
 			return nil, err
@@ -146,6 +167,7 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 			{Name: "Rows/s committed", Value: float64(rowCount) / loadDuration.Seconds()},
 			{Name: "Median lag, ms", Value: lags[len(lags)/2].Seconds() * 1000},
 			{Name: "Longest lag, ms", Value: lags[len(lags)-1].Seconds() * 1000},
+			{Name: "Cached reads refused, ms", Value: refusedDuration.Seconds() * 1000},
 			{Name: "Origin CPU per row, µs", Value: cpuTime.Seconds() * 1e6 / float64(rowCount)},
 		}, nil
 	}}
