@@ -77,10 +77,6 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size)
 	if err == nil && c.Postgres != "" {
 		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
-		if c.Size == scenario.SizeSmall {
-			// With large values, the full load is 18 MB/s of WAL, which two cores cannot decode.
-			generated.ReduceLoadDuringRecovery()
-		}
 	}
 	return generated, err
 }

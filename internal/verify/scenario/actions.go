@@ -23,8 +23,6 @@ import (
 // a node's write queue and cause refusals of the scored load.
 const writeBatchSize = 128
 
-const reducedLoadDivisor = 8
-
 // actionName is a struct because the TOML decoder sets a string type without calling UnmarshalText.
 type actionName struct{ name string }
 
@@ -79,8 +77,6 @@ var actions = map[string]action{
 	"add_load":   {required: "load", perform: (*invocation).setLoad},
 	"surge":      {required: "load interval", perform: (*invocation).offerSurge},
 	"reset_load": {perform: (*invocation).setLoad},
-
-	"reduce_load": {perform: (*invocation).reduceLoad},
 
 	"burst":  {required: "key count", perform: (*invocation).sendBurst},
 	"read":   {required: "on key", optional: "count", perform: (*invocation).sendReads},
@@ -187,12 +183,6 @@ func (i *invocation) blockRoutes(context.Context) error {
 
 func (i *invocation) setLoad(context.Context) error {
 	return i.generator.SetMix(i.scenario.getMix(i.step.Load))
-}
-
-func (i *invocation) reduceLoad(context.Context) error {
-	reduced := *i.scenario
-	reduced.LoadScale /= reducedLoadDivisor
-	return i.generator.SetMix(reduced.getMix(workload.Mix{}))
 }
 
 func (i *invocation) offerSurge(ctx context.Context) error {

@@ -81,24 +81,6 @@ func (s *Scenario) addSurges(random *rand.Rand) {
 	s.Steps = steps
 }
 
-// ReduceLoadDuringRecovery keeps the full load during each round of faults, and lowers it for the
-// checks that follow, so that they do not depend on the machine's throughput.
-func (s *Scenario) ReduceLoadDuringRecovery() {
-	var steps []Step
-	isReduced, isRecovered := false, false
-	for _, step := range s.Steps {
-		isRecovered = isRecovered || step.Mark == markRecovered
-		switch {
-		case !isReduced && (step.Do.name == "finish_leave" || step.Do.name == "wait_ready"):
-			steps, isReduced = append(steps, newStep("reduce_load")), true
-		case isReduced && !isRecovered && step.After.Duration > 0:
-			steps, isReduced = append(steps, newStep("reset_load")), false
-		}
-		steps = append(steps, step)
-	}
-	s.Steps = steps
-}
-
 func (s *Scenario) describeSettings() string {
 	fleet := &s.Fleet
 	return fmt.Sprintf("Before overrides: partitions %d, preload %v, origin budget %d, slow share %v at %v, inline limit %d, "+
