@@ -70,6 +70,17 @@ func (f *Fleet) findProblems(lines lineIndex) []problem {
 	return c.problems
 }
 
+// CheckLimits calls report for each number that is out of range, with its setting
+// and a text such as "is 0, expected at least 1".
+func (f *Fleet) CheckLimits(report func(setting, text string)) {
+	c := &checker{Fleet: f}
+	c.checkLimits()
+	for _, found := range c.problems {
+		setting, text, _ := strings.Cut(found.text, " ")
+		report(setting, text)
+	}
+}
+
 func (c *checker) checkTopology() {
 	c.require(len(c.Regions) > 0, "regions", c.Regions, "at least one name")
 	for index, region := range c.Regions {

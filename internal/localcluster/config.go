@@ -8,10 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/postgres"
 )
 
@@ -72,23 +69,13 @@ func (c *Config) Check() error {
 	maxNodesPerRegion := maxCacheNodeCount / min(max(c.Regions, 1), maxCacheNodeCount)
 	require(c.NodesPerRegion >= 1 && c.NodesPerRegion <= maxNodesPerRegion, "nodes-per-region", c.NodesPerRegion,
 		fmt.Sprintf("1 to %d", maxNodesPerRegion))
-	require(keyspace.PartitionCount(c.Partitions).Validate() == nil, "partitions", c.Partitions,
-		fmt.Sprintf("a power of two from 1 to %d", keyspace.SlotCount))
-	require(c.Items <= dataset.MaxItems, "items", c.Items, fmt.Sprintf("at most %d", uint64(dataset.MaxItems)))
 	require(c.Preload >= 0 && c.Preload <= 1, "preload", c.Preload, "0 to 1")
-	require(c.OriginBudget >= 1, "origin-budget", c.OriginBudget, "at least 1")
-	require(c.OriginLatency.Duration >= 0, "origin-latency", c.OriginLatency, "at least 0")
-	require(c.OriginSlowShare >= 0 && c.OriginSlowShare <= 1, "origin-slow-share", c.OriginSlowShare, "0 to 1")
-	require(c.OriginSlowLatency.Duration >= 0, "origin-slow-latency", c.OriginSlowLatency, "at least 0")
 	require(!strings.ContainsAny(c.StaleFamilies, ": "), "stale-families", strconv.Quote(c.StaleFamilies),
 		"comma-separated names without colons or spaces")
-	require(c.CacheMemory >= cache.MinMemoryLimit, "cache-memory", c.CacheMemory, fmt.Sprintf("at least %dMiB", cache.MinMemoryLimit>>20))
-	require(c.TransferRate >= cache.MinTransferRate, "transfer-rate", c.TransferRate, fmt.Sprintf("at least %d", cache.MinTransferRate))
-	require(c.LogRetention.Duration > 0, "log-retention", c.LogRetention, "more than 0")
-	require(c.FailureGrace.Duration > 0, "failure-grace", c.FailureGrace, "more than 0")
-	require(c.LogInlineLimit >= 0, "log-inline-limit", c.LogInlineLimit, "at least 0")
-	require(c.RegionRTT.Duration >= 0, "region-rtt", c.RegionRTT, "at least 0")
 	require(c.BasePort >= 0 && c.BasePort <= config.MaxPort, "base-port", c.BasePort, fmt.Sprintf("0 to %d", config.MaxPort))
+	c.buildLimits("").CheckLimits(func(setting, text string) {
+		problems = append(problems, fmt.Errorf("--%s %s", flagNamesBySetting[setting], text))
+	})
 	return errors.Join(problems...)
 }
 

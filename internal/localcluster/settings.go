@@ -51,18 +51,32 @@ func (f *Fleet) writeSettings() (err error) {
 	return nil
 }
 
-func (f *Fleet) buildSettings() *config.Fleet {
-	flags, settings := &f.config, config.NewFleet(f.directory)
-	settings.Regions, settings.Partitions, settings.Profiling = flags.GetRegionNames(), flags.Partitions, flags.Profiling
-	settings.Origin = config.Origin{Budget: flags.OriginBudget, InlineLimit: flags.LogInlineLimit, Simulated: config.SimulatedOrigin{
-		BaseData: flags.BaseData, Latency: flags.OriginLatency, SlowShare: flags.OriginSlowShare, SlowLatency: flags.OriginSlowLatency,
+// flagNamesBySetting names the flag behind each setting of buildLimits.
+var flagNamesBySetting = map[string]string{
+	"partitions": "partitions", "origin.budget": "origin-budget", "origin.inline_limit": "log-inline-limit",
+	"origin.simulated.items": "items", "origin.simulated.latency": "origin-latency",
+	"origin.simulated.slow_share": "origin-slow-share", "origin.simulated.slow_latency": "origin-slow-latency",
+	"log.retention": "log-retention", "cache.memory": "cache-memory", "cache.transfer_rate": "transfer-rate",
+	"cache.failure_grace": "failure-grace", "emulation.region_rtt": "region-rtt",
+}
+
+// buildLimits returns the default settings with the flags whose range the config file checks.
+func (c *Config) buildLimits(directory string) *config.Fleet {
+	settings := config.NewFleet(directory)
+	settings.Partitions, settings.Log.Retention, settings.Emulation.RegionRTT = c.Partitions, c.LogRetention, c.RegionRTT
+	settings.Origin = config.Origin{Budget: c.OriginBudget, InlineLimit: c.LogInlineLimit, Simulated: config.SimulatedOrigin{
+		BaseData: c.BaseData, Latency: c.OriginLatency, SlowShare: c.OriginSlowShare, SlowLatency: c.OriginSlowLatency,
 	}}
-	settings.Origin.Postgres = flags.Postgres
-	settings.Log.Retention = flags.LogRetention
-	settings.Cache.Memory, settings.Cache.TransferRate = flags.CacheMemory, flags.TransferRate
-	settings.Cache.InitialNodes, settings.Cache.FailureGrace = flags.NodesPerRegion, flags.FailureGrace
+	settings.Cache.Memory, settings.Cache.TransferRate, settings.Cache.FailureGrace = c.CacheMemory, c.TransferRate, c.FailureGrace
+	return settings
+}
+
+func (f *Fleet) buildSettings() *config.Fleet {
+	flags, settings := &f.config, f.config.buildLimits(f.directory)
+	settings.Regions, settings.Profiling = flags.GetRegionNames(), flags.Profiling
+	settings.Origin.Postgres, settings.Cache.InitialNodes = flags.Postgres, flags.NodesPerRegion
 	settings.Clients.TLS, settings.Clients.RequireCredentials = flags.SecureClients, flags.SecureClients
-	settings.Emulation = config.Emulation{RegionRTT: flags.RegionRTT, NetworkFaults: f.GetFaultsPath()}
+	settings.Emulation.NetworkFaults = f.GetFaultsPath()
 	settings.Families = map[string]config.Family{"price": {Weight: new(priorityWeight)}, "stock": {Weight: new(priorityWeight)}}
 	for _, family := range flags.GetStaleFamilies() {
 		settings.Families[family] = config.Family{MaxStale: &config.Duration{Duration: maxStale}}
