@@ -18,6 +18,11 @@ const (
 
 // arrival is the content of one socket read.
 type arrival struct {
+	link       *link
+	receivedAt time.Time
+	// applied returns the arrival to the reader that submitted it.
+	applied chan struct{}
+
 	replies   []native.Reply
 	status    *native.Status
 	placement *placement.Map
@@ -40,15 +45,14 @@ func (a *arrival) copyValue(value []byte) []byte {
 
 // readFrames returns the error that ended the connection.
 func (c *Client) readFrames(l *link, frames *native.FrameReader) error {
-	for next := (arrival{}); ; {
+	next := &arrival{link: l, applied: make(chan struct{}, 1)}
+	for request := (&submission{arrival: next}); ; {
 		err := next.decodeFrames(frames)
-		c.applyArrival(l, &next)
-		clear(next.replies)
-		next = arrival{replies: next.replies[:0], slab: next.slab}
-		if err == nil {
+		next.receivedAt = time.Now()
+		if c.submit(request); err == nil {
 			err = frames.Fill()
 		}
-		if err != nil {
+		if <-next.applied; err != nil {
 			return err
 		}
 	}
@@ -111,10 +115,9 @@ func decodeMessage[T any, P interface {
 	return err
 }
 
-func (c *Client) applyArrival(l *link, arrival *arrival) {
-	now := time.Now()
-	c.mutex.Lock()
-	defer c.unlock()
+// applyArrival empties arrival. It requires Client.mutex.
+func (c *Client) applyArrival(arrival *arrival) {
+	l, now := arrival.link, arrival.receivedAt
 	if arrival.status != nil {
 		l.status = *arrival.status
 	}
@@ -138,6 +141,9 @@ func (c *Client) applyArrival(l *link, arrival *arrival) {
 		}
 	}
 	if l.pending.count == 0 && len(l.queue) > 0 {
-		l.wakeWriter()
+		l.requestBatch()
 	}
+	clear(arrival.replies)
+	arrival.replies, arrival.status, arrival.placement, arrival.hasPong = arrival.replies[:0], nil, nil, false
+	arrival.applied <- struct{}{}
 }

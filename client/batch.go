@@ -18,12 +18,8 @@ const (
 	maxBatchBytes      = 256 << 10
 )
 
-// batch is the content of one socket write.
-type batch struct {
-	frames []byte
-	// readIDs maps a key's hash to the ID of its latest read, to find duplicates.
-	readIDs [512]uint32
-}
+// duplicateFinder maps a key's hash to the ID of its latest read, on any link.
+type duplicateFinder [512]uint32
 
 // getBatchDelay returns how long l must wait before its next socket write. It
 // requires Client.mutex.
@@ -52,18 +48,19 @@ func (c *Client) recordConcurrency() {
 	}
 	for _, l := range c.awaitingLinks {
 		if l.isAwaitingCallers = false; len(l.queue) > 0 {
-			l.wakeWriter()
+			l.requestBatch()
 		}
 	}
 	clear(c.awaitingLinks)
 	c.awaitingLinks = c.awaitingLinks[:0]
 }
 
-// fillBatch moves l's queue to its pending attempts and to batch. If it is too
+// fillBatch moves l's queue to its pending attempts and to its idle writer. If it is too
 // early for a batch, it returns the time to wait. It requires Client.mutex.
-func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
+func (c *Client) fillBatch(l *link, now time.Time) time.Duration {
+	batch := l.writer
 	batch.frames = batch.frames[:0]
-	if !l.isConnected || len(l.queue) == 0 && !l.needsPing && !l.needsMap {
+	if len(l.queue) == 0 && !l.needsPing && !l.needsMap {
 		return 0
 	}
 	sentAt := now.Sub(c.startedAt)
@@ -73,6 +70,8 @@ func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
 	// A ping travels with the requests, so a link in use needs no additional write.
 	if l.startPing(now, activeProbeInterval); l.needsPing {
 		batch.frames = native.AppendFrame(batch.frames, native.TypePing, nil)
+		// The wait for this batch is not the node's silence.
+		l.pingSentAt, l.silence = now, 0
 	}
 	if l.needsMap {
 		batch.frames = native.AppendFrame(batch.frames, native.TypeMapQuery, nil)
@@ -85,7 +84,9 @@ func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
 		case operation.isDone:
 			c.releaseOperation(operation)
 		case operation.isRead():
-			batch.addRead(&l.pending, operation, firstID, sentAt)
+			if id := l.pending.add(operation, sentAt); !c.duplicates.shareReply(&l.pending, operation, id, firstID) {
+				batch.frames = native.AppendRead(batch.frames, id, operation.key, &operation.call.readOptions)
+			}
 		default:
 			call := operation.call
 			call.sentTo = l.nodeName
@@ -100,7 +101,7 @@ func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
 		l.queue = l.queue[:0]
 	} else {
 		l.queue = l.queue[takenCount:]
-		l.wakeWriter()
+		l.requestBatch()
 	}
 	if len(batch.frames) < maxBatchBytes {
 		l.batchSentAt = sentAt
@@ -108,18 +109,18 @@ func (c *Client) fillBatch(l *link, batch *batch, now time.Time) time.Duration {
 	return 0
 }
 
-// addRead sends a read, or makes it share the reply of an identical one in this
-// batch, whose IDs start at firstID.
-func (b *batch) addRead(pending *attemptTable, operation *operation, firstID uint64, sentAt time.Duration) {
-	id, latest := pending.add(operation, sentAt), &b.readIDs[operation.hash%uint32(len(b.readIDs))]
+// shareReply makes the read with this id share the reply of an identical one in
+// its batch, whose IDs start at firstID, and reports whether there is one.
+func (f *duplicateFinder) shareReply(pending *attemptTable, operation *operation, id, firstID uint64) bool {
+	latest := &f[operation.hash%uint32(len(f))]
 	distance := uint64(uint32(id) - *latest)
 	*latest = uint32(id)
 	if distance > 0 && distance <= id-firstID {
 		earlier := pending.getSlot(id - distance)
 		if other := earlier.operation; other.key == operation.key && other.isRead() && other.call.readOptions == operation.call.readOptions && earlier.duplicateOffset == 0 {
 			earlier.duplicateOffset = uint16(distance)
-			return
+			return true
 		}
 	}
-	b.frames = native.AppendRead(b.frames, id, operation.key, &operation.call.readOptions)
+	return false
 }

@@ -44,14 +44,21 @@ func (c *Client) expireCalls(now time.Time) {
 	}
 }
 
-// unlock releases Client.mutex, and then wakes the callers whose calls have finished.
+// unlock releases Client.mutex, and then wakes the writers whose batches are due
+// and the callers whose calls have finished.
 func (c *Client) unlock() {
+	filled := c.fillRequestedBatches()
 	finished := c.finishedCalls
 	c.finishedCalls = nil
 	for next := finished; next != nil; next = next.nextFinished {
 		next.isReusable = next.heldCount == 0
 	}
 	c.mutex.Unlock()
+	for filled != nil {
+		next := filled.nextFilled
+		filled.start <- struct{}{}
+		filled = next
+	}
 	for finished != nil {
 		next := finished.nextFinished
 		finished.done <- struct{}{}

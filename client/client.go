@@ -9,6 +9,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,10 +33,10 @@ type Client struct {
 	// credentials authenticate new connections.
 	credentials atomic.Pointer[native.Credentials]
 
-	// submissions is a stack of the callers' requests, newest first.
+	// submissions is a stack of the callers' and connections' requests, newest first.
 	submissions atomic.Pointer[submission]
 	// mutex guards the fields below, and all links, calls and operations. It is
-	// never held during I/O. Release it with unlock.
+	// never held during blocking I/O. Release it with unlock.
 	mutex    sync.Mutex
 	isClosed bool
 	// links includes retired links until they have closed.
@@ -54,6 +55,8 @@ type Client struct {
 	callPeak          batching.PeakTracker
 	// awaitingLinks have nothing in flight, and hold a batch back for further calls.
 	awaitingLinks []*link
+	schedule      batchSchedule
+	duplicates    duplicateFinder
 	calls         callList
 	// finishedCalls is a stack of the calls whose callers unlock wakes.
 	finishedCalls *call
@@ -68,6 +71,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	c := &Client{options: options, startedAt: time.Now()}
 	c.SetCredentials(options.Username, options.Password)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.schedule.timer = time.NewTimer(math.MaxInt64)
+	c.goroutines.Go(c.runBatchTimer)
 	if err := c.connect(ctx); err != nil {
 		_ = c.Close()
 		return nil, err

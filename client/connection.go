@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/stall"
 	"example.com/lodestar/internal/wire"
 )
 
@@ -25,14 +24,12 @@ const (
 	// to maxSpacedRedialDelay.
 	redialSpacing        = 8 * time.Millisecond
 	maxSpacedRedialDelay = time.Second
-	// maxRetainedBytes bounds the output buffer that a connection keeps.
-	maxRetainedBytes = 64 << 10
 )
 
 // startLink adds a link to member. It requires Client.mutex.
 func (c *Client) startLink(member wire.Member) *link {
 	ctx, stop := context.WithCancel(c.lifetime)
-	l := &link{member: member, wake: make(chan struct{}, 1), stop: stop, attempted: make(chan struct{})}
+	l := &link{member: member, schedule: &c.schedule, stop: stop, attempted: make(chan struct{})}
 	c.links = append(c.links, l)
 	c.goroutines.Go(func() { c.runLink(ctx, l) })
 	return l
@@ -74,6 +71,9 @@ func (l *link) markReceived() { l.hasReceived.Store(true) }
 // connection is an upgraded connection to a node.
 type connection struct {
 	net.Conn
+	// socket is Conn without TLS.
+	socket      net.Conn
+	writer      writer
 	onRead      func()
 	frames      *native.FrameReader
 	hello       native.Hello
@@ -96,12 +96,16 @@ func (c *Client) openConnection(ctx context.Context, region, hostPort string, on
 	if err != nil {
 		return nil, err
 	}
+	socket := conn
 	if c.options.TLSConfig != nil {
 		if conn, err = startTLS(ctx, conn, c.options.TLSConfig, hostPort); err != nil {
 			return nil, err
 		}
 	}
-	connection := &connection{Conn: conn, onRead: onRead, openedAt: time.Now(), credentials: c.credentials.Load()}
+	connection := &connection{
+		Conn: conn, socket: socket, writer: writer{start: make(chan struct{}, 1)},
+		onRead: onRead, openedAt: time.Now(), credentials: c.credentials.Load(),
+	}
 	if connection.frames, connection.hello, err = native.Upgrade(ctx, connection, *connection.credentials); err != nil {
 		_ = conn.Close()
 		if rejection, isRejected := errors.AsType[*native.RejectionError](err); isRejected {
@@ -139,6 +143,7 @@ func (c *Client) attachConnection(l *link, connection *connection, reset context
 	now := time.Now()
 	l.isConnected, l.reset, l.nodeName, l.status = true, reset, &connection.hello.Member.Name, connection.hello.Status
 	l.credentials, l.connectError, l.isRotating = connection.credentials, nil, false
+	l.socket, l.writer = connection.socket, &connection.writer
 	l.roundTrip, l.isPingPending = connection.roundTrip, false
 	// The handshake may have waited for a paused node; the first pong corrects roundTrip.
 	l.requestPing(now, 0)
@@ -153,7 +158,7 @@ func (c *Client) serveConnection(ctx context.Context, l *link, connection *conne
 	c.attachConnection(l, connection, cancel)
 	onAttached()
 	var writer sync.WaitGroup
-	writer.Go(func() { c.writeBatches(ctx, l, connection) })
+	writer.Go(func() { c.writeBatches(ctx, l, &connection.writer, connection) })
 	err := c.readFrames(l, connection.frames)
 	c.mutex.Lock()
 	c.handleDisconnect(l, err)
@@ -161,36 +166,4 @@ func (c *Client) serveConnection(ctx context.Context, l *link, connection *conne
 	cancel()
 	_ = connection.Close()
 	writer.Wait()
-}
-
-func (c *Client) writeBatches(ctx context.Context, l *link, conn net.Conn) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var batch batch
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wake:
-		case <-timer.C:
-		}
-		c.mutex.Lock()
-		delay := c.fillBatch(l, &batch, time.Now())
-		c.unlock()
-		if delay > 0 {
-			timer.Reset(delay)
-			continue
-		}
-		if timer.Stop(); len(batch.frames) == 0 {
-			continue
-		}
-		if _, err := conn.Write(batch.frames); err != nil {
-			// The reader still receives the replies that arrived before the failure.
-			_ = conn.SetReadDeadline(time.Now().Add(stall.Margin))
-			return
-		}
-		if cap(batch.frames) > maxRetainedBytes {
-			batch.frames = nil
-		}
-	}
 }

@@ -177,7 +177,7 @@ func (c *Client) queryPlacement() bool {
 		return false
 	}
 	newest.needsMap = true
-	newest.wakeWriter()
+	newest.requestBatch()
 	return true
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -13,9 +14,8 @@ import (
 // guards its fields, except where noted.
 type link struct {
 	// These fields are immutable.
-	member wire.Member
-	// wake prompts the connection's writer.
-	wake chan struct{}
+	member   wire.Member
+	schedule *batchSchedule
 	// stop ends the link's goroutines.
 	stop context.CancelFunc
 	// attempted is closed once the first connection attempt has ended.
@@ -25,6 +25,9 @@ type link struct {
 	hasReceived atomic.Bool
 
 	isConnected bool
+	// socket and writer belong to the current connection.
+	socket net.Conn
+	writer *writer
 	// reset closes the current connection, without blocking.
 	reset context.CancelFunc
 	// nodeName is the name in the connection's Hello.
@@ -53,10 +56,12 @@ type link struct {
 	batchSentAt time.Duration
 	// isAwaitingCallers is true while the link is in Client.awaitingLinks.
 	isAwaitingCallers bool
-	needsPing         bool
-	needsMap          bool
-	isPingPending     bool
-	pingSentAt        time.Time
+	// These are true while the link is in the lists of schedule.
+	isBatchRequested, isBatchDelayed bool
+	needsPing                        bool
+	needsMap                         bool
+	isPingPending                    bool
+	pingSentAt                       time.Time
 	// silence is the time without any input since the pending ping was sent.
 	silence   time.Duration
 	roundTrip time.Duration
@@ -77,13 +82,6 @@ func (l *link) enqueue(operation *operation) {
 	operation.referenceCount++
 	l.queue = append(l.queue, operation)
 	if len(l.queue) == 1 || len(l.queue) == maxBatchOperations {
-		l.wakeWriter()
-	}
-}
-
-func (l *link) wakeWriter() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+		l.requestBatch()
 	}
 }

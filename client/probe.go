@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"example.com/lodestar/internal/rawsocket"
 	"example.com/lodestar/internal/stall"
 )
 
@@ -33,7 +34,7 @@ func (c *Client) runTicker() {
 			return
 		case <-ticker.C:
 		}
-		c.mutex.Lock()
+		c.lock()
 		now := time.Now()
 		c.callPeak.StartPeriod()
 		c.expireCalls(now)
@@ -92,12 +93,17 @@ func (c *Client) checkLinks(now time.Time, elapsed time.Duration) {
 // detectStall adds elapsed to the link's silence, and reports whether the link
 // has just become stalled.
 func (l *link) detectStall(now time.Time, elapsed time.Duration) bool {
-	if l.hasReceived.Swap(false) || !l.isPingPending {
+	if l.hasReceived.Swap(false) || !l.isPingPending || l.writer.isWaitingToRun() {
 		l.silence = 0
 		return false
 	}
 	l.silence += min(elapsed, now.Sub(l.pingSentAt))
 	if l.isStalled || !stall.IsOverdue(l.silence, l.roundTrip) {
+		return false
+	}
+	// A busy process can be late to read what the node has sent.
+	if rawsocket.HasInput(l.socket) || l.hasReceived.Load() {
+		l.silence = 0
 		return false
 	}
 	l.isStalled = true
@@ -117,12 +123,12 @@ func (l *link) startPing(now time.Time, interval time.Duration) bool {
 // requestPing is startPing, with a batch of its own if no request is queued.
 func (l *link) requestPing(now time.Time, interval time.Duration) {
 	if l.startPing(now, interval) && len(l.queue) == 0 {
-		l.wakeWriter()
+		l.requestBatch()
 	}
 }
 
 func (l *link) handlePong(now time.Time) {
-	sample := now.Sub(l.pingSentAt)
+	sample := max(now.Sub(l.pingSentAt), 0)
 	l.isPingPending, l.isStalled = false, false
 	l.roundTrip = stall.SmoothRoundTrip(l.roundTrip, sample)
 }

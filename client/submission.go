@@ -1,18 +1,22 @@
 package client
 
-// submission asks to start a call or, with an abandonCause, to abandon it.
+// submission is work for the holder of Client.mutex. It sets one of call, arrival and idleLink.
 type submission struct {
+	// call is to be started or, with an abandonCause, abandoned.
 	call         *call
 	abandonCause error
-	next         *submission
+	arrival      *arrival
+	// idleLink has a writer that can take another batch.
+	idleLink *link
+	next     *submission
 }
 
 // submit has the submission applied, in the order of the calls of submit.
 //
-// Only the caller that finds the stack empty waits for Client.mutex, and it
-// applies all that others have added meanwhile. If every caller took the mutex,
+// Only the goroutine that finds the stack empty waits for Client.mutex, and it
+// applies all that others have added meanwhile. If each took the mutex,
 // a backlog would pass it on one goroutine wake-up at a time, more slowly than
-// callers arrive.
+// they arrive.
 func (c *Client) submit(added *submission) {
 	for {
 		previous := c.submissions.Load()
@@ -21,15 +25,16 @@ func (c *Client) submit(added *submission) {
 			continue
 		}
 		if previous == nil {
-			c.applySubmissions()
+			c.lock()
+			c.unlock()
 		}
 		return
 	}
 }
 
-func (c *Client) applySubmissions() {
+// lock takes Client.mutex, and applies the submissions.
+func (c *Client) lock() {
 	c.mutex.Lock()
-	defer c.unlock()
 	var oldest *submission
 	for newest := c.submissions.Swap(nil); newest != nil; {
 		newest.next, oldest, newest = oldest, newest, newest.next
@@ -37,9 +42,14 @@ func (c *Client) applySubmissions() {
 	for oldest != nil {
 		current := oldest
 		oldest, current.next = current.next, nil
-		if current.abandonCause == nil {
+		switch {
+		case current.arrival != nil:
+			c.applyArrival(current.arrival)
+		case current.idleLink != nil:
+			current.idleLink.requestBatch()
+		case current.abandonCause == nil:
 			c.startCall(current.call)
-		} else {
+		default:
 			c.failCall(current.call, current.abandonCause)
 		}
 	}

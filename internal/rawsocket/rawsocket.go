@@ -49,6 +49,22 @@ func Wrap(conn net.Conn) net.Conn {
 	return conn
 }
 
+// HasInput reports whether conn is a socket that has unread bytes. It does not
+// block, also while another goroutine is in Read.
+func HasInput(conn net.Conn) (hasInput bool) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // A closed socket has no input.
+			size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			hasInput = err == nil && size > 0
+		})
+	}
+	return hasInput
+}
+
 func (c *Conn) Read(destination []byte) (int, error) {
 	size, err := c.runTransfer(&c.reader, "read", c.raw.Read, destination)
 	if size == 0 && err == nil && len(destination) > 0 {
