@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/lodestar/internal/service"
 )
 
 func TestCompletionsShareSocketWrites(t *testing.T) {
@@ -45,4 +47,45 @@ func TestCompletionsShareSocketWrites(t *testing.T) {
 			t.Errorf("socket write count = %d, expected at most %d", len(arrivals), limit)
 		}
 	})
+}
+
+func TestReplyToSlowWriteWaitsForHits(t *testing.T) {
+	const hitAt, slowWrite = 30 * time.Millisecond, 32 * time.Millisecond
+	for name, test := range map[string]struct {
+		operation                       service.Operation
+		startAt, completeAt, expectedAt time.Duration
+	}{
+		"slow write":           {service.OperationDelete, 0, slowWrite, hitAt + hitsInterval},
+		"write after old hits": {service.OperationDelete, 0, 2 * hitAt, 2 * hitAt},
+		"fast write":           {service.OperationDelete, hitAt - time.Millisecond, slowWrite, slowWrite},
+		"slow read":            {service.OperationRead, 0, slowWrite, slowWrite},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := newFakeNode()
+				node.Put("hit", "1")
+				node.SetHolding(true)
+				clientEnd, serverEnd := net.Pipe()
+				defer clientEnd.Close()
+				go newTestServer(node, defaultBudgetBytes).ServeConn(t.Context(), serverEnd, writeGrant)
+				frames := NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)
+				requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
+				startedAt := time.Now()
+				sendAt := func(offset time.Duration, request Request) {
+					time.Sleep(time.Until(startedAt.Add(offset)))
+					_, err := clientEnd.Write(encodeRequests(request))
+					requireNoError(t, err)
+				}
+				sendAt(test.startAt, Request{ID: 1, Operation: test.operation, Key: []byte("held")})
+				sendAt(hitAt, newRead(2, "hit"))
+				requireNoError(t, frames.ReadMessage(TypeReply, new(Reply)))
+				time.Sleep(test.completeAt - hitAt)
+				node.Complete(node.TakeHeld(t, 1)...)
+				requireNoError(t, frames.ReadMessage(TypeReply, new(Reply)))
+				if elapsed := time.Since(startedAt); elapsed != test.expectedAt {
+					t.Errorf("reply arrived at %v, expected %v", elapsed, test.expectedAt)
+				}
+			})
+		})
+	}
 }

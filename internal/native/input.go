@@ -189,12 +189,15 @@ type submission struct {
 	output        *output
 	id            uint64
 	reservedBytes int
+	// writeStartedAt is zero for a read.
+	writeStartedAt time.Time
 	// storage holds a short key and value, which saves an allocation.
 	storage [40]byte
 }
 
 func (s *submission) complete(result service.Result) {
-	s.output.addCompletion(s.id, s.Key, &result, s.reservedBytes)
+	isSlowWrite := !s.writeStartedAt.IsZero() && time.Since(s.writeStartedAt) > hitsInterval
+	s.output.addCompletion(s.id, s.Key, &result, s.reservedBytes, isSlowWrite)
 }
 
 // addSubmission copies request for the next Submit, or refuses it.
@@ -206,6 +209,9 @@ func (in *input) addSubmission(request *Request) {
 		return
 	}
 	s := &submission{output: in.output, id: request.ID, reservedBytes: reservedBytes}
+	if request.Operation != service.OperationRead {
+		s.writeStartedAt = time.Now()
+	}
 	data := append(append(slices.Grow(s.storage[:0], keySize+len(request.Value)), request.Key...), request.Value...)
 	s.Request = service.Request{
 		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,

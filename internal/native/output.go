@@ -23,6 +23,9 @@ const (
 	// completions, while the node holds further requests of the connection. It is
 	// above the Go client's batch interval, so most completions travel with hits.
 	completionInterval = 4 * time.Millisecond
+	// hitsInterval is how long after a connection's hits the reply to a slow write waits
+	// for the next ones. It is above the Go client's batch interval in a region of 150 nodes.
+	hitsInterval = 12 * time.Millisecond
 	// maxPooledBytes bounds the capacity of a pooled buffer.
 	maxPooledBytes = 64 << 10
 )
@@ -52,10 +55,13 @@ type output struct {
 	isDiscarded   bool
 	// submittedCount counts the requests that the node holds.
 	submittedCount int
-	// isFlushDue is set while a flush is certain to follow. isFlushScheduled is set
-	// while flushTimer runs.
-	isFlushDue, isFlushScheduled bool
-	flushedAt                    time.Time
+	// isFlushDue is set while a flush is certain to follow.
+	isFlushDue bool
+	// flushDeadline is that of flushTimer, or zero if it does not run.
+	flushDeadline time.Time
+	// hitsFlushedAt is the time of the latest flush with hasHits set.
+	flushedAt, hitsFlushedAt time.Time
+	hasHits                  bool
 	// concurrentVersions holds the versions that were queued since beginLookup.
 	concurrentVersions map[keyspace.Hash]keyspace.Version
 	isLookupRunning    bool
@@ -95,7 +101,8 @@ func (o *output) addMap(placementMap *placement.Map) {
 }
 
 // addCompletion queues the result of a submitted request, and takes over its reservation.
-func (o *output) addCompletion(id uint64, key []byte, result *service.Result, reservedBytes int) {
+// isSlowWrite is true for a write that has taken over hitsInterval.
+func (o *output) addCompletion(id uint64, key []byte, result *service.Result, reservedBytes int, isSlowWrite bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isDiscarded {
@@ -117,20 +124,28 @@ func (o *output) addCompletion(id uint64, key []byte, result *service.Result, re
 	o.appendReply(id, result)
 	o.reservedBytes += reservedBytes
 	o.submittedCount--
-	o.scheduleFlush()
+	o.scheduleFlush(isSlowWrite)
 }
 
 // scheduleFlush has the flusher write the queued completions. It requires o.mutex.
-func (o *output) scheduleFlush() {
+func (o *output) scheduleFlush(isSlowWrite bool) {
 	if o.isFlushDue {
 		return
 	}
-	if o.submittedCount > 0 && len(*o.buffer) < flushBytes {
-		if o.isFlushScheduled {
+	var deadline time.Time
+	if o.submittedCount > 0 {
+		deadline = o.flushedAt.Add(completionInterval)
+	}
+	// Hits during a slow write show that other callers share the connection.
+	if hitsDeadline := o.hitsFlushedAt.Add(hitsInterval); isSlowWrite && hitsDeadline.After(deadline) {
+		deadline = hitsDeadline
+	}
+	if !deadline.IsZero() && len(*o.buffer) < flushBytes {
+		if !o.flushDeadline.IsZero() && !o.flushDeadline.After(deadline) {
 			return
 		}
-		if delay := completionInterval - time.Since(o.flushedAt); delay > 0 {
-			o.isFlushScheduled = true
+		if delay := time.Until(deadline); delay > 0 {
+			o.flushDeadline = deadline
 			o.flushTimer.Reset(delay)
 			return
 		}
@@ -174,6 +189,7 @@ func (o *output) addHits(reads []Request, results []service.Result) {
 		}
 	}
 	o.isLookupRunning, o.concurrentVersions = false, nil
+	o.hasHits = o.hasHits || size > 0
 	isReserved := size > 0 && o.memory.Reserve(size)
 	if isReserved {
 		o.reservedBytes += size
@@ -244,8 +260,11 @@ func (o *output) flush() error {
 	if buffer != nil {
 		o.flushedAt = time.Now()
 	}
-	if o.isFlushScheduled {
-		o.isFlushScheduled = false
+	if o.hasHits {
+		o.hasHits, o.hitsFlushedAt = false, o.flushedAt
+	}
+	if !o.flushDeadline.IsZero() {
+		o.flushDeadline = time.Time{}
 		o.flushTimer.Stop()
 	}
 	o.mutex.Unlock()
