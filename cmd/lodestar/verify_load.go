@@ -10,17 +10,25 @@ import (
 	"maps"
 	"net"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/heaplimit"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scenario"
 )
 
-// generatorGCPercent spaces out the collections of a load generator, which delay its calls.
-const generatorGCPercent = 400
+// A generator touches its heap before the load, because page faults and collections delay its calls.
+const (
+	// sampleHeapBytes, per read, is twice the size of the sampled history.
+	sampleHeapBytes = 16
+	// garbageHeapBytes, per read and second, holds the garbage of about 4 s.
+	garbageHeapBytes  = 1 << 10
+	maxHeapFloorBytes = 2 << 30
+	// heapLeadTime is how long before the load the touching ends, at the latest.
+	heapLeadTime = 300 * time.Millisecond
+)
 
 type verifyLoadCommand struct {
 	config.OperatorFlags `embed:""`
@@ -60,7 +68,9 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	debug.SetGCPercent(generatorGCPercent)
+	readRate := plan.Load.ReadRate * c.LoadScale / float64(len(c.Generators))
+	floorBytes := min(readRate*(garbageHeapBytes+sampleHeapBytes*plan.GetDuration().Seconds()), maxHeapFloorBytes)
+	go heaplimit.KeepFloor(ctx, int64(floorBytes), time.Unix(c.Start, 0).Add(-heapLeadTime))
 	fleet := operator.Fleet
 	result, err := scenario.RunPart(ctx, scenario.PartOptions{
 		PlanRun: scenario.PlanRun{

@@ -101,6 +101,9 @@ func (p *Plan) check() error {
 	return errors.Join(problems...)
 }
 
+// GetDuration returns the length of the load.
+func (p *Plan) GetDuration() time.Duration { return p.getOffset(instant{mark: markEnd}) }
+
 func (p *Plan) getOffset(at instant) time.Duration {
 	return time.Duration(p.Marks[at.mark])*time.Second + at.offset
 }

@@ -217,7 +217,7 @@ func (p *part) offerLoad(ctx context.Context) error {
 			}
 		})
 	}
-	err := clock.Sleep(ctx, time.Until(start.Add(p.Plan.getOffset(instant{mark: markEnd}))))
+	err := clock.Sleep(ctx, time.Until(start.Add(p.Plan.GetDuration())))
 	p.generator.Stop()
 	burst.Wait()
 	return err

@@ -12,7 +12,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-var sources = map[client.Source]history.Source{
+var sources = [...]history.Source{
 	client.SourceLocal:  history.SourceLocal,
 	client.SourcePeer:   history.SourcePeer,
 	client.SourceOrigin: history.SourceOrigin,
@@ -71,12 +71,13 @@ func (r *region) performReads(ctx context.Context, through Client, operations []
 	sent := r.history.Now()
 	results, callError := through.MGet(ctx, keys, option)
 	returned := r.history.Now()
+	missing := client.KeyResult{Err: callError}
 	for index := range operations {
 		operation := &operations[index]
 		operation.Sent, operation.Received = sent, returned
-		result := client.KeyResult{Err: callError}
+		result := &missing
 		if index < len(results) {
-			result = results[index]
+			result = &results[index]
 		}
 		// The client can hold back a refusal or a marked-stale reply while it tries
 		// another node, so only a fresh answer counts from its arrival.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/lodestar/internal/dataset"
@@ -22,6 +23,9 @@ const (
 	// Crawled items are above every base item and churn item.
 	firstCrawledItem = 2 * dataset.MaxItems
 )
+
+// pagePool holds the operations of pages that have been recorded.
+var pagePool = sync.Pool{New: func() any { return new([keysPerPage]history.Operation) }}
 
 // limiter bounds the number of calls in flight.
 type limiter chan struct{}
@@ -136,7 +140,7 @@ func (r *region) newSingleCall(class history.Class, kind history.Kind, key histo
 }
 
 func (r *region) newPage(class history.Class, scheduled time.Duration, drawItem func() uint64) []history.Operation {
-	operations := make([]history.Operation, 0, keysPerPage)
+	operations := pagePool.Get().(*[keysPerPage]history.Operation)[:0]
 	for range itemsPerPage {
 		item := drawItem()
 		for familyIndex := range familyCount {
@@ -153,7 +157,12 @@ func (r *region) drawKey(random *rand.Rand) history.Key {
 }
 
 func (r *region) drawPage(random *rand.Rand, scheduled time.Duration) call {
-	return call{r.newPage(history.ClassMain, scheduled, func() uint64 { return r.sampler.drawItem(random) }), r.sendReads}
+	return call{r.newPage(history.ClassMain, scheduled, func() uint64 { return r.sampler.drawItem(random) }), r.sendPage}
+}
+
+func (r *region) sendPage(operations []history.Operation) {
+	r.sendReads(operations)
+	pagePool.Put((*[keysPerPage]history.Operation)(operations))
 }
 
 func (r *region) drawWrite(random *rand.Rand, scheduled time.Duration) call {

@@ -16,6 +16,8 @@ type zipfSampler struct {
 	itemCount           uint64
 	exponent            float64
 	firstArea, lastArea float64
+	// A draw that is at most squeeze below its rank is accepted at every rank.
+	squeeze float64
 	// stride and offset define the bijection from ranks to items.
 	stride, offset uint64
 }
@@ -24,6 +26,7 @@ func newZipfSampler(itemCount uint64, exponent float64, seed uint64) *zipfSample
 	z := &zipfSampler{itemCount: itemCount, exponent: exponent}
 	z.firstArea = z.integrate(1.5) - 1
 	z.lastArea = z.integrate(float64(itemCount) + 0.5)
+	z.squeeze = 2 - z.invertIntegral(z.integrate(2.5)-math.Pow(2, -exponent))
 	// A stride near the golden ratio spreads any run of ranks evenly over the
 	// items, and one that is coprime to itemCount reaches each item once.
 	z.stride = uint64(float64(itemCount) / math.Phi)
@@ -40,8 +43,9 @@ func (z *zipfSampler) drawItem(random *rand.Rand) uint64 { return z.getItem(z.dr
 func (z *zipfSampler) drawRank(random *rand.Rand) uint64 {
 	for {
 		area := z.firstArea + random.Float64()*(z.lastArea-z.firstArea)
-		rank := min(max(math.Round(z.invertIntegral(area)), 1), float64(z.itemCount))
-		if area >= z.integrate(rank+0.5)-math.Pow(rank, -z.exponent) {
+		x := z.invertIntegral(area)
+		rank := min(max(math.Round(x), 1), float64(z.itemCount))
+		if rank-x <= z.squeeze || area >= z.integrate(rank+0.5)-math.Pow(rank, -z.exponent) {
 			return uint64(rank)
 		}
 	}
