@@ -158,7 +158,10 @@ func (s *Store) loadMetadata() error {
 
 func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS: fs, Logger: NewPebbleLogger(logger), FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 256 << 20,
+		FS: fs, Logger: NewPebbleLogger(logger), FormatMajorVersion: pebble.FormatTableFormatV6,
+		// The memtables take up to 256 MiB of the cache. The rest must hold the Bloom filters,
+		// 10 bits per row, or each read loads whole filters again; see journal/stalls.md.
+		CacheSize: 512 << 20,
 		// These sizes absorb bursts without a write stall; see journal/origin.md.
 		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 24, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
