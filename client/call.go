@@ -18,6 +18,10 @@ import (
 // localRetryAfter is the least retry-after of a refusal that the client makes.
 const localRetryAfter = 50 * time.Millisecond
 
+// refusalHoldTime is a node's default request timeout, plus a round trip between
+// regions. Without it, a resent read could wait for that timeout a second time.
+const refusalHoldTime = 1100 * time.Millisecond
+
 // maxPooledOperations bounds the operations that a pooled call keeps.
 const maxPooledOperations = 256
 
@@ -54,7 +58,7 @@ type operation struct {
 	call *call
 	key  string
 	// primary is the link whose refusal or failure counts. From any other link,
-	// only a fresh answer does.
+	// only a fresh answer does, until refusalHoldTime.
 	primary     *link
 	hash        uint32
 	slot        keyspace.Slot
@@ -68,6 +72,8 @@ type operation struct {
 	isHedged       bool
 	// isRedirected is set once the operation has moved on from a node that declined it.
 	isRedirected bool
+	// hasHeldRefusal is set once the result is a refusal from a link other than primary.
+	hasHeldRefusal bool
 	// isRerouted is set once a write has moved on from a node that cannot reach the origin.
 	isRerouted bool
 }
@@ -194,7 +200,7 @@ func (c *Client) failOperation(operation *operation, err error) {
 	if sentTo := operation.call.sentTo; sentTo != nil {
 		*operation.getResult() = KeyResult{Err: &UnknownWriteError{Node: *sentTo, Reason: err.Error(), Cause: err}}
 	} else if !operation.isRedirected {
-		operation.getResult().Err = err
+		*operation.getResult() = KeyResult{Err: err}
 	}
 	c.finishOperation(operation)
 }
@@ -223,13 +229,17 @@ func (c *Client) releaseOperation(operation *operation) {
 // it. The operation takes reply.Value.
 func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply, now time.Time) {
 	isFresh := reply.Status == service.StatusOK && !reply.IsStale
-	if operation.isDone || !isFresh && operation.primary != l {
-		return
-	}
-	operation.call.sentTo = nil
 	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonOverBudget {
 		l.hedgesResumeAt = now.Add(hedgePause)
 	}
+	if operation.isDone {
+		return
+	}
+	if !isFresh && operation.primary != l {
+		c.holdRefusal(l, operation, reply, now)
+		return
+	}
+	operation.call.sentTo = nil
 	// A marked-stale reply is better than the refusal that a redirect may end in.
 	if result := operation.getResult(); reply.Status == service.StatusOK || !result.IsStale {
 		result.setReply(reply, *l.nodeName, now)
@@ -243,6 +253,18 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 		return
 	}
 	c.finishOperation(operation)
+}
+
+// holdRefusal keeps a refusal from a link that a read has left or was hedged to. It
+// becomes the result if the primary has not replied at refusalHoldTime.
+func (c *Client) holdRefusal(l *link, operation *operation, reply *native.Reply, now time.Time) {
+	if reply.Status != service.StatusRefused || !operation.isRead() || operation.isRedirected {
+		return
+	}
+	operation.getResult().setReply(reply, *l.nodeName, now)
+	if operation.hasHeldRefusal = true; now.Sub(operation.call.startedAt) >= refusalHoldTime {
+		c.finishOperation(operation)
+	}
 }
 
 // setReply overwrites every field of r.

@@ -9,7 +9,9 @@ import (
 // callList holds the unfinished calls, oldest first. It replaces a timer per call.
 type callList struct {
 	oldest, newest *call
-	count          int
+	// unreleased is the oldest call that releaseRefusals has not visited.
+	unreleased *call
+	count      int
 }
 
 func (l *callList) add(added *call) {
@@ -18,11 +20,17 @@ func (l *callList) add(added *call) {
 	} else {
 		l.newest.newer = added
 	}
+	if l.unreleased == nil {
+		l.unreleased = added
+	}
 	l.newest = added
 	l.count++
 }
 
 func (l *callList) remove(removed *call) {
+	if l.unreleased == removed {
+		l.unreleased = removed.newer
+	}
 	if removed.older == nil {
 		l.oldest = removed.newer
 	} else {
@@ -41,6 +49,18 @@ func (l *callList) remove(removed *call) {
 func (c *Client) expireCalls(now time.Time) {
 	for c.calls.oldest != nil && now.Sub(c.calls.oldest.startedAt) >= c.options.Timeout {
 		c.failCall(c.calls.oldest, fmt.Errorf("lodestar: no reply within Options.Timeout (%v): %w", c.options.Timeout, context.DeadlineExceeded))
+	}
+}
+
+// releaseRefusals ends the reads that hold a refusal at refusalHoldTime. It requires Client.mutex.
+func (c *Client) releaseRefusals(now time.Time) {
+	for call := c.calls.unreleased; call != nil && now.Sub(call.startedAt) >= refusalHoldTime; call = c.calls.unreleased {
+		c.calls.unreleased = call.newer
+		for index := range call.operations {
+			if operation := &call.operations[index]; operation.hasHeldRefusal && !operation.isDone {
+				c.finishOperation(operation)
+			}
+		}
 	}
 }
 

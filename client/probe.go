@@ -37,6 +37,7 @@ func (c *Client) runTicker() {
 		c.lock()
 		now := time.Now()
 		c.callPeak.StartPeriod()
+		c.releaseRefusals(now)
 		c.expireCalls(now)
 		c.rotateCredentials()
 		// A late tick means that this process did not run, so it could not read its

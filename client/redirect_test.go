@@ -24,3 +24,48 @@ func TestRefusalForLackOfAHeadGoesToAnotherRegionAlsoFromAReadyNode(t *testing.T
 		}
 	})
 }
+
+func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		// answerAt is 0 if the second node never replies.
+		refusalAt, answerAt, expectedAt time.Duration
+	}{
+		"early refusal":   {refusalAt: 500 * time.Millisecond, expectedAt: refusalHoldTime},
+		"late refusal":    {refusalAt: 1200 * time.Millisecond, expectedAt: 1200 * time.Millisecond},
+		"answer after it": {refusalAt: 500 * time.Millisecond, answerAt: 900 * time.Millisecond, expectedAt: 900*time.Millisecond + regionRoundTrip/2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := startFleet(t, 2, 1)
+				first, second := fleet.nodes[0], fleet.nodes[1]
+				key := fleet.putKey("price", first, "1")
+				client := fleet.connectClient(Options{})
+				time.Sleep(settleTime)
+				for _, node := range fleet.nodes {
+					node.Evict(key)
+					node.SetHolding(true)
+				}
+				first.isPaused.Store(true)
+				startedAt := time.Now()
+				wait := startAsync(func() (Result, error) { return client.Get(t.Context(), key) })
+				resent := second.TakeHeld(t, 1)
+				first.isPaused.Store(false)
+				time.Sleep(time.Until(startedAt.Add(test.refusalAt)))
+				first.TakeHeld(t, 1)[0].Done(servicetest.Refuse(time.Second, service.ReasonOverBudget))
+				if test.answerAt > 0 {
+					time.Sleep(test.answerAt - test.refusalAt)
+					second.Complete(resent...)
+				}
+				result, err := wait()
+				if test.answerAt == 0 {
+					_ = requireErrorType[*RefusedError](t, err)
+				} else if err != nil || string(result.Value) != "1" {
+					t.Errorf("Get = %+v, %v, expected value 1", result, err)
+				}
+				if elapsed := time.Since(startedAt); elapsed < test.expectedAt || elapsed > test.expectedAt+tickInterval {
+					t.Errorf("Get took %v, expected %v", elapsed, test.expectedAt)
+				}
+			})
+		})
+	}
+}
