@@ -109,11 +109,13 @@ func compareReads(ctx context.Context, env *harness.Env) error {
 	return nil
 }
 
-// compareValueSizes keeps the data set at about 100 bytes per --items, and a request's values at 128 KiB or one value.
+// compareValueSizes keeps the data set at about 100 bytes per --items.
 func compareValueSizes(ctx context.Context, env *harness.Env) error {
-	const entryOverheadBytes, requestBytes = 32, 128 << 10
-	for _, valueBytes := range []int{16, 256, 4 << 10, 64 << 10, 1 << 20} {
-		request := shape{command: load.Get, keyCount: min(max(requestBytes/valueBytes, 1), pipelineDepth)}
+	const entryOverheadBytes = 32
+	for _, row := range []struct{ valueBytes, depth int }{
+		{16, pipelineDepth}, {256, pipelineDepth}, {4 << 10, pipelineDepth}, {64 << 10, 2}, {64 << 10, pipelineDepth}, {1 << 20, 1}, {1 << 20, 8},
+	} {
+		valueBytes, request := row.valueBytes, shape{command: load.Get, keyCount: row.depth}
 		title := fmt.Sprintf("%d B values, GET at depth %d", valueBytes, request.keyCount)
 		if !strings.Contains(title, flags.Only) {
 			continue

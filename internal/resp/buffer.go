@@ -3,15 +3,22 @@ package resp
 import (
 	"slices"
 	"sync"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 const (
 	backlogChunkBytes = 8 << 10
-	maxPooledBytes    = 32 << 10
+	// maxPooledBytes is the largest pooled input buffer, and the usual output buffer.
+	maxPooledBytes = 32 << 10
+	// These two are only for output. The first holds a few large values and stays in
+	// the processor's cache. The second holds the largest value.
+	largeOutputBytes = 256<<10 + maxPooledBytes
+	maxOutputBytes   = keyspace.MaxValueBytes + maxPooledBytes
 )
 
 var (
-	pooledSizes = [...]int{2 << 10, backlogChunkBytes, maxPooledBytes}
+	pooledSizes = [...]int{2 << 10, backlogChunkBytes, maxPooledBytes, largeOutputBytes, maxOutputBytes}
 	bufferPools [len(pooledSizes)]sync.Pool
 )
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/multiplex"
 )
 
@@ -14,8 +13,6 @@ const (
 	loopInputBytes = 4 * loopReadBytes
 	// loopBytes covers a hitLoop without its output buffer.
 	loopBytes = workspaceBytes + loopInputBytes + 8<<10
-	// maxLoopOutputBytes lets the loop send the largest value without an allocation.
-	maxLoopOutputBytes = keyspace.MaxValueBytes + maxPooledBytes
 	// A group is executed once it has this many keys or connections. Larger
 	// groups overlap no more cache misses, and delay their first reply.
 	groupKeyCount        = 96

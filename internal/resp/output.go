@@ -19,6 +19,9 @@ type outputState struct {
 	// reserved backs buffer, unless it is nil and inlineBuffer does.
 	reserved *buffer
 
+	// excludedBytes is the size of a value that did not fit in buffer. It selects the next one.
+	excludedBytes int
+
 	// overdrawnBytes is reserved for the output that a hitLoop could not send.
 	overdrawnBytes int
 
@@ -36,10 +39,18 @@ func (o *outputState) getFreeBytes() int { return cap(o.buffer) - len(o.buffer) 
 
 // acquireOutputBuffer replaces the inline buffer for this turn, if memory allows.
 func (c *connection) acquireOutputBuffer() {
-	if output := &c.output; output.reserved == nil && c.account.Reserve(maxPooledBytes) {
-		output.reserved = allocateBuffer(maxPooledBytes)
-		output.buffer = append(output.reserved.bytes, output.buffer...)
+	output := &c.output
+	if output.reserved != nil {
+		return
 	}
+	size := getPooledSize(output.excludedBytes + 2*resultFramingBytes)
+	if output.excludedBytes < largeValueBytes || !c.account.ReserveOptional(size) {
+		if size = maxPooledBytes; !c.account.Reserve(size) {
+			return
+		}
+	}
+	output.reserved, output.excludedBytes = allocateBuffer(size), 0
+	output.buffer = append(output.reserved.bytes, output.buffer...)
 }
 
 func (c *connection) releaseOutputBuffer() {

@@ -68,7 +68,13 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 	}
 	for ; progress.keyCount < read.keyCount && !lookup.isExhausted(); progress.keyCount++ {
 		if lookup.expectsLargeValue() && format.includesValue() && read.minVersion == 0 {
-			c.protocol.placeValue(output, format, lookup)
+			if lookup.lastValueBytes+2*resultFramingBytes <= cap(output)-len(output) {
+				c.protocol.placeValue(output, format, lookup)
+			} else if len(c.output.buffer) > 0 {
+				// The value would be read in vain: the earlier replies must be sent first.
+				progress.isOutputFull, c.output.excludedBytes = true, lookup.lastValueBytes
+				break
+			}
 		}
 		result := lookup.peekResult()
 		if result.Status != service.StatusOK || result.Version < read.minVersion {
@@ -76,6 +82,7 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 		}
 		if format.includesValue() {
 			if progress.isOutputFull = len(result.Value)+resultFramingBytes > cap(output)-len(output); progress.isOutputFull {
+				c.output.excludedBytes = len(result.Value)
 				break
 			}
 			output = c.protocol.appendResultStart(output, format, result, len(result.Value))
@@ -119,13 +126,10 @@ func (c *connection) queueRead(read *batchedRead, keys [][]byte, encoded []byte,
 
 // placeValue reads the current key's value to where it will follow its header, in
 // the free capacity of output, so that appending it copies nothing. It assumes the
-// size of the last value, and does nothing if that would not fit.
+// size of the last value, which must fit with twice resultFramingBytes to spare.
 //
 // A result whose value it has placed fits in output, and the caller must append it next.
 func (p protocolVersion) placeValue(output []byte, format resultFormat, lookup *localLookup) {
-	if lookup.lastValueBytes+2*resultFramingBytes > cap(output)-len(output) {
-		return
-	}
 	locateValue := func(valueBytes int) int {
 		var header [resultFramingBytes]byte
 		return len(output) + len(p.appendResultStart(header[:0], format, &service.Result{Exists: true}, valueBytes))

@@ -95,6 +95,26 @@ func TestHitPathDoesNotAllocate(t *testing.T) {
 	}
 }
 
+func TestPipelineOfLargeValuesSharesWrites(t *testing.T) {
+	const commandCount = 32
+	value := strings.Repeat("v", 64<<10)
+	node := servicetest.NewNode(wire.Member{})
+	node.Put("k", value)
+	socket := &memorySocket{input: []byte(strings.Repeat("GET k\r\n", commandCount)), readBytes: inlineBufferBytes}
+	c := newConnection(NewServer(Options{Node: node, Budget: service.NewBufferBudget(defaultBudgetBytes)}), socket)
+	for c.runTurn() {
+	}
+	if expected := bytes.Repeat(appendBulk(nil, value), commandCount); !bytes.Equal(socket.output.Bytes(), expected) {
+		t.Errorf("output has %d bytes, expected %d replies in %d bytes", socket.output.Len(), commandCount, len(expected))
+	}
+	if socket.writeCount > commandCount {
+		t.Errorf("writeCount = %d, expected at most one per reply, %d", socket.writeCount, commandCount)
+	}
+	if usedBytes := c.account.GetUsedBytes(); usedBytes != 0 {
+		t.Errorf("reserved bytes after the last reply = %d, expected 0", usedBytes)
+	}
+}
+
 // BenchmarkHitPath measures parsing, ordering and encoding, without the kernel and the store.
 func BenchmarkHitPath(b *testing.B) {
 	for _, load := range []struct {

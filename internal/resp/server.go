@@ -101,7 +101,7 @@ func NewServer(options Options) *Server {
 	limitBytes := options.Budget.GetLimitBytes()
 	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/16/loopBytes)))
-	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxLoopOutputBytes)
+	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
 	if fixedBytes := workspaceCount*workspaceBytes + loopCount*(loopBytes+loopOutputBytes); !options.Budget.Reserve(fixedBytes) {
 		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its workspaces and loops", limitBytes, fixedBytes))
 	}
