@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,7 +73,7 @@ func (c *ChangeFile) writeFrame(frame []byte, isDurable bool) (err error) {
 		err = syncDirectory(c.fs, c.directory)
 	}
 	if err == nil && isDurable {
-		err = file.SyncData()
+		err = syncFile(file, syscall.SYS_FDATASYNC)
 	}
 	return err
 }

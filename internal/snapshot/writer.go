@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -93,7 +94,7 @@ func (w *Writer) Commit() error {
 		w.Abort()
 		return err
 	}
-	err := errors.Join(w.file.Sync(), w.closeFile())
+	err := errors.Join(syncFile(w.file, syscall.SYS_FDATASYNC), w.closeFile())
 	if err == nil {
 		// The previous snapshot may have had the same header.
 		_, err = removeIfPresent(w.fs, w.Changes.path)
