@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -73,7 +72,7 @@ func (c *ChangeFile) writeFrame(frame []byte, isDurable bool) (err error) {
 		err = syncDirectory(c.fs, c.directory)
 	}
 	if err == nil && isDurable {
-		err = syncFile(file, syscall.SYS_FDATASYNC)
+		err = file.SyncData()
 	}
 	return err
 }

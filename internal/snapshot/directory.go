@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -140,5 +139,5 @@ func syncDirectory(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncFile(file, syscall.SYS_FSYNC), file.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -94,7 +93,7 @@ func (w *Writer) Commit() error {
 		w.Abort()
 		return err
 	}
-	err := errors.Join(syncFile(w.file, syscall.SYS_FDATASYNC), w.closeFile())
+	err := errors.Join(w.file.Sync(), w.closeFile())
 	if err == nil {
 		// The previous snapshot may have had the same header.
 		_, err = removeIfPresent(w.fs, w.Changes.path)
