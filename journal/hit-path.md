@@ -110,7 +110,33 @@ measurable gain (p99.9 of 4.0 against 5.3 ms, with ranges of 3.5-12.9 and 1.0-8.
 
 The bottleneck is the two copies in user space: out of the store, where the sequence lock validates the copy, and into the output buffer. `memmove` is 22% of the node's time at 64 KiB and 25% at 1 MiB.
 The peers pass their stored value to the kernel, and spend 2-10% in user space against Lodestar's 32-35%. Sending from the store would need entries that stay pinned during a write, and
-skipping the second copy would need a vectored write through the connection's wrappers. Neither is a small change, and neither was built.
+skipping the second copy would need a vectored write through the connection's wrappers. Neither was built; [large-values.md](large-values.md) has the later work.
+
+## A second pass at `MGET`, one connection and the tail
+
+These trials switched variants inside one process, as [large-values.md](large-values.md#measuring-a-few-percent-on-a-busy-machine) describes. None was kept.
+The kernel is 63% of `MGET`'s time, so twice Valkey would need three quarters of all user time to go, and no user function is above 6%.
+
+| Trial | CPU time per key | Verdict |
+| --- | ---: | --- |
+| `recvfrom` and `sendto`, which skip the file layer | -0.7% to -1.9%; unpipelined -2.2%; one connection 0 | At the method's limit, and `/proc/PID/io` would no longer count messages. |
+| Non-temporal prefetches of cells, or of cells and buckets | -0.9% to +0.5% | The values do not displace enough to matter. |
+| Reading 240 or 720 keys' connections before the first write | -1% to -2% | It delays the first reply. |
+| Not recording reads for eviction, as a bound | -2% | No room there. |
+
+With one unpipelined connection, I expected the gap to be the six system calls per request, against Valkey's three. Most of it is the benchmark's 1,000 writes/s, each of which wakes the node for the origin
+and the log and adds to a change file. The node does 33.3 (30.7-36.2) thousand reads per CPU-second with them and 49.7 (41.2-56.5) without; Valkey does 43.9 and 52.3, and memcached 53.9 and 58.0.
+
+A goroutine in a system call keeps its processor until the runtime's monitor has seen it there twice, and on a busy node the monitor looks every 10 ms. On one core, `fdatasync` therefore stops reads
+although the core is idle. The figures are µs for `MGET` at half the node's peak, during a full snapshot: the medians of three invocations on an idle machine.
+
+| Flush | p99 | p99.9 |
+| --- | ---: | ---: |
+| Ordinary system calls (kept) | 2,741, 2,896, 3,324 | 5,823, 4,404, 6,650 |
+| Releasing the processor first (747eb2e, removed) | 2,366, 1,369, 2,064 | 5,818, 4,489, 5,280 |
+
+It lowers p99 by about 30%, but needs two internal functions of the runtime, and leaves p99.9, which was 4.0 to 6.8 ms in the same runs without a snapshot. In a profile without one, the node's own stalls of 2 ms or more were
+a garbage collection, appends to change files and scrapes of `/metrics`. A second processor on the one core was worse: p99 without a snapshot rose from 265 (167-3,602) to 1,923 (1,669-2,607) µs on a busy machine.
 
 ## Where a node's memory goes
 

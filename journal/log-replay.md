@@ -25,6 +25,20 @@ What remains is flat. A bare overwrite in the store takes 214-235 ns on this mac
 Reaching 5M/s would take applying only each key's last record of a long backlog, which needs a large buffer or a compacted log. A node of the reference fleet receives 1/135 of the
 records, so 13M of them cost it 40 ms, and that was not built.
 
+A second pass changed the variant with each message of 256 KiB in one process, which resolves about 1%. None of these was kept:
+
+| Variant | Median ns per record, first 15M records | Next 15M |
+| --- | ---: | ---: |
+| Unchanged | 345 | 325 |
+| Prefetch groups of 128 records instead of 32 | 342 | 320 |
+| A prefetch stage for page descriptors | 335 | 320 |
+| Varints parsed a word at a time | 349 | 329 |
+| The observation built field by field | 344 | 324 |
+| All four | 328 | 314 |
+| Skipping the 27% of records that a later one in the message supersedes (another run; unchanged 342 and 321) | 307 | 287 |
+
+Prefetching is not the limit: it is 22% of the time. The superseded records are the hot ones, whose entries are in the cache, so skipping them saves only 10%, and it would add a case to the rules for fences and held invalidations.
+
 ## On the replica
 
 | Backlog of about 13M records, in the page cache | Before | After |
