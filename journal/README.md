@@ -12,6 +12,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [bulk-transfer.md](bulk-transfer.md) | Warming a node at link speed |
 | [store.md](store.md) | Off-heap layout, lock-free reads and eviction |
 | [hit-path.md](hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
+| [large-values.md](large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
 | [log-replay.md](log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
