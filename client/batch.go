@@ -9,10 +9,12 @@ import (
 const (
 	// minBatchInterval is the least time between the socket writes of a busy link.
 	minBatchInterval = 3 * time.Millisecond
-	// writeSpacing, times the nodes of the client's region or the busy links if they
-	// are more, is the batch interval in a large fleet. It keeps the client near
-	// 16,000 socket writes per second.
-	writeSpacing = 60 * time.Microsecond
+	// writeSpacing, times the nodes of the client's region, is the batch interval in
+	// a large fleet. It keeps the client near 10,000 socket writes per second.
+	writeSpacing = 100 * time.Microsecond
+	// failoverWriteSpacing, times the busy links, applies if that is longer. It is less
+	// than writeSpacing, because reads that cross regions have less time to spare.
+	failoverWriteSpacing = 60 * time.Microsecond
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10
@@ -24,7 +26,8 @@ type duplicateFinder [512]uint32
 // getBatchDelay returns how long l must wait before its next socket write. It
 // requires Client.mutex.
 func (c *Client) getBatchDelay(l *link, now time.Duration) time.Duration {
-	interval := max(minBatchInterval, (writeSpacing * time.Duration(max(len(c.routes.localLinks[healthUnusable]), c.busyLinkCount))).Truncate(time.Millisecond))
+	spacedInterval := max(writeSpacing*time.Duration(len(c.routes.localLinks[healthUnusable])), failoverWriteSpacing*time.Duration(c.busyLinkCount))
+	interval := max(minBatchInterval, spacedInterval.Truncate(time.Millisecond))
 	// The deadlines of all links fall on the same instants, and share a wake-up.
 	delay := l.batchSentAt.Round(interval) + interval - now
 	switch {

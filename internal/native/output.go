@@ -25,7 +25,7 @@ const (
 	completionInterval = 4 * time.Millisecond
 	// hitsInterval is how long after a connection's hits the reply to a slow write waits
 	// for the next ones. It is above the Go client's batch interval in a region of 150 nodes.
-	hitsInterval = 12 * time.Millisecond
+	hitsInterval = 18 * time.Millisecond
 	// maxPooledBytes bounds the capacity of a pooled buffer.
 	maxPooledBytes = 64 << 10
 )
