@@ -79,3 +79,59 @@ Counting per slot is simpler, but it would spread every cold key that shares a h
 votes finds the keys above a third of one node's fair share. With one key taking half of all reads, the four nodes used 0.44, 0.42,
 0.40 and 0.40 cores, and 99.62% of replies were local, the first copies included. At plain Zipf 0.99, 100.00% were local. The same
 load without spreading was not measured.
+
+## Decision 5: one client at 500,000 reads/s and 400 nodes
+
+The full-size test showed two collapses. After all 400 nodes restarted, most generators sent almost nothing for up to 40 s. And the two
+generators with the most steal were 2-70% fresh for the first half minute of a steady run.
+
+The reproduction was a throwaway driver around `workload.Generator` (500,000 reads/s, 12,500 writes/s, TLS) on six cores, and 405 mock
+nodes behind the real protocol server in one process on four others. Writes took 70 ms. The machine's load average was 40-60, so CPU figures are noisy.
+
+### The outage
+
+The guess was hedging and re-routing. The cause was the error message: each operation without a link ran `errors.As` on all 400
+links, under the mutex. That is slower than operations arrive, so each batch of submissions was larger than the last, up to the
+generator's limit of 131,000 calls. No dialer could take the mutex to attach its connection.
+
+| The fleet is down for 3 s, and then refuses 75% | During the outage | After the restart |
+| --- | --- | --- |
+| Before | 131,000 goroutines, reads unsent | No answer in the remaining 6 s |
+| The cause is computed once per change of a link | 430 goroutines, every read refused in time | Every read answered, from the first second |
+
+Reading the code found three more faults. They have no measurements of their own:
+
+- The first node to return took every key of the fleet. A substitute in a large fleet now takes keys only below a backlog of 128.
+- Each tick walked all reads in flight on a stalled or unready link. A cursor now visits each once.
+- A resent read ignored its first node's refusal, and could wait for a second request timeout. That refusal is now returned at 1.1 s.
+
+A fast path for decoding refusals was planned and dropped: with 75% refusals the process used 95-121% CPU, no more than with hits.
+
+### The steady state
+
+The profile was flat, with system calls at 16% and the mutex at 4%. The runtime's mutex wait time showed the problem: 30 to 90
+goroutines were waiting at any moment, nearly all of them the 270 readers and writers. Each row adds one change; three alternating runs of 6 s:
+
+| Change | CPU, % | Goroutines waiting for a mutex | Page faults/s | Node socket writes per run | Page p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 269, 218, 205 | 58, 65, 90 | 4,800-5,700 | 114,000-151,000 | 18, 49, 160 |
+| Readers submit their arrivals; the mutex's holder fills the batches | 220, 197, 184 | 0.4, 1.0, 1.3 | 4,200-7,200 | 143,000-155,000 | 13, 34, 66 |
+| The generator reuses pages (159 to 124 MB/s allocated) and accepts most Zipf draws early | 217, 192, 184 | 0.5, 1.0, 1.2 | 4,600-5,500 | 147,000-155,000 | 14, 35, 52 |
+| The generator touches 800 MB first, and keeps its heap at that size | 213, 189, 181 | 0.4, 0.7, 0.8 | 870-900 | 151,000-155,000 | 14, 18, 23 |
+| Replies to slow writes travel with hits | 175, 191, 170 | 0.4 | 850-870 | 106,000 | 16, 13, 13 |
+| Batches every 13 ms instead of 8 (later runs, not alternated) | 147, 151, 172 | 0.3-1.1 | | 67,000-69,000 | 39, 30, 18 |
+
+The table omits the first second, which took 40,000 faults before and 2,500 after. At the 16 µs per first touch of [store.md](store.md), 40,000 are 0.64 s.
+The last row trades page latency for packets; [scale.md](scale.md) has the comparison on separate machines. The links that a failover makes busy
+keep the shorter spacing, because 400 of them would give 40 ms, which a resent read pays twice.
+
+With four pauses of 150 ms (SIGSTOP), one run each, the client with only the outage's fix was 98.5% fresh with a page p99 of 315 ms. With all but the last row it was 100% fresh, at 200 ms.
+
+What did not improve: with a busy loop on each of its cores, the process was 49%, 43% and 56% fresh before, and 43%, 42% and 100% after.
+It needs about 1.5 cores, and no ordering of work replaces them. With two loops per core, it was back at 98% in the first whole second after they ended; the earlier client took until the third.
+
+### The burst
+
+In one cold restart, 120 of the 50,000 burst reads were unsent. They were 30 on each of region r0's four generators, which is one node's share,
+and their TCP connect had hung for 4 s. The same generators read 99.2-99.4% locally until 43-47 s into the run, and one node of r0 had about half the usual packets.
+So the path to that node was probably down. The burst aims at every node on purpose, and was left as it is.
