@@ -144,6 +144,20 @@ Found by reading, with no gain measured on machines:
   Asking admission beside the farther region would save 30 ms more, but would read the origin for keys that a peer holds.
 - The Go client hedged the reads that waited at admission, which doubled their demand. It no longer hedges on a node that refuses for the budget.
 
+The scenarios at full size on eight cores, one run each, 56e45f9 against 2841826, which has other changes too:
+
+| Scenario, whole run | Fresh before | After | p99.9 before | After |
+| --- | ---: | ---: | ---: | ---: |
+| `baseline` | 100% | 100% | 70 ms | 68 ms |
+| `baseline-invalidations` | 87.5% | 88.0% | 562 ms | 931 ms |
+| `small-memory` | 86.8% | 85.8% | 927 ms | 340 ms |
+| `crawler` | 97.9% | 97.7% | 263 ms | 230 ms |
+| `all-wipe`, from readiness; the earlier commit missed three targets | 61.3% | 63.5% | 2.3 s | 587 ms |
+| `stampede`, the burst | 100% | 100% | 151 ms | 146 ms |
+
+Among the real misses of `crawler`, the late answers fell from 4,682 to 2,512, but p99.9 rose from 392 ms to 940 ms. The cause was not found. Two guesses at admission
+were tried and dropped: shedding a lease after 300 ms of overload gave 822 ms, keeping the short queue for a second after it empties gave 931 ms, and both gave 789 ms.
+
 The scale simulation expected no placement map during its load phase, and failed after these changes. So did the earlier code, in 6 of 24 seeds: a handover of the
 churn phase can queue behind the hot passes of 800 orphaned partitions. Giving handovers priority would delay partitions that the node already owns, so the
 load now starts after the last handover.
