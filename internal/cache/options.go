@@ -36,7 +36,7 @@ type Options struct {
 	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
 	MaxStaleByFamily map[string]time.Duration
 	RequestTimeout   time.Duration
-	// TransferRate is the bytes per second that the node sends as a donor.
+	// TransferRate is the most bytes per second that the node sends as a donor.
 	TransferRate int64
 
 	FS            vfs.FS
