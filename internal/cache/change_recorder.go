@@ -31,6 +31,8 @@ type changeRecorder struct {
 	maxFileBytes int64
 	// evictionCount is the store's count when recording began.
 	evictionCount int64
+	// isTransferred is set from the end of a transfer until the first snapshot starts.
+	isTransferred bool
 }
 
 func (n *Node) startRecording(p *partition, through keyspace.Index) {

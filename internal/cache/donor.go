@@ -23,8 +23,7 @@ const (
 
 // donor answers transfer requests at the rate of pacing.send, so that they yield to reads.
 type donor struct {
-	queue  []queuedTransfer
-	pacing pacing
+	queue []queuedTransfer
 	// isDeferred and isTimerSet each mean that a call of serveTransfers is pending.
 	isDeferred, isTimerSet bool
 	entries, unreadEntries []byte
@@ -102,7 +101,7 @@ func (n *Node) serveTransfers() {
 }
 
 func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
-	d, pacer := &n.donor, &n.donor.pacing.send
+	d, pacer := &n.donor, &n.pacing.send
 	chunk := wire.TransferChunk{
 		ID: request.ID, Status: wire.TransferOK, Wait: n.env.Now().Sub(request.receivedAt),
 		Evidence: wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)},

@@ -63,6 +63,7 @@ type Node struct {
 	server     peerServer
 	recipient  recipient
 	donor      donor
+	pacing     pacing
 	snapshots  snapshots
 }
 

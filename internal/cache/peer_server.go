@@ -26,7 +26,7 @@ type parkedLookup struct {
 func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Fetch:
-		n.donor.pacing.peerFetchCount++
+		n.pacing.peerFetchCount++
 		n.handleFetch(conn, message)
 	case *wire.TransferRequest:
 		n.handleTransferRequest(conn, message)

@@ -269,6 +269,7 @@ func (n *Node) recordChunkDelay(request *chunkRequest, chunk *wire.TransferChunk
 		base = min(base, previous.baseRoundTrip)
 	}
 	r.donorDelays[request.donor] = donorDelay{baseRoundTrip: base, wait: chunk.Wait, receivedAt: now}
+	r.window.isBelowMinRate = n.pacing.receive.throughput < minReceiveRate
 	r.window.recordChunk(request.sentAt, now, roundTrip, base)
 }
 
@@ -289,7 +290,7 @@ func (n *Node) advanceTransfer(t *transfer, chunk *wire.TransferChunk) {
 		// The filter was too large for every chunk so far. The last one is repeated with it.
 		t.chunkBytes = maxChunkBytes
 	default:
-		t.partition.isWarm, n.recipient.hasReceived = true, true
+		t.partition.isWarm, t.partition.changes.isTransferred, n.recipient.hasReceived = true, true, true
 		n.stopTransfer(t.partition)
 	}
 }

@@ -17,6 +17,9 @@ const (
 	// snapshotRate, in bytes per second, leaves the disk to other processes, and the
 	// core of a small machine to reads.
 	snapshotRate = 32 << 20
+	// firstSnapshotRate applies after a transfer. The donors still hold that data, and
+	// the nodes of a whole region may write theirs at once, to disks that they share.
+	firstSnapshotRate = 8 << 20
 	// The pause after a block is at least busyPauseFactor times what the block took,
 	// up to maxBusyPause. Blocks take longer on a busy processor, and so yield to reads.
 	busyPauseFactor = 4
@@ -33,12 +36,19 @@ type snapshots struct {
 	hasMetGap   bool
 	isWriting   bool
 	isRequested bool
+	// hasSkipped and firstSnapshotTime, the time spent on first snapshots, describe the round in progress.
+	hasSkipped        bool
+	firstSnapshotTime time.Duration
 	// maxChangeBufferBytes bounds the unwritten changes of one partition.
 	maxChangeBufferBytes int
 }
 
+func (n *Node) getSnapshotInterval() time.Duration {
+	return min(max(n.log.retention/4, minSnapshotInterval), maxSnapshotInterval)
+}
+
 func (n *Node) scheduleSnapshot() {
-	interval := min(max(n.log.retention/4, minSnapshotInterval), maxSnapshotInterval)
+	interval := n.getSnapshotInterval()
 	// The jitter keeps the nodes of one machine from writing together.
 	n.env.After(interval-time.Duration(n.env.Random().Int64N(int64(interval/4))), func() {
 		if !n.snapshots.isWriting {
@@ -55,6 +65,7 @@ func (n *Node) requestSnapshot() {
 		return
 	}
 	n.snapshots.isWriting, n.snapshots.isRequested = true, false
+	n.snapshots.hasSkipped, n.snapshots.firstSnapshotTime = false, 0
 	n.updateChangeBufferLimit()
 	// One listing spares a disk operation and a pause for each of the thousands of unfollowed partitions.
 	var hasFiles map[keyspace.Partition]bool
@@ -78,7 +89,7 @@ func (n *Node) finishSnapshot(err error) {
 	if err != nil {
 		n.metrics.snapshotWriteErrors.Inc()
 		n.options.Logger.Error("cannot write a snapshot; the node keeps serving, and would warm from other nodes after a restart", "error", err)
-	} else {
+	} else if !n.snapshots.hasSkipped {
 		n.metrics.snapshotRounds.Inc()
 	}
 	n.snapshots.isWriting = false
@@ -104,10 +115,24 @@ func (n *Node) snapshotFrom(index int) {
 	switch {
 	case p.isWritingFiles:
 		n.env.After(tickInterval, func() { n.snapshotFrom(index) })
+	case p.transfer != nil && n.pacing.receive.getActiveRate() > 0:
+		// The file would be incomplete, and writing it would slow the transfer.
+		n.snapshots.hasSkipped = true
+		n.snapshotFrom(index + 1)
+	case p.changes.isTransferred && n.snapshots.firstSnapshotTime > n.getSnapshotInterval():
+		// The changes of the partitions that have files are due. The next round continues here.
+		n.snapshots.hasSkipped, n.snapshots.isRequested = true, true
+		n.snapshotFrom(index + 1)
 	case p.state == stateVisible && n.canAppendChanges(p):
 		n.appendChanges(p, true, done)
+	case p.changes.isTransferred:
+		startedAt := n.env.Now()
+		n.writeSnapshot(p, firstSnapshotRate, func(err error) {
+			n.snapshots.firstSnapshotTime += n.env.Now().Sub(startedAt)
+			done(err)
+		})
 	case p.state == stateVisible:
-		n.writeSnapshot(p, done)
+		n.writeSnapshot(p, snapshotRate, done)
 	case p.state == stateUnfollowed && !p.hasNoFiles:
 		n.runOnDisk(func() error { return snapshot.Remove(n.options.FS, n.snapshots.directory, p.id) }, done)
 	default:
@@ -115,10 +140,10 @@ func (n *Node) snapshotFrom(index int) {
 	}
 }
 
-// writeSnapshot writes the file of p. Its offset is taken before the first entry,
+// writeSnapshot writes the file of p, at up to rate bytes per second. Its offset is taken before the first entry,
 // so replay from there covers every change during the scan (I4). So do the changes,
 // which are recorded from the same instant.
-func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
+func (n *Node) writeSnapshot(p *partition, rate int, onDone func(error)) {
 	header := snapshot.Header{
 		Offset: n.makeOffset(n.getCompleteThrough(p)), Partition: p.id,
 		PartitionCount: n.options.PartitionCount, IsComplete: p.isWarm,
@@ -141,7 +166,7 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 	var block []byte
 	var cursor keyspace.Hash
 	var isLast bool
-	// busyUntil is when the blocks so far have been paid for at snapshotRate.
+	// busyUntil is when the blocks so far have been paid for at rate.
 	var busyUntil clock.Instant
 	var step func(error)
 	step = func(err error) {
@@ -156,7 +181,7 @@ func (n *Node) writeSnapshot(p *partition, onDone func(error)) {
 			block, cursor, isLast = n.store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
 			snapshotBytes += len(block)
 			startedAt := n.env.Now()
-			busyUntil = max(busyUntil, startedAt.Add(-maxRateCredit)).Add(time.Duration(len(block)) * time.Second / snapshotRate)
+			busyUntil = max(busyUntil, startedAt.Add(-maxRateCredit)).Add(time.Duration(len(block)) * time.Second / time.Duration(rate))
 			n.runOnDisk(func() error { return writer.WriteBlock(block) }, func(err error) {
 				busyPause := min(busyPauseFactor*n.env.Now().Sub(startedAt), maxBusyPause)
 				n.env.After(max(busyUntil.Sub(n.env.Now()), busyPause), func() { step(err) })

@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/snapshot"
 )
 
 func TestSnapshotRoundSkipsUnfollowedPartitionsWithoutFiles(t *testing.T) {
@@ -22,4 +25,51 @@ func TestSnapshotRoundSkipsUnfollowedPartitionsWithoutFiles(t *testing.T) {
 	if removalCount != 0 {
 		t.Fatalf("a node without partitions or files attempted %d removals, expected 0", removalCount)
 	}
+}
+
+func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
+	const itemCount, valueBytes = 2000, 4000
+	f := startFleet(t, 2)
+	for item := range itemCount {
+		f.backend.commit(makeKey(item), make([]byte, valueBytes))
+	}
+	f.run(time.Second)
+	f.nodes["r1-0"].setTransferRate(512 << 10) // several snapshot intervals
+	node := f.startNode("r0-0", vfs.NewMem())
+	for !node.isWarm() {
+		hasFiles, err := snapshot.ListPartitions(node.disk, node.snapshots.directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for partition := range keyspace.Partition(testPartitionCount) {
+			if hasFiles[partition] && !node.partitions[partition].isWarm {
+				t.Fatalf("partition %d has a file during its transfer, expected none", partition)
+			}
+		}
+		f.expectCounter(node.metrics.snapshotRounds, 0)
+		f.run(100 * time.Millisecond)
+	}
+	f.run(itemCount * valueBytes * time.Second / firstSnapshotRate / 2)
+	f.expectCounter(node.metrics.snapshotRounds, 0)
+	f.run(itemCount * valueBytes * time.Second / firstSnapshotRate)
+	if testutil.ToFloat64(node.metrics.snapshotRounds) == 0 {
+		t.Fatal("no snapshot is complete, expected one")
+	}
+}
+
+func TestSlowFirstSnapshotsLetEarlierPartitionsAppendChanges(t *testing.T) {
+	f := startFleetWithCatalog(t, 2)
+	node := f.startNode("r0-0", vfs.NewMem())
+	first, last := &node.partitions[0], &node.partitions[testPartitionCount-1]
+	f.waitUntil(5*time.Second, "the first partition's snapshot", func() bool { return first.isWarm && first.isWritingFiles })
+	node.process.Pause() // The write outlasts the snapshot interval.
+	f.run(node.getSnapshotInterval() + time.Millisecond)
+	node.process.Resume()
+	f.waitUntil(time.Second, "the end of the write", func() bool { return node.snapshots.firstSnapshotTime > 0 })
+	f.waitUntil(time.Second, "the next round", func() bool { return node.snapshots.firstSnapshotTime == 0 })
+	if !last.changes.isTransferred {
+		t.Fatal("the first round wrote the last partition, expected it to leave that to the next")
+	}
+	f.expectCounter(node.metrics.snapshotRounds, 0)
+	f.waitUntil(time.Second, "the last partition's snapshot", func() bool { return last.changes.isRecording })
 }

@@ -15,9 +15,9 @@ const (
 	minReceiveRate = 24 << 20
 	// maxReceiveRate is above any link's speed: only donors have a configured limit.
 	maxReceiveRate = 1 << 40
-	// maxRateCredit covers a late timer, and maxReceiveCredit a late tick.
+	// maxRateCredit covers a late timer, and maxReceiveCredit a stall.
 	maxRateCredit    = 2 * time.Millisecond
-	maxReceiveCredit = 2 * tickInterval
+	maxReceiveCredit = 5 * tickInterval
 
 	delaySampleInterval = 50 * time.Millisecond
 	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
@@ -43,7 +43,7 @@ type pacing struct {
 }
 
 func (n *Node) countRequests() float64 {
-	count := n.donor.pacing.peerFetchCount
+	count := n.pacing.peerFetchCount
 	for _, counter := range append(n.metrics.readsBySource[:], n.metrics.writesByStatus[:]...) {
 		if counter != nil {
 			count += status.ReadMetric(counter)
@@ -54,7 +54,7 @@ func (n *Node) countRequests() float64 {
 
 // usePacing returns the rates, and starts them if no transfer was in progress.
 func (n *Node) usePacing() *pacing {
-	p, now := &n.donor.pacing, n.env.Now()
+	p, now := &n.pacing, n.env.Now()
 	if p.usedAt = now; !p.isActive {
 		p.isActive = true
 		p.send = newRateController(now, minSendRate, float64(n.options.TransferRate), maxRateCredit)
@@ -70,7 +70,7 @@ func (n *Node) usePacing() *pacing {
 
 // sampleQueueDelay adjusts the rates. Its timer was due at dueAt.
 func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
-	p, now := &n.donor.pacing, n.env.Now()
+	p, now := &n.pacing, n.env.Now()
 	if now.Sub(p.usedAt) > pacingIdleTimeout && now >= p.send.busyUntil {
 		p.isActive, p.send, p.receive = false, rateController{}, rateController{}
 		return

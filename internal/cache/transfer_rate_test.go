@@ -93,10 +93,27 @@ func TestRateDoesNotRiseWhileItIsNotTheLimit(t *testing.T) {
 	}
 }
 
+// Every chunk takes 30 ms longer than the link's round trip, whatever the window.
+func TestTransferWindowAllowsTheMinimumRateDespiteAConstantDelay(t *testing.T) {
+	const baseRoundTrip, roundTrip = 60 * time.Millisecond, 90 * time.Millisecond
+	window, now := newTransferWindow(0), clock.Instant(0)
+	for round := range 50 {
+		for window.reservedBytes = 0; window.reserveBytes(maxChunkBytes); {
+		}
+		throughput := float64(window.reservedBytes) / roundTrip.Seconds()
+		if round > 5 && (throughput < 0.85*minReceiveRate || throughput > 1.3*minReceiveRate) {
+			t.Fatalf("throughput is %.0f in round %d, expected about %d", throughput, round, minReceiveRate)
+		}
+		window.isBelowMinRate = throughput < minReceiveRate
+		window.recordChunk(now, now.Add(roundTrip), roundTrip, baseRoundTrip)
+		now = now.Add(roundTrip)
+	}
+}
+
 // setTransferRate changes the node's limit as a donor, also for transfers in progress.
 func (n *testNode) setTransferRate(rate int64) {
 	n.options.TransferRate = rate
-	n.donor.pacing.send = newRateController(n.process.Now(), minSendRate, float64(rate), maxRateCredit)
+	n.pacing.send = newRateController(n.process.Now(), minSendRate, float64(rate), maxRateCredit)
 }
 
 func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
@@ -120,7 +137,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 				}
 				return getDelay(from, to)
 			}
-			pacing := &node.donor.pacing
+			pacing := &node.pacing
 			runTransfer := func(duration time.Duration) {
 				for range duration / time.Millisecond {
 					node.process.Do(func() {

@@ -12,6 +12,9 @@ const (
 	initialTransferWindow = 2 << 20
 	// A chunk should queue for minQueueDelay plus a quarter of its donor's round trip.
 	minQueueDelay = 5 * time.Millisecond
+	// minRateQueueDelay is accepted in addition, to reach minReceiveRate. A busy host
+	// or a longer route delays every chunk, however small the window.
+	minRateQueueDelay = 40 * time.Millisecond
 )
 
 // transferWindow bounds the chunk bytes that a node has requested and not yet
@@ -20,6 +23,8 @@ const (
 // until even the fastest chunk of a round has queued. See journal/bulk-transfer.md.
 type transferWindow struct {
 	limitBytes, reservedBytes int
+	// isBelowMinRate is set while the node receives less than minReceiveRate.
+	isBelowMinRate bool
 
 	// A round ends with the first reply to a request that was sent during it.
 	roundStartedAt clock.Instant
@@ -47,6 +52,9 @@ func (w *transferWindow) reserveBytes(byteCount int) bool {
 // at the donor, on a link whose least round trip is baseRoundTrip.
 func (w *transferWindow) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip time.Duration) {
 	target := baseRoundTrip + baseRoundTrip/4 + minQueueDelay
+	if w.isBelowMinRate {
+		target += minRateQueueDelay
+	}
 	w.bestRatio = max(w.bestRatio, float64(target)/float64(max(roundTrip, 1)))
 	if sentAt < w.roundStartedAt {
 		return
