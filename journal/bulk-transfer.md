@@ -76,3 +76,63 @@ four chunks per donor would have allowed 13 MB/s. The network emulator has no ba
 A random-fault run on starved cores never finished a handover. Each 50 ms stall made the recipient abandon its requests, and the donor still spent its rate on them.
 `TestTransferFinishesAlthoughItsDonorKeepsStalling` reproduced it: 1 of 40 entries after 270 s, with 1,024 requests queued. A request is now abandoned only
 after 500 ms of silence, and a new one replaces its predecessor in the donor's queue.
+
+## Yielding to requests
+
+### Problem
+
+The window sees only the recipient's queue, and a donor had a fixed rate. On one-core machines whose tunnel shares the core, a cold restart was 99.97% fresh
+at 24 MiB/s, and 100% only at a hand-set 10 MiB/s. At 400 machines, that rate did not make the region local within 125 s.
+
+### The test bed
+
+`deploy/scale` on one machine, in network namespaces. One node per region has one core, which it shares with a single-threaded TUN relay. The relay adds the round trips of 30, 60 and 80 ms,
+and spins for 50 µs per packet and 10 ns per byte; twice that in r0, the slow donor that also serves r1's reads. A second node per region has no relay. Each node holds 7.5M entries (0.9 GB), and a
+generator in r1 offers 45,000 reads/s. The Go client avoids warming nodes, so the 250 RESP reads/s, which do not, show a recipient's queue. The machine was busy with other work.
+
+### Options
+
+Three alternating runs each:
+
+| Variant | 99% local, s | p99.9 of r1, ms | Late RESP reads |
+| --- | --- | --- | --- |
+| Fixed 64 MiB/s | 23.5, 22.8, 22.8 | 106, 108, 108 | 1.7%, 1.4%, 1.6% |
+| Fixed 10 MiB/s | 45.9, 45.4, 45.7 | 48, 50, 57 | 0, 0, 0 |
+| Controller, timer delay only | 30.7, 32.2, 28.3 | 106, 62, 120 | 1.0%, 0.01%, 0.4% |
+| Controller, timer and ping delay (chosen) | 35.2, 35.5, 38.5 | 62, 63, 215 | 0, 0, 1.4% |
+
+The chosen variant's third run also had 657 late reads of the Go client, and the other eleven had none. Three compilations ran on the generator's cores during it. A run before the series gave 34.6 s, 57 ms and 0.
+
+With one node per region, so that the slow donor serves all reads, fixed 64 MiB/s was 99.68% fresh (21 s). Fixed 10 MiB/s (45 s) and the controller (31 and 35 s) were 100%. Fixed 24 MiB/s (22 s) was
+100% too, but 1.1% of its RESP reads were late.
+
+- **Timer delay alone is not enough.** The kernel gives a node its share of the core at once, while packets queue in the relay.
+- **Two peers are pinged, and the lesser delay counts,** so that one busy peer does not slow its neighbors. A ping beside each chunk would be free, but it would measure the recipient too.
+- **A target of 20 ms** instead of 10 took 31 s against 31 and 35 s, with a RESP p99.9 of 208 ms against 133 and 186. The lower target was kept.
+- **Machine CPU use** was not built. It needs a threshold per machine, misses a full link, and the host's count differed from the guest's by a factor of 2.
+- **A rate must not rise unless it is the limit.** The first version rose whenever a chunk had waited, and a burst is enough for that: it showed 53 MiB/s at a throughput of about 17.
+- **A node without requests uses the maximum,** because a saturated idle recipient delays every ping. `bench recovery`, in two alternations of three runs on the busy machine, took 5.9 and 7.9 s before and 9.1 and 7.0 s after.
+  That is noise in the recipient's CPU time per entry: the wall time was 1.04 to 1.05 times its CPU time before, and 1.04 to 1.08 after.
+- **Donors now differ in rate,** and among 400 nodes a recipient has about one partition per donor, so its own requests in flight say nothing about a donor. It now prefers the donor that reported the shorter wait.
+  The report halves each second, so that a slow donor is tried again.
+
+In a model of one queue with 14 to 500 MiB/s to spare, the tests require 70% of that capacity and a delay of at most 20 ms.
+
+### At 400 machines
+
+With the default ceiling, the median node was warm after 72 s and the region 99% local after about 85 s. In the first seconds, eleven sampled donors hardly queued: 88% or more of each one's samples were under 5 ms.
+Five sampled recipients were near their minimum at under 50% CPU, with 21% to 63% of their samples over 10 ms. A profile points to the first touches of memory. Two faults showed.
+
+**One node took 111 s,** at 16 MiB/s. Its packet rate was low in the middle of the transfer and not at its end, so no partition was left over. Two causes were reproduced on the test bed, where the minimum rate means about 37 s:
+
+| The recipient | Neither change | Window accepts 40 ms more below the minimum rate | Unused rate carries over for 50 ms, not 20 | Both |
+| --- | --- | --- | --- | --- |
+| Loses its core for 10 to 50 ms, 30% of the time | 42.7, 41.8, 42.5 s | 43.0 s | 37.5, 38.1 s | 37.5, 38.4 s |
+| Gets 25 ms of constant delay during the transfer | Not run | Not run | About 8 MiB/s; not warm after 48 s | 38.0 s |
+
+The first guess was that stalls shrink the window. They do not, because the fastest chunk of a round escapes them; a constant delay does, to 1 MiB. Which of the two the real node had is not known.
+Holding the minimum has a cost: the stalled recipient is then at 97% CPU, and 0.3% to 1.1% of its RESP reads were late, against at most 0.12%.
+
+**Snapshots competed with the transfer, and then with the hosts.** A periodic round wrote incomplete partitions, which the next round had to write again. Afterwards 130 nodes wrote 2 GB each at 32 MiB/s, and
+the origin's machine, on the same hosts, lost 330% of a core to steal for 30 s. A round now skips a partition that is being received, and writes first snapshots at 8 MiB/s. It spends at most one interval on them, so that the
+partitions already written append their changes in time. A node is therefore without a whole snapshot for four minutes instead of one, while its donors hold the same data. The gain of these two changes was not measured.

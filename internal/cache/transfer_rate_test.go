@@ -98,9 +98,10 @@ func TestTransferWindowAllowsTheMinimumRateDespiteAConstantDelay(t *testing.T) {
 	const baseRoundTrip, roundTrip = 60 * time.Millisecond, 90 * time.Millisecond
 	window, now := newTransferWindow(0), clock.Instant(0)
 	for round := range 50 {
+		throughput := 0.0
 		for window.reservedBytes = 0; window.reserveBytes(maxChunkBytes); {
+			throughput += maxChunkBytes / roundTrip.Seconds()
 		}
-		throughput := float64(window.reservedBytes) / roundTrip.Seconds()
 		if round > 5 && (throughput < 0.85*minReceiveRate || throughput > 1.3*minReceiveRate) {
 			t.Fatalf("throughput is %.0f in round %d, expected about %d", throughput, round, minReceiveRate)
 		}
