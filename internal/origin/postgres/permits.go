@@ -3,10 +3,9 @@ package postgres
 import (
 	"sync"
 	"time"
-)
 
-// permitWindow is one second, and a margin for the drift of two clocks.
-const permitWindow = 1010 * time.Millisecond
+	"example.com/lodestar/internal/wire"
+)
 
 // permitGate keeps the budget at the database itself (I6): a key's permit is
 // reusable one window after its query ended. Admission follows the same rule, so
@@ -25,7 +24,7 @@ type permitRelease struct {
 	count      int
 }
 
-func newPermitGate() *permitGate { return &permitGate{opensAt: time.Now().Add(permitWindow)} }
+func newPermitGate() *permitGate { return &permitGate{opensAt: time.Now().Add(wire.BudgetWindow)} }
 
 // takePermits returns how many of count permits it took.
 func (g *permitGate) takePermits(count, budget int) int {
@@ -47,5 +46,5 @@ func (g *permitGate) takePermits(count, budget int) int {
 func (g *permitGate) releasePermits(count int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.releases = append(g.releases, permitRelease{reusableAt: time.Now().Add(permitWindow), count: count})
+	g.releases = append(g.releases, permitRelease{reusableAt: time.Now().Add(wire.BudgetWindow), count: count})
 }
