@@ -58,3 +58,29 @@ messages, prepared transactions, and a restored server whose WAL had passed the 
 The first repeat failed in one group, because the driver restarted the origin 300 ms after `SIGKILL`, and its port was still in use.
 The driver now waits for the exit. All nine groups then passed in 72 s, with 28,635 writes and 75,113 fresh reads. The oldest replaced
 value that was served as fresh was 1.71 s old. With all groups on ten cores, the million-row transaction took 22.9 s.
+
+## A second audit
+
+Another engineer who wrote none of the origin rechecked the five fixes on PostgreSQL 15.18 and 18.6, and read the code against the source of PostgreSQL, pgx and pglogrepl.
+The fixes for swapped columns, locked rows and an old copy of the directory hold. **Those for the unique index and the enum label did not:** their tests read only with `STRICT`,
+which waits for the gap, while plain reads got the wrong value until then.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `UPDATE`, then `ALTER ... USING price * 100` in one transaction: the price in between was fresh for up to 1.9 s. So were the temporary label and the absent key above. | Changes were published before the marker that showed the DDL. | A group is committed only after a fingerprint whose snapshot includes its transactions. |
+| A partition that was created, filled and dropped between two markers left its rows for ever. A temporary parent or replica identity hid changes. | The fingerprint samples, and pgoutput names only the root in a change. | The decoder checks the partition's own Relation message. |
+| A restore that lost a partly applied transaction was no gap. | The saved position was that of the transaction before. | The position is the partial transaction, which must come first again. |
+| The text of `regclass` and `money` columns could change without a record. | It depends on names and on `lc_monetary`. | The first is refused, and the second is in the fingerprint. |
+| On PostgreSQL 18, set-up made a table with a generated column reject the application's updates. From 15, so did a column list in another publication. | `REPLICA IDENTITY FULL` needs every column in every publication. | Stored generated columns are published, and the other cases refused. |
+| One `TRUNCATE` was two gaps. | A marker that committed after it, with a snapshot from before it, started the generation with the old fingerprint. | Only a marker that starts once the cause is visible starts one. |
+| A transaction that enlarged rows that it had already changed never spilled (found by reading). | A replaced change skipped the size check. | Changes are appended, and deduplicated at the commit. |
+
+For the first, publishing only at markers was rejected: a marker's snapshot misses the commits that precede it by a millisecond, and a backlog has no markers. Waiting until every decoded
+commit is visible was rejected too, since one `remote_apply` commit could then stop all reads. After 50 ms the origin waits only for a transaction that holds a DDL lock.
+The first form of the fix dropped the pending group when a session ended, which made `DROP COLUMN` a needless gap; an existing test caught that.
+
+Prepared transactions and a promoted standby with its own slot were correct, and now have tests. Left, from reading:
+
+- Two committed transactions that swap a table's or column's name and swap it back, between two markers, can give one miss the other table's or column's value.
+- If only the replication connection dies silently while two markers are undecoded, nodes refuse until TCP keepalive ends it.
+- `*` added to `synchronous_standby_names` is noticed only by the next session.

@@ -37,7 +37,7 @@ func (d *decoder) bindRelation(relation *pglogrepl.RelationMessage) {
 			})
 			bound.indexes, bound.hasMoved = append(bound.indexes, index), bound.hasMoved || index != expected.tupleIndex
 		}
-		if slices.Contains(bound.indexes, -1) || f.isJSON && len(relation.Columns) != len(f.columns) {
+		if slices.Contains(bound.indexes, -1) || f.isJSON && len(relation.Columns) != f.tupleSize {
 			bound.indexes = nil
 		}
 		bindings = append(bindings, bound)

@@ -43,7 +43,7 @@ type column struct {
 	Type                                   uint32
 	Modifier                               int
 	IsGenerated, IsUnique, IsDeterministic bool
-	CanSelect                              bool
+	CanSelect, IsVirtual                   bool
 	// tupleIndex is the column's index in a decoded tuple, as of the schema's snapshot.
 	tupleIndex int
 }
@@ -58,6 +58,8 @@ type family struct {
 	// columns starts with the key column. The value is the second, or all of them as JSON.
 	columns []column
 	isJSON  bool
+	// tupleSize is the number of columns in a decoded tuple.
+	tupleSize int
 	// coversRow is true if the table has no other column that holds data.
 	coversRow bool
 }

@@ -31,6 +31,8 @@ FROM (
 	UNION ALL SELECT ROW('column', id, attnum, attname, atttypid, atttypmod, attcollation, CASE WHEN attname = key_column THEN ` + uniqueIndexID + ` END)::text
 		FROM mapping JOIN pg_attribute a ON attrelid = id
 		WHERE attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (value_column = '' OR attname IN (key_column, value_column))
+	UNION ALL SELECT ROW('generated', id, attnum)::text FROM mapping JOIN pg_attribute ON attrelid = id
+		WHERE attgenerated <> '' AND NOT attisdropped AND (SELECT to_jsonb(p) ->> 'pubgencols' = 's' FROM pg_publication p WHERE pubname = $5::name)
 	UNION ALL SELECT ROW('publication', p.oid, p.xmin, id, (SELECT r.oid FROM pg_publication_rel r WHERE prrelid = id AND prpubid = p.oid))::text
 		FROM pg_publication p, mapping WHERE pubname = $5::name
 	UNION ALL SELECT ROW('label', oid, xmin, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])

@@ -16,12 +16,20 @@ import (
 // minServerVersion is the first whose pgoutput sends logical messages.
 const minServerVersion = 140000
 
+// From generatedColumnsVersion on, a table with REPLICA IDENTITY FULL rejects updates and
+// deletes unless each of its publications has all of its generated columns.
+const (
+	generatedColumnsVersion = 180000
+	generatedColumnsOption  = "publish_generated_columns = stored"
+)
+
 const serverQuery = `
 SELECT current_setting('server_version_num')::int AS version, current_setting('wal_level') AS walLevel,
 	current_setting('server_encoding') AS encoding, pg_is_in_recovery() AS isStandby,
 	current_setting('synchronous_standby_names') AS standbyNames, quote_ident(session_user) AS role,
 	(SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = session_user) AS canReplicate,
 	(SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot FROM pg_publication WHERE pubname = $1) AS isPublicationComplete,
+	(SELECT to_jsonb(p) ->> 'pubgencols' = 's' FROM pg_publication p WHERE pubname = $1) AS publishesGenerated,
 	(SELECT plugin IS DISTINCT FROM 'pgoutput' OR database IS DISTINCT FROM current_database() FROM pg_replication_slots WHERE slot_name = $1) AS isSlotForeign,
 	(SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $1) < current_setting('max_replication_slots')::int AS hasFreeSlot`
 
@@ -29,6 +37,7 @@ type serverFacts struct {
 	Version                                             int
 	WALLevel, Encoding, StandbyNames, Role              string
 	IsStandby, CanReplicate, IsSlotForeign, HasFreeSlot bool
+	PublishesGenerated                                  bool
 	// IsPublicationComplete is nil if there is no publication.
 	IsPublicationComplete *bool
 }
@@ -45,7 +54,8 @@ SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS typeName, (SEL
 	(` + typeClosureHead + `SELECT a.atttypid` + typeClosureTail + `
 		SELECT min(typname) FROM used JOIN pg_type p ON p.oid = id
 		WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)') AS nameType,
-	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, ` + uniqueIndexID + ` IS NOT NULL AS isUnique,
+	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, a.attgenerated = 'v' AS isVirtual,
+	 ` + uniqueIndexID + ` IS NOT NULL AS isUnique,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true) AS isDeterministic,
 	has_column_privilege(a.attrelid, a.attnum, 'SELECT') AS canSelect
 FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
@@ -68,6 +78,11 @@ SELECT c.oid::int8 AS id, c.name, c.relispartition AS isPartition, c.relrowsecur
 	(SELECT json_agg(name ORDER BY name) FROM members WHERE relreplident <> 'f') AS withoutIdentity,
 	(SELECT coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
 		FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $2 AND r.prrelid = c.oid) AS isFiltered,
+	(SELECT min(pubname) FROM pg_publication p, members m WHERE pubname <> $2 AND (pubupdate OR pubdelete) AND m.relreplident <> 'f' AND CASE
+		WHEN to_jsonb(p) ->> 'pubgencols' = 'n' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = m.oid AND attgenerated <> '')
+		THEN m.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))
+		ELSE EXISTS (SELECT FROM pg_publication_rel r WHERE prpubid = p.oid AND prrelid = m.oid AND to_jsonb(r) ->> 'prattrs' IS NOT NULL)
+		END) AS narrowPublication,
 	(SELECT json_agg(columns) FROM (` + columnsQuery + `) columns) AS columns
 FROM members c WHERE c.oid = to_regclass($1)`
 
@@ -77,6 +92,8 @@ type tableFacts struct {
 	IsPartition, HasRowSecurity, HasChildren bool
 	MemberIDs                                []uint32
 	Undecodable, WithoutIdentity             []string
+	// NarrowPublication, unless empty, is another publication that lacks columns of the table.
+	NarrowPublication string
 	// IsFiltered is nil unless the table is in the publication.
 	IsFiltered *bool
 	Columns    []column
@@ -142,7 +159,7 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	}
 	s.checkServer(&server, config.getSlot())
 	for _, table := range config.Tables {
-		if err := s.loadTable(ctx, conn, table, config.getSlot(), server.Role); err != nil {
+		if err := s.loadTable(ctx, conn, table, config.getSlot(), &server); err != nil {
 			return nil, fmt.Errorf("look up table %q: %w", table.Table, err)
 		}
 	}
@@ -155,7 +172,8 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	return s, err
 }
 
-func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table, slot, role string) error {
+func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table, slot string, server *serverFacts) error {
+	role := server.Role
 	forbidden, err := queryText(ctx, conn, forbiddenSchemaQuery, table.Table)
 	if err != nil {
 		return err
@@ -166,8 +184,8 @@ func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table
 	var facts tableFacts
 	exists, err := queryObject(ctx, conn, &facts, tableQuery, table.Table, slot)
 	if s.require(exists, "", "table %q does not exist", table.Table); exists && err == nil {
-		s.checkTable(&facts, slot)
-		s.addFamily(table, &facts, role)
+		s.checkTable(&facts, slot, server)
+		s.addFamily(table, &facts, server)
 		for _, id := range facts.MemberIDs {
 			s.rootIDs[id] = facts.ID
 		}
@@ -186,13 +204,16 @@ func (s *schema) checkServer(server *serverFacts, slot string) {
 	s.require(server.HasFreeSlot, "", "all max_replication_slots are in use, expected one to be free")
 	s.require(!server.IsSlotForeign, "", "slot %s belongs to another database or plugin: choose another origin.postgres.slot", slot)
 	s.require(server.CanReplicate, "ALTER ROLE "+server.Role+" REPLICATION", "role %s lacks the REPLICATION attribute", server.Role)
-	const options = "(publish = 'insert, update, delete, truncate', publish_via_partition_root = true)"
-	s.require(server.IsPublicationComplete != nil, "CREATE PUBLICATION "+quoteIdentifier(slot)+" WITH "+options, "publication %s does not exist", slot)
-	s.require(server.IsPublicationComplete == nil || *server.IsPublicationComplete, "ALTER PUBLICATION "+quoteIdentifier(slot)+" SET "+options,
+	options := "publish = 'insert, update, delete, truncate', publish_via_partition_root = true"
+	if server.Version >= generatedColumnsVersion {
+		options += ", " + generatedColumnsOption
+	}
+	s.require(server.IsPublicationComplete != nil, "CREATE PUBLICATION "+quoteIdentifier(slot)+" WITH ("+options+")", "publication %s does not exist", slot)
+	s.require(server.IsPublicationComplete == nil || *server.IsPublicationComplete, "ALTER PUBLICATION "+quoteIdentifier(slot)+" SET ("+options+")",
 		"publication %s omits some changes, or does not publish via the partition root", slot)
 }
 
-func (s *schema) checkTable(table *tableFacts, slot string) {
+func (s *schema) checkTable(table *tableFacts, slot string, server *serverFacts) {
 	problemCount := len(s.problems)
 	s.require(!table.IsPartition, "", "%s is a partition, expected its partitioned table", table.Name)
 	s.require(!table.HasRowSecurity, "", "%s has row security, which decoding would bypass", table.Name)
@@ -200,8 +221,15 @@ func (s *schema) checkTable(table *tableFacts, slot string) {
 	for _, name := range table.Undecodable {
 		s.require(false, "", "%s is not a logged table, so its changes cannot be decoded", name)
 	}
+	s.require(table.NarrowPublication == "", "",
+		"publication %s lacks columns of %s, so REPLICA IDENTITY FULL would make PostgreSQL reject its updates", table.NarrowPublication, table.Name)
+	s.require(!slices.ContainsFunc(table.Columns, func(c column) bool { return c.IsVirtual }), "",
+		"%s has a virtual generated column, so REPLICA IDENTITY FULL would make PostgreSQL reject its updates", table.Name)
 	if len(s.problems) > problemCount {
 		return
+	}
+	if server.Version >= generatedColumnsVersion && server.IsPublicationComplete != nil && slices.ContainsFunc(table.Columns, func(c column) bool { return c.IsGenerated }) {
+		s.require(server.PublishesGenerated, "ALTER PUBLICATION "+quoteIdentifier(slot)+" SET ("+generatedColumnsOption+")", "publication %s omits generated columns", slot)
 	}
 	// The identity comes first: a published table without one rejects updates.
 	for _, name := range table.WithoutIdentity {
@@ -211,13 +239,17 @@ func (s *schema) checkTable(table *tableFacts, slot string) {
 	s.require(table.IsFiltered == nil || !*table.IsFiltered, "", "%s has a row filter or column list in publication %s, expected neither", table.Name, slot)
 }
 
-func (s *schema) addFamily(mapping Table, table *tableFacts, role string) {
+func (s *schema) addFamily(mapping Table, table *tableFacts, server *serverFacts) {
 	f := &family{tableID: table.ID, table: table.Name, isJSON: mapping.ValueColumn == ""}
 	f.prefix, f.suffix, _ = strings.Cut(mapping.Keys, "*")
-	// pgoutput omits generated columns.
-	stored := slices.DeleteFunc(slices.Clone(table.Columns), func(c column) bool { return c.IsGenerated })
-	for index := range stored {
-		stored[index].tupleIndex = index
+	var stored []column
+	for _, current := range table.Columns {
+		if current.tupleIndex = f.tupleSize; !current.IsGenerated {
+			stored = append(stored, current)
+		}
+		if !current.IsGenerated || server.PublishesGenerated {
+			f.tupleSize++
+		}
 	}
 	for _, name := range []string{mapping.KeyColumn, cmp.Or(mapping.ValueColumn, mapping.KeyColumn)} {
 		index := slices.IndexFunc(stored, func(c column) bool { return c.Name == name })
@@ -238,6 +270,6 @@ func (s *schema) addFamily(mapping Table, table *tableFacts, role string) {
 		s.require(current.NameType == "", "", "column %q of %s has values of type %s, whose text changes when another object is renamed", current.Name, table.Name, current.NameType)
 	}
 	s.require(!slices.ContainsFunc(f.columns, func(c column) bool { return !c.CanSelect }),
-		"GRANT SELECT ON "+table.Name+" TO "+role, "role %s may not read %s", role, table.Name)
+		"GRANT SELECT ON "+table.Name+" TO "+server.Role, "role %s may not read %s", server.Role, table.Name)
 	s.families[mapping.getFamily()], s.ordered = f, append(s.ordered, f)
 }

@@ -26,7 +26,7 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 	for table, expected := range map[string]string{
 		"products": "wal_level is replica", "missing": "does not exist", "a_view": "not a logged table", "unlogged": "not a logged table",
 		"secured": "row security", "parent": "inheritance children", "part": "is a partition", "deferred": "no unique index", "partial": "no unique index",
-		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": "invalid name syntax",
+		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": `"products; SELECT 1"`,
 		"naming": "regclass",
 	} {
 		f.config.Tables = []Table{{Keys: "k:*", Table: table, KeyColumn: "id"}}
@@ -34,6 +34,44 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 			t.Errorf("CheckReady of %s = %v, expected %q", table, err, expected)
 		}
 	}
+}
+
+// PostgreSQL rejects the updates of a table whose replica identity has a column that one of its publications lacks.
+func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
+	f := newFleet(t, "SELECT 1")
+	for _, test := range []struct {
+		minVersion                   int
+		table, schema, expectedError string
+	}{
+		{14, "stored", "CREATE TABLE stored (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY)", ""},
+		{15, "listed", "CREATE TABLE listed (id int PRIMARY KEY, value int); CREATE PUBLICATION narrow FOR TABLE listed (id)", "publication narrow lacks columns"},
+		{18, "virtual", "CREATE TABLE virtual (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (id * 2))", "virtual generated column"},
+		{18, "shared", "CREATE TABLE shared (LIKE stored INCLUDING ALL); CREATE PUBLICATION other FOR TABLE shared", "publication other lacks columns"},
+		{18, "later", "CREATE TABLE later (LIKE stored INCLUDING ALL); ALTER PUBLICATION lodestar SET (publish_generated_columns = none)", ""},
+	} {
+		if f.execute(fmt.Sprint("SELECT current_setting('server_version_num')::int / 10000 >= ", test.minVersion)) != "t" {
+			continue
+		}
+		f.execute(test.schema)
+		f.config.Tables = []Table{{Keys: "k:*", Table: test.table, KeyColumn: "id"}}
+		problems, err := FindProblems(t.Context(), f.config)
+		f.requireNoError(err)
+		if err := ApplyStatements(t.Context(), f.config, "", problems); (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+			t.Errorf("set-up of %s = %v, expected %q", test.table, err, test.expectedError)
+		}
+		f.execute("UPDATE " + test.table + " SET id = 1")
+	}
+}
+
+func TestGeneratedColumnsAreNotInTheValue(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE items (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, value int)", Table{Keys: "item:*", Table: "items", KeyColumn: "id"})
+	f.write("item:1", `{"value": 1}`, service.StatusOK)
+	f.expectValue("item:1", `{"id":1,"value":1}`)
+	f.execute("ALTER TABLE items ADD tripled int GENERATED ALWAYS AS (id * 3) STORED")
+	f.expectValue("item:1", `{"id":1,"value":1}`)
+	f.execute("UPDATE items SET value = 2")
+	f.expectValue("item:1", `{"id":1,"value":2}`)
+	f.expectGapCount(1) // The new column rewrites the table.
 }
 
 func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
