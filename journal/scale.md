@@ -1,4 +1,4 @@
-# Towards 400 machines
+# 400 machines
 
 ## Problem
 
@@ -77,6 +77,55 @@ apart, and the reads of one that was still down went to one that had just starte
 - **With every node cold, the nodes saturate** ([overload.md](overload.md#every-region-empty-at-400-nodes) has the fix). The origin ran at 96.9% of its budget, but only 91.9% of the reads were answered or refused within 1.25 s, and the median page took 0.7 s.
   The limit on misses is 6,700 per node at this size, and each miss asks two other regions first. At 400 nodes the limit is 1,000, but a node then has 56 such links instead of 40, so it may not be enough.
   The limit's own gain was not measured. Not tried: a longer batch interval while admission refuses.
+
+## What broke at 400 machines
+
+The first fleet ran 56e45f9. The tunnel figures are the CPU use of its one thread; a *hub* is the origin, a log replica or an admission server.
+
+1. **Writes: 29% acknowledged in the steady run.** The 400 processes on 27 machines had acknowledged all of them. The first guess was the log's disk, because the leadership moved twice;
+   `fdatasync` took 2 to 3 ms. The origin's own tunnel was at 83%, the second guess. The socket counters settled it: the tunnel's connection from the origin to the leader was limited by
+   the receiver's window for 48 of 70 s. The leader's tunnel, at 61% and with 20% to 50% of a core stolen, gave that one flow 5.6 MB/s, which is 43,000 writes/s. Each node cost the
+   hubs 50 write batches, 50 pongs, 50 log frames and their acknowledgements per second.
+
+   | Per node | Before | After |
+   | --- | ---: | ---: |
+   | Time between write batches | 20 ms | 50 ms |
+   | Time between log frames | 20 ms | 45 ms |
+   | Time between a replica's head rounds | 5 ms | 10 ms |
+   | Pings to the origin and the log, per second | 54 | 2 |
+   | Segments per second into the origin's machine, tunnel's own included | 79,000 | 44,000 |
+   | Tunnel of the origin; of the leader | 83%; 61% | 66%; 54% |
+
+   The four changes were measured only together. With them every write was acknowledged for 82 s. Then the host took 3.3 of the origin's 8 cores for 28 s, and 44% of the writes failed.
+   The price is about 15 ms more per write on average in a fleet of this size. Sending writes through a few gateway nodes would cut more packets, but the owner would no longer
+   see a write before its record.
+2. **Two of twelve generators collapsed for 30 s**, on the machines with the most stolen time, and **the client collapsed when every node was down**: in `all-wipe` 27% of the reads were
+   answered, and the origin ran at 25% of its budget. [The client's journal](client.md) has the causes.
+3. **Admission's tunnels saturated in `all-wipe`**, at 50,000 packets a second with a quarter of the load arriving, and its sessions to the origin starved behind that traffic. See [overload](overload.md).
+4. **The cold restart was not local within 125 s** at the fixed 10 MiB/s that 60 machines had needed. It was 99.9999% fresh, with writes lowered to 5,000/s to avoid fault 1.
+   [Adaptive pacing](bulk-transfer.md) made it local after about 85 s on the same machines, with all writes.
+5. One node was unreachable from all generators for 4 minutes, by a fault of its tunnel. Its reads went through other nodes and stayed fresh.
+6. `host.sh` restarted the origin while the killed process still held its ports, which lost one run. A process's command line disappears before its last thread ends.
+
+### The client's batch interval
+
+Pages took 17 to 35 ms at the median, against 23 ms at the 99th percentile with 60 machines. One region of 135 machines, with four generators at full rate, compared intervals in runs of 20 s.
+Ranges are over the generators that kept up.
+
+| Interval | Generator's threads | Page p50, ms | Page p99, ms | Generator's tunnel | Generator's cores |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 5 ms | 8 | 27-44 | 51-88 | 71-74% | 2.5-3.0 |
+| 8 ms | 8 | 14-34 | 43-111 | 58-62% | 2.3-3.0 |
+| 12 ms | 8 | 15-32 | 41-209 | 48-55% | 2.0-2.8 |
+| 16 ms | 8 | 19-30 | 39-63 | 44-52% | 1.9-2.6 |
+| 12 ms | 3 | 15-35 | 33-76 | 46-55% | 1.6-2.2 |
+| 16 ms | 4 | 17-27 | 33-72 | 40-53% | 1.5-2.3 |
+
+A shorter interval made pages slower, because batches queue in the tunnel. The interval is now 13 ms. With 8 threads, one of the four generators had two cores stolen in four runs of five and collapsed in three; with 3 or 4 threads it lost
+a tenth of a core, so the large machines now run with `GOMAXPROCS=4`. Eight 4-core generators at half the rate were worse (p99 43 to 168 ms at 12 ms): each has the same packet rate, and the nodes get twice the batches.
+
+No interval reaches a p99 of 25 ms. A real-time sleeper on each node's machine woke more than 10 ms late for 0.37% of the time, and more than 20 ms late for 0.15%. A page waits for the slowest of 8 nodes,
+so about 1.2% of pages lose 20 ms to the hosts alone.
 
 ## Found in simulation
 
