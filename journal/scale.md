@@ -85,18 +85,18 @@ The first fleet ran 56e45f9. The tunnel figures are the CPU use of its one threa
 1. **Writes: 29% acknowledged in the steady run.** The 400 processes on 27 machines had acknowledged all of them. The first guess was the log's disk, because the leadership moved twice;
    `fdatasync` took 2 to 3 ms. The origin's own tunnel was at 83%, the second guess. The socket counters settled it: the tunnel's connection from the origin to the leader was limited by
    the receiver's window for 48 of 70 s. The leader's tunnel, at 61% and with 20% to 50% of a core stolen, gave that one flow 5.6 MB/s, which is 43,000 writes/s. Each node cost the
-   hubs 50 write batches, 50 pongs, 50 log frames and their acknowledgements per second.
+   hubs 50 write batches, 39 pongs, 50 log frames and their acknowledgements per second.
 
    | Per node | Before | After |
    | --- | ---: | ---: |
    | Time between write batches | 20 ms | 50 ms |
    | Time between log frames | 20 ms | 45 ms |
    | Time between a replica's head rounds | 5 ms | 10 ms |
-   | Pings to the origin and the log, per second | 54 | 2 |
+   | Pings to the origin and the log, per second, computed | 39 | 2 |
    | Segments per second into the origin's machine, tunnel's own included | 79,000 | 44,000 |
    | Tunnel of the origin; of the leader | 83%; 61% | 66%; 54% |
 
-   The four changes were measured only together. With them every write was acknowledged for 82 s. Then the host took 3.3 of the origin's 8 cores for 28 s, and 44% of the writes failed.
+   The four changes were measured only together. With them every write was acknowledged for 82 s. Then the host took 3.3 of the origin's 8 cores for 28 s, and 43% of the writes failed.
    The price is about 15 ms more per write on average in a fleet of this size. Sending writes through a few gateway nodes would cut more packets, but the owner would no longer
    see a write before its record.
 2. **Two of twelve generators collapsed for 30 s**, on the machines with the most stolen time, and **the client collapsed when every node was down**: in `all-wipe` 27% of the reads were
@@ -116,12 +116,12 @@ Ranges are over the generators that kept up.
 | ---: | ---: | ---: | ---: | ---: | ---: |
 | 5 ms | 8 | 27-44 | 51-88 | 71-74% | 2.5-3.0 |
 | 8 ms | 8 | 14-34 | 43-111 | 58-62% | 2.3-3.0 |
-| 12 ms | 8 | 15-32 | 41-209 | 48-55% | 2.0-2.8 |
+| 12 ms | 8 | 15-45 | 36-209 | 48-56% | 2.0-2.8 |
 | 16 ms | 8 | 19-30 | 39-63 | 44-52% | 1.9-2.6 |
 | 12 ms | 3 | 15-35 | 33-76 | 46-55% | 1.6-2.2 |
 | 16 ms | 4 | 17-27 | 33-72 | 40-53% | 1.5-2.3 |
 
-A shorter interval made pages slower, because batches queue in the tunnel. The interval is now 13 ms. With 8 threads, one of the four generators had two cores stolen in four runs of five and collapsed in three; with 3 or 4 threads it lost
+A shorter interval made pages slower, because batches queue in the tunnel. The interval is now 13 ms. With 8 threads, one of the four generators had about two cores stolen in all five runs, and collapsed in three; with 3 or 4 threads it lost
 a tenth of a core, so the large machines now run with `GOMAXPROCS=4`. Eight 4-core generators at half the rate were worse (p99 43 to 168 ms at 12 ms): each has the same packet rate, and the nodes get twice the batches.
 
 No interval reaches a p99 of 25 ms. A real-time sleeper on each node's machine woke more than 10 ms late for 0.37% of the time, and more than 20 ms late for 0.15%. A page waits for the slowest of 8 nodes,
