@@ -72,6 +72,8 @@ which waits for the gap, while plain reads got the wrong value until then.
 | A restore that lost a partly applied transaction was no gap. | The saved position was that of the transaction before. | The position is the partial transaction, which must come first again. |
 | The text of `regclass` and `money` columns could change without a record. | It depends on names and on `lc_monetary`. | The first is refused, and the second is in the fingerprint. |
 | On PostgreSQL 18, set-up made a table with a generated column reject the application's updates. From 15, so did a column list in another publication. | `REPLICA IDENTITY FULL` needs every column in every publication. | Stored generated columns are published, and the other cases refused. |
+| Names that were swapped and swapped back between two markers could give a miss another column's value (found by reading). | Queries use names. | Each result's table OID and column numbers are checked. |
+| `*` added to `synchronous_standby_names` was noticed only by the next session (found by reading). | Only a session's start checked it. | It is in the fingerprint. |
 | One `TRUNCATE` was two gaps. | A marker that committed after it, with a snapshot from before it, started the generation with the old fingerprint. | Only a marker that starts once the cause is visible starts one. |
 | A transaction that enlarged rows that it had already changed never spilled (found by reading). | A replaced change skipped the size check. | Changes are appended, and deduplicated at the commit. |
 
@@ -79,8 +81,5 @@ For the first, publishing only at markers was rejected: a marker's snapshot miss
 commit is visible was rejected too, since one `remote_apply` commit could then stop all reads. After 50 ms the origin waits only for a transaction that holds a DDL lock.
 The first form of the fix dropped the pending group when a session ended, which made `DROP COLUMN` a needless gap; an existing test caught that.
 
-Prepared transactions and a promoted standby with its own slot were correct, and now have tests. Left, from reading:
-
-- Two committed transactions that swap a table's or column's name and swap it back, between two markers, can give one miss the other table's or column's value.
-- If only the replication connection dies silently while two markers are undecoded, nodes refuse until TCP keepalive ends it.
-- `*` added to `synchronous_standby_names` is noticed only by the next session.
+Prepared transactions and a promoted standby with its own slot were correct, and now have tests. One delay is left, from reading: if only the replication connection dies
+silently while two markers are undecoded, nodes refuse until TCP keepalive ends it.

@@ -146,7 +146,7 @@ func (e *exporter) scanTable(ctx context.Context, conn *pgconn.PgConn, f *family
 		result := conn.ExecParams(ctx, query, encodeArguments(arguments), nil, nil, nil)
 		var writes []origin.Write
 		var lastKey []byte
-		var err error
+		err := f.checkFields(result.FieldDescriptions())
 		for byteCount := 0; err == nil && result.NextRow(); e.rowCounts[f]++ {
 			lastKey = append(lastKey[:0], result.Values()[0]...)
 			write := f.buildWrite(result.Values())

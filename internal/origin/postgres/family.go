@@ -11,6 +11,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 )
@@ -41,6 +43,7 @@ type column struct {
 	// NameType, unless empty, is a type within the column's that prints another object's name.
 	NameType                               string
 	Type                                   uint32
+	Number                                 uint16
 	Modifier                               int
 	IsGenerated, IsUnique, IsDeterministic bool
 	CanSelect, IsVirtual                   bool
@@ -210,6 +213,17 @@ func joinNames(columns []column) string {
 }
 
 func (f *family) getKeyName() string { return quoteIdentifier(f.columns[0].Name) }
+
+// checkFields returns an error if a name in buildSelect's statement has resolved to another
+// table or column. Such a rename can be reverted before any fingerprint sees it.
+func (f *family) checkFields(fields []pgconn.FieldDescription) error {
+	for index, field := range fields {
+		if field.TableOID != f.tableID || field.TableAttributeNumber != f.columns[index].Number {
+			return fmt.Errorf("%w: %q of %s names another column than before", errSchemaChanged, field.Name, f.table)
+		}
+	}
+	return nil
+}
 
 // buildSelect returns a statement whose rows buildWrite accepts.
 func (f *family) buildSelect(condition string) string {

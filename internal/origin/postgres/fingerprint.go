@@ -36,6 +36,7 @@ FROM (
 	UNION ALL SELECT ROW('publication', p.oid, p.xmin, id, (SELECT r.oid FROM pg_publication_rel r WHERE prrelid = id AND prpubid = p.oid))::text
 		FROM pg_publication p, mapping WHERE pubname = $5::name
 	UNION ALL SELECT ROW('label', oid, xmin, enumlabel)::text FROM pg_enum WHERE enumtypid = ANY ($6::oid[])
+	UNION ALL SELECT 'any standby' WHERE strpos(current_setting('synchronous_standby_names'), '*') > 0
 	UNION ALL SELECT ROW('money', current_setting('lc_monetary'))::text WHERE 'money'::regtype = ANY ($6::oid[])
 	UNION ALL SELECT ROW('field', attrelid, attnum, atttypid)::text
 		FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid WHERE t.oid = ANY ($6::oid[]) AND attnum > 0

@@ -191,6 +191,9 @@ func (s *session) queryKeys(conn *pgconn.PgConn, keys []keyRead) error {
 	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
 	defer cancel()
 	result := conn.ExecParams(ctx, f.buildSelect("= ANY ($1)"), encodeArguments([]string{formatArray(texts)}), nil, nil, nil)
+	if err := f.checkFields(result.FieldDescriptions()); err != nil {
+		return err
+	}
 	statesByKey := make(map[string]origin.Write, len(keys))
 	for result.NextRow() {
 		state := f.buildWrite(result.Values())

@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/origin"
 )
 
 // Each transaction restores the names and types in the catalogs, so no marker sees its schema.
@@ -82,6 +85,25 @@ func TestRevertedPartitionChangesAreGaps(t *testing.T) {
 			f.expectValue(change.key, change.final)
 			f.expectOnlyAGap(change.key, change.initial, change.final)
 		})
+	}
+}
+
+// The queries run in the renaming transaction, as if it had committed and been reverted before the next marker.
+func TestQueryRejectsRenamedTablesAndColumns(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	s := f.backend.session.Load()
+	for statements, expected := range map[string]error{
+		"SELECT 1": nil,
+		"ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME name TO price": errSchemaChanged,
+		"ALTER TABLE products RENAME TO kept; CREATE TABLE products (LIKE kept)":               errSchemaChanged,
+	} {
+		conn := f.connect()
+		f.executeOn(conn, "BEGIN; "+statements)
+		if err := s.queryKeys(conn, []keyRead{{family: s.schema.ordered[0], text: "1", state: &origin.Write{}}}); !errors.Is(err, expected) {
+			t.Errorf("query after %s = %v, expected %v", statements, err, expected)
+		}
+		closeConnection(conn)
 	}
 }
 

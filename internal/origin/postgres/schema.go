@@ -54,7 +54,7 @@ SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS typeName, (SEL
 	(` + typeClosureHead + `SELECT a.atttypid` + typeClosureTail + `
 		SELECT min(typname) FROM used JOIN pg_type p ON p.oid = id
 		WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)') AS nameType,
-	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attgenerated <> '' AS isGenerated, a.attgenerated = 'v' AS isVirtual,
+	a.atttypid::int8 AS type, a.atttypmod AS modifier, a.attnum AS number, a.attgenerated <> '' AS isGenerated, a.attgenerated = 'v' AS isVirtual,
 	 ` + uniqueIndexID + ` IS NOT NULL AS isUnique,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true) AS isDeterministic,
 	has_column_privilege(a.attrelid, a.attnum, 'SELECT') AS canSelect
