@@ -39,4 +39,4 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [transport-security.md](transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
 | [new-user-trial.md](new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](audit.md) | Independent reviews of the promises |
-| [postgres-audit.md](postgres-audit.md) | An outside check of the PostgreSQL origin, and its five faults |
+| [postgres-audit.md](postgres-audit.md) | Two outside checks of the PostgreSQL origin, and the faults that they found |
