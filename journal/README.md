@@ -32,6 +32,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |
 | [scale.md](scale.md) | The message budget of 400 small machines, and what broke at each size |
+| [stalls.md](stalls.md) | Idle nodes that collected garbage without pause, a write stall, and late reads at the end of an outage |
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
 | [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |

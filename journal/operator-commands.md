@@ -56,4 +56,4 @@ An old host that returns with an *empty* disk cannot be told from a deliberate m
 ## Timing large fleets
 
 102 nodes with TLS keep about 27 of 32 cores busy without any load, so their timings mostly measure the machine. On 10 cores, healthy processes missed the 1 s reply timeout and a
-returning node stayed at 33% warm for 30 s; neither happened on 32. 399 nodes drove the load average to 900 and gave no figure in 130 s. The 400-node status is therefore tested only against mocks.
+returning node stayed at 33% warm for 30 s; neither happened on 32. 399 nodes drove the load average to 900 and gave no figure in 130 s. The cause was [garbage collection](stalls.md#idle-nodes-that-used-27-cores). The 400-node status is therefore tested only against mocks.

@@ -86,7 +86,7 @@ restart of r2, and power loss of every machine. No promise was violated in 9.5M 
 
 - The cut between r0 and r1 cost 15% of one second's writes, and under 1% of the next (fault 4).
 - The origin's peak was 128 reads in a second, through both the empty restart and the restart of everything (fault 5).
-- The second of the heal around r2's nodes was 98.5% fresh, against 92.5% before. The cause is still not known.
+- The second of the heal around r2's nodes was 98.5% fresh, against 92.5% before. [stalls.md](stalls.md#the-second-after-a-heal) has the probable cause.
 - In the second in which the slow disks recovered, 33% of writes were acknowledged. That was not investigated.
 
 ## The budget across origin restarts
