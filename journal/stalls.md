@@ -93,7 +93,7 @@ only its own owner holds still comes back marked stale. The client also redirect
 
 ## A refused read in a rolling restart
 
-The test passed four runs beside 25 and 60 busy loops per core; two harsher runs timed out without a failed read. Starving only the restarting node, at a nice level of 13 or 14 beside 25 loops per core, gave the refusal in two restarts of three.
+The test passed four runs beside 25 and 60 busy loops per core; two harsher runs timed out with no result. Starving only the restarting node, at a nice level of 13 or 14 beside 25 loops per core, gave the refusal in two restarts of three.
 
 Reading the code found a way to it that needs no starvation. While a node is down, a fleet of one region reads its keys from the origin. Once the node is back and loads its snapshots, reads wait for it, and are refused if that takes a second.
 That wait saves budget when all regions restart, but with one region it made each restart of a large node an outage of its keys. There a read now waits for a quarter of the request timeout, and then goes to admission.
