@@ -111,8 +111,9 @@ With one node per region, so that the slow donor serves all reads, fixed 64 MiB/
 - **A target of 20 ms** instead of 10 took 31 s against 31 and 35 s, with a RESP p99.9 of 208 ms against 133 and 186. The lower target was kept.
 - **Machine CPU use** was not built. It needs a threshold per machine, misses a full link, and the host's count differed from the guest's by a factor of 2.
 - **A rate must not rise unless it is the limit.** The first version rose whenever a chunk had waited, and a burst is enough for that: it showed 53 MiB/s at a throughput of about 17.
-- **A node without requests uses the maximum,** because a saturated idle recipient delays every ping. `bench recovery`, in two alternations of three runs on the busy machine, took 5.9 and 7.9 s before and 9.1 and 7.0 s after.
-  That is noise in the recipient's CPU time per entry: the wall time was 1.04 to 1.05 times its CPU time before, and 1.04 to 1.08 after.
+- **A node without requests uses the maximum,** because a saturated idle recipient delays every ping. On the busy machine, five alternations of `bench recovery` (medians of three runs) took 5.9 to 7.9 s before and 6.7 to 9.1 s after, with
+  unrelated commits in between. The controller's commit alone, with `--items 2000000` and medians of seven runs, took 3.7, 4.0 and 2.2 s against its parent's 3.7, 4.0 and 3.1 s; the final code took 3.5, 2.5 and 3.5 s. The
+  recipient's CPU time per entry varies by a factor of 2 between runs, and the wall time stayed within 8% of its CPU time.
 - **Donors now differ in rate,** and among 400 nodes a recipient has about one partition per donor, so its own requests in flight say nothing about a donor. It now prefers the donor that reported the shorter wait.
   The report halves each second, so that a slow donor is tried again.
 
