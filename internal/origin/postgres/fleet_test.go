@@ -317,14 +317,18 @@ func (f *testFleet) getCommittedIndex() keyspace.Index {
 	return view.Committed
 }
 
-// expectOnlyAGap reads key until it has its final value, and checks that the only records are one gap's.
+// expectOnlyAGap reads key until it has its final value, which it must after 2 s, and checks that the only records are one gap's.
 func (f *testFleet) expectOnlyAGap(key, initial, final string) {
 	f.Helper()
+	staleAt := time.Now().Add(2 * time.Second)
 	f.waitUntil(key+" is "+final, func() bool {
+		if time.Now().After(staleAt) {
+			initial = final
+		}
 		result := f.submit(service.Request{Key: []byte(key)})
 		value := formatValue(result)
 		if result.Status == service.StatusOK && value != initial && value != final {
-			f.Fatalf("%s is %q, which no query could return; expected %q or %q", key, value, initial, final)
+			f.Fatalf("%s is %q, expected %q or %q", key, value, initial, final)
 		}
 		return result.Status == service.StatusOK && value == final
 	})
