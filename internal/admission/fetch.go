@@ -21,6 +21,8 @@ const (
 	// is held to overloadQueueSpan.
 	overloadInterval  = 500 * time.Millisecond
 	overloadQueueSpan = 100 * time.Millisecond
+	// maxOvertakenWait is how long leases of higher demand may overtake one in an overloaded class.
+	maxOvertakenWait = 2 * overloadQueueSpan
 )
 
 // handleFetch answers fetch from a kept result, makes it a waiter, or refuses it.
@@ -128,13 +130,17 @@ func (s *Server) findRefusal(fetch *wire.Fetch, unsentBytes int) (refusal, bool)
 	}
 }
 
+func (s *Server) isOverloaded(class *queueNode) bool {
+	// The backlog of an origin restart is a burst, which takes up to a window to clear.
+	backloggedSince := max(class.backloggedSince, s.suspension.endedAt.Add(window))
+	return class.leaseCount > 0 && !s.isSuspended() && s.env.Now().Sub(backloggedSince) > overloadInterval
+}
+
 // canStartInTime estimates whether a read that has aheadCount leases before it
 // in flow starts by startBy.
 func (s *Server) canStartInTime(flow *queueNode, aheadCount int, startBy clock.Instant) bool {
 	class, maxSpan := flow.getClass(), maxTimeout
-	// The backlog of an origin restart is a burst, which takes up to a window to clear.
-	backloggedSince := max(class.backloggedSince, s.suspension.endedAt.Add(window))
-	if class.leaseCount > 0 && !s.isSuspended() && s.env.Now().Sub(backloggedSince) > overloadInterval {
+	if s.isOverloaded(class) {
 		maxSpan = overloadQueueSpan
 	}
 	capacity := s.permits.estimateCapacity(startBy, maxSpan)
@@ -173,5 +179,18 @@ func (s *Server) shedDisplacedLeases(flow *queueNode, level int) {
 			return
 		}
 		s.refuseLease(last, refusalOverBudget, "")
+	}
+}
+
+// shedOvertakenLeases refuses the leases of flow below level that have waited for
+// maxOvertakenWait. Displacement takes the newest lease of a level, so the oldest
+// could otherwise stay in a short queue until its timeout.
+func (s *Server) shedOvertakenLeases(flow *queueNode, level int) {
+	if !s.isOverloaded(flow.getClass()) {
+		return
+	}
+	queuedBefore := s.env.Now().Add(-maxOvertakenWait)
+	for lease := flow.findOldLease(level, queuedBefore); lease != nil; lease = flow.findOldLease(level, queuedBefore) {
+		s.refuseLease(lease, refusalOverBudget, "")
 	}
 }

@@ -28,6 +28,8 @@ type fillLease struct {
 	flow    *queueNode
 	level   int
 	element *list.Element // nil unless queued
+	// queuedAt is when the lease entered its level of flow.
+	queuedAt clock.Instant
 
 	share  *share // nil unless in flight
 	sentAt clock.Instant

@@ -92,6 +92,22 @@ func TestOverloadUsesTheBudget(t *testing.T) {
 	}
 }
 
+// The miss limit of the nodes offers about twice the budget. Few leases are then
+// displaced, although those of higher demand take nearly every permit.
+func TestOvertakenLeaseIsRefusedEarly(t *testing.T) {
+	const budget, duration = 1200, 20 * time.Second
+	f := startTestFleet(t, budget)
+	client := f.startClient("r0")
+	client.offerLoad(2*budget, 2*time.Second+duration, func() {
+		client.sendFetch(wire.Fetch{Key: fmt.Append(nil, "price:", client.lastID), WaiterCount: 1 + f.world.Random().Uint32N(8)})
+	})
+	f.world.Run(2 * time.Second)
+	recorded := recordLatencies(client)
+	f.world.Run(duration)
+	checkRange(t, "utilization", f.getUtilization(duration), 0.97, 1)
+	checkRange(t, "slowest reply in ms", slices.Max(append(recorded.hits, recorded.refusals...)).Seconds()*1000, 0, 300)
+}
+
 func TestLoadBelowBudgetIsNotRefused(t *testing.T) {
 	f := startTestFleet(t, 1200)
 	client := f.startClient("r0")

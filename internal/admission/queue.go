@@ -90,7 +90,7 @@ func (q *queue) addRegion(region string) int {
 // pushLease appends lease to its level in its flow.
 func (q *queue) pushLease(now clock.Instant, lease *fillLease) {
 	flow := lease.flow
-	lease.element = flow.levels[lease.level].PushBack(lease)
+	lease.element, lease.queuedAt = flow.levels[lease.level].PushBack(lease), now
 	flow.levelMask |= 1 << lease.level
 	for node := flow; node != nil; node = node.parent {
 		if node.leaseCount++; node.leaseCount == 1 && node.parent != nil {
@@ -174,4 +174,14 @@ func (n *queueNode) countLeasesFrom(level int) int {
 func (n *queueNode) getLastLease() *fillLease {
 	lease, _ := n.levels[bits.TrailingZeros64(n.levelMask)].Back().Value.(*fillLease)
 	return lease
+}
+
+// findOldLease returns a lease of a flow below level that was queued before queuedBefore, or nil.
+func (n *queueNode) findOldLease(level int, queuedBefore clock.Instant) *fillLease {
+	for mask := n.levelMask & (1<<level - 1); mask != 0; mask &= mask - 1 {
+		if lease, _ := n.levels[bits.TrailingZeros64(mask)].Front().Value.(*fillLease); lease.queuedAt < queuedBefore {
+			return lease
+		}
+	}
+	return nil
 }

@@ -113,6 +113,7 @@ func (s *Server) dispatchReads() {
 			s.refuseLease(lease, refusalOverBudget, "")
 		} else {
 			s.sendRead(lease)
+			s.shedOvertakenLeases(lease.flow, lease.level)
 		}
 	}
 	if len(s.leases.waiters) > 0 {
