@@ -89,7 +89,10 @@ func (o *output) addMap(placementMap *placement.Map) {
 	if placementMap == nil {
 		return
 	}
-	frame := AppendFrame(nil, TypeMap, placementMap)
+	// Applications are upgraded after the fleet, and earlier clients reject this field.
+	routes := *placementMap
+	routes.FormerHolders = nil
+	frame := AppendFrame(nil, TypeMap, &routes)
 	if !o.memory.Reserve(len(frame)) {
 		return
 	}

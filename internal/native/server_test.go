@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/service"
 	"example.com/lodestar/internal/service/quota"
 	"example.com/lodestar/internal/service/servicetest"
@@ -120,6 +121,19 @@ func requireEmptyBudget(t testing.TB, server *Server) {
 }
 
 func newRead(id uint64, key string) Request { return Request{ID: id, Key: []byte(key)} }
+
+// A client that predates Map.FormerHolders rejects a map with that field.
+func TestMapForClientsOmitsFormerHolders(t *testing.T) {
+	node := newFakeNode()
+	node.SetPlacement(&placement.Map{Epoch: 7, PartitionCount: 1, FormerHolders: []placement.FormerHolder{{Name: "n1", RPCAddr: "host:1", Epoch: 7}}})
+	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client.send(AppendFrame(nil, TypeMapQuery, nil))
+	var received placement.Map
+	requireNoError(t, client.frames.ReadMessage(TypeMap, &received))
+	if received.Epoch != 7 || received.FormerHolders != nil || len(node.GetPlacement().FormerHolders) != 1 {
+		t.Fatalf("received %+v of the node's %+v, expected former holders only on the node", received, node.GetPlacement())
+	}
+}
 
 func TestRepliesFollowCompletionOrder(t *testing.T) {
 	node := newFakeNode()
