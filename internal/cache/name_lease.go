@@ -85,6 +85,7 @@ func (n *Node) observeName(logID keyspace.LogID, next *placement.Map) {
 	if logID == l.mapLogID && next.Epoch <= l.mapEpoch {
 		return
 	}
+	hasKeptName := l.isListed && logID == l.mapLogID && next.Epoch == l.mapEpoch+1
 	index := next.FindNode(own.Name)
 	l.mapLogID, l.mapEpoch = logID, next.Epoch
 	l.isListed = index != placement.NoNode && next.Nodes[index].RPCAddr == own.RPCAddr
@@ -97,8 +98,8 @@ func (n *Node) observeName(logID keyspace.LogID, next *placement.Map) {
 		l.handoverEpoch = epoch
 		l.staleExclusiveAt.Store(int64(notYetExclusive))
 		l.exclusiveAt.Store(int64(now.Add(placement.AddClockDrift(placement.NameLease))))
-	case epoch == 0 && (l.handoverEpoch != 0 || !n.hasNameLease()):
-		// Without a lease, the node may have missed a whole handover.
+	case epoch == 0 && (l.handoverEpoch != 0 || !n.hasNameLease() && !hasKeptName):
+		// Without a lease, the maps that the node has missed may hold a whole handover.
 		exclusiveAt := int64(now.Add(-placement.FormerHolderMargin))
 		l.handoverEpoch = 0
 		l.exclusiveAt.Store(exclusiveAt)

@@ -123,7 +123,12 @@ func TestSuccessorServesNoStaleValueFromBeforeTheHandover(t *testing.T) {
 	f.backend.withoutHeads, f.backend.refusesFetches = []string{"r0-0"}, true
 	f.run(placement.NameLease + time.Second)
 	node.get(catalogKey).expectValue(1, true)
-	// Another process may have had the name since the lease expired.
+	// Consecutive maps show that the name has not moved, as while a database that the log follows is down.
+	f.setRPCAddress("r0-0")
+	f.run(100 * time.Millisecond)
+	node.get(catalogKey).expectValue(1, true)
+	// Another process may have had the name in a map that the node has missed.
+	f.setRPCAddress("moved:1")
 	f.setRPCAddress("r0-0")
 	f.run(100 * time.Millisecond)
 	node.get(catalogKey).expectStatus(service.StatusRefused)
