@@ -247,8 +247,8 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
 		return
 	}
-	// A ready node passes on the refusal of an owner that is not ready.
-	isCutOff := !l.status.IsReady || reply.Reason == service.ReasonNoHead
+	// A ready node passes on the refusal of an owner that is not ready, or waits for its name.
+	isCutOff := !l.status.IsReady || reply.Reason == service.ReasonNoHead || reply.Reason == service.ReasonNameInUse
 	if (reply.IsStale || reply.Status == service.StatusRefused) && isCutOff && c.redirectOperation(operation) {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	reasonNameExpired = "the node has not reached the log for too long to answer under its name"
-	reasonNameInUse   = "a process that had this node's name at another address may still answer under it"
+	reasonNameInUse   = service.ReasonNameInUse
 
 	// notYetExclusive is past every instant, with room for adding a duration.
 	notYetExclusive clock.Instant = math.MaxInt64 / 2
