@@ -34,6 +34,13 @@ replies for `max_stale`; the second would like to answer the same keys at once u
 The price on the old side: a node that reaches no log replica for 10 s no longer forwards reads of price and stock, and refuses writes. It has
 failed `/readyz` since 1.5 s. In 1,000 simulated seeds, no liveness check failed.
 
+## Found in review
+
+- A node without a lease took every new map for a possible handover. While a followed database is down, nodes get maps but no heads, so one restart anywhere
+  ended all marked-stale replies. Consecutive maps that list the node now show that the name has not moved.
+- The map also goes to Go clients, whose earlier version rejects a trailing field. A drain would have disconnected them for 11 minutes. Clients now get the map without it.
+- A successor is ready while it still refuses the families with a `max_stale`, so the Go client did not leave it. It now redirects on that reason.
+
 ## Measurements
 
 A local fleet of 3 x 2 nodes, 60 ms apart, on three cores of a busy machine; 56e45f9 against 7c9c0a7, in three alternating runs of six restarts.

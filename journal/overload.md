@@ -155,8 +155,21 @@ The scenarios at full size on eight cores, one run each, 56e45f9 against 2841826
 | `all-wipe`, from readiness; the earlier commit missed three targets | 61.3% | 63.5% | 2.3 s | 587 ms |
 | `stampede`, the burst | 100% | 100% | 151 ms | 146 ms |
 
-Among the real misses of `crawler`, the late answers fell from 4,682 to 2,512, but p99.9 rose from 392 ms to 940 ms. The cause was not found. Two guesses at admission
+Among the real misses of `crawler`, the late answers fell from 4,682 to 2,512, but p99.9 rose from 392 ms to 940 ms. Two guesses at admission
 were tried and dropped: shedding a lease after 300 ms of overload gave 822 ms, keeping the short queue for a second after it empties gave 931 ms, and both gave 789 ms.
+
+Recording each waiter's time in the queue showed two causes. Displacement refuses the newest lease of the lowest level. At thirty times the budget that soon
+reached the oldest too. At twice the budget it does not, while higher levels still take nearly every permit, so a lease of marginal demand stayed until its
+timeout in a queue of 100 ms. Each origin read now refuses the leases of its flow that it overtakes after 200 ms. The other cause remains by design: the first
+500 ms of a backlog count as a burst. With a quarter of the load and of the budget, on 3 nodes and 500,000 items, one run each:
+
+| | Before | After |
+| --- | ---: | ---: |
+| Slowest reply at twice the budget, on virtual time (`TestOvertakenLeaseIsRefusedEarly`) | 901 ms | 261 ms |
+| `baseline-invalidations`: p99.9; late reads; fresh | 709 ms; 12,484; 81.9% | 438 ms; 8,559; 82.0% |
+| Real misses of `crawler`: p99.9; fresh | 558 ms; 68.1% | 428 ms; 68.3% |
+
+The origin's use stayed above 98%. A limit of 150 ms refused over 1% of a steady overload late instead of at once, because the sketch's errors order equal keys.
 
 The scale simulation expected no placement map during its load phase, and failed after these changes. So did the earlier code, in 6 of 24 seeds: a handover of the
 churn phase can queue behind the hot passes of 800 orphaned partitions. Giving handovers priority would delay partitions that the node already owns, so the
