@@ -89,11 +89,14 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	defer stop()
 	processContext, stopProcess := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopProcess(nil)
+	// The node runs until the RESP server has stopped, also after a fatal error, to complete the pending requests.
+	clientContext, closeClients := context.WithCancelCause(processContext)
+	defer closeClients(nil)
 
 	var node *cache.Node
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
-		options.OnFatal = func(cause error) { stopProcess(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
+		options.OnFatal = func(cause error) { closeClients(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
 		node, err = cache.New(process.Loop, options)
 	})
 	if err != nil {
@@ -110,17 +113,18 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 
 	handleCacheOperations(process, node, stop)
 
-	group, groupContext := errgroup.WithContext(processContext)
-	clientContext, closeClients := context.WithCancel(groupContext)
-	defer closeClients()
 	context.AfterFunc(ctx, func() {
 		process.Drain(node)
 		time.Sleep(c.DrainDelay)
-		closeClients()
+		closeClients(nil)
 	})
-	group.Go(func() error { return process.Serve(processContext, node, node.CheckReady) })
+	var group errgroup.Group
 	group.Go(func() error {
-		defer stopProcess(nil)
+		defer closeClients(nil)
+		return process.Serve(processContext, node, node.CheckReady)
+	})
+	group.Go(func() error {
+		defer func() { stopProcess(context.Cause(clientContext)) }()
 		return respServer.Serve(clientContext, respListener)
 	})
 	return group.Wait()

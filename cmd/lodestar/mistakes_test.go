@@ -1,6 +1,9 @@
 package main
 
 import (
+	"crypto/tls"
+	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -35,10 +38,24 @@ func TestSecondNodeTakesNeitherNameNorDirectory(t *testing.T) {
 		d.waitForStatus(first, "PUT /v1/keys/a", token, http.StatusOK)
 	}
 
+	conn, err := tls.Dial("tcp", first.respAddr, &tls.Config{RootCAs: d.loadTrust()})
+	requireSuccess(t, err)
+	defer func() { _ = conn.Close() }()
+	_, err = fmt.Fprintf(conn, "AUTH %s\r\n", token)
+	requireSuccess(t, err)
+	_, err = io.ReadFull(conn, make([]byte, len("+OK\r\n")))
+	requireSuccess(t, err)
+
 	requireSuccess(t, first.child.command.Process.Signal(syscall.SIGSTOP))
 	d.waitForStatus(second, "GET /v1/keys/a", token, http.StatusOK)
+	_, err = io.WriteString(conn, "LS.GET a STRICT\r\n")
+	requireSuccess(t, err)
 	requireSuccess(t, first.child.command.Process.Signal(syscall.SIGCONT))
 	first.child.expectExit("belongs to the node at " + second.RPCAddr)
+	// The RESP server gives this reason for a command that the node has not completed at the drain timeout.
+	if reply, _ := io.ReadAll(conn); strings.Contains(string(reply), "shutting down") {
+		t.Errorf("the displaced node's reply = %q, expected its own refusal, within the request timeout", reply)
+	}
 	startLodestar(t, "install-export", "--export", export, "--data-dir", dataDirectory).expectExit("")
 }
 
