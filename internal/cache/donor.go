@@ -80,7 +80,7 @@ func (n *Node) serveTransfers() {
 			status = wire.TransferCold
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case request.conn.GetBufferedBytes() > n.options.Memory.PeerBytes/2:
-		case isBehind || pacer.getWait(now) > 0 || sentCount == maxChunksPerTurn:
+		case isBehind || pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
 			hasReadyRequest = hasReadyRequest || !isBehind
 			return false
 		default:
@@ -93,7 +93,7 @@ func (n *Node) serveTransfers() {
 	})
 	if hasReadyRequest && !d.isTimerSet {
 		d.isTimerSet = true
-		n.env.After(pacer.getWait(now), func() {
+		n.env.After(pacer.GetWait(now), func() {
 			d.isTimerSet = false
 			n.serveTransfers()
 		})
@@ -106,7 +106,7 @@ func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
 		ID: request.ID, Status: wire.TransferOK, Wait: n.env.Now().Sub(request.receivedAt),
 		Evidence: wire.Evidence{LogID: n.log.id, WrittenAt: n.getFloor(p), AsOf: n.getCompleteThrough(p)},
 	}
-	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(pacer.rate*maxChunkDuration.Seconds()))
+	maxBytes := min(maxChunkBytes, int(request.MaxBytes), int(pacer.GetRate()*maxChunkDuration.Seconds()))
 	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
 	chunk.NextCursor, chunk.IsLast = n.store.ScanByUsage(p.id, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
 	chunk.HotBytes = uint32(len(d.entries))
@@ -119,6 +119,6 @@ func (n *Node) sendChunk(p *partition, request *queuedTransfer) {
 	}
 	request.conn.Send(&chunk)
 	size := len(chunk.Entries) + len(chunk.Filter)
-	pacer.chargeBytes(n.env.Now(), size)
+	pacer.ChargeBytes(n.env.Now(), size)
 	n.metrics.transferSentBytes.Add(float64(size))
 }

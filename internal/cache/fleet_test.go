@@ -37,6 +37,8 @@ type testFleet struct {
 	backend      *mockBackend
 	nodes        map[string]*testNode
 	transferRate int64
+	// otherLogs precede the backend in the log replicas of the nodes that start.
+	otherLogs []rpc.Address
 }
 
 type testNode struct {
@@ -85,7 +87,7 @@ func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	node.process.Do(func() {
 		node.Node, err = New(node.process, Options{
 			Member: member, PartitionCount: testPartitionCount,
-			Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
+			Origin: backendAddress, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{backendAddress},
 			Memory: plan, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 			OnFatal: func(err error) { f.Fatal(err) },

@@ -21,6 +21,9 @@ type logConsumer struct {
 	// nearest is the replica to use whenever it supplies heads. source is the
 	// one that carries the subscription.
 	nearest, source *replica
+	sourceTrial     sourceTrial
+	// headReceivedAt is when any replica last supplied a head.
+	headReceivedAt clock.Instant
 
 	// id is 0 until the first head.
 	id        keyspace.LogID
@@ -99,14 +102,6 @@ func (n *Node) handleLogMessage(from *replica, message wire.Message) {
 	case *wire.Placement:
 		n.handlePlacement(message)
 	}
-}
-
-// switchSource moves the subscription to another replica.
-func (n *Node) switchSource(next *replica) {
-	n.options.Logger.Info("changed log replica", "from", n.log.source.link.GetAddress(), "to", next.link.GetAddress())
-	n.log.source.link.Send(&wire.Subscribe{})
-	n.log.source = next
-	n.subscribe()
 }
 
 // subscribe replaces the subscription with one for the partitions that are now

@@ -133,6 +133,6 @@ func (n *Node) updateGauges() {
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
 	m.fillCount.Set(float64(n.reads.fills.count))
-	m.transferSendRate.Set(n.pacing.send.getActiveRate())
-	m.transferReceiveRate.Set(n.pacing.receive.getActiveRate())
+	m.transferSendRate.Set(n.pacing.send.GetActiveRate())
+	m.transferReceiveRate.Set(n.pacing.receive.GetActiveRate())
 }

@@ -63,7 +63,7 @@ type Node struct {
 	server     peerServer
 	recipient  recipient
 	donor      donor
-	pacing     pacing
+	pacing     transferPacing
 	snapshots  snapshots
 }
 

@@ -59,11 +59,14 @@ func (n *Node) handleHead(from *replica, reply *wire.HeadReply) {
 	if isNewLog {
 		n.adoptLog(reply.Head)
 	}
-	from.headReceivedAt = n.env.Now()
+	if !isNewLog && n.env.Now().Sub(l.headReceivedAt) > outageDuration {
+		l.sourceTrial = sourceTrial{remainingCount: sourceTrialCount, checkedAt: n.env.Now(), lag: reply.Head.Index - min(l.through, reply.Head.Index)}
+	}
+	from.headReceivedAt, l.headReceivedAt = n.env.Now(), n.env.Now()
 	l.tracker.HandleHead(reply.ID, reply.Head.Index)
 	l.head, l.headSentAt = max(l.head, reply.Head.Index), max(l.headSentAt, sentAt)
 	l.trimPoint, l.retention = reply.TrimPoint, reply.Retention
-	if from != l.source && (from == l.nearest || !n.isSupplyingHeads(l.source)) {
+	if n.shouldSwitchSource(from, sentAt) {
 		n.switchSource(from)
 	}
 	if isNewLog || l.refollowQueryID != 0 && reply.ID >= l.refollowQueryID {

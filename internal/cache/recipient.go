@@ -177,10 +177,10 @@ func (n *Node) requestChunk(t *transfer) (hasRoom bool) {
 	}
 	reservedBytes := t.chunkBytes + filterBytes
 	pacer := &n.usePacing().receive
-	if pacer.getWait(n.env.Now()) > 0 || !r.window.reserveBytes(reservedBytes) {
+	if pacer.GetWait(n.env.Now()) > 0 || !r.window.reserveBytes(reservedBytes) {
 		return false
 	}
-	pacer.chargeBytes(n.env.Now(), t.expectedBytes)
+	pacer.ChargeBytes(n.env.Now(), t.expectedBytes)
 	r.lastRequestID++
 	floor := n.getFloor(p)
 	t.request = &chunkRequest{
@@ -241,7 +241,7 @@ func (n *Node) handleChunk(chunk *wire.TransferChunk) {
 	request := n.recipient.requests[index]
 	t := request.transfer
 	n.endChunkRequest(request)
-	n.usePacing().receive.chargeBytes(n.env.Now(), len(chunk.Entries)+len(chunk.Filter)-t.expectedBytes)
+	n.usePacing().receive.ChargeBytes(n.env.Now(), len(chunk.Entries)+len(chunk.Filter)-t.expectedBytes)
 	t.expectedBytes = len(chunk.Entries)
 	switch {
 	case chunk.Status == wire.TransferCold:
@@ -269,7 +269,7 @@ func (n *Node) recordChunkDelay(request *chunkRequest, chunk *wire.TransferChunk
 		base = min(base, previous.baseRoundTrip)
 	}
 	r.donorDelays[request.donor] = donorDelay{baseRoundTrip: base, wait: chunk.Wait, receivedAt: now}
-	r.window.isBelowMinRate = n.pacing.receive.throughput < minReceiveRate
+	r.window.isBelowMinRate = n.pacing.receive.GetThroughput() < minReceiveRate
 	r.window.recordChunk(request.sentAt, now, roundTrip, base)
 }
 

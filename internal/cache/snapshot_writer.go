@@ -115,7 +115,7 @@ func (n *Node) snapshotFrom(index int) {
 	switch {
 	case p.isWritingFiles:
 		n.env.After(tickInterval, func() { n.snapshotFrom(index) })
-	case p.transfer != nil && n.pacing.receive.getActiveRate() > 0:
+	case p.transfer != nil && n.pacing.receive.GetActiveRate() > 0:
 		// The file would be incomplete, and writing it would slow the transfer.
 		n.snapshots.hasSkipped = true
 		n.snapshotFrom(index + 1)

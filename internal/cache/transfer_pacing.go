@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pacing"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/status"
 )
@@ -13,13 +14,12 @@ const (
 	// The least rates warm a node of 2 GB within 100 s, given two donors per recipient.
 	minSendRate    = 10 << 20
 	minReceiveRate = 24 << 20
-	// maxReceiveRate is above any link's speed: only donors have a configured limit.
-	maxReceiveRate = 1 << 40
+	// targetQueueDelay is the delay of small messages above which a rate falls.
+	targetQueueDelay = 10 * time.Millisecond
 	// maxRateCredit covers a late timer, and maxReceiveCredit a stall.
 	maxRateCredit    = 2 * time.Millisecond
 	maxReceiveCredit = 5 * tickInterval
 
-	delaySampleInterval = 50 * time.Millisecond
 	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
 	probedPeerCount = 2
 	// pacingIdleTimeout is how long the rates outlast the last transfer, and how
@@ -27,11 +27,11 @@ const (
 	pacingIdleTimeout = 2 * time.Second
 )
 
-// pacing makes bulk transfers yield to requests. It samples the delay of a timer,
+// transferPacing makes bulk transfers yield to requests. It samples the delay of a timer,
 // which shows a busy processor, and of pings, which also shows the queues between
 // the process and the network. Neither depends on which process uses the processor.
-type pacing struct {
-	send, receive rateController
+type transferPacing struct {
+	send, receive pacing.Controller
 	// isActive is set while samples are taken. usedAt is when a transfer last needed the rates.
 	isActive bool
 	usedAt   clock.Instant
@@ -52,16 +52,20 @@ func (n *Node) countRequests() float64 {
 	return count
 }
 
+func (n *Node) newSendController() pacing.Controller {
+	return pacing.NewController(n.env.Now(), pacing.Limits{MinRate: minSendRate, MaxRate: float64(n.options.TransferRate), TargetDelay: targetQueueDelay, MaxCredit: maxRateCredit})
+}
+
 // usePacing returns the rates, and starts them if no transfer was in progress.
-func (n *Node) usePacing() *pacing {
+func (n *Node) usePacing() *transferPacing {
 	p, now := &n.pacing, n.env.Now()
 	if p.usedAt = now; !p.isActive {
 		p.isActive = true
-		p.send = newRateController(now, minSendRate, float64(n.options.TransferRate), maxRateCredit)
-		p.receive = newRateController(now, minReceiveRate, maxReceiveRate, maxReceiveCredit)
+		p.send = n.newSendController()
+		p.receive = pacing.NewController(now, pacing.Limits{MinRate: minReceiveRate, MaxRate: pacing.Unlimited, TargetDelay: targetQueueDelay, MaxCredit: maxReceiveCredit})
 		if p.requestCount, p.servingUntil = n.countRequests(), now; p.requestCount > 0 {
 			// The next samples show whether those requests were recent.
-			p.servingUntil = now.Add(4 * delaySampleInterval)
+			p.servingUntil = now.Add(4 * pacing.SampleInterval)
 		}
 		n.sampleQueueDelay(now)
 	}
@@ -71,8 +75,8 @@ func (n *Node) usePacing() *pacing {
 // sampleQueueDelay adjusts the rates. Its timer was due at dueAt.
 func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
 	p, now := &n.pacing, n.env.Now()
-	if now.Sub(p.usedAt) > pacingIdleTimeout && now >= p.send.busyUntil {
-		p.isActive, p.send, p.receive = false, rateController{}, rateController{}
+	if now.Sub(p.usedAt) > pacingIdleTimeout && p.send.IsPaidFor(now) {
+		p.isActive, p.send, p.receive = false, pacing.Controller{}, pacing.Controller{}
 		return
 	}
 	if count := n.countRequests(); count != p.requestCount {
@@ -83,9 +87,9 @@ func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
 		queueDelay = max(now.Sub(dueAt), n.probeQueueDelay())
 		n.metrics.transferQueueDelay.Observe(queueDelay.Seconds())
 	}
-	p.send.recordSample(now, queueDelay, isServing)
-	p.receive.recordSample(now, queueDelay, isServing)
-	n.env.After(delaySampleInterval, func() { n.sampleQueueDelay(now.Add(delaySampleInterval)) })
+	p.send.RecordSample(now, queueDelay, isServing)
+	p.receive.RecordSample(now, queueDelay, isServing)
+	n.env.After(pacing.SampleInterval, func() { n.sampleQueueDelay(now.Add(pacing.SampleInterval)) })
 }
 
 // probeQueueDelay returns the least queue delay of the links to a few peers, or 0

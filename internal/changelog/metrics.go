@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	isLeader, term, head, trimPoint, retainedBytes, subscriptions prometheus.Gauge
-	rejoins, rejectedPublishes, headQueries, sentBytes            prometheus.Counter
+	isLeader, term, head, trimPoint, retainedBytes, subscriptions  prometheus.Gauge
+	rejoins, rejectedPublishes, headQueries, sentBytes, pacedBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -28,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		rejoins:           newCounter("lodestar_log_rejoins_total", "Times that this replica took a new member ID."),
 		rejectedPublishes: newCounter("lodestar_log_rejected_publishes_total", "Rejections sent to the origin."),
 		headQueries:       newCounter("lodestar_log_head_queries_total", "Head queries answered."),
+		pacedBytes:        newCounter("lodestar_log_catch_up_bytes_total", "Bytes sent at a catch-up rate to followers and consumers that were behind."),
 		sentBytes:         newCounter("lodestar_log_sent_record_bytes_total", "Record bytes sent to consumers."),
 	}
 }

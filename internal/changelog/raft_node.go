@@ -147,6 +147,9 @@ func (r *Replica) applyEntries(message *raftpb.Message) {
 			panic(fmt.Sprintf("applied entry %d, expected %d", entry.GetIndex(), committed.GetIndex()))
 		}
 		hasRejection = hasRejection || isRejected
+		if entry.kind == commandRecords {
+			r.catchUp.writtenBytes, r.catchUp.writtenAt = r.catchUp.writtenBytes+len(entry.GetData()), r.env.Now()
+		}
 		if change := entry.confChange; change != nil {
 			r.node.ApplyConfChange(change)
 			// Without the commit index, a restart would return to the previous membership.
@@ -219,7 +222,7 @@ func (r *Replica) getProgress(id memberID) (progress tracker.Progress) {
 	return progress
 }
 
-// resumeReplication prompts Raft to send the entries that a load has provided.
+// resumeReplication prompts Raft to send the entries that waited for a load or for their rate.
 // A heartbeat response without a context does that, and confirms no read.
 func (r *Replica) resumeReplication() {
 	if !r.isServingLeader() {
@@ -231,8 +234,11 @@ func (r *Replica) resumeReplication() {
 			progress := r.getProgress(id)
 			next := progress.Next
 			if progress.State != tracker.StateReplicate || progress.MsgAppFlowPaused || next == previousNext ||
-				next <= r.storage.base.index || next >= r.storage.tailIndex || r.storage.getInfo(next).cached == nil {
+				next <= r.storage.base.index || next > r.storage.applied.index || r.storage.getInfo(next).isLoading {
 				break
+			}
+			if r.catchUp.isFollowerBehind && r.mustWait(&r.catchUp.followers) {
+				return
 			}
 			previousNext = next
 			r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(id)), Term: new(r.storage.term)})

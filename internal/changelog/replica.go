@@ -59,6 +59,7 @@ type Replica struct {
 	heads      headQueue
 	progress   progressQueue
 	delivery   pacer
+	catchUp    catchUp
 
 	clients       map[rpc.Conn]*client
 	subscriptions []*subscription
@@ -99,6 +100,7 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 			r.peers = append(r.peers, r.newPeer(rank))
 		}
 	}
+	r.startCatchUp()
 	rpc.Repeat(env, tickInterval, r.handleTick)
 	rpc.Repeat(env, maintenanceInterval, r.performMaintenance)
 	rpc.Repeat(env, trimInterval, r.trimLog)

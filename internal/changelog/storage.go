@@ -57,6 +57,9 @@ type storage struct {
 	tailBytes      int
 	unappliedBytes int
 
+	// readForFollower, if set, replaces readEntries for applied entries, which Raft reads only to replicate.
+	readForFollower func(low, high, maxSize uint64) []*raftpb.Entry
+
 	blockCache
 }
 
@@ -109,23 +112,31 @@ func (s *storage) Term(index uint64) (uint64, error) {
 }
 
 // Entries implements raft.Storage, with one deviation: a turn must not block,
-// so it returns no entry while the first one is loading. Raft reads before the
-// tail only to replicate, and then treats that as nothing to send
-// (maybeSendAppend). The replica prompts it again after the load.
+// so it returns no entry while the first one is loading or must wait for its
+// rate. Raft reads applied entries only to replicate, and then treats that as
+// nothing to send (maybeSendAppend). The replica prompts it again afterwards.
 func (s *storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if low <= s.base.index {
 		return nil, raft.ErrCompacted
 	}
+	if low <= s.applied.index && s.readForFollower != nil {
+		return s.readForFollower(low, high, maxSize), nil
+	}
+	entries, _ := s.readEntries(low, high, maxSize)
+	return entries, nil
+}
+
+// readEntries returns the entries in memory from low on. Only a single entry may exceed maxSize.
+func (s *storage) readEntries(low, high, maxSize uint64) (entries []*raftpb.Entry, size int) {
 	s.readAhead(low)
-	var entries []*raftpb.Entry
-	for index, size := low, uint64(0); index < high; index++ {
+	for index := low; index < high; index++ {
 		info := s.getInfo(index)
-		if size += uint64(info.size); info.cached == nil || size > maxSize && index > low {
+		if info.cached == nil || uint64(size)+uint64(info.size) > maxSize && index > low {
 			break
 		}
-		entries = append(entries, info.cached.Entry)
+		entries, size = append(entries, info.cached.Entry), size+int(info.size)
 	}
-	return entries, nil
+	return entries, size
 }
 
 // Snapshot implements raft.Storage. The snapshot is at the trim point, so its

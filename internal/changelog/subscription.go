@@ -44,6 +44,8 @@ const (
 	subscriptionLoading
 	// subscriptionScheduled is behind and has its own timer.
 	subscriptionScheduled
+	// subscriptionQueued is behind and waits for the catch-up rate.
+	subscriptionQueued
 	subscriptionEnded
 )
 
@@ -54,6 +56,10 @@ type subscription struct {
 	request *wire.Subscribe
 	id      uint64
 	slots   slotSet
+	// share is the fraction of the partitions that is subscribed.
+	share float64
+	// isBehind is set from a backlog at the start, or after congestion, until the head is reached.
+	isBehind bool
 	// through is the last record that was scanned, and sentThrough the last Records.Through.
 	through, sentThrough keyspace.Index
 	sentAt               clock.Instant
@@ -74,7 +80,9 @@ func (r *Replica) endSubscription(c *client) {
 	if ended := c.subscription; ended != nil {
 		ended.state, c.subscription = subscriptionEnded, nil
 		// The copy leaves loops over the previous slice intact.
-		r.subscriptions = slices.DeleteFunc(slices.Clone(r.subscriptions), func(s *subscription) bool { return s == ended })
+		isEnded := func(s *subscription) bool { return s == ended }
+		r.subscriptions = slices.DeleteFunc(slices.Clone(r.subscriptions), isEnded)
+		r.catchUp.queue = slices.DeleteFunc(r.catchUp.queue, isEnded)
 	}
 }
 
@@ -112,7 +120,8 @@ func (r *Replica) validateSubscription(s *subscription) bool {
 			s.slots.add(slot)
 		}
 	}
-	s.request = nil
+	s.share = min(float64(len(s.request.Partitions))/float64(r.storage.partitionCount), 1)
+	s.request, s.isBehind = nil, r.hasBacklog(s)
 	return true
 }
 
@@ -129,8 +138,25 @@ func (r *Replica) deliverRecords(s *subscription, isProgressDue bool) {
 		r.scheduleDelivery(s, s.congestionDelay)
 		return
 	}
-	s.congestionDelay = 0
+	if s.congestionDelay > 0 {
+		s.congestionDelay, s.isBehind = 0, s.isBehind || r.hasBacklog(s)
+	}
+	// A queue that is not empty has its timer.
+	if c := &r.catchUp; s.isBehind && (len(c.queue) > 0 || r.mustWait(&c.subscriptions)) {
+		s.state, c.queue = subscriptionQueued, append(c.queue, s)
+		return
+	}
+	r.sendFrame(s, isProgressDue)
+}
+
+func (r *Replica) sendFrame(s *subscription, isProgressDue bool) {
+	s.state = subscriptionLive
 	isLoading := r.collectRecords(s)
+	if s.isBehind {
+		r.catchUp.subscriptions.controller.ChargeBytes(r.env.Now(), len(r.buffer))
+		r.metrics.pacedBytes.Add(float64(len(r.buffer)))
+		s.isBehind = s.through < r.storage.applied.head
+	}
 	isProgressDue = isProgressDue || r.env.Now().Sub(s.sentAt) >= progressInterval
 	if len(r.buffer) > 0 || isProgressDue && (s.through > s.sentThrough || !s.hasSentFrame) {
 		s.client.conn.Send(&wire.Records{SubscriptionID: s.id, Through: s.through, Records: r.buffer})

@@ -71,6 +71,9 @@ func (c *conn) transmit(data []byte) {
 	}
 	world := c.process.world
 	delay := world.GetDelay(c.process.address, c.peer.process.address)
+	if world.GetSendDelay != nil {
+		delay += world.GetSendDelay(c.process.address, len(data))
+	}
 	c.peer.inbox = append(c.peer.inbox, frame{data: data, arriveAt: world.elapsed + delay})
 	c.peer.inboxBytes += len(data)
 	if !c.peer.isDeliveryScheduled {

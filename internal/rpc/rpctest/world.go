@@ -15,6 +15,8 @@ type World struct {
 	// GetDelay returns the one-way delay of a message. The default is 100 µs
 	// within a region and 30 ms between regions. A connection stays ordered.
 	GetDelay func(from, to rpc.Address) time.Duration
+	// GetSendDelay, if set, is called for each frame and adds to its delay, as a queue at the sender does.
+	GetSendDelay func(from rpc.Address, byteCount int) time.Duration
 	// IsBlocked, if set, holds back the messages from one address to another
 	// for as long as it reports true.
 	IsBlocked func(from, to rpc.Address) bool

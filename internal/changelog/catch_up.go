@@ -1,0 +1,199 @@
+package changelog
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pacing"
+	"example.com/lodestar/internal/rpc"
+)
+
+// journal/log-catch-up.md has the measurements behind these values.
+const (
+	// backlogAge is the age of a reader's next entry from which it is paced, until it has caught up.
+	backlogAge = 500 * time.Millisecond
+	// However long the queue delay, paced readers get minCatchUpRate bytes per
+	// second plus minCatchUpFactor times their share of the writes.
+	minCatchUpRate   = 8 << 20
+	minCatchUpFactor = 1.5
+	// catchUpTargetDelay is the queue delay of the control links above which a rate falls.
+	catchUpTargetDelay = 20 * time.Millisecond
+	maxCatchUpCredit   = 5 * time.Millisecond
+	// maxPacedAppendBytes bounds one message to a paced follower.
+	maxPacedAppendBytes = 128 << 10
+	// catchUpIdleTimeout is how long a rate outlasts its last use.
+	catchUpIdleTimeout = 2 * time.Second
+	// writeRateSmoothing is the number of samples over which the write rate is averaged.
+	writeRateSmoothing = 16
+
+	// A log without a write for writeIdleTimeout paces nothing, unless a queue
+	// delay within catchUpIdleTimeout exceeded maxIdleQueueDelay.
+	writeIdleTimeout  = 250 * time.Millisecond
+	maxIdleQueueDelay = 100 * time.Millisecond
+	// maxCommitDelay is the age of an uncommitted entry from which the quorum needs every follower.
+	maxCommitDelay = time.Second
+)
+
+// catchUp makes the readers of old entries yield to heartbeats, heads and new
+// entries, which share the machine's network queue with them. Followers and
+// subscriptions have separate rates, so that neither starves the other.
+type catchUp struct {
+	followers, subscriptions catchUpRate
+	// queue holds the subscriptions that wait for their rate, in turn order.
+	queue []*subscription
+	// isQuorumCurrent means that entries commit without the followers that are behind.
+	isQuorumCurrent bool
+	// isFollowerBehind is set from a read of an old entry until no follower is behind.
+	isFollowerBehind bool
+
+	// writeRate is in bytes per second. writtenBytes were applied since sampledAt.
+	writeRate            float64
+	writtenBytes         int
+	sampledAt, writtenAt clock.Instant
+}
+
+type catchUpRate struct {
+	controller pacing.Controller
+	// resume continues the readers once the controller allows it.
+	resume              func()
+	isResumeScheduled   bool
+	usedAt, congestedAt clock.Instant
+}
+
+func (r *Replica) startCatchUp() {
+	r.catchUp = catchUp{
+		followers:     catchUpRate{resume: r.resumeReplication, usedAt: clock.Never, congestedAt: clock.Never},
+		subscriptions: catchUpRate{resume: r.deliverToQueue, usedAt: clock.Never, congestedAt: clock.Never},
+		sampledAt:     r.env.Now(), writtenAt: clock.Never,
+	}
+	r.storage.readForFollower = r.readForFollower
+	rpc.Repeat(r.env, pacing.SampleInterval, r.sampleCatchUp)
+}
+
+// mustWait reports whether rate allows nothing now, and then schedules its resume.
+func (r *Replica) mustWait(rate *catchUpRate) bool {
+	now := r.env.Now()
+	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
+		rate.controller = pacing.NewController(now, pacing.Limits{
+			MinRate: minCatchUpRate, MaxRate: pacing.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
+		})
+		rate.controller.RecordSample(now, 0, r.mustYield(rate))
+	}
+	rate.usedAt = now
+	wait := rate.controller.GetWait(now)
+	if wait > 0 && !rate.isResumeScheduled {
+		rate.isResumeScheduled = true
+		r.env.After(wait, func() {
+			rate.isResumeScheduled = false
+			rate.resume()
+		})
+	}
+	return wait > 0
+}
+
+func (r *Replica) mustYield(rate *catchUpRate) bool {
+	now := r.env.Now()
+	return now.Sub(r.catchUp.writtenAt) < writeIdleTimeout || now.Sub(rate.congestedAt) < catchUpIdleTimeout
+}
+
+func (r *Replica) getEntryAge(index uint64) time.Duration {
+	return r.env.Now().Sub(r.storage.getInfo(index).storedAt)
+}
+
+// readForFollower returns the applied entries from low on that a follower may be sent now.
+func (r *Replica) readForFollower(low, high, maxSize uint64) []*raftpb.Entry {
+	c := &r.catchUp
+	if c.isQuorumCurrent && r.isServingLeader() {
+		c.isFollowerBehind = c.isFollowerBehind || r.getEntryAge(low) > backlogAge
+	} else {
+		c.isFollowerBehind = false
+	}
+	if !c.isFollowerBehind {
+		entries, _ := r.storage.readEntries(low, high, maxSize)
+		return entries
+	}
+	if r.mustWait(&c.followers) {
+		return nil
+	}
+	entries, size := r.storage.readEntries(low, high, min(maxSize, maxPacedAppendBytes))
+	c.followers.controller.ChargeBytes(r.env.Now(), size)
+	r.metrics.pacedBytes.Add(float64(size))
+	return entries
+}
+
+// hasBacklog reports whether the next entry of s is older than backlogAge.
+func (r *Replica) hasBacklog(s *subscription) bool {
+	return s.through < r.storage.applied.head && r.getEntryAge(r.storage.findEntry(s.through)) > backlogAge
+}
+
+// deliverToQueue sends one frame to each waiting subscription, as far as their rate allows.
+func (r *Replica) deliverToQueue() {
+	for c := &r.catchUp; len(c.queue) > 0 && !r.mustWait(&c.subscriptions); {
+		s := c.queue[0]
+		c.queue[0], c.queue = nil, c.queue[1:]
+		if s.state = subscriptionLive; r.hasVerifiedLog() && r.validateSubscription(s) && s.through <= r.storage.applied.head {
+			r.sendFrame(s, true)
+		}
+	}
+}
+
+// sampleCatchUp adjusts both rates. The least delay to any peer is this replica's
+// own. A follower's rate also yields to the queues on its path and at its end.
+func (r *Replica) sampleCatchUp() {
+	c, now := &r.catchUp, r.env.Now()
+	if elapsed := now.Sub(c.sampledAt); elapsed > 0 {
+		c.writeRate += (float64(c.writtenBytes)/elapsed.Seconds() - c.writeRate) / writeRateSmoothing
+		c.writtenBytes, c.sampledAt = 0, now
+	}
+	var ownDelay, followerDelay time.Duration
+	var linkCount, behindCount int
+	currentCount := 1
+	for _, p := range r.peers {
+		if !p.isResponsive() || p.controlLink.GetState() == rpc.LinkDown {
+			continue
+		}
+		delay := p.controlLink.GetQueueDelay()
+		if linkCount++; linkCount == 1 || delay < ownDelay {
+			ownDelay = delay
+		}
+		if now.Sub(c.subscriptions.usedAt) <= catchUpIdleTimeout {
+			p.controlLink.Probe() // a follower sends the other followers only its status
+		}
+		if !r.isServingLeader() {
+			continue
+		}
+		peerMember := r.storage.applied.members[p.rank]
+		if progress := r.getProgress(peerMember.id); progress.State != tracker.StateReplicate || progress.Next <= r.storage.applied.index {
+			behindCount, followerDelay = behindCount+1, max(followerDelay, delay)
+		} else if peerMember.isVoter {
+			currentCount++
+		}
+	}
+	isCommitStalled := r.storage.getLastIndex() > r.storage.applied.index && r.getEntryAge(r.storage.applied.index+1) > maxCommitDelay
+	c.isQuorumCurrent = currentCount > len(r.options.Replicas)/2 && !isCommitStalled
+	c.isFollowerBehind = c.isFollowerBehind && behindCount > 0
+	var subscribedShare float64
+	for _, s := range r.subscriptions {
+		if s.isBehind && s.congestionDelay == 0 {
+			subscribedShare += s.share
+		}
+	}
+	r.adjustRate(&c.followers, float64(behindCount), followerDelay)
+	r.adjustRate(&c.subscriptions, subscribedShare, ownDelay)
+}
+
+// adjustRate records a sample. share is the multiple of the written bytes that the rate's readers need.
+func (r *Replica) adjustRate(rate *catchUpRate, share float64, queueDelay time.Duration) {
+	now := r.env.Now()
+	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
+		return
+	}
+	if queueDelay > maxIdleQueueDelay {
+		rate.congestedAt = now
+	}
+	rate.controller.SetMinRate(minCatchUpRate + minCatchUpFactor*share*r.catchUp.writeRate)
+	rate.controller.RecordSample(now, queueDelay, r.mustYield(rate))
+}
