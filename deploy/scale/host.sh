@@ -80,7 +80,10 @@ wipe_process() {
 install_process() {
 	wipe_process "$1"
 	case $2 in
-	origin | log) cp -r "$fleet_directory/data/$1" "$data_directory/$1" ;;
+	origin | log)
+		cp -r "$fleet_directory/data/$1" "$data_directory/$1"
+		sync -f "$data_directory/$1" # A power loss would otherwise empty the copied files.
+		;;
 	cache)
 		"$lodestar" export-share --config "$config" --log-start "$(<"$fleet_directory/log-start")" --data-dir "$data_directory/$1" \
 			--preloaded-items "$preloaded_items" --name "$1" --region "$3" \

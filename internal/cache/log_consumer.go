@@ -21,7 +21,9 @@ type logConsumer struct {
 	// nearest is the replica to use whenever it supplies heads. source is the
 	// one that carries the subscription.
 	nearest, source *replica
-	sourceTrial     sourceTrial
+	// fallback is the only other replica that may become the source before fallbackUntil.
+	fallback      *replica
+	fallbackUntil clock.Instant
 	// headReceivedAt is when any replica last supplied a head.
 	headReceivedAt clock.Instant
 
@@ -59,6 +61,7 @@ type replica struct {
 func (n *Node) startLogConsumer() {
 	l := &n.log
 	l.adoptedAt, l.headSentAt, l.querySentAt = clock.Never, clock.Never, clock.Never
+	l.headReceivedAt, l.fallbackUntil = clock.Never, clock.Never
 	for _, address := range n.options.Logs {
 		r := &replica{headReceivedAt: clock.Never}
 		r.link = rpc.NewLink(n.env, address, rpc.LinkCallbacks{

@@ -25,23 +25,24 @@ func (r *laggingReplica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	}
 }
 
-// startNodeWithTwoReplicas returns a node and its nearest replica.
-func startNodeWithTwoReplicas(t *testing.T) (*testFleet, *testNode, *laggingReplica) {
-	f := startFleet(t, 2)
-	nearest := &laggingReplica{mockBackend: f.backend}
-	f.otherLogs = []rpc.Address{{Region: "r1", HostPort: "log"}}
+// startNodeWithReplicas returns a node, its nearest replica, and one that answers after the backend.
+func startNodeWithReplicas(t *testing.T) (f *testFleet, node *testNode, nearest, slower *laggingReplica) {
+	f = startFleet(t, 2)
+	nearest, slower = &laggingReplica{mockBackend: f.backend}, &laggingReplica{mockBackend: f.backend, headDelay: 50 * time.Millisecond}
+	f.otherLogs = []rpc.Address{{Region: "r1", HostPort: "log"}, {Region: "r2", HostPort: "log"}}
 	f.world.Start(f.otherLogs[0]).Listen(nearest)
+	f.world.Start(f.otherLogs[1]).Listen(slower)
 	f.nodes["r1-0"].process.Kill()
-	node := f.startNode("r1-0", vfs.NewMem())
+	node = f.startNode("r1-0", vfs.NewMem())
 	f.waitUntil(10*time.Second, "warm", node.isWarm)
 	f.run(time.Second)
-	return f, node, nearest
+	return f, node, nearest, slower
 }
 
 func (n *testNode) usesNearestReplica() bool { return n.log.source == n.log.nearest }
 
 func TestNodeReturnsToItsNearestReplicaOnlyOnceThatIsCurrent(t *testing.T) {
-	f, node, nearest := startNodeWithTwoReplicas(t)
+	f, node, nearest, _ := startNodeWithReplicas(t)
 	nearest.headDelay = 2 * time.Second
 	f.waitUntil(600*time.Millisecond, "the node leaves the replica", func() bool { return !node.usesNearestReplica() })
 	if f.world.RunUntil(5*time.Second, node.usesNearestReplica) {
@@ -51,20 +52,31 @@ func TestNodeReturnsToItsNearestReplicaOnlyOnceThatIsCurrent(t *testing.T) {
 	f.waitUntil(200*time.Millisecond, "the node returns", node.usesNearestReplica)
 }
 
-func TestAfterAnOutageNodeKeepsItsSourceWhileItsLagFalls(t *testing.T) {
-	f, node, nearest := startNodeWithTwoReplicas(t)
-	f.backend.commit(makeKey(0), []byte("value"))
-	f.backend.recordLimit, f.backend.withoutHeads = f.backend.getHead().Index, []string{"r1-0"}
-	for item := range 100 {
-		f.backend.commit(makeKey(item), []byte("value"))
-	}
+// endOutage withholds all heads from the node, and afterwards only those of its nearest replica.
+func (f *testFleet) endOutage(nearest *laggingReplica) {
+	f.backend.withoutHeads = []string{"r1-0"}
 	f.run(outageDuration + time.Second)
-	nearest.headDelay, f.backend.withoutHeads = time.Minute, nil
-	for range 10 {
-		f.backend.recordLimit++
-		if f.run(500 * time.Millisecond); !node.usesNearestReplica() {
-			t.Fatal("the node left a replica that was catching up")
-		}
+	nearest.headDelay, f.backend.withoutHeads = time.Hour, nil
+}
+
+func TestAfterAnOutageNodesSpreadOverTheOtherReplicas(t *testing.T) {
+	f, node, nearest, slower := startNodeWithReplicas(t)
+	counts := map[rpc.Address]int{}
+	for range 20 {
+		f.endOutage(nearest)
+		f.waitUntil(400*time.Millisecond, "the node leaves the replica", func() bool { return !node.usesNearestReplica() })
+		counts[node.log.source.link.GetAddress()]++
+		nearest.headDelay = 0
+		f.waitUntil(time.Second, "the node returns", node.usesNearestReplica)
 	}
-	f.waitUntil((sourceTrialCount+2)*sourceTrialInterval, "the node leaves the stalled replica", func() bool { return !node.usesNearestReplica() })
+	if counts[backendAddress] < 4 || counts[f.otherLogs[1]] < 4 {
+		t.Fatalf("the node chose %v, expected each of two replicas at least 4 times in 20", counts)
+	}
+	slower.headDelay = time.Hour
+	for range 10 {
+		f.endOutage(nearest)
+		f.waitUntil(fallbackTimeout+400*time.Millisecond, "the node uses the only replica that answers", func() bool { return node.log.source.link.GetAddress() == backendAddress })
+		nearest.headDelay = 0
+		f.waitUntil(time.Second, "the node returns", node.usesNearestReplica)
+	}
 }

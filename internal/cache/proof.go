@@ -59,10 +59,7 @@ func (n *Node) handleHead(from *replica, reply *wire.HeadReply) {
 	if isNewLog {
 		n.adoptLog(reply.Head)
 	}
-	if !isNewLog && n.env.Now().Sub(l.headReceivedAt) > outageDuration {
-		l.sourceTrial = sourceTrial{remainingCount: sourceTrialCount, checkedAt: n.env.Now(), lag: reply.Head.Index - min(l.through, reply.Head.Index)}
-	}
-	from.headReceivedAt, l.headReceivedAt = n.env.Now(), n.env.Now()
+	n.recordHeadReceipt(from)
 	l.tracker.HandleHead(reply.ID, reply.Head.Index)
 	l.head, l.headSentAt = max(l.head, reply.Head.Index), max(l.headSentAt, sentAt)
 	l.trimPoint, l.retention = reply.TrimPoint, reply.Retention
