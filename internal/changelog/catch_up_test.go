@@ -88,17 +88,17 @@ func (c *testCluster) addDelay(delay time.Duration) {
 }
 
 // startSlowCatchUp returns once replica 2 is catching up at the least rate.
-func startSlowCatchUp(t *testing.T) (c *testCluster, stopLoad func()) {
-	c, stopLoad = startClusterWithBacklog(t)
+func startSlowCatchUp(t *testing.T) *testCluster {
+	c, _ := startClusterWithBacklog(t)
 	c.setIsolated(2, false)
 	c.waitUntil("the follower is paced", 2*time.Second, func() bool { return c.servers[0].catchUp.isFollowerBehind })
 	c.addDelay(2 * catchUpTargetDelay)
 	c.Run(300 * time.Millisecond)
-	return c, stopLoad
+	return c
 }
 
 func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
-	c, _ := startSlowCatchUp(t)
+	c := startSlowCatchUp(t)
 	consumer := c.startConsumer(0)
 	consumer.subscribe(0, listPartitions(1))
 	c.Run(100 * time.Millisecond)
@@ -124,7 +124,7 @@ func TestFollowerThatTheQuorumNeedsIsNotPaced(t *testing.T) {
 		"other follower's disk stalls": {func(c *testCluster) { c.setDiskLatency(1, time.Minute) }, maxCommitDelay + 200*time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, _ := startSlowCatchUp(t)
+			c := startSlowCatchUp(t)
 			test.injectFault(c)
 			c.waitUntil("pacing ends", test.timeout, func() bool { return !c.servers[0].catchUp.isFollowerBehind })
 			written := c.origin.written
