@@ -3,6 +3,7 @@ package changelog
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -148,6 +149,10 @@ func (r *Replica) sampleCatchUp() {
 		c.writeRate += (float64(c.writtenBytes)/elapsed.Seconds() - c.writeRate) / writeRateSmoothing
 		c.writtenBytes, c.sampledAt = 0, now
 	}
+	hasPendingEntry := r.storage.getLastIndex() > r.storage.applied.index
+	if hasPendingEntry || r.election.leader == raft.None {
+		c.writtenAt = now // the writes are stalled, not absent
+	}
 	var ownDelay, followerDelay time.Duration
 	var linkCount, behindCount int
 	currentCount := 1
@@ -172,7 +177,7 @@ func (r *Replica) sampleCatchUp() {
 			currentCount++
 		}
 	}
-	isCommitStalled := r.storage.getLastIndex() > r.storage.applied.index && r.getEntryAge(r.storage.applied.index+1) > maxCommitDelay
+	isCommitStalled := hasPendingEntry && r.getEntryAge(r.storage.applied.index+1) > maxCommitDelay
 	c.isQuorumCurrent = currentCount > len(r.options.Replicas)/2 && !isCommitStalled
 	c.isFollowerBehind = c.isFollowerBehind && behindCount > 0
 	var subscribedShare float64

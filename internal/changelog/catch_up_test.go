@@ -141,3 +141,14 @@ func TestIdleLogDoesNotPace(t *testing.T) {
 	consumer.subscribe(0, listPartitions(1))
 	c.waitUntil("the replay ends", 300*time.Millisecond, func() bool { return consumer.through == c.origin.written })
 }
+
+func TestStalledLogIsNotIdle(t *testing.T) {
+	c, _ := startClusterWithBacklog(t)
+	c.killReplica(1)
+	c.Run(time.Second)
+	consumer := c.startConsumer(0)
+	consumer.subscribe(0, listPartitions(1))
+	if c.Run(300 * time.Millisecond); consumer.through == 0 || consumer.through > c.origin.committed/4 {
+		t.Fatalf("the consumer has %d of %d records after 300ms, expected a paced start", consumer.through, c.origin.committed)
+	}
+}
