@@ -152,3 +152,17 @@ func TestStalledLogIsNotIdle(t *testing.T) {
 		t.Fatalf("the consumer has %d of %d records after 300ms, expected a paced start", consumer.through, c.origin.committed)
 	}
 }
+
+func TestLeadershipReturnsOnlyToAReplicaWithoutABacklogInTransit(t *testing.T) {
+	c := startCluster(t, nil)
+	c.origin.startLoad(10)
+	c.killReplica(0)
+	c.waitUntil("replica 1 leads", 2*time.Second, c.servers[1].isServingLeader)
+	c.startReplica(0)
+	c.setDiskLatency(0, 4*maxHandoverLag)
+	if c.RunUntil(10*time.Second, func() bool { return !c.servers[1].isServingLeader() }) {
+		t.Fatal("replica 1 handed over to a replica whose acknowledgements are late")
+	}
+	c.setDiskLatency(0, time.Millisecond)
+	c.waitUntil("replica 0 leads", 2*time.Second, c.servers[0].isServingLeader)
+}

@@ -18,6 +18,9 @@ const (
 	minHealthyCount = 20
 	// transferInterval is the least time between attempts to hand over leadership.
 	transferInterval = 5 * time.Second
+	// maxHandoverLag is the time beyond a round trip within which a replica must
+	// acknowledge entries to be given the leadership for its rank.
+	maxHandoverLag = 100 * time.Millisecond
 )
 
 // leadership is the state of a leader that is not handing over.
@@ -93,6 +96,13 @@ func (r *Replica) isReplicatingTo(id memberID) bool {
 	return progress.State == tracker.StateReplicate && progress.Next > r.storage.applied.index
 }
 
+// isAcknowledgingPromptly reports whether p has no backlog in transit. Writes
+// stop during a handover until it has acknowledged every entry.
+func (r *Replica) isAcknowledgingPromptly(p *peer) bool {
+	next := r.getProgress(r.storage.applied.members[p.rank].id).Match + 1
+	return next > r.storage.getLastIndex() || next > r.storage.base.index && r.getEntryAge(next) <= p.controlLink.GetRoundTrip()+maxHandoverLag
+}
+
 // transferLeadership hands over to the first healthy replica if that has a
 // better rank, if this replica's disk is slow, or if the origin reaches that
 // replica and not this one. It never hands over away from the origin.
@@ -102,7 +112,7 @@ func (r *Replica) transferLeadership() {
 	}
 	for _, p := range r.peers {
 		target := r.storage.applied.members[p.rank]
-		isPreferred := p.rank < r.options.ReplicaIndex || r.isDiskSlow()
+		isPreferred := p.rank < r.options.ReplicaIndex && r.isAcknowledgingPromptly(p) || r.isDiskSlow()
 		if hasOrigin := p.isResponsive() && p.status.HasOrigin; r.origin.isLost() {
 			isPreferred = isPreferred || hasOrigin
 		} else {
