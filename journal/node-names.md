@@ -40,6 +40,8 @@ failed `/readyz` since 1.5 s. In 1,000 simulated seeds, no liveness check failed
   ended all marked-stale replies. Consecutive maps that list the node now show that the name has not moved.
 - The map also goes to Go clients, whose earlier version rejects a trailing field. A drain would have disconnected them for 11 minutes. Clients now get the map without it.
 - A successor is ready while it still refuses the families with a `max_stale`, so the Go client did not leave it. It now redirects on that reason.
+- `up` with another `--base-port`, or on a moved directory, gave every name a new address: it took 14 s to start, and refused catalog for 11 minutes. Reusing the
+  ports fails when they are busy, which is the usual reason to change them. The lock on a node's directory excludes its predecessor, so `up` lists its nodes for the controller.
 
 ## Measurements
 

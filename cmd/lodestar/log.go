@@ -34,7 +34,7 @@ func (c *logCommand) Run(ctx context.Context) error {
 			FS: vfs.Default, Directory: process.DataDirectory, Replicas: fleet.ListRPCAddresses(pki.RoleLog), ReplicaIndex: process.Self.Index,
 			GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Retention: fleet.Log.Retention.Duration, RetentionBytes: int64(fleet.Log.RetentionBytes),
-			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration,
+			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration, LockedNodes: fleet.Emulation.LockedNodes,
 			MaxStale: slices.Max(append(slices.Collect(maps.Values(fleet.GetMaxStaleByFamily())), 0)),
 			Logger:   process.Logger, Registerer: process.Registry,
 		})

@@ -135,6 +135,22 @@ func TestUpResumesStoredData(t *testing.T) {
 	up.stopWithSignal(syscall.SIGTERM, "")
 }
 
+// A name that moves to another address normally waits for max_stale before it answers catalog keys.
+func TestUpResumesAtOtherPortsWithoutAWait(t *testing.T) {
+	acquireFleetSlot(t)
+	directory := t.TempDir()
+	up, processes := startUp(t, directory, "--regions", "1", "--nodes-per-region", "1", "--items", "1000", "--partitions", "8")
+	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/catalog:new", "hello")
+	up.stopWithSignal(syscall.SIGTERM, "")
+
+	occupant, err := net.Listen("tcp", processes["cache-r0-0"].HTTPAddr)
+	requireSuccess(t, err)
+	defer occupant.Close()
+	up, processes = startUp(t, directory)
+	expectValue(t, processes["cache-r0-0"], "catalog:new", "hello")
+	up.stopWithSignal(syscall.SIGTERM, "")
+}
+
 func TestArgvRestartsEachRole(t *testing.T) {
 	acquireFleetSlot(t)
 	up, processes := startUp(t, t.TempDir(), "--nodes-per-region", "1", "--items", "1000", "--partitions", "8")

@@ -35,10 +35,11 @@ type Options struct {
 	// TailBytes is the size of the newest entries that stay in memory. The default is 64 MiB.
 	TailBytes int
 
-	// InitialNodes, FailureGrace and MaxStale are passed to placement.NewController.
+	// InitialNodes, FailureGrace, MaxStale and LockedNodes are passed to placement.NewController.
 	InitialNodes int
 	FailureGrace time.Duration
 	MaxStale     time.Duration
+	LockedNodes  []string
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -16,7 +16,8 @@ func (r *Replica) startController() {
 		}
 	}
 	r.leadership.controller = placement.NewController(placement.ControllerOptions{
-		PartitionCount: r.storage.partitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace, MaxStale: r.options.MaxStale,
+		PartitionCount: r.storage.partitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
+		MaxStale: r.options.MaxStale, LockedNodes: r.options.LockedNodes,
 	}, committed, r.env.Now())
 }
 

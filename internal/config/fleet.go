@@ -98,6 +98,8 @@ type Family struct {
 type Emulation struct {
 	RegionRTT     Duration `toml:"region_rtt"`
 	NetworkFaults string   `toml:"network_faults"`
+	// LockedNodes are the RPC addresses of a local fleet's cache nodes (placement.ControllerOptions).
+	LockedNodes []string `toml:"locked_nodes,omitempty"`
 }
 
 // NewFleet returns the defaults of a file in directory. It lists no process.

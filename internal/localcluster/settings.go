@@ -84,6 +84,8 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	for _, process := range f.processes {
 		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
 		switch process.Role {
+		case pki.RoleCache:
+			settings.Emulation.LockedNodes = append(settings.Emulation.LockedNodes, process.RPCAddr)
 		case pki.RoleOrigin:
 			settings.Origin.Server = server
 		case pki.RoleLog:

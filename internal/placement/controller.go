@@ -41,6 +41,9 @@ type ControllerOptions struct {
 	FailureGrace time.Duration
 	// MaxStale is the longest max_stale of any family.
 	MaxStale time.Duration
+	// LockedNodes are the RPC addresses of nodes that lock the only data directory of
+	// their name. A heartbeat from one shows that every former holder has exited.
+	LockedNodes []string
 }
 
 // Controller turns heartbeats into maps. It does no I/O, and equal inputs give

@@ -80,10 +80,11 @@ func (c *Controller) addFormerHolder(m *member) {
 	})
 }
 
-// removeFormerHolder forgets an address that has its name again.
+// removeFormerHolder forgets an address that has its name again, or every former holder of a locked node's name.
 func (c *Controller) removeFormerHolder(returned wire.Member) {
+	isLocked := slices.Contains(c.options.LockedNodes, returned.RPCAddr)
 	c.formerHolders = slices.DeleteFunc(c.formerHolders, func(holder *formerHolder) bool {
-		return holder.Name == returned.Name && holder.RPCAddr == returned.RPCAddr
+		return holder.Name == returned.Name && (isLocked || holder.RPCAddr == returned.RPCAddr)
 	})
 }
 
