@@ -16,10 +16,13 @@ import (
 const (
 	// backlogAge is the age of a reader's next entry from which it is paced, until it has caught up.
 	backlogAge = 500 * time.Millisecond
-	// However long the queue delay, paced readers get minCatchUpRate bytes per
-	// second plus minCatchUpFactor times their share of the writes.
-	minCatchUpRate   = 8 << 20
-	minCatchUpFactor = 1.5
+	// However long the queue delay, paced readers gain on the writes by gainUnitRate bytes
+	// per second plus gainUnitFraction of their share of the writes, times their gain weight.
+	gainUnitRate     = 4 << 20
+	gainUnitFraction = 0.25
+	// Reads wait for a subscription, whereas nothing waits for a paced follower.
+	followerGainWeight     = 1
+	subscriptionGainWeight = 2
 	// catchUpTargetDelay is the queue delay of the control links above which a rate falls.
 	catchUpTargetDelay = 20 * time.Millisecond
 	maxCatchUpCredit   = 5 * time.Millisecond
@@ -58,6 +61,7 @@ type catchUp struct {
 
 type catchUpRate struct {
 	controller pacing.Controller
+	gainWeight float64
 	// resume continues the readers once the controller allows it.
 	resume              func()
 	isResumeScheduled   bool
@@ -66,8 +70,8 @@ type catchUpRate struct {
 
 func (r *Replica) startCatchUp() {
 	r.catchUp = catchUp{
-		followers:     catchUpRate{resume: r.resumeReplication, usedAt: clock.Never, congestedAt: clock.Never},
-		subscriptions: catchUpRate{resume: r.deliverToQueue, usedAt: clock.Never, congestedAt: clock.Never},
+		followers:     catchUpRate{gainWeight: followerGainWeight, resume: r.resumeReplication, usedAt: clock.Never, congestedAt: clock.Never},
+		subscriptions: catchUpRate{gainWeight: subscriptionGainWeight, resume: r.deliverToQueue, usedAt: clock.Never, congestedAt: clock.Never},
 		sampledAt:     r.env.Now(), writtenAt: clock.Never,
 	}
 	r.storage.readForFollower = r.readForFollower
@@ -79,7 +83,7 @@ func (r *Replica) mustWait(rate *catchUpRate) bool {
 	now := r.env.Now()
 	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
 		rate.controller = pacing.NewController(now, pacing.Limits{
-			MinRate: minCatchUpRate, MaxRate: pacing.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
+			MinRate: rate.gainWeight * gainUnitRate, MaxRate: pacing.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
 		})
 		rate.controller.RecordSample(now, 0, r.mustYield(rate))
 	}
@@ -199,6 +203,7 @@ func (r *Replica) adjustRate(rate *catchUpRate, share float64, queueDelay time.D
 	if queueDelay > maxIdleQueueDelay {
 		rate.congestedAt = now
 	}
-	rate.controller.SetMinRate(minCatchUpRate + minCatchUpFactor*share*r.catchUp.writeRate)
+	neededRate := share * r.catchUp.writeRate
+	rate.controller.SetMinRate(neededRate + rate.gainWeight*(gainUnitRate+gainUnitFraction*neededRate))
 	rate.controller.RecordSample(now, queueDelay, r.mustYield(rate))
 }

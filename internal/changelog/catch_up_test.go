@@ -105,12 +105,13 @@ func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 	starts := []keyspace.Index{c.servers[2].storage.applied.head, consumer.through}
 	c.Run(time.Second)
 	for index, end := range []keyspace.Index{c.servers[2].storage.applied.head, consumer.through} {
-		// The least rate is 1.5 times the writes plus 8 MiB/s.
-		if factor := float64(end-starts[index]) / (100 * recordsPerTick); factor < 1.7 || factor > 2.2 {
-			t.Fatalf("reader %d advanced %.2f times as fast as the writes, expected 1.7 to 2.2", index, factor)
+		// The least rates are 1.25 times the writes plus 4 MiB/s, and 1.5 times plus 8 MiB/s.
+		expected := []float64{1.47, 1.94}[index]
+		if factor := float64(end-starts[index]) / (100 * recordsPerTick); factor < expected-0.2 || factor > expected+0.2 {
+			t.Fatalf("reader %d advanced %.2f times as fast as the writes, expected %.2f ± 0.2", index, factor, expected)
 		}
 	}
-	c.waitUntil("both readers have caught up", 4*time.Second, func() bool {
+	c.waitUntil("both readers have caught up", 8*time.Second, func() bool {
 		return c.isCurrent(c.servers[2].storage.applied.head) && c.isCurrent(consumer.through)
 	})
 }
