@@ -164,6 +164,11 @@ func (c *checker) checkLimits() {
 		"at least twice cache.request_timeout, which is %v", c.Cache.RequestTimeout)
 	c.require(c.Clients.MaxConnections >= 1, "clients.max_connections", c.Clients.MaxConnections, "at least 1")
 	requireAtLeast("emulation.region_rtt", c.Emulation.RegionRTT, 0)
+	// A directory's lock excludes no process on another machine.
+	for _, address := range c.Emulation.LockedNodes {
+		parsed, err := netip.ParseAddrPort(address)
+		c.require(err == nil && parsed.Addr().IsLoopback(), "emulation.locked_nodes", address, "a loopback address and a port")
+	}
 }
 
 func (c *checker) checkFamilies() {

@@ -100,6 +100,7 @@ func TestLoadNamesTheWrongSettingAndItsLine(t *testing.T) {
 		{`"1GiB"`, `"1MiB"`, ":19: cache.memory is 1048576, expected at least"},
 		{`"10m"`, "600", `:22: families.catalog: duration is "600"`},
 		{"[log]", "[log]\nretention = 600", `:6: log.retention: duration is "600"`},
+		{"[families]", "[emulation]\nlocked_nodes = ['10.0.0.20:7402']\n[families]", `:21: emulation.locked_nodes is "10.0.0.20:7402", expected a loopback`},
 		{`"10m"`, `"-1s"`, ":22: families.catalog.max_stale is -1s"},
 		{"{ weight = 4 }", `{ max_stale = "1s" }`, ":21: families.price.max_stale is 1s, expected 0s"},
 		{"weight = 4", "weight = 0", ":21: families.price.weight is 0, expected 1 to"},
