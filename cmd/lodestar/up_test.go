@@ -31,7 +31,12 @@ type manifestEntry struct {
 
 func startUp(t *testing.T, directory string, flags ...string) (*child, map[string]manifestEntry) {
 	t.Helper()
-	up := startLodestar(t, append([]string{"up", "--dir", directory, "--base-port", "0"}, flags...)...)
+	return startUpOfBuild(t, executable, directory, flags...)
+}
+
+func startUpOfBuild(t *testing.T, executablePath, directory string, flags ...string) (*child, map[string]manifestEntry) {
+	t.Helper()
+	up := startChild(t, append([]string{executablePath, "up", "--dir", directory, "--base-port", "0"}, flags...)...)
 	up.waitForOutput("The fleet is ready")
 	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 	if err != nil {
