@@ -55,6 +55,19 @@ Reading the assertion that caught each mutant found wrong reasons, so `-v` now p
 `proofBeforeLookup` is a race. Its mutant yields between the two loads, and its test also runs with `GOMAXPROCS=1`, where that yield
 always runs the writer.
 
+## Mutants that the name lease hid
+
+The lease of a node's name made three mutants survive. Each rule is still needed: the lease only refused the reads of its test first.
+
+| Mutant | Why it survived | What only this rule prevents |
+| --- | --- | --- |
+| `noInstallBeforeHead` | Its test withheld every head, and a node has no lease without one. | The map precedes the head and the owner lags. With a floor of 0, the restarted node returned version 1 after its earlier process had acknowledged 2. |
+| `staleHasMaxAge` | Without heads, the lease also ends after `max_stale`. | Heads arrive and records do not, so the lease is renewed while the entry ages past `max_stale`. |
+| `proofBeforeLookup` | The test's synthetic instants were outside the lease, so every read was a miss, which it accepts. | A read paired version 2 with the proof of version 3. |
+
+The third test now ends with a read that must hit. That read showed that extending the lease was not enough: the instants also began before the
+node was the name's only holder.
+
 ## Faults found
 
 - By reading: one hit-path batch could return a hot copy of version 2 and then version 1 from the store for a repeated key, if a

@@ -36,6 +36,23 @@ func TestRestartedNodeAnswersNothingBeforeItsFirstHead(t *testing.T) {
 	node.get(catalogKey).expectStatus(service.StatusRefused)
 }
 
+// A map names the log but not its head, so it gives no floor. The lease of the name
+// does not replace the floor: it starts with the head, while the owner still lags.
+func TestMapBeforeFirstHeadDoesNotTakeRestartedNodeBackwards(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.stopRecords("r0-0")
+	f.nodes["r0-1"].setPrice().expectStatus(service.StatusOK)
+	f.backend.headDelay = 100 * time.Millisecond
+	node := f.startNode("r0-1", vfs.NewMem())
+	f.waitUntil(f.backend.headDelay, "the map", func() bool { return node.GetPlacement() != nil })
+	f.waitUntil(time.Second, "the node is ready", node.IsReady)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceLocal)
+	read := node.get(priceKey)
+	f.run(200 * time.Millisecond)
+	f.stopRecords()
+	read.expectValue(2, false)
+}
+
 func TestReplyWithUnusableEvidenceIsRejected(t *testing.T) {
 	for name, evidence := range map[string]wire.Evidence{"below the floor": {LogID: 1, AsOf: 1}, "another log": {LogID: 2, AsOf: 100}} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -128,7 +129,7 @@ func TestProofIsPublishedAfterItsRecords(t *testing.T) {
 	}
 }
 
-// Version v is written and then proved at v times the step. Each read is one
+// Version v is written and then proved at v steps after the start. Each read is one
 // step past the proof that precedes it, so only a later version may answer it.
 func TestProofIsLoadedBeforeEntry(t *testing.T) {
 	const step = clock.Instant(2 * time.Second)
@@ -137,24 +138,30 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		runtime.GOMAXPROCS(threadCount)
 		owner := startFleet(t, 1).nodes["r0-0"]
 		p, key := &owner.partitions[pricePartition], []byte(priceKey)
-		p.proof.Store(0)
+		start := p.getProof()
+		// The reads' instants outrun the node's clock, and an expired lease would withdraw every hit.
+		owner.name.hitsEndAt.Store(math.MaxInt64)
 		var isFinished atomic.Bool
 		var writer sync.WaitGroup
 		writer.Go(func() {
-			for version := keyspace.Version(1); !isFinished.Load(); version++ {
+			for version := keyspace.Version(1); version == 1 || !isFinished.Load(); version++ {
 				owner.installRecord(p, keyspace.HashKey(key), &keyspace.Entry{Key: key, Version: version, Kind: keyspace.KindValue}, keyspace.Index(version))
-				p.proof.Store(int64(version) * int64(step))
+				p.proof.Store(int64(start + clock.Instant(version)*step))
 				runtime.Gosched()
 			}
 		})
 		for readCount := 0; readCount < 2000 && !t.Failed(); readCount++ {
 			receivedAt := p.getProof() + step
-			if result := owner.readPriceLocally(receivedAt); result.Status == service.StatusOK && result.Version < keyspace.Version(receivedAt/step) {
-				t.Errorf("version = %d, expected at least %d or a miss", result.Version, receivedAt/step)
+			minVersion := keyspace.Version((receivedAt - start) / step)
+			if result := owner.readPriceLocally(receivedAt); result.Status == service.StatusOK && result.Version < minVersion {
+				t.Errorf("version = %d, expected at least %d or a miss", result.Version, minVersion)
 			}
 			runtime.Gosched()
 		}
 		isFinished.Store(true)
 		writer.Wait()
+		if result := owner.readPriceLocally(p.getProof()); result.Status != service.StatusOK {
+			t.Fatalf("result = %+v at the last proof, expected a hit", result)
+		}
 	}
 }

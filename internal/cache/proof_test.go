@@ -38,6 +38,24 @@ func TestNodeWithoutHeadsRefusesPriceAndMarksCatalog(t *testing.T) {
 	f.expectOriginReads(0)
 }
 
+// Heads renew the lease of each name while the subscription lags, so only the
+// entry's age ends the marked-stale replies.
+func TestMarkedStaleRepliesEndAtMaxStaleWhileHeadsArrive(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.stopRecords("r0-0")
+	f.backend.refusesFetches = true
+	f.write(catalogKey)
+	owner, nonOwner := f.nodes["r0-0"], f.nodes["r0-1"]
+	f.run(owner.options.MaxStaleByFamily["catalog"] - 3*time.Second)
+	owner.get(catalogKey).expectValue(1, true)
+	nonOwner.get(catalogKey).expectValue(1, true)
+	f.run(3 * time.Second)
+	for _, node := range []*testNode{owner, nonOwner} {
+		node.get(catalogKey).expectStatus(service.StatusRefused)
+		f.requireNoError(node.checkNameLease())
+	}
+}
+
 func TestReplacedVersionIsNeverMarkedStale(t *testing.T) {
 	f := startFleetWithProduct(t, 1)
 	f.backend.refusesFetches = true
