@@ -15,7 +15,7 @@ Only the last was built; the others were rejected by reasoning.
 | A switch or build tag for each rule | It puts a way to disable safety beside every rule, and a branch on the hit path. |
 | Generic operator mutation | Thousands of builds, mostly of tuning code, and no link from a survivor to a rule. |
 | Patch files | Their context lines break when a neighbouring line changes. |
-| One unique substring for each edit, through `go test -overlay` | Chosen. A 0.1 s test finds a stale pattern. |
+| One unique substring for each edit, through `go test -overlay` | Chosen. A 0.1 s test finds a stale pattern, and a 4 s type check finds a replacement that a rename has broken. |
 
 Each mutant names its test. Running the whole package instead (`-all-tests`) took 578 s against 264 s for about 160 mutants, at 5 and 6
 in parallel on a shared, overloaded machine at the lowest priority; three mutants made some other test hang until its timeout. A later
