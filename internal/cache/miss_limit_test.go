@@ -123,6 +123,16 @@ func TestMissLimitEndsWithTheOverload(t *testing.T) {
 	}
 }
 
+func TestLowPriorityMissesAreLimited(t *testing.T) {
+	f := startFleet(t, 3)
+	f.backend.refusesFetches = true
+	node, crawler := f.nodes["r0-0"], &service.Session{AbsentMissScore: maxAbsentMissScore}
+	node.floodMisses(2*time.Second, crawler, nil)
+	if result, limit := node.floodMisses(time.Second, crawler, nil), 2*missTokenRate; result.originFetchCount == 0 || result.originFetchCount > limit {
+		t.Errorf("fetches from admission = %d, expected 1 to %d", result.originFetchCount, limit)
+	}
+}
+
 func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
