@@ -28,6 +28,8 @@ type ScaleReport struct {
 	NodeCount int
 	// ReadyAfter is the time from the start until every role was ready.
 	ReadyAfter time.Duration
+	// SettledAfter is the time from the start of the churn to the end of its phase or last handover.
+	SettledAfter time.Duration
 	// MapBytes is the size of the encoded placement map.
 	MapBytes int
 	// MinOwned and MaxOwned bound the partitions that one node owns.
@@ -106,11 +108,13 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 	s.faults.endsAt = s.world.GetElapsed() + 2*scalePhaseDuration
 	s.recordFault("join", s.injectJoin(fault{}))
 	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[1]}))
+	churnStartedAt := s.world.GetElapsed()
 	r.Churn = runPhase()
 	// The maps of a handover that outlasts the churn would be attributed to the load.
 	if !s.awaitStage("partitions are moving", 0, s.listMovingRegions) {
 		return
 	}
+	r.SettledAfter = s.world.GetElapsed() - churnStartedAt
 	s.startLoad()
 	r.Load = runPhase()
 	s.world.Run(s.RequestTimeout) // checkRates counts the reads that have finished

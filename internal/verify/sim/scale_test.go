@@ -18,6 +18,9 @@ func TestControlTrafficPerNodeIsBounded(t *testing.T) {
 		if report.MaxOwned-report.MinOwned > 1 || report.Churn.MapCount == 0 {
 			t.Errorf("expected a balanced map that changes during churn: %v", report)
 		}
+		if report.SettledAfter > 2*scalePhaseDuration {
+			t.Errorf("SettledAfter = %v, expected at most %v: %v", report.SettledAfter, 2*scalePhaseDuration, report)
+		}
 		if count := report.Load.Traffic[new(wire.Placement).Type()].Messages; count > 0 {
 			t.Errorf("placement messages under load = %d, expected 0: %v", count, report)
 		}
