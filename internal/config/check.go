@@ -166,8 +166,9 @@ func (c *checker) checkLimits() {
 	requireAtLeast("emulation.region_rtt", c.Emulation.RegionRTT, 0)
 	// A directory's lock excludes no process on another machine.
 	for _, address := range c.Emulation.LockedNodes {
-		parsed, err := netip.ParseAddrPort(address)
-		c.require(err == nil && parsed.Addr().IsLoopback(), "emulation.locked_nodes", address, "a loopback address and a port")
+		host, port, _ := net.SplitHostPort(address) // both are empty after an error
+		_, err := strconv.ParseUint(port, 10, 16)
+		c.require(err == nil && IsLoopback(host), "emulation.locked_nodes", address, "a loopback address and a port")
 	}
 }
 

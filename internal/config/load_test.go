@@ -83,6 +83,12 @@ func TestLoadAppliesSettingsAndSecureDefaults(t *testing.T) {
 	}
 }
 
+func TestLockedNodesAcceptEveryFormOfLoopback(t *testing.T) {
+	if _, err := loadText(t, t.TempDir(), validFile+"[emulation]\nlocked_nodes = ['127.0.0.1:7402', '[::1]:7402', 'localhost:7402']\n"); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestLoadNamesTheWrongSettingAndItsLine(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expectedError string }{
 		{"budget", "budgte", ":4: unknown setting origin.budgte"},
