@@ -207,3 +207,7 @@ Both drivers ran once at 2e009aa, together on ten cores, at a load average of 38
 
 Both weaker tests were then changed: `t.Parallel` is restored, and the PostgreSQL load falls only for the recovery checks. One failure stays open: at a load average of 300 on
 12 cores, the rolling-restart test's clients each had a read refused after the 1 s request timeout. It passes on two cores that run nothing else. [stalls.md](stalls.md) follows it up, and the 1 MiB read.
+
+## Second audit
+
+Another model, with its own driver and checker, after the name lease, the miss limit, the paced transfers and the Go client's lock-free paths.

@@ -42,6 +42,7 @@ failed `/readyz` since 1.5 s. In 1,000 simulated seeds, no liveness check failed
 - A successor is ready while it still refuses the families with a `max_stale`, so the Go client did not leave it. It now redirects on that reason.
 - `up` with another `--base-port`, or on a moved directory, gave every name a new address: it took 14 s to start, and refused catalog for 11 minutes. Reusing the
   ports fails when they are busy, which is the usual reason to change them. The lock on a node's directory excludes its predecessor, so `up` lists its nodes for the controller.
+  Exempting every former holder was wrong: one that was started by hand has another directory, and [the audit](audit.md#second-audit) saw versions fall. Both addresses must be listed.
 
 ## Measurements
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/config"
@@ -16,6 +17,8 @@ const (
 	maxStale = 10 * time.Minute
 	// priorityWeight is the admission weight of price and stock.
 	priorityWeight = 4
+	// maxLockedNodeCount bounds the present and earlier cache addresses that the config file lists.
+	maxLockedNodeCount = 4096
 )
 
 // GetConfigPath returns the config file that the processes read.
@@ -76,7 +79,7 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	settings.Regions, settings.Profiling = flags.GetRegionNames(), flags.Profiling
 	settings.Origin.Postgres, settings.Cache.InitialNodes = flags.Postgres, flags.NodesPerRegion
 	settings.Clients.TLS, settings.Clients.RequireCredentials = flags.SecureClients, flags.SecureClients
-	settings.Emulation.NetworkFaults = f.GetFaultsPath()
+	settings.Emulation.NetworkFaults, settings.Emulation.LockedNodes = f.GetFaultsPath(), f.listLockedNodes()
 	settings.Families = map[string]config.Family{"price": {Weight: new(priorityWeight)}, "stock": {Weight: new(priorityWeight)}}
 	for _, family := range flags.GetStaleFamilies() {
 		settings.Families[family] = config.Family{MaxStale: &config.Duration{Duration: maxStale}}
@@ -84,8 +87,6 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	for _, process := range f.processes {
 		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
 		switch process.Role {
-		case pki.RoleCache:
-			settings.Emulation.LockedNodes = append(settings.Emulation.LockedNodes, process.RPCAddr)
 		case pki.RoleOrigin:
 			settings.Origin.Server = server
 		case pki.RoleLog:
@@ -95,6 +96,24 @@ func (f *Fleet) buildSettings() *config.Fleet {
 		}
 	}
 	return settings
+}
+
+// listLockedNodes returns the RPC addresses of the cache nodes, and then those of earlier starts.
+// Without a readable config file, a node at a new address waits for its name's lease.
+func (f *Fleet) listLockedNodes() (addresses []string) {
+	for _, process := range f.processes {
+		if process.Role == pki.RoleCache {
+			addresses = append(addresses, process.RPCAddr)
+		}
+	}
+	if previous, err := config.Load(f.GetConfigPath()); err == nil {
+		for _, address := range previous.Emulation.LockedNodes {
+			if len(addresses) < maxLockedNodeCount && !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
 }
 
 // getPort returns the port of an address from allocateAddress.

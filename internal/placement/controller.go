@@ -41,8 +41,8 @@ type ControllerOptions struct {
 	FailureGrace time.Duration
 	// MaxStale is the longest max_stale of any family.
 	MaxStale time.Duration
-	// LockedNodes are the RPC addresses of nodes that lock the only data directory of
-	// their name. A heartbeat from one shows that every former holder has exited.
+	// LockedNodes are the RPC addresses of nodes that lock one data directory per name.
+	// A heartbeat from one shows that the former holders at the others have exited.
 	LockedNodes []string
 }
 

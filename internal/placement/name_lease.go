@@ -80,11 +80,12 @@ func (c *Controller) addFormerHolder(m *member) {
 	})
 }
 
-// removeFormerHolder forgets an address that has its name again, or every former holder of a locked node's name.
+// removeFormerHolder forgets an address that has its name again, and the locked former holders of a locked node's name.
 func (c *Controller) removeFormerHolder(returned wire.Member) {
 	isLocked := slices.Contains(c.options.LockedNodes, returned.RPCAddr)
 	c.formerHolders = slices.DeleteFunc(c.formerHolders, func(holder *formerHolder) bool {
-		return holder.Name == returned.Name && (isLocked || holder.RPCAddr == returned.RPCAddr)
+		sharesLock := isLocked && slices.Contains(c.options.LockedNodes, holder.RPCAddr)
+		return holder.Name == returned.Name && (sharesLock || holder.RPCAddr == returned.RPCAddr)
 	})
 }
 

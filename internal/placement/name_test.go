@@ -79,3 +79,23 @@ func TestLeaseOfFormerHolderRunsFromTheCommitAndSurvivesTheLeader(t *testing.T) 
 		t.Fatal("the map lists no former holder")
 	}
 }
+
+func TestLockedNodeWaitsOnlyForAnUnlockedFormerHolder(t *testing.T) {
+	for _, isFirstLocked := range []bool{false, true} {
+		f := startTestFleet(t, 4)
+		first, second := f.nodes[1], f.addNodes("r0", 1)
+		first.isStopped = true
+		second.Name, second.RPCAddr = first.Name, "127.0.0.1:1"
+		f.controller.options.LockedNodes = []string{second.RPCAddr}
+		if isFirstLocked {
+			f.controller.options.LockedNodes = []string{second.RPCAddr, first.RPCAddr}
+		}
+		f.run(5 * time.Second)
+		if actual := f.current.Nodes[f.current.FindNode(first.Name)].Member; actual != second.Member {
+			t.Fatalf("holder = %+v, expected %+v", actual, second.Member)
+		}
+		if hasHandover := f.current.FindHandover(second.Member) != 0; hasHandover == isFirstLocked {
+			t.Errorf("former holders = %+v with LockedNodes = %q, expected the first address unless it is locked", f.current.FormerHolders, f.controller.options.LockedNodes)
+		}
+	}
+}
