@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/rpc"
 )
@@ -42,7 +44,13 @@ func (c *testCluster) isCurrent(index keyspace.Index) bool {
 
 // startClusterWithBacklog returns under load, with replica 2 isolated and 57 MB behind.
 func startClusterWithBacklog(t *testing.T) (c *testCluster, stopLoad func()) {
-	c = startCluster(t, func(options *Options) { options.TailBytes = 16 << 20 })
+	c = startCluster(t, func(options *Options) {
+		// A disk that can crash copies a whole segment at each sync.
+		disk := vfs.NewMem()
+		_, err := vfs.Clone(options.FS, disk, testDirectory, testDirectory)
+		requireNoError(t, err)
+		options.FS, options.TailBytes = disk, 16<<20
+	})
 	c.setIsolated(2, true)
 	stopLoad = c.origin.startLoad(recordsPerTick)
 	c.Run(3 * time.Second)
