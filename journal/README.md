@@ -15,6 +15,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [large-values.md](large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
 | [log-replay.md](log-replay.md) | Replaying the log on a node, and serving it from a replica |
+| [log-catch-up.md](log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
 | [postgres.md](postgres.md) | Following a database that applications write directly |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
