@@ -111,7 +111,9 @@ func runOnEachSample(t *testing.T, check func(t *testing.T, directory string, ke
 // checkResumedFleet reads every key from expectedSource, and then writes one.
 func checkResumedFleet(t *testing.T, directory string, keys map[string]storedKey, expectedSource string) {
 	t.Helper()
-	up, processes := startUp(t, directory, sampleRetention)
+	// A sample has no config file with the node's earlier address, so the node waits for
+	// its name's lease. Without a family that has a max_stale, that takes seconds.
+	up, processes := startUp(t, directory, sampleRetention, "--stale-families=")
 	for key, expected := range keys {
 		actual, source := exchangeKey(t, processes[sampleNode], http.MethodGet, key, "")
 		if expectStoredKey(t, key, actual, expected); source != expectedSource {
