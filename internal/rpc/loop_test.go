@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +26,7 @@ type handlerFuncs struct {
 func (h handlerFuncs) HandleMessage(conn rpc.Conn, message wire.Message) { h.onMessage(conn, message) }
 func (h handlerFuncs) HandleClose(_ rpc.Conn, cause error)               { h.closes <- cause }
 
-func startLoop(t *testing.T) (*rpc.Loop, net.Listener) {
+func startLoop(t testing.TB) (*rpc.Loop, net.Listener) {
 	t.Helper()
 	loop := rpc.NewLoop(func(ctx context.Context, _, hostPort string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
@@ -109,5 +111,61 @@ func TestUnreadOutputFailsConnection(t *testing.T) {
 	})
 	if cause := receive(t, handler.closes); !strings.Contains(cause.Error(), "exceeds the limit") {
 		t.Fatalf("cause = %v, expected the buffer limit", cause)
+	}
+}
+
+func TestIdleConnectionsKeepNoLargeBuffers(t *testing.T) {
+	const connectionCount, maxBytesPerConnection = 32, 256 << 10
+	loop, listener := startLoop(t)
+	echo := handlerFuncs{onMessage: func(conn rpc.Conn, message wire.Message) { conn.Send(message) }, closes: make(chan error, connectionCount)}
+	go func() { _ = loop.Serve(listener, echo) }()
+	measureLiveBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	initialBytes, replies := measureLiveBytes(), make(chan struct{}, 1)
+	for index := range connectionCount {
+		loop.Do(func() {
+			handler := handlerFuncs{closes: make(chan error, 1), onMessage: func(rpc.Conn, wire.Message) { replies <- struct{}{} }}
+			loop.Dial(rpc.Address{HostPort: listener.Addr().String()}, handler).Send(&wire.Write{Value: make([]byte, 256<<10<<(index%3))})
+		})
+		receive(t, replies)
+	}
+	for deadline := time.Now().Add(testTimeout); ; {
+		keptBytes := (measureLiveBytes() - initialBytes) / connectionCount
+		if keptBytes <= maxBytesPerConnection {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("live heap per idle connection = %d bytes, expected at most %d", keptBytes, maxBytesPerConnection)
+		}
+	}
+}
+
+// BenchmarkRoundTrips echoes values on one connection, with a fixed number in flight.
+func BenchmarkRoundTrips(b *testing.B) {
+	for _, load := range []struct{ valueBytes, depth int }{{32, 1}, {32, 4096}, {256 << 10, 1}, {256 << 10, 8}, {1 << 20, 2}} {
+		b.Run(fmt.Sprintf("bytes=%d/depth=%d", load.valueBytes, load.depth), func(b *testing.B) {
+			loop, listener := startLoop(b)
+			echo := handlerFuncs{onMessage: func(conn rpc.Conn, message wire.Message) { conn.Send(message) }, closes: make(chan error, 1)}
+			go func() { _ = loop.Serve(listener, echo) }()
+			done, replyCount := make(chan struct{}), 0
+			b.ReportAllocs()
+			loop.Do(func() {
+				conn := loop.Dial(rpc.Address{HostPort: listener.Addr().String()}, handlerFuncs{closes: make(chan error, 1), onMessage: func(conn rpc.Conn, message wire.Message) {
+					if replyCount++; replyCount < b.N {
+						conn.Send(message)
+					} else if replyCount == b.N {
+						close(done)
+					}
+				}})
+				for range load.depth {
+					conn.Send(&wire.Write{Value: make([]byte, load.valueBytes)})
+				}
+			})
+			<-done
+		})
 	}
 }

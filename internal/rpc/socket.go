@@ -15,8 +15,6 @@ import (
 
 const (
 	minReadBufferBytes = 4 << 10
-	// maxIdleBufferBytes is the largest buffer that a socket keeps after a small read or write.
-	maxIdleBufferBytes = 512 << 10
 	// A reader yields after minYieldBytes of input. On one core it would otherwise drain a
 	// bulk transfer before the writers send the next requests, and then wait for them.
 	minYieldBytes = 64 << 10
@@ -34,8 +32,11 @@ type socket struct {
 	isClosed    bool
 	isUnflushed bool
 
-	mutex         sync.Mutex // guards output
-	output        []byte
+	mutex  sync.Mutex // guards output and wasBatchLarge
+	output []byte
+	// wasBatchLarge predicts that the next output needs a shared buffer.
+	wasBatchLarge bool
+
 	bufferedBytes atomic.Int64
 	wakeWriter    chan struct{}
 }
@@ -59,6 +60,9 @@ func (s *socket) Send(message wire.Message) {
 		return
 	}
 	s.mutex.Lock()
+	if s.output == nil && s.wasBatchLarge {
+		s.output = acquireLargeBuffer(maxOwnedBufferBytes)
+	}
 	previousSize := len(s.output)
 	s.output = wire.AppendFrame(s.output, message)
 	s.bufferedBytes.Add(int64(len(s.output) - previousSize))
@@ -111,7 +115,9 @@ func (s *socket) writeFrames(stream net.Conn) error {
 	var batch []byte
 	for {
 		s.mutex.Lock()
-		batch, s.output = s.output, batch[:0]
+		if batch, s.output = s.output, batch[:0]; len(batch) > 0 {
+			s.wasBatchLarge = len(batch) > maxOwnedBufferBytes/2
+		}
 		s.mutex.Unlock()
 		if len(batch) > 0 {
 			if _, err := stream.Write(batch); err != nil {
@@ -119,9 +125,7 @@ func (s *socket) writeFrames(stream net.Conn) error {
 			}
 			s.bufferedBytes.Add(-int64(len(batch)))
 		}
-		if cap(batch) > maxIdleBufferBytes && len(batch) < minReadBufferBytes {
-			batch = nil
-		}
+		batch = releaseIfLarge(batch)
 		select {
 		case <-s.wakeWriter:
 		case <-s.ctx.Done():
@@ -131,7 +135,8 @@ func (s *socket) writeFrames(stream net.Conn) error {
 }
 
 func (s *socket) readFrames(stream net.Conn) error {
-	buffer := make([]byte, minReadBufferBytes)
+	owned := make([]byte, minReadBufferBytes)
+	buffer := owned
 	if _, err := io.ReadFull(stream, buffer[:len(wire.Preamble)]); err != nil {
 		return err
 	}
@@ -180,27 +185,23 @@ func (s *socket) readFrames(stream net.Conn) error {
 				runtime.Gosched()
 			}
 		}
-		if size := chooseReadBufferSize(len(buffer), filledBytes, neededBytes); size != len(buffer) {
-			buffer = make([]byte, size)
-			copy(buffer, remainder)
+		next := buffer
+		switch isShared := len(buffer) > maxOwnedBufferBytes; {
+		case neededBytes > max(len(buffer), maxOwnedBufferBytes):
+			next = acquireLargeBuffer(neededBytes)
+			next = next[:cap(next)]
+		case isShared && neededBytes <= len(owned):
+			next = owned
+		case !isShared && (filledBytes == len(owned) || neededBytes > len(owned)) && len(owned) < maxOwnedBufferBytes:
+			owned = make([]byte, min(max(2*len(owned), neededBytes), maxOwnedBufferBytes))
+			next = owned
+		}
+		if len(next) != len(buffer) {
+			copy(next, remainder)
+			releaseIfLarge(buffer)
 		} else if len(remainder) < filledBytes {
 			copy(buffer, remainder)
 		}
-		filledBytes = len(remainder)
-	}
-}
-
-// chooseReadBufferSize grows a buffer that a read filled or that the next frame
-// does not fit, and shrinks one that a large frame left behind.
-func chooseReadBufferSize(size, filledBytes, neededBytes int) int {
-	switch {
-	case neededBytes > size:
-		return max(neededBytes+neededBytes/4, min(2*size, maxIdleBufferBytes))
-	case size > maxIdleBufferBytes && max(filledBytes, neededBytes) <= minReadBufferBytes:
-		return minReadBufferBytes
-	case filledBytes == size && size <= maxIdleBufferBytes/4:
-		return 2 * size
-	default:
-		return size
+		buffer, filledBytes = next, len(remainder)
 	}
 }
