@@ -211,3 +211,32 @@ Both weaker tests were then changed: `t.Parallel` is restored, and the PostgreSQ
 ## Second audit
 
 Another model, with its own driver and checker, after the name lease, the miss limit, the paced transfers and the Go client's lock-free paths.
+Only the base values' function is shared with the project. RESP2 and RESP3 pipelines, HTTP and the Go client record about 1.3 million operations per run.
+
+| Fleet | Faults and load | Checked beside the four promises |
+| --- | --- | --- |
+| 3 x 2, budget 600 | 27 kills, pauses, wipes and cuts of every role, on three overlapping schedules. Go clients are closed under their callers, and a fifth of the mixed calls time out within 3 ms. | `STRICT`, `MINVERSION`, order on a connection, replies within 1.25 s, the owner of each `Value`, no goroutine after `Close`, a read-back after every process is killed |
+| 3 x 3, `max_stale` 16 s | A second process takes the name of a live, a paused and a cut-off node; then one name returns. | No answer from a former holder once its successor has answered for that family; the age of marked-stale replies |
+| 3 x 2, budget 400 | About 50 times the budget in misses; a region, then all, restart empty. | No refusal of a key that a warm peer has, nor of a miss once the overload ends |
+| 2 x 1 or 2 x 2, 64 MiB | Values of 16 KiB to 1 MiB, overwritten and evicted while pipelines read them | Every byte; peak resident memory |
+| 3 x 2 | A region restarts empty under large writes while a donor pauses; a log replica rejoins. | No refusal of the Go client's reads |
+
+Each run also judges 29 doctored histories: 26 with a violation, and three that are just within the rules. One of the three first failed by the
+auditor's mistake, because it took a key's last set for its last write. Not checked: PostgreSQL, client TLS, drains, old or corrupt disks, and the transfer rate's figures.
+
+| Finding | State |
+| --- | --- |
+| `emulation.locked_nodes` skipped the lease of a holder that `up` had not started: 12 reads returned a lower version. | Fixed. Both addresses must be listed. |
+| A displaced node stopped before its RESP server, so pending commands took 2 s. | Fixed. The RESP server stops first. |
+| With large values, a 64 MiB node reached 65 MiB in a fleet of 4, and 71-74 MiB in a fleet of 12. | Reduced to 58-61 MiB in the fleet of 12, in three runs. |
+
+The first guess for the last was the new heap limiter, but 56e45f9 reached 72 MiB too. Each RPC socket kept its three buffers: 2.7 MB per idle connection after one value of
+256 KiB to 1 MiB, both ends counted. Buffers over 64 KiB now come from one pool. Unsent replies are still bounded per peer and not per node, so many slow peers can take a node past its limit.
+
+| `BenchmarkRoundTrips` in `internal/rpc`, µs on one core, three alternating runs | Before | After |
+| --- | ---: | ---: |
+| 32 B, one in flight | 21.1-22.2 | 21.5-22.0 |
+| 32 B, 4,096 in flight | 0.66-0.71 | 0.55-0.61 |
+| 256 KiB, one in flight | 133-146 | 171-217 |
+| 256 KiB, eight in flight | 271-291 | 109-274 |
+| 1 MiB, two in flight | 856-1,179 | 595-647 |
