@@ -165,7 +165,7 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 		return step{kind: stepRefuse, reason: reasonNoHead}
 	case mayHoldKey:
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
-	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || n.hasBrieflyStalledOwner(p):
+	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || n.shouldAwaitStalledOwner(f):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
 		return n.planOriginFetch(f)
@@ -194,7 +194,7 @@ func (n *Node) bypassOwner(f *fill) bool {
 // a stalled link stays in flight, and the fill hedges by moving on.
 func (n *Node) isAwaitingFetch(f *fill) bool {
 	for _, pending := range f.fetches {
-		pending.peer.link.Probe()
+		pending.peer.link.ProbeForRequest(pending.sentAt)
 		isOverdue := n.env.Now().Sub(pending.sentAt) > n.options.RequestTimeout
 		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
 			return true
@@ -221,10 +221,16 @@ func (n *Node) findNearestOwner(f *fill) (nearest *peer) {
 	return nearest
 }
 
-func (n *Node) hasBrieflyStalledOwner(p *partition) bool {
+// shouldAwaitStalledOwner reports whether an owner that may hold the key of f is briefly
+// stalled. An urgent fill of a key that is new to the fleet does not wait: the fills
+// of the other nodes are what stalls the owner, and their rounds would keep it so.
+func (n *Node) shouldAwaitStalledOwner(f *fill) bool {
+	if f.demand.isUrgent() && f.route.sawWarmMiss {
+		return false
+	}
 	regions := n.GetPlacement().Regions
 	for index := range regions {
-		if owner := n.getOwner(&regions[index], p); owner != nil && owner.isBrieflyStalled() {
+		if owner := n.getOwner(&regions[index], f.partition); owner != nil && owner.isBrieflyStalled() {
 			return true
 		}
 	}

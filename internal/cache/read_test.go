@@ -233,3 +233,21 @@ func TestHotCopyYieldsToOwnWriteAndExpires(t *testing.T) {
 	f.run(2 * time.Second)
 	node.get(priceKey).expectStatus(service.StatusRefused)
 }
+
+func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
+	for _, readCount := range []int{urgentReadCount - 1, urgentReadCount} {
+		f := startFleet(t, 3)
+		f.writeUnseen(priceKey)
+		f.run(time.Second)
+		f.nodes["r1-0"].process.Pause()
+		var last *call
+		for range readCount {
+			last = f.nodes["r0-0"].get(priceKey)
+		}
+		latency := last.expectFresh(1, service.SourceOrigin).latency
+		if hasWaited := latency >= briefStallDuration; hasWaited != (readCount < urgentReadCount) {
+			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, briefStallDuration, urgentReadCount)
+		}
+		f.expectOriginReads(1)
+	}
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// probeInterval is the least time between pings on a link that is in use.
 	probeInterval = 25 * time.Millisecond
+	// repeatProbeInterval is the time between the pings for one slow request.
+	repeatProbeInterval = 200 * time.Millisecond
 	// maxProbeInterval is the time after which a link in use is pinged although
 	// messages arrive, to measure the round trip.
 	maxProbeInterval = time.Second
@@ -205,6 +207,14 @@ func (l *Link) Probe() {
 	}
 	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && now.Sub(l.pingSentAt) >= interval {
 		l.sendPing()
+	}
+}
+
+// ProbeForRequest is Probe for a caller that has waited since sentAt. After one ping
+// it pings rarely, because every node of a region may be waiting for the same peer.
+func (l *Link) ProbeForRequest(sentAt clock.Instant) {
+	if l.pingSentAt < sentAt || l.env.Now().Sub(l.pingSentAt) >= repeatProbeInterval {
+		l.Probe()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 // linkFixture is one process with a group of links to remote processes.
 type linkFixture struct {
 	world   *rpctest.World
+	local   *rpctest.Process
 	remotes []*rpctest.Process
 	links   []*rpc.Link
 	// pingTimes and arrivalTimes hold, by remote, when pings and any messages arrived.
@@ -23,7 +24,7 @@ type linkFixture struct {
 func newLinkFixture(linkCount int, oneWayDelay time.Duration) *linkFixture {
 	f := &linkFixture{world: rpctest.NewWorld(1)}
 	f.world.GetDelay = func(_, _ rpc.Address) time.Duration { return oneWayDelay }
-	local := f.world.Start(rpc.Address{Region: "r0", HostPort: "local:1"})
+	f.local = f.world.Start(rpc.Address{Region: "r0", HostPort: "local:1"})
 	f.clearArrivals()
 	f.world.OnDeliver = func(_, to rpc.Address, _ []byte, message wire.Message) {
 		if to.Region == "r0" {
@@ -37,7 +38,7 @@ func newLinkFixture(linkCount int, oneWayDelay time.Duration) *linkFixture {
 		}
 		f.arrivalTimes[to][f.world.GetElapsed()]++
 	}
-	group := rpc.NewLinkGroup(local)
+	group := rpc.NewLinkGroup(f.local)
 	for index := range linkCount {
 		address := rpc.Address{Region: "r1", HostPort: fmt.Sprintf("remote%d:1", index)}
 		remote := f.world.Start(address)
@@ -175,5 +176,20 @@ func TestRepliesReplacePingsUntilThePeerFallsSilent(t *testing.T) {
 	f.world.IsBlocked = func(_, to rpc.Address) bool { return to == address }
 	if sendRequests(4); link.GetState() != rpc.LinkStalled {
 		t.Fatalf("state = %v after 4 unanswered requests, expected LinkStalled", link.GetState())
+	}
+}
+
+func TestSlowRequestCausesFewPings(t *testing.T) {
+	f := newLinkFixture(1, time.Millisecond)
+	f.world.Run(time.Second)
+	f.clearArrivals()
+	link, sentAt := f.links[0], f.local.Now()
+	link.Send(&wire.HeadQuery{})
+	for range 100 {
+		link.ProbeForRequest(sentAt)
+		f.world.Run(10 * time.Millisecond)
+	}
+	if pingCount := len(f.pingTimes[link.GetAddress()]); pingCount != 5 {
+		t.Fatalf("pingCount = %d in 1 s, expected 5", pingCount)
 	}
 }
