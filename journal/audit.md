@@ -229,7 +229,7 @@ auditor's mistake, because it took a key's last set for its last write. A binary
 | `emulation.locked_nodes` skipped the lease of a holder that `up` had not started: 12 reads returned a lower version. | Fixed. Both addresses must be listed. |
 | A displaced node stopped before its RESP server, so pending commands took 2 s. | Fixed. The RESP server stops first. |
 | With large values, a 64 MiB node reached 65 MiB in a fleet of 4, and 71-74 MiB in a fleet of 12. | Reduced to 58-61 MiB in the fleet of 12, in three runs. |
-| A name that moved after a pause answered price after 15.1 s in one run; the check allows 15 s, as the docs did. The fixed waits sum to 14.65 s, before heartbeats and the commit. | Open; no wrong answer. The docs now say about 15 s, and the check is unchanged. |
+| A name that moved after a pause answered price after 15.1 s in one run; the check allows 15 s, as the docs did. The fixed waits sum to 14.65 s, before heartbeats and the commit. | The lease went from 10 s to 9 s, and the check is unchanged. |
 
 The first guess for the last was the new heap limiter, but 56e45f9 reached 72 MiB too. Each RPC socket kept its three buffers: 2.7 MB per idle connection after one value of
 256 KiB to 1 MiB, both ends counted. Buffers over 64 KiB now come from one pool. Unsent replies are still bounded per peer and not per node, so many slow peers can take a node past its limit.

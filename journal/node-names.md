@@ -16,7 +16,7 @@ replies for `max_stale`; the second would like to answer the same keys at once u
 | Dial the former holder, and trust a refused connection | A firewall can send that too. |
 | Give the second process another name | No wait, but no client's reply changes; it only relabels the violation. |
 | A lease for each process instead of each address | Every restart after a crash would wait. The bound port already separates two processes at one address. |
-| A lease by family: 10 s, or `max_stale` | Chosen. Only a name that changes its address waits, and only the families that opted in wait long. |
+| A lease by family: 10 s, or `max_stale` | Chosen, and later shortened to 9 s so that a handover ends within 15 s. Only a name that changes its address waits, and only the families that opted in wait long. |
 
 ## Mechanism
 

@@ -12,7 +12,7 @@ const (
 	// NameLease is how long a process may answer under a name after the log last
 	// showed that it held the name. For a family that allows marked-stale replies,
 	// a process that was listed as alive and is not stopping has max_stale, if longer.
-	NameLease = 10 * time.Second
+	NameLease = 9 * time.Second
 	// FormerHolderMargin is the least time between a former holder's last answer
 	// and the first map without it. It exceeds the age of any fresh answer.
 	FormerHolderMargin = 4 * time.Second
