@@ -134,6 +134,19 @@ func TestSuccessorServesNoStaleValueFromBeforeTheHandover(t *testing.T) {
 	node.get(catalogKey).expectStatus(service.StatusRefused)
 }
 
+// Epochs of different logs are unrelated, so consecutive ones may enclose a handover.
+func TestMapOfAnotherLogDoesNotShowThatTheNameWasKept(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	node := f.nodes["r0-0"]
+	f.backend.withoutHeads, f.backend.refusesFetches = []string{"r0-0"}, true
+	f.run(placement.NameLease + time.Second)
+	node.get(catalogKey).expectValue(1, true)
+	f.backend.replaceLog()
+	f.setRPCAddress("r0-0")
+	f.run(100 * time.Millisecond)
+	node.get(catalogKey).expectStatus(service.StatusRefused)
+}
+
 func TestDrainingNodeHasOnlyTheShortLease(t *testing.T) {
 	f := startFleet(t, 1)
 	f.write(catalogKey)
