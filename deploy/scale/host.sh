@@ -66,19 +66,20 @@ start_process() {
 pause_process() { send_signal STOP "$1"; }
 resume_process() { send_signal CONT "$1"; }
 
-# kill_process returns once every thread has ended, because the last one closes the listening ports.
+# kill_process returns once every thread has ended and the port is closed, which can be later.
 kill_process() {
 	send_signal KILL "$1" || return 0
 	while grep -qs '^State:[[:space:]]*[^Z[:space:]]' "/proc/$(<"$output_directory/$1.pid")"/task/*/status; do sleep 0.05; done
+	while (($# > 1)) && (: <"/dev/tcp/$4/$5") 2>/dev/null; do sleep 0.05; done
 }
 
 wipe_process() {
-	kill_process "$1"
+	kill_process "$@"
 	rm -rf "${data_directory:?}/$1"
 }
 
 install_process() {
-	wipe_process "$1"
+	wipe_process "$@"
 	case $2 in
 	origin | log)
 		cp -r "$fleet_directory/data/$1" "$data_directory/$1"
