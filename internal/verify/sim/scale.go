@@ -150,8 +150,8 @@ func (r *ScaleReport) getRate(count int64) float64 {
 func (r *ScaleReport) checkRates(s *simulation) {
 	getIdleRate := func(message wire.Message) float64 { return r.getRate(r.Idle.Traffic[message.Type()].Messages) }
 	nodeCount := float64(r.NodeCount)
-	// A node pings its log replica with each head query and heartbeat. The log replicas and the origin ping each other.
-	maxPingRate := 14.5 + max(min(nodeCount/4, 16), nodeCount/10+1) + 400/nodeCount
+	// A node pings its log replica once a second, and its idle links in turn. The log replicas and the origin ping each other.
+	maxPingRate := 2.5 + max(min(nodeCount/4, 16), nodeCount/10+1) + 400/nodeCount
 	// Beside a burst and the background dials, a node that starts or gets a map dials the live owners of its partitions.
 	ownersPerRegion := min(float64(r.MaxOwned), nodeCount/scaleRegionCount)
 	maxDialRate := backgroundDialRate + (20+2*ownersPerRegion)/scalePhaseDuration.Seconds()
