@@ -78,6 +78,18 @@ apart, and the reads of one that was still down went to one that had just starte
   The limit on misses is 6,700 per node at this size, and each miss asks two other regions first. At 400 nodes the limit is 1,000, but a node then has 56 such links instead of 40, so it may not be enough.
   The limit's own gain was not measured. Not tried: a longer batch interval while admission refuses.
 
+The final figures at 60 machines, at f22ee73 or shortly before 1a92c87, with a fixed 10 MiB/s:
+
+| Plan | Result | Target |
+| --- | --- | --- |
+| `steady` | 100% fresh; page p99 23 ms; CPU 34% (median node) and 49% (busiest) | 99.999%; 25 ms; 50% |
+| `cold-restart` of 20 nodes, three runs | r1 100%, 100% and 100% fresh from the kill, p99.9 82 to 84 ms; 99% local after 96, 97 and 96 s; 1 origin read each; other regions at least 99.9999%; writes 100% from the restart | 99.99%; 120 s; 1 read |
+| `long-pause`, 2M records behind | Local again after 1.9 s; r1 99.9999%; 38 fills rejected by their fence | 5 s; 99.99% |
+| `log-trim`, past 2 nodes | Local again after 27 s; r1 99.9995% | 120 s; 99.9% |
+| `leader-and-partition` | 99.998% until the cut (r1 99.994%); 100% in the regions with the quorum | 99.9% |
+| `all-wipe` | Origin at 96.9% of its budget. **Misses** a target: 91.9% of the reads were answered or refused within 1.25 s, because the nodes' CPUs were saturated. | 95% to 100%; every read |
+| `steady` for 40 s, at 2 and 3 times the load | 100% fresh at both; page p99 23 and 26 ms; busiest node 52% and 54% | As above |
+
 ## What broke at 400 machines
 
 The first fleet ran 56e45f9. The tunnel figures are the CPU use of its one thread; a *hub* is the origin, a log replica or an admission server.
@@ -126,6 +138,23 @@ a tenth of a core, so the large machines now run with `GOMAXPROCS=4`. Eight 4-co
 
 No interval reaches a p99 of 25 ms. A real-time sleeper on each node's machine woke more than 10 ms late for 0.37% of the time, and more than 20 ms late for 0.15%. A page waits for the slowest of 8 nodes,
 so about 1.2% of pages lose 20 ms to the hosts alone.
+
+### The second fleet
+
+A rehearsal on 28 machines first showed that a healed region's backlog swamps the log's leader; [catch-up is now paced](log-catch-up.md). [Performance](../docs/performance.md#separate-machines) has the results.
+
+1. **The hot key's reads timed out: all 50,000 in the first run, and 83% in the second.** They had passed on the first fleet, where r1 had spare CPU. Admission had refused nothing, and saw the first fetch only after a second.
+   Admission's new reply batches were the first guess. Small bursts on the running fleet passed, and so did 30 reads on each of r0's nodes; 125 on each failed, 14 s after a restart.
+   From the code: 134 waiting nodes each ping the owner 40 times a second, which saturates it, and every fill then waits for the briefly stalled owner in case it has the key. Now an urgent fill passes a
+   stalled owner once another warm owner has missed, and a slow fetch pings 5 times a second. Together they gave 97.7%, 99.87% and 98.9% answered; the third run before them had 99.74%, so three runs each only suggest the gain.
+   That third run also carried three diagnostic bursts, and the later generators had one added line that printed each refusal of the burst.
+2. **Open: 36 and 37 origin reads near the burst, in two runs of six.** The audit does not name keys. Other keys of the hot partition would reach the origin while both of its warm owners are stalled, but that is a guess.
+   Not tried: a tree of forwards, so that an owner hears from a dozen nodes instead of 134.
+3. **Open: r1 saturates at the least receive rate,** and its generators' tunnels reach 72% while they send to another region. Those are the likely sources of the 4,000 to 15,000 late reads of a run. Not tried: a longer batch interval in failover.
+4. **A generator collapses when its host takes two cores.** That decided one cold restart, `all-wipe` and the runs above the reference load. Those reads count as misses.
+5. **Page p99 was 74 ms, against 33 to 76 ms with one region.** It was 65 to 86 ms on every generator, so the tail is the nodes'. The hosts' pauses explain a part; the rest was not traced.
+6. **`log-trim` was lost at this size.** `host.sh` again restarted a replica before its port was free, although it now waited for every thread, and then a second replica's machine was lost. It now waits for the port too.
+   The remaining machine time allowed one `all-wipe` at full size and the trim on 60 machines.
 
 ## Found in simulation
 
