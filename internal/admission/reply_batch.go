@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pacing"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
 )
@@ -36,10 +37,9 @@ type replyBatcher struct {
 	// outboxes has the open connections that have sent a Fetch.
 	outboxes map[rpc.Conn]*outbox
 	// holding lists the outboxes that hold replies.
-	holding     []*outbox
-	isScheduled bool
-	// paidUntil is when the immediate writes so far have been paid for.
-	paidUntil clock.Instant
+	holding         []*outbox
+	isScheduled     bool
+	immediateWrites pacing.TokenBucket
 }
 
 type outbox struct {
@@ -68,15 +68,6 @@ func (b *replyBatcher) recordFetch(conn rpc.Conn) {
 	box.hasNewFetch = true
 }
 
-func (b *replyBatcher) takeImmediateWrite(now clock.Instant) bool {
-	b.paidUntil = max(b.paidUntil, now.Add(-immediateWriteBurst*immediateWriteInterval))
-	if b.paidUntil >= now {
-		return false
-	}
-	b.paidUntil = b.paidUntil.Add(immediateWriteInterval)
-	return true
-}
-
 func (o *outbox) flushReplies(now clock.Instant) {
 	for index := range o.replies {
 		o.conn.Send(&o.replies[index])
@@ -96,7 +87,7 @@ func (s *Server) sendReply(conn rpc.Conn) {
 	}
 	box.heldBytes += replyOverheadBytes + len(s.reply.Value)
 	// One turn's replies share a write.
-	if b.getHold() == 0 || box.sentAt == now || box.heldBytes > maxHeldBytes || len(box.replies) == 0 && b.takeImmediateWrite(now) {
+	if b.getHold() == 0 || box.sentAt == now || box.heldBytes > maxHeldBytes || len(box.replies) == 0 && b.immediateWrites.TakeToken(now) {
 		box.flushReplies(now)
 		conn.Send(&s.reply)
 		return

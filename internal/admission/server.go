@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pacing"
 	"example.com/lodestar/internal/popularity"
 	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/wire"
@@ -103,7 +104,7 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		results:    resultCache{byKey: map[string]*result{}},
 		wakeupAt:   noWakeup,
 		lastReadAt: clock.Never,
-		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, paidUntil: clock.Never},
+		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, immediateWrites: pacing.NewTokenBucket(immediateWriteInterval, immediateWriteBurst)},
 		suspension: suspension{endedAt: clock.Never},
 	}
 	s.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{

@@ -1,5 +1,5 @@
 // Package pacing makes bulk traffic yield to a process's small messages, by
-// adjusting its rate to their queue delay.
+// adjusting its rate to their queue delay, and limits events to a fixed rate.
 package pacing
 
 import (

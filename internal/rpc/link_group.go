@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/pacing"
 )
 
 const (
@@ -35,9 +35,8 @@ type LinkGroup struct {
 	links            []*Link
 	isCheckScheduled bool
 
-	dialQueue []*Link
-	// dialsPaidUntil is when the dials so far have been paid for at dialInterval each.
-	dialsPaidUntil  clock.Instant
+	dialQueue       []*Link
+	dials           pacing.TokenBucket
 	isDialScheduled bool
 
 	// batchingLinks hold messages for the next batch.
@@ -47,7 +46,7 @@ type LinkGroup struct {
 
 // NewLinkGroup returns a group without links.
 func NewLinkGroup(env Env) *LinkGroup {
-	return &LinkGroup{env: env, dialsPaidUntil: clock.Never, batchInterval: minBatchInterval}
+	return &LinkGroup{env: env, dials: pacing.NewTokenBucket(dialInterval, dialBurstCount), batchInterval: minBatchInterval}
 }
 
 // NewLink returns a link that connects to address when the group's dial rate
@@ -75,11 +74,9 @@ func (g *LinkGroup) cancelDial(link *Link) {
 }
 
 func (g *LinkGroup) dialQueuedLinks() {
-	now := g.env.Now()
-	g.dialsPaidUntil = max(g.dialsPaidUntil, now.Add(-dialBurstCount*dialInterval))
-	for len(g.dialQueue) > 0 && g.dialsPaidUntil < now {
+	for len(g.dialQueue) > 0 && g.dials.TakeToken(g.env.Now()) {
 		link := g.dialQueue[0]
-		g.dialQueue, g.dialsPaidUntil, link.isDialQueued = g.dialQueue[1:], g.dialsPaidUntil.Add(dialInterval), false
+		g.dialQueue, link.isDialQueued = g.dialQueue[1:], false
 		link.dial()
 	}
 	if len(g.dialQueue) > 0 && !g.isDialScheduled {
