@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -18,6 +19,61 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        admission:
+          files: ["**/internal/admission/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/cache, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/changelog, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/origin, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        cache:
+          files: ["**/internal/cache/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admission, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/changelog, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/origin, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        changelog:
+          files: ["**/internal/changelog/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admission, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/cache, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/origin, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        gateway:
+          files: ["**/internal/gateway/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admission, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/cache, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/changelog, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/origin, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        origin:
+          files: ["**/internal/origin/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admission, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/cache, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/changelog, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        shared:
+          files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/client/**", "!$test"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admission, desc: shared code imports no role and no test code}
+            - {pkg: example.com/lodestar/internal/cache, desc: shared code imports no role and no test code}
+            - {pkg: example.com/lodestar/internal/changelog, desc: shared code imports no role and no test code}
+            - {pkg: example.com/lodestar/internal/gateway, desc: shared code imports no role and no test code}
+            - {pkg: example.com/lodestar/internal/origin, desc: shared code imports no role and no test code}
+            - {pkg: example.com/lodestar/internal/verify, desc: shared code imports no role and no test code}
+        dataset:
+          files: ["$all", "!$test", "!**/internal/origin/**", "!**/internal/verify/**", "!**/bench/**"]
+          deny:
+            - {pkg: example.com/lodestar/internal/origin/dataset, desc: only the origin and the checkers compute base values}
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/wire"
 )
 
 // Values of up to maxSlabValueBytes share allocations of slabBytes, which is

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/frontend/native"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/service"
 )
 
 // localRetryAfter is the least retry-after of a refusal that the client makes.
@@ -27,7 +27,7 @@ const maxPooledOperations = 256
 
 // call is one invocation of Get, MGet, Set or Delete.
 type call struct {
-	kind        service.Operation
+	kind        frontend.Operation
 	readOptions native.ReadOptions
 	value       []byte
 	startedAt   time.Time
@@ -78,11 +78,11 @@ type operation struct {
 	isRerouted bool
 }
 
-func (o *operation) isRead() bool { return o.call.kind == service.OperationRead }
+func (o *operation) isRead() bool { return o.call.kind == frontend.OperationRead }
 
 func (o *operation) getResult() *KeyResult { return &o.call.results[o.resultIndex] }
 
-func (c *Client) newCall(kind service.Operation) *call {
+func (c *Client) newCall(kind frontend.Operation) *call {
 	created, _ := c.callPool.Get().(*call)
 	if created == nil {
 		created = &call{done: make(chan struct{}, 1)}
@@ -228,8 +228,8 @@ func (c *Client) releaseOperation(operation *operation) {
 // handleReply applies a reply that arrived on l to one operation that waits for
 // it. The operation takes reply.Value.
 func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply, now time.Time) {
-	isFresh := reply.Status == service.StatusOK && !reply.IsStale
-	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonOverBudget {
+	isFresh := reply.Status == frontend.StatusOK && !reply.IsStale
+	if reply.Status == frontend.StatusRefused && reply.Reason == frontend.ReasonOverBudget {
 		l.hedgesResumeAt = now.Add(hedgePause)
 	}
 	if operation.isDone {
@@ -241,15 +241,15 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 	}
 	operation.call.sentTo = nil
 	// A marked-stale reply is better than the refusal that a redirect may end in.
-	if result := operation.getResult(); reply.Status == service.StatusOK || !result.IsStale {
+	if result := operation.getResult(); reply.Status == frontend.StatusOK || !result.IsStale {
 		result.setReply(reply, *l.nodeName, now)
 	}
-	if reply.Status == service.StatusRefused && reply.Reason == service.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
+	if reply.Status == frontend.StatusRefused && reply.Reason == frontend.ReasonNoOrigin && c.rerouteWrite(l, operation, now) {
 		return
 	}
 	// A ready node passes on the refusal of an owner that is not ready, or waits for its name.
-	isCutOff := !l.status.IsReady || reply.Reason == service.ReasonNoHead || reply.Reason == service.ReasonNameInUse
-	if (reply.IsStale || reply.Status == service.StatusRefused) && isCutOff && c.redirectOperation(operation) {
+	isCutOff := !l.status.IsReady || reply.Reason == frontend.ReasonNoHead || reply.Reason == frontend.ReasonNameInUse
+	if (reply.IsStale || reply.Status == frontend.StatusRefused) && isCutOff && c.redirectOperation(operation) {
 		return
 	}
 	c.finishOperation(operation)
@@ -258,7 +258,7 @@ func (c *Client) handleReply(l *link, operation *operation, reply *native.Reply,
 // holdRefusal keeps a refusal from a link that a read has left or was hedged to. It
 // becomes the result if the primary has not replied at refusalHoldTime.
 func (c *Client) holdRefusal(l *link, operation *operation, reply *native.Reply, now time.Time) {
-	if reply.Status != service.StatusRefused || !operation.isRead() || operation.isRedirected {
+	if reply.Status != frontend.StatusRefused || !operation.isRead() || operation.isRedirected {
 		return
 	}
 	operation.getResult().setReply(reply, *l.nodeName, now)
@@ -272,10 +272,10 @@ func (r *KeyResult) setReply(reply *native.Reply, node string, receivedAt time.T
 	r.Value, r.Node, r.Err, r.ReceivedAt = reply.Value, node, nil, receivedAt
 	r.Version, r.Exists, r.IsStale, r.Source = uint64(reply.Version), reply.Exists, reply.IsStale, Source(reply.Source)
 	switch {
-	case reply.Status == service.StatusOK:
-	case reply.Status == service.StatusRefused:
+	case reply.Status == frontend.StatusOK:
+	case reply.Status == frontend.StatusRefused:
 		r.Err = &RefusedError{Node: node, RetryAfter: reply.RetryAfter, Reason: reply.Reason}
-	case reply.Status == service.StatusUnknown:
+	case reply.Status == frontend.StatusUnknown:
 		r.Err = &UnknownWriteError{Node: node, Reason: reply.Reason}
 	case reply.Reason == native.ReasonReadOnly:
 		r.Err = &AuthError{Node: node, Reason: reply.Reason}

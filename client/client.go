@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/batching"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/service"
 )
 
 // Client is safe for concurrent use. Share one per process.
@@ -52,7 +52,7 @@ type Client struct {
 	pendingWriteBytes int
 	callCount         uint
 	hedgeCredit       int
-	callPeak          batching.PeakTracker
+	callPeak          flow.PeakTracker
 	// awaitingLinks have nothing in flight, and hold a batch back for further calls.
 	awaitingLinks []*link
 	schedule      batchSchedule
@@ -82,7 +82,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 
 // Get reads one key. An absent key is a Result with Exists false, not an error.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
-	call := c.newCall(service.OperationRead)
+	call := c.newCall(frontend.OperationRead)
 	call.readOptions = mergeReadOptions(options)
 	result := c.runSingleCall(ctx, call, key)
 	return result.Result, result.Err
@@ -92,7 +92,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Re
 // also when ctx ends first. The error is the first KeyResult.Err that is not nil.
 // The keys are read independently, not from one snapshot.
 func (c *Client) MGet(ctx context.Context, keys []string, options ...ReadOption) ([]KeyResult, error) {
-	call, results := c.newCall(service.OperationRead), make([]KeyResult, len(keys))
+	call, results := c.newCall(frontend.OperationRead), make([]KeyResult, len(keys))
 	call.readOptions = mergeReadOptions(options)
 	c.runCall(ctx, call, keys, results)
 	c.recycleCall(call)
@@ -110,19 +110,19 @@ func (c *Client) Set(ctx context.Context, key string, value []byte) (WriteResult
 	if err := keyspace.CheckValueSize(len(value)); err != nil {
 		return WriteResult{}, err
 	}
-	return c.writeKey(ctx, service.OperationSet, key, bytes.Clone(value))
+	return c.writeKey(ctx, frontend.OperationSet, key, bytes.Clone(value))
 }
 
 // Delete deletes key at the origin. Its errors are those of Set.
 func (c *Client) Delete(ctx context.Context, key string) (WriteResult, error) {
-	return c.writeKey(ctx, service.OperationDelete, key, nil)
+	return c.writeKey(ctx, frontend.OperationDelete, key, nil)
 }
 
-func (c *Client) writeKey(ctx context.Context, kind service.Operation, key string, value []byte) (WriteResult, error) {
+func (c *Client) writeKey(ctx context.Context, kind frontend.Operation, key string, value []byte) (WriteResult, error) {
 	call := c.newCall(kind)
 	call.value = value
 	result := c.runSingleCall(ctx, call, key)
-	existed := kind == service.OperationDelete && result.Exists
+	existed := kind == frontend.OperationDelete && result.Exists
 	return WriteResult{Version: result.Version, Node: result.Node, Existed: existed}, result.Err
 }
 

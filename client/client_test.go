@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 // startSocketFleet returns one region of nodes on loopback TCP, and its client.
@@ -74,8 +74,8 @@ func TestOperations(t *testing.T) {
 
 func TestNodeReportsUnknownWrite(t *testing.T) {
 	nodes, client := startSocketFleet(t, 1)
-	nodes[0].SetInterceptor(func(*service.Request) (service.Result, bool) {
-		return service.Result{Status: service.StatusUnknown, Reason: "origin connection lost"}, true
+	nodes[0].SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+		return frontend.Result{Status: frontend.StatusUnknown, Reason: "origin connection lost"}, true
 	})
 	_, err := client.Set(t.Context(), "a", nil)
 	expected := UnknownWriteError{Node: "r0-0", Reason: "origin connection lost"}

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
 )
 
 const (

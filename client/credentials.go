@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/frontend/native"
 )
 
 // rotationDivisor limits the links that reconnect at once for new credentials

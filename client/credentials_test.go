@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/security/auth"
 )
 
 var (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/service/servicetest"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
 )
 
 func TestReadsStayFreshThroughFaults(t *testing.T) {
@@ -187,9 +187,9 @@ func TestNoWriteIsAppliedTwice(t *testing.T) {
 		const writeCount = 6000
 		var applyCounts [writeCount]atomic.Int32
 		for _, node := range fleet.nodes {
-			node.SetInterceptor(func(request *service.Request) (service.Result, bool) {
+			node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
 				applyCounts[int(request.Value[0])<<8|int(request.Value[1])].Add(1)
-				return service.Result{}, false
+				return frontend.Result{}, false
 			})
 		}
 		client := fleet.connectClient(Options{Timeout: 300 * time.Millisecond})
@@ -234,8 +234,8 @@ func TestNoWriteIsAppliedTwice(t *testing.T) {
 	})
 }
 
-func refuseRequest(*service.Request) (service.Result, bool) {
-	return servicetest.Refuse(70*time.Millisecond, "over budget"), true
+func refuseRequest(*frontend.Request) (frontend.Result, bool) {
+	return frontendtest.Refuse(70*time.Millisecond, "over budget"), true
 }
 
 func TestBudgetRefusalIsNotRetried(t *testing.T) {
@@ -253,11 +253,11 @@ func TestBudgetRefusalIsNotRetried(t *testing.T) {
 }
 
 func TestNodeThatIsNotReady(t *testing.T) {
-	markStale := func(request *service.Request) (service.Result, bool) {
+	markStale := func(request *frontend.Request) (frontend.Result, bool) {
 		if !request.AllowsStale {
 			return refuseRequest(request)
 		}
-		return service.Result{Status: service.StatusOK, Exists: true, IsStale: true, Version: 1, Value: []byte("old")}, true
+		return frontend.Result{Status: frontend.StatusOK, Exists: true, IsStale: true, Version: 1, Value: []byte("old")}, true
 	}
 	tests := []struct {
 		name          string
@@ -366,7 +366,7 @@ func TestBudgetRefusalPausesHedges(t *testing.T) {
 		node.Evict(keys...)
 		node.SetHolding(true)
 		waitForRefusal := startAsync(func() (Result, error) { return client.Get(t.Context(), keys[0]) })
-		node.TakeHeld(t, 1)[0].Done(servicetest.Refuse(time.Second, service.ReasonOverBudget))
+		node.TakeHeld(t, 1)[0].Done(frontendtest.Refuse(time.Second, frontend.ReasonOverBudget))
 		if _, err := waitForRefusal(); !errors.As(err, new(*RefusedError)) {
 			t.Fatalf("Get error = %v, expected a refusal", err)
 		}

@@ -15,13 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/native"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/service/servicetest"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/security/auth"
 )
 
 const (
@@ -35,9 +35,9 @@ const (
 
 // testNode is a fake cache node behind the real protocol server.
 type testNode struct {
-	*servicetest.Node
+	*frontendtest.Node
 	name   string
-	budget *service.BufferBudget
+	budget *frontend.BufferBudget
 	server *native.Server
 	// Tests set authenticator and tlsConfig before a client connects.
 	authenticator *auth.Authenticator
@@ -52,7 +52,7 @@ type testNode struct {
 }
 
 func newTestNode(member wire.Member) *testNode {
-	node := &testNode{Node: servicetest.NewNode(member), name: member.Name, budget: service.NewBufferBudget(16 << 20)}
+	node := &testNode{Node: frontendtest.NewNode(member), name: member.Name, budget: frontend.NewBufferBudget(16 << 20)}
 	node.server = native.NewServer(node.Node, node.budget, slog.New(slog.DiscardHandler))
 	node.authenticator = auth.NewAuthenticator(auth.AccessWrite)
 	node.start()

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestKeyIsNotHotWhileBatchesMergeItsReads(t *testing.T) {
@@ -34,7 +34,7 @@ func TestHotKeyIsNotSpreadOverWarmingNodes(t *testing.T) {
 			warmingNode int
 			expected    string
 		}{{1, "[r0-0 r0-2 r0-3]"}, {0, "[" + fleet.getOwnerName("r1", key) + "]"}} {
-			fleet.nodes[test.warmingNode].SetWarmingPartitions(service.NewPartitionSet(testPartitionCount.LocateKey([]byte(key))))
+			fleet.nodes[test.warmingNode].SetWarmingPartitions(frontend.NewPartitionSet(testPartitionCount.LocateKey([]byte(key))))
 			time.Sleep(settleTime)
 			answering := map[string]bool{}
 			for range 1000 {

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
 )
 
 // link is the client's state for one node, across reconnections. Client.mutex

@@ -8,9 +8,9 @@ import (
 	"net"
 	"time"
 
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/rawsocket"
+	"example.com/lodestar/internal/network/rawsocket"
 )
 
 const (

@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"example.com/lodestar/internal/rawsocket"
-	"example.com/lodestar/internal/stall"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rawsocket"
 )
 
 const (
@@ -99,7 +99,7 @@ func (l *link) detectStall(now time.Time, elapsed time.Duration) bool {
 		return false
 	}
 	l.silence += min(elapsed, now.Sub(l.pingSentAt))
-	if l.isStalled || !stall.IsOverdue(l.silence, l.roundTrip) {
+	if l.isStalled || !flow.IsOverdue(l.silence, l.roundTrip) {
 		return false
 	}
 	// A busy process can be late to read what the node has sent.
@@ -131,5 +131,5 @@ func (l *link) requestPing(now time.Time, interval time.Duration) {
 func (l *link) handlePong(now time.Time) {
 	sample := max(now.Sub(l.pingSentAt), 0)
 	l.isPingPending, l.isStalled = false, false
-	l.roundTrip = stall.SmoothRoundTrip(l.roundTrip, sample)
+	l.roundTrip = flow.SmoothRoundTrip(l.roundTrip, sample)
 }

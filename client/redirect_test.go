@@ -5,20 +5,20 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/service/servicetest"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
 )
 
 func TestRefusalThatOtherRegionsDoNotShareIsRedirectedAlsoFromAReadyNode(t *testing.T) {
-	for _, reason := range []string{service.ReasonNoHead, service.ReasonNameInUse} {
+	for _, reason := range []string{frontend.ReasonNoHead, frontend.ReasonNameInUse} {
 		synctest.Test(t, func(t *testing.T) {
 			fleet := startFleet(t, 2, 1)
 			key := fleet.putKey("price", fleet.nodes[0], "1")
 			client := fleet.connectClient(Options{})
 			time.Sleep(regionRoundTrip + tickInterval)
 			fleet.nodes[0].Evict(key)
-			fleet.nodes[0].SetInterceptor(func(*service.Request) (service.Result, bool) {
-				return servicetest.Refuse(time.Second, reason), true
+			fleet.nodes[0].SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+				return frontendtest.Refuse(time.Second, reason), true
 			})
 			if result, err := client.Get(t.Context(), key); err != nil || result.Node != "r1-0" {
 				t.Errorf("Get after the refusal %q = %+v, %v, expected the value from r1-0", reason, result, err)
@@ -53,7 +53,7 @@ func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
 				resent := second.TakeHeld(t, 1)
 				first.isPaused.Store(false)
 				time.Sleep(time.Until(startedAt.Add(test.refusalAt)))
-				first.TakeHeld(t, 1)[0].Done(servicetest.Refuse(time.Second, service.ReasonOverBudget))
+				first.TakeHeld(t, 1)[0].Done(frontendtest.Refuse(time.Second, frontend.ReasonOverBudget))
 				if test.answerAt > 0 {
 					time.Sleep(test.answerAt - test.refusalAt)
 					second.Complete(resent...)

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 // Source says where the answering node found a value.
@@ -12,15 +12,15 @@ type Source uint8
 // The sources.
 const (
 	// SourceLocal means the node's memory, without waiting for another process.
-	SourceLocal = Source(service.SourceLocal)
+	SourceLocal = Source(frontend.SourceLocal)
 	// SourcePeer means another cache node.
-	SourcePeer = Source(service.SourcePeer)
+	SourcePeer = Source(frontend.SourcePeer)
 	// SourceOrigin means a read of the origin.
-	SourceOrigin = Source(service.SourceOrigin)
+	SourceOrigin = Source(frontend.SourceOrigin)
 )
 
 // String returns "local", "peer" or "origin".
-func (s Source) String() string { return service.Source(s).String() }
+func (s Source) String() string { return frontend.Source(s).String() }
 
 // Result is the answer to a read of one key.
 type Result struct {

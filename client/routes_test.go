@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestRegionSelection(t *testing.T) {
@@ -140,7 +140,7 @@ func TestReadsAvoidWarmingOwner(t *testing.T) {
 		fleet := startFleet(t, 3, 1)
 		keys := fleet.putKeys(2)
 		client := fleet.connectClient(Options{})
-		warming := service.NewPartitionSet(testPartitionCount.LocateKey([]byte(keys[0])))
+		warming := frontend.NewPartitionSet(testPartitionCount.LocateKey([]byte(keys[0])))
 		for _, test := range []struct {
 			warmingNodes []int
 			expectedNode string

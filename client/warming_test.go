@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestWarmingNodeIsNoSubstitute(t *testing.T) {
@@ -16,7 +16,7 @@ func TestWarmingNodeIsNoSubstitute(t *testing.T) {
 		fleet.nodes[0].crash()
 		time.Sleep(settleTime)
 		requireAnswerFrom(t, client, key, "r0-1")
-		fleet.nodes[1].SetWarmingPartitions(service.NewPartitionSet(0))
+		fleet.nodes[1].SetWarmingPartitions(frontend.NewPartitionSet(0))
 		time.Sleep(settleTime)
 		requireAnswerFrom(t, client, key, fleet.getOwnerName("r1", key))
 	})

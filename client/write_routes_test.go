@@ -5,12 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/service/servicetest"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
 )
 
-func refuseForNoOrigin(*service.Request) (service.Result, bool) {
-	return servicetest.Refuse(70*time.Millisecond, service.ReasonNoOrigin), true
+func refuseForNoOrigin(*frontend.Request) (frontend.Result, bool) {
+	return frontendtest.Refuse(70*time.Millisecond, frontend.ReasonNoOrigin), true
 }
 
 func TestWritesAvoidRegionWithoutOrigin(t *testing.T) {
@@ -46,7 +46,7 @@ func TestWriteWithoutOriginIsResentOnce(t *testing.T) {
 			node.SetInterceptor(refuseForNoOrigin)
 		}
 		_, err := client.Delete(t.Context(), "price:{1}")
-		if refusal := requireErrorType[*RefusedError](t, err); refusal.Reason != service.ReasonNoOrigin || fleet.countSubmissions() != 2 {
+		if refusal := requireErrorType[*RefusedError](t, err); refusal.Reason != frontend.ReasonNoOrigin || fleet.countSubmissions() != 2 {
 			t.Errorf("refusal = %+v after %d submissions, expected the node's reason after 2", refusal, fleet.countSubmissions())
 		}
 		requireNothingPending(t, client)

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/stall"
+	"example.com/lodestar/internal/flow"
 )
 
 // maxRetainedBytes bounds the output buffer that a connection keeps.
@@ -129,7 +129,7 @@ func (c *Client) writeBatches(ctx context.Context, l *link, w *writer, conn net.
 		w.state.Or(writerRunning)
 		if _, err := conn.Write(w.frames); err != nil {
 			// The reader still receives the replies that arrived before the failure.
-			_ = conn.SetReadDeadline(time.Now().Add(stall.Margin))
+			_ = conn.SetReadDeadline(time.Now().Add(flow.StallMargin))
 			return
 		}
 		if cap(w.frames) > maxRetainedBytes {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 	"example.com/lodestar/internal/verify/workload"
 )

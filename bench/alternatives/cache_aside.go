@@ -9,7 +9,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const (

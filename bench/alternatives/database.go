@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 const versionBytes = 8

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 func startLodestar(ctx context.Context, env *harness.Env, config localcluster.Config) (*system, error) {

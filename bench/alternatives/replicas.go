@@ -10,8 +10,8 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // setIfNewer keeps concurrent writes of one key in version order.

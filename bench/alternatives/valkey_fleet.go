@@ -11,11 +11,11 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/workload"
 )
 

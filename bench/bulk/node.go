@@ -14,10 +14,10 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const (

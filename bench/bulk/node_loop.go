@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/transport"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const replyTimeout = 30 * time.Second

@@ -14,8 +14,8 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 var recoveryFlags struct {

@@ -7,11 +7,11 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // The shape of a region of the reference fleet.

@@ -11,12 +11,12 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/workload"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

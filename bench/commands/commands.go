@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 var flags struct {
@@ -60,10 +60,10 @@ func (t *timer) waitUntilReady(ctx context.Context) error {
 }
 
 func run(ctx context.Context, env *harness.Env) error {
-	config := localcluster.NewConfig()
-	config.NodesPerRegion, config.Partitions, config.Items, config.BasePort = flags.NodesPerRegion, flags.Partitions, flags.Items, 0
-	config.SecureClients, config.RegionRTT.Duration, config.CacheMemory = true, 60*time.Millisecond, 2*cache.MinMemoryLimit
-	fleet, err := env.StartFleet(ctx, config, nil)
+	settings := localcluster.NewConfig()
+	settings.NodesPerRegion, settings.Partitions, settings.Items, settings.BasePort = flags.NodesPerRegion, flags.Partitions, flags.Items, 0
+	settings.SecureClients, settings.RegionRTT.Duration, settings.CacheMemory = true, 60*time.Millisecond, 2*config.MinCacheMemory
+	fleet, err := env.StartFleet(ctx, settings, nil)
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,8 @@ import (
 	"runtime"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/secrets"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 func init() {

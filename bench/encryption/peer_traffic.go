@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/transport"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const burstConnectionCount = 400

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/native"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 const replyTimeout = 10 * time.Second
@@ -106,14 +106,14 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 			return result, fmt.Errorf("%w: reply ID is %d, expected below %d", wire.ErrMalformed, reply.ID, len(keys))
 		}
 		latencies = append(latencies, time.Since(getScheduledTime(reply.ID)))
-		if reply.Status == service.StatusRefused {
+		if reply.Status == frontend.StatusRefused {
 			continue
 		}
 		key = d.appendKey(key[:0], keys[reply.ID])
 		if value, _ = d.data.AppendValue(value[:0], key); reply.IsStale || !bytes.Equal(reply.Value, value) {
 			return result, fmt.Errorf("reply for %s is %+v, expected its base value", key, reply)
 		}
-		if reply.Source == service.SourcePeer {
+		if reply.Source == frontend.SourcePeer {
 			result.fetchedCount++
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 	sampling "example.com/lodestar/internal/verify/workload"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // Fleet is a running Lodestar fleet.

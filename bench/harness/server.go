@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const startTimeout = time.Minute

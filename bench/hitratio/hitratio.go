@@ -10,8 +10,8 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/store"
 )
 
 const partitionCount keyspace.PartitionCount = 16

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"net"
 	"strings"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 // Fill writes every key of data, with its base value, to the server at address.

@@ -8,23 +8,23 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/resp"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/service/servicetest"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 // The catalog's replies span several reads.
 var testData = dataset.Dataset{Items: 2, PriceBytes: 32, StockBytes: 16, CatalogBytes: 100_000}
 
-func startFilledServer(t *testing.T) (node *servicetest.Node, address string) {
+func startFilledServer(t *testing.T) (node *frontendtest.Node, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	node = servicetest.NewNode(wire.Member{})
-	server := resp.NewServer(resp.Options{Node: node, Budget: service.NewBufferBudget(64 << 20), Logger: slog.New(slog.DiscardHandler)})
+	node = frontendtest.NewNode(wire.Member{})
+	server := resp.NewServer(resp.Options{Node: node, Budget: frontend.NewBufferBudget(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/workload"
 )
 

@@ -16,7 +16,7 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 

@@ -8,9 +8,10 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
 	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/store"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 const (
@@ -82,7 +83,7 @@ func measureOverwrites(ctx context.Context, env *harness.Env) error {
 	const nodeBytesPerItem, batchSize, firstVersion = 430, 32, 1 << 30
 	fleetConfig := env.NewFleetConfig()
 	data, partitionCount := fleetConfig.GetDataset(), keyspace.PartitionCount(fleetConfig.Partitions)
-	nodeBytes := max(int64(env.Items)*nodeBytesPerItem, cache.MinMemoryLimit)
+	nodeBytes := max(int64(env.Items)*nodeBytesPerItem, config.MinCacheMemory)
 	plan, err := cache.PlanMemory(nodeBytes)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/bench/load"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/operate"
+	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/status"
 )
 
 type budgetCommand struct {

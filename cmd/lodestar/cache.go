@@ -13,18 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
-	"example.com/lodestar/internal/heaplimit"
-	"example.com/lodestar/internal/httpapi"
-	"example.com/lodestar/internal/native"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/resp"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/daemon/heaplimit"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/httpapi"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
 )
 
 type cacheCommand struct {
@@ -57,7 +57,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	// The heap is small and holds no entries, so its limit paces the collector.
 	debug.SetGCPercent(400)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
-	budget := service.NewBufferBudget(plan.ClientBytes)
+	budget := frontend.NewBufferBudget(plan.ClientBytes)
 	c.ClientBudget = budget
 	process, err := daemon.Start(c.Options, fleet, config.Process{
 		Name: c.Name, Role: pki.RoleCache, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,

@@ -7,9 +7,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/operate"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const distributeMessage = "Copy each role's directory to its machines; processes load it within a second."

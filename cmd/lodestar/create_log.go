@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/provision"
 )
 
 type createLogCommand struct {

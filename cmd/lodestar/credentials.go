@@ -8,9 +8,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/secrets"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 type credentialsCommand struct {

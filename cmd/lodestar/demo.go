@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 )
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const deploymentTemplate = `regions = ["us", "eu", "ap"]

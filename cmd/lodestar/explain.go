@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"example.com/lodestar/internal/operate"
+	"example.com/lodestar/internal/admin/operate"
 )
 
 type explainCommand struct {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/admin/progress"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/progress"
 )
 
 type exportCommand struct {

@@ -7,11 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/snapshot"
 )
 
 type exportShareCommand struct {
@@ -29,7 +29,7 @@ func (c *exportShareCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	base := fleet.Origin.Simulated.GetDataset()
+	base := simulated.NewBase(fleet.Origin.Simulated.BaseData)
 	switch {
 	case c.LogStart.Index != 0:
 		return fmt.Errorf("--log-start has index %d, expected 0: an origin that has had writes needs lodestar export", c.LogStart.Index)

@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
+	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/provision"
 )
 
 type initCommand struct {

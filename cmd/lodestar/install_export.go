@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/snapshot"
+	"example.com/lodestar/internal/format/snapshot"
 )
 
 type installExportCommand struct {

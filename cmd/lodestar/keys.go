@@ -12,8 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/operate"
 )
 
 // bytesArgument is an argument's exact bytes. Kong decodes a string through JSON,

@@ -12,7 +12,7 @@ import (
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/daemon"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 )
 
 type logCommand struct {

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/auth"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // startLoad sends every cache node hits, strict reads and writes until the test

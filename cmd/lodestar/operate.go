@@ -7,11 +7,11 @@ import (
 	"os"
 	"time"
 
+	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/admin/progress"
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/operate"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/progress"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // fleetFlags select a running fleet.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/lodestar/internal/operate"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/admin/status"
 )
 
 // operatedFleet is a local fleet that a test reaches only through commands.

@@ -11,14 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
 )
 
 type originCommand struct {

@@ -36,7 +36,7 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 }
 
 // solveProblems prints the problems as a script for psql, and runs it if it may.
-func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *postgres.Config) error {
+func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *config.Postgres) error {
 	problems, err := postgres.FindProblems(ctx, database)
 	for _, problem := range problems {
 		fmt.Printf("-- %s\n", strings.NewReplacer("\n", " ", "\r", " ").Replace(problem.Description))

@@ -19,9 +19,9 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/secrets"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 // roleRequests lists, for each role, the requests that it serves and who may send them.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/operate"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/admin/status"
 )
 
 type statusCommand struct {

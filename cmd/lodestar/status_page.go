@@ -8,14 +8,14 @@ import (
 	"os"
 	"time"
 
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/admin/statuspage"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/logging"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/statuspage"
-	"example.com/lodestar/internal/transport"
+	"example.com/lodestar/internal/daemon/logging"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const maxViewerConnectionCount = 512

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // monitoredFleet is a secured fleet with a status page, which uses a read-only token.

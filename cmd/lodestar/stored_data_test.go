@@ -19,10 +19,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/snapshot"
 	"example.com/lodestar/internal/verify/checker"
-	"example.com/lodestar/internal/wire"
 )
 
 // A sample is a ZIP file that an earlier build wrote. It holds the data directory of a

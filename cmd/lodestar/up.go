@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 type upCommand struct {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 )
 

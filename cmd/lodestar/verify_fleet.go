@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scenario"
 	"example.com/lodestar/internal/verify/workload"

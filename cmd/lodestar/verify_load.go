@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/heaplimit"
+	"example.com/lodestar/internal/daemon/heaplimit"
+	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scenario"
 )
@@ -75,7 +76,7 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 	result, err := scenario.RunPart(ctx, scenario.PartOptions{
 		PlanRun: scenario.PlanRun{
 			Start: time.Unix(c.Start, 0), Nodes: convertNodes(c.Nodes), Generators: convertNodes(c.Generators),
-			Dataset: fleet.Origin.Simulated.GetDataset(), PreloadedItems: c.PreloadedItems,
+			Dataset: simulated.NewBase(fleet.Origin.Simulated.BaseData), PreloadedItems: c.PreloadedItems,
 			StaleFamilies: slices.Sorted(maps.Keys(fleet.GetMaxStaleByFamily())), LoadScale: c.LoadScale, Seed: c.Seed,
 		},
 		Plan: plan, Index: index, Listener: listener, OriginHTTPAddr: fleet.GetOrigin().HTTPAddr,

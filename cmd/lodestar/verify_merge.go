@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/scenario"
 )
 

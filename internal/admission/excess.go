@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 // excessDemand sizes the retry-after of budget refusals. With a fixed delay, the
@@ -16,7 +16,7 @@ type excessDemand struct {
 // recordRefusal returns the time that permitCount permits need for the recent refusals.
 func (e *excessDemand) recordRefusal(permitCount int) time.Duration {
 	e.refusalCount++
-	return time.Duration(min(e.refusalCount/float64(max(permitCount, 1))*float64(window), float64(service.MaxMeanRetryAfter)))
+	return time.Duration(min(e.refusalCount/float64(max(permitCount, 1))*float64(window), float64(frontend.MaxMeanRetryAfter)))
 }
 
 func (e *excessDemand) decayCount(elapsed time.Duration) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestRetryAfterFollowsExcessDemand(t *testing.T) {
@@ -13,7 +13,7 @@ func TestRetryAfterFollowsExcessDemand(t *testing.T) {
 	for _, test := range []struct {
 		refusalsPerSecond int
 		least, greatest   time.Duration
-	}{{3000, 2800 * time.Millisecond, 3300 * time.Millisecond}, {100_000, service.MaxMeanRetryAfter, service.MaxMeanRetryAfter}, {100, 0, 200 * time.Millisecond}} {
+	}{{3000, 2800 * time.Millisecond, 3300 * time.Millisecond}, {100_000, frontend.MaxMeanRetryAfter, frontend.MaxMeanRetryAfter}, {100, 0, 200 * time.Millisecond}} {
 		var delay time.Duration
 		for range 10 * time.Second / tickInterval {
 			excess.decayCount(tickInterval)

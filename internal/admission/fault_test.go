@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 func TestPermitIsReusableOneWindowAfterResponse(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/rpc/rpctest"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 func startProductionFleet(t *testing.T, seed uint64, budget int) *testFleet {

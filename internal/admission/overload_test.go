@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/popularity"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
 )
 
 func checkRange(t *testing.T, name string, actual, least, most float64) {
@@ -182,7 +182,7 @@ func TestRefusedRequestsAccumulateDemand(t *testing.T) {
 }
 
 func TestDemandDecays(t *testing.T) {
-	sketch := popularity.NewSketch(demandBlockCount)
+	sketch := flow.NewSketch(demandBlockCount)
 	sketch.AddReads(1<<63, 1000)
 	sketch.DecayBlocks(decayedBlocksPerTick * int(2*demandHalfLife/tickInterval))
 	if demand := sketch.AddReads(1<<63, 0); demand != 250 {

@@ -3,9 +3,9 @@ package admission
 import (
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -41,7 +41,7 @@ var refusals = [refusalCount]struct {
 	label, reason string
 	retryAfter    time.Duration
 }{
-	refusalOverBudget:        {"over_budget", service.ReasonOverBudget, 500 * time.Millisecond},
+	refusalOverBudget:        {"over_budget", frontend.ReasonOverBudget, 500 * time.Millisecond},
 	refusalTimeout:           {"timeout", "origin read did not finish within the timeout", 500 * time.Millisecond},
 	refusalNoPermits:         {"no_permits", "admission server has no usable permit yet", 500 * time.Millisecond},
 	refusalOriginUnavailable: {"origin_unavailable", "origin is unavailable", time.Second},

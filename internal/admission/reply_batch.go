@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pacing"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -39,7 +39,7 @@ type replyBatcher struct {
 	// holding lists the outboxes that hold replies.
 	holding         []*outbox
 	isScheduled     bool
-	immediateWrites pacing.TokenBucket
+	immediateWrites flow.TokenBucket
 }
 
 type outbox struct {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const largeFleetSize = 400

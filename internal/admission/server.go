@@ -16,14 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pacing"
-	"example.com/lodestar/internal/popularity"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
-
-// MaxFamilyWeight is the largest value in Options.FamilyWeights.
-const MaxFamilyWeight = 1000
 
 const (
 	tickInterval = wire.ShareQueryInterval / 2
@@ -51,8 +48,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("server index is %d, expected at least 0 and below the server count %d", o.ServerIndex, o.ServerCount)
 	}
 	for _, family := range slices.Sorted(maps.Keys(o.FamilyWeights)) {
-		if weight := o.FamilyWeights[family]; weight < 1 || weight > MaxFamilyWeight {
-			return fmt.Errorf("weight of family %q is %d, expected 1 to %d", family, weight, MaxFamilyWeight)
+		if weight := o.FamilyWeights[family]; weight < 1 || weight > config.MaxFamilyWeight {
+			return fmt.Errorf("weight of family %q is %d, expected 1 to %d", family, weight, config.MaxFamilyWeight)
 		}
 	}
 	return nil
@@ -76,7 +73,7 @@ type Server struct {
 
 	leases  leaseTable
 	queue   *queue
-	demand  *popularity.Sketch
+	demand  *flow.Sketch
 	results resultCache
 	excess  excessDemand
 	batcher replyBatcher
@@ -100,11 +97,11 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		reads:      map[uint64]*fillLease{},
 		leases:     leaseTable{byKey: map[string]*fillLease{}},
 		queue:      newQueue(options.FamilyWeights),
-		demand:     popularity.NewSketch(demandBlockCount),
+		demand:     flow.NewSketch(demandBlockCount),
 		results:    resultCache{byKey: map[string]*result{}},
 		wakeupAt:   noWakeup,
 		lastReadAt: clock.Never,
-		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, immediateWrites: pacing.NewTokenBucket(immediateWriteInterval, immediateWriteBurst)},
+		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, immediateWrites: flow.NewTokenBucket(immediateWriteInterval, immediateWriteBurst)},
 		suspension: suspension{endedAt: clock.Never},
 	}
 	s.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{

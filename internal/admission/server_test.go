@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // localRoundTrip bounds an exchange with a server of the same region that

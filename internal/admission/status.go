@@ -1,8 +1,8 @@
 package admission
 
 import (
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // GetStatus implements status.Reporter.

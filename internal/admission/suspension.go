@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // maxSuspension is how long a server waits for an origin that is restarting. It

@@ -13,13 +13,14 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/rpc/rpctest"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/rpc/rpctest"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/workload"
-	"example.com/lodestar/internal/wire"
 )
 
 var bulkItemCount = flag.Uint64("bulk-items", 5_000_000, "item count of BenchmarkBulk")
@@ -33,7 +34,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	if process.Do(func() {
 		n, err = New(process, Options{
 			PartitionCount: bulkPartitionCount, Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
-			Memory: plan, RequestTimeout: time.Second, TransferRate: MinTransferRate,
+			Memory: plan, RequestTimeout: time.Second, TransferRate: config.MinTransferRate,
 			FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})
 	}); err != nil {

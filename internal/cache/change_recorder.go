@@ -3,9 +3,9 @@ package cache
 import (
 	"time"
 
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

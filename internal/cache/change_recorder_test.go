@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/store"
 )
 
 // saveNow runs one snapshot round.
@@ -53,11 +53,11 @@ func TestChangesKeepASnapshotCurrentAcrossRestarts(t *testing.T) {
 		}
 		f.writeUnseen(priceKey)
 		f.run(100 * time.Millisecond)
-		node.get(priceKey).expectFresh(keyspace.Version(round+1), service.SourceOrigin)
+		node.get(priceKey).expectFresh(keyspace.Version(round+1), frontend.SourceOrigin)
 		node.saveNow()
 		node = node.restartWithoutLog()
 		f.expectCatalogIsLocal(node)
-		node.get(priceKey).expectFresh(keyspace.Version(round+1), service.SourceLocal)
+		node.get(priceKey).expectFresh(keyspace.Version(round+1), frontend.SourceLocal)
 		f.expectCounter(node.metrics.logGaps, 0)
 	}
 	if index := node.getSnapshotIndex(); index != snapshotIndex {
@@ -87,7 +87,7 @@ func TestHalfFullChangeBufferIsWrittenBetweenRounds(t *testing.T) {
 	f.run(2 * changeFlushInterval)
 	node = node.restartWithoutLog()
 	f.run(300 * time.Millisecond)
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestChangesInvalidateAnEvictedEntryOfTheSnapshot(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestFormerOwnerForgetsEntriesAndFilter(t *testing.T) {
@@ -58,7 +58,7 @@ func TestNewLogEndsCopiesAndFills(t *testing.T) {
 	f.run(time.Millisecond)
 	f.write(priceKey)
 	f.backend.replaceLog()
-	if miss.expectStatus(service.StatusRefused); miss.Reason != reasonLogReplaced {
+	if miss.expectStatus(frontend.StatusRefused); miss.Reason != reasonLogReplaced {
 		t.Fatalf("reason = %q, expected %q", miss.Reason, reasonLogReplaced)
 	}
 	node.getPriceStrictly().expectValue(2, false)
@@ -92,7 +92,7 @@ func TestSnapshotOfLaggingNodeIsReplayedFromItsOwnOffset(t *testing.T) {
 	node := f.startNode("r0-0", f.nodes["r0-0"].disk)
 	f.stopRecords()
 	f.run(time.Second)
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 // The other partitions have no snapshot, so they start at the head.
@@ -102,7 +102,7 @@ func TestReplayStartsAtOldestSnapshot(t *testing.T) {
 	f.write(priceKey)
 	node := f.startNode("r0-0", disk)
 	f.run(time.Second)
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestPartitionGainedDuringRestoreDoesNotAdvanceOthers(t *testing.T) {
@@ -113,7 +113,7 @@ func TestPartitionGainedDuringRestoreDoesNotAdvanceOthers(t *testing.T) {
 	node := f.restartOnSlowDisk(disk)
 	f.assignToFirstNode()
 	f.waitUntil(2*time.Second, "warm", node.isWarm)
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestRecordsOfEarlierSubscriptionProveNothing(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
 // changeWithoutRecord writes key as a gap at the origin does: the only records are discards.
@@ -26,9 +26,9 @@ func TestDiscardRemovesEntriesAndFilters(t *testing.T) {
 	f, owner := startFleetWithFilters(t)
 	for version := keyspace.Version(1); version <= 2; version++ {
 		f.changeWithoutRecord(priceKey)
-		owner.get(priceKey).expectFresh(version, service.SourceOrigin)
+		owner.get(priceKey).expectFresh(version, frontend.SourceOrigin)
 		f.run(time.Second)
-		owner.get(priceKey).expectFresh(version, service.SourceLocal)
+		owner.get(priceKey).expectFresh(version, frontend.SourceLocal)
 		f.expectCounter(owner.metrics.logGaps, float64(version))
 	}
 	if !owner.isWarm() {
@@ -43,5 +43,5 @@ func TestReplayedDiscardRemovesASnapshot(t *testing.T) {
 	f.changeWithoutRecord(priceKey)
 	node := f.startNode("r0-0", disk)
 	f.waitUntil(5*time.Second, "the restored node", node.isWarm)
-	node.get(priceKey).expectFresh(2, service.SourceOrigin)
+	node.get(priceKey).expectFresh(2, frontend.SourceOrigin)
 }

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/wire"
 )
 
 // ExplainKey describes what a plain read would do now. It runs in a turn. It asks

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/frontend"
 )
 
 // expectSteps checks the actions and targets that node name explains for key.
@@ -42,13 +42,13 @@ func TestExplanationPredictsTheReadAndChangesNothing(t *testing.T) {
 		f.run(time.Second)
 	}
 	f.expectOriginReads(0)
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceOrigin)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
 
 	if view := f.expectSteps("r0-0", priceKey, "serve "); *view.Entry != (status.Entry{Version: 1, Exists: true, ValueBytes: 2}) || view.Owners["r1"] != "r1-0" {
 		t.Fatalf("view = %+v with entry %+v, expected version 1 and the owner r1-0", view, view.Entry)
 	}
 	f.expectSteps("r1-0", priceKey, "look_up r0-0", "serve ")
-	f.nodes["r1-0"].get(priceKey).expectFresh(1, service.SourcePeer)
+	f.nodes["r1-0"].get(priceKey).expectFresh(1, frontend.SourcePeer)
 
 	f.backend.withoutRecords = []string{"r0-0", "r1-0"}
 	f.write("price:{2}")
@@ -56,6 +56,6 @@ func TestExplanationPredictsTheReadAndChangesNothing(t *testing.T) {
 	if price, catalog := f.expectSteps("r0-0", priceKey, "look_up r1-0", "wait "), f.expectSteps("r0-0", catalogKey, "look_up r1-0", "wait "); price.AllowsStale || !catalog.AllowsStale {
 		t.Fatalf("AllowsStale is %v for a price and %v for the catalog", price.AllowsStale, catalog.AllowsStale)
 	}
-	f.nodes["r0-0"].get(priceKey).expectStatus(service.StatusRefused)
+	f.nodes["r0-0"].get(priceKey).expectStatus(frontend.StatusRefused)
 	f.nodes["r0-0"].get(catalogKey).expectValue(1, true)
 }

@@ -6,13 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/wire"
 )
 
 // pricePartition also holds catalogKey.
@@ -118,7 +118,7 @@ func (f *testFleet) assignToFirstNode(exceptions ...keyspace.Partition) {
 }
 
 func (n *testNode) getPriceStrictly() *call {
-	return n.start(service.Request{Key: []byte(priceKey), IsStrict: true})
+	return n.start(frontend.Request{Key: []byte(priceKey), IsStrict: true})
 }
 
 // startHotReads starts enough reads of priceKey to make the node copy it, and returns the last.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
 )
 
 // evictAll empties the store, as eviction may at any time.
@@ -56,9 +56,9 @@ func TestWriteAcknowledgementRaisesFence(t *testing.T) {
 	f.run(time.Second)
 	f.backend.originLatency, f.backend.withoutRecords = 400*time.Millisecond, []string{"r0-0"}
 	node := f.nodes["r0-1"]
-	node.start(service.Request{Key: []byte(priceKey)})
+	node.start(frontend.Request{Key: []byte(priceKey)})
 	f.run(50 * time.Millisecond)
-	node.setPrice().expectStatus(service.StatusOK)
+	node.setPrice().expectStatus(frontend.StatusOK)
 	node.get(priceKey).expectNotReplaced()
 	f.run(time.Second)
 	f.expectCounter(node.metrics.fillsRejectedByFence, 1)
@@ -76,7 +76,7 @@ func TestConstantlyInvalidatedKeyDoesNotStarve(t *testing.T) {
 		f.run(time.Millisecond)
 	}
 	for _, c := range calls {
-		if c.expectStatus(service.StatusOK); c.latency > 250*time.Millisecond {
+		if c.expectStatus(frontend.StatusOK); c.latency > 250*time.Millisecond {
 			t.Fatalf("latency = %v, expected at most 250ms", c.latency)
 		}
 	}
@@ -91,7 +91,7 @@ func TestHeldInvalidationIsNotHiddenFromStrictRead(t *testing.T) {
 	plain := owner.get(priceKey)
 	f.run(50 * time.Millisecond)
 	f.write(priceKey)
-	strict := owner.start(service.Request{Key: []byte(priceKey), IsStrict: true})
+	strict := owner.start(frontend.Request{Key: []byte(priceKey), IsStrict: true})
 	plain.expectValue(1, false)
 	strict.expectValue(2, false)
 }
@@ -102,7 +102,7 @@ func TestRecordBelowFloorCreatesNoEntry(t *testing.T) {
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.write(priceKey)
 	delivered := f.backend.records
-	owner.setPrice().expectStatus(service.StatusOK)
+	owner.setPrice().expectStatus(frontend.StatusOK)
 	owner.evictAll()
 	all := f.backend.records
 	f.backend.records, f.backend.withoutRecords, f.backend.withoutHeads = delivered, nil, []string{"r0-0"}
@@ -124,7 +124,7 @@ func TestLaggingPeerCannotTakeNodeBackwards(t *testing.T) {
 			f.backend.withoutRecords = []string{"r1-0"}
 			f.write(priceKey)
 			f.run(10 * time.Millisecond)
-			f.nodes["r0-0"].get(priceKey).expectFresh(2, service.SourceLocal)
+			f.nodes["r0-0"].get(priceKey).expectFresh(2, frontend.SourceLocal)
 			forget(f)
 			f.run(10 * time.Millisecond)
 			f.nodes["r0-0"].get(priceKey).expectNotReplaced()

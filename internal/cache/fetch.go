@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // maxFetchDelay is how far past its timeout a fetch's reply is still accepted.
@@ -200,10 +200,10 @@ func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply, o *observation) *
 			Entry: keyspace.Entry{Key: f.key, Value: reply.Value, Version: reply.Version, Kind: reply.Kind},
 			hash:  f.hash, writtenAt: evidence.WrittenAt, asOf: evidence.AsOf,
 			// I2: the age counts from when the request was sent.
-			validAt: sent.sentAt.Add(-max(evidence.Age, 0)), minAge: max(evidence.Age, 0), source: service.SourcePeer,
+			validAt: sent.sentAt.Add(-max(evidence.Age, 0)), minAge: max(evidence.Age, 0), source: frontend.SourcePeer,
 		}
 		if reply.IsFromOrigin {
-			o.source = service.SourceOrigin
+			o.source = frontend.SourceOrigin
 		}
 		return o
 	}

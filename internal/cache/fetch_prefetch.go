@@ -1,6 +1,6 @@
 package cache
 
-import "example.com/lodestar/internal/store"
+import "example.com/lodestar/internal/cache/store"
 
 // replyGroupSize is the number of fetches whose memory is loaded together.
 const replyGroupSize = 16

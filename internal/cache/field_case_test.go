@@ -12,9 +12,10 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/hotkey"
+	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
 )
 
 func TestInvalidationThatOvertakesReplyRejectsIt(t *testing.T) {
@@ -54,7 +55,7 @@ func TestWaitersOfOverwrittenFillNeverGetNil(t *testing.T) {
 				f.expectOriginReads(1)
 				f.write(priceKey)
 				for _, c := range calls {
-					if c.wait().Status != service.StatusRefused || c.RetryAfter <= 0 {
+					if c.wait().Status != frontend.StatusRefused || c.RetryAfter <= 0 {
 						c.expectValue(min(max(c.Version, 1), 2), false)
 					}
 				}
@@ -69,7 +70,7 @@ func TestTransferSlowerThanRetentionDoesNotRestart(t *testing.T) {
 		writeInterval = 20 * time.Millisecond
 	)
 	f := startFleetWithCatalog(t, 2)
-	f.nodes["r1-0"].setTransferRate(MinTransferRate)
+	f.nodes["r1-0"].setTransferRate(config.MinTransferRate)
 	node, startedAt := f.startNode("r0-0", vfs.NewMem()), f.world.GetElapsed()
 	for step := 0; !node.isWarm(); step++ {
 		elapsed := f.world.GetElapsed() - startedAt
@@ -149,7 +150,7 @@ func TestThrottledSubscriptionIsNotFreshAndIdleOneIsProved(t *testing.T) {
 		f.backend.recordLimit = initial + max(step, lagCount) - lagCount
 		f.write(priceKey)
 		f.run(100 * time.Millisecond)
-		if result := owner.readPriceLocally(owner.process.Now()); step >= 20 && (result.Status == service.StatusOK || !owner.hasRecentHead()) {
+		if result := owner.readPriceLocally(owner.process.Now()); step >= 20 && (result.Status == frontend.StatusOK || !owner.hasRecentHead()) {
 			t.Fatalf("step %d: result = %+v, expected a miss on a node with recent heads", step, result)
 		}
 	}
@@ -158,7 +159,7 @@ func TestThrottledSubscriptionIsNotFreshAndIdleOneIsProved(t *testing.T) {
 	f.waitForSnapshot(owner)
 	owner = f.startNode("r0-0", owner.disk)
 	f.run(10 * time.Second)
-	owner.get(priceKey).expectFresh(1+3*lagCount, service.SourceLocal)
+	owner.get(priceKey).expectFresh(1+3*lagCount, frontend.SourceLocal)
 }
 
 func TestDeleteAtTrimPointIsNeverLost(t *testing.T) {

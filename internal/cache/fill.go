@@ -3,8 +3,8 @@ package cache
 import (
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
 // fill fetches one key for all the reads that wait for it. It belongs to the
@@ -175,7 +175,7 @@ func (n *Node) offerToFill(f *fill, o *observation) {
 
 // refuseWaiters refuses the waiters of f whose deadline is at or before limit.
 // fetched is nil, or an admitted entry that came with a refusal.
-func (n *Node) refuseWaiters(f *fill, limit clock.Instant, refusal service.Result, fetched *observation) {
+func (n *Node) refuseWaiters(f *fill, limit clock.Instant, refusal frontend.Result, fetched *observation) {
 	var lastKnown *answer
 	if local, isResident := n.observeLocal(f.partition, f.hash, f.key); isResident {
 		lastKnown = &answer{observation: local}
@@ -192,7 +192,7 @@ func (n *Node) refuseWaiters(f *fill, limit clock.Instant, refusal service.Resul
 }
 
 // refuseFill refuses all the waiters of f.
-func (n *Node) refuseFill(f *fill, refusal service.Result, fetched *observation) {
+func (n *Node) refuseFill(f *fill, refusal frontend.Result, fetched *observation) {
 	n.refuseWaiters(f, f.demand.lastDeadline, refusal, fetched)
 	f.isRefresh = false
 	n.advanceFill(f)

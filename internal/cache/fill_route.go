@@ -6,7 +6,7 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/store"
 )
 
 func TestFilterLearnsAKeyWhoseEntryPredatesIt(t *testing.T) {

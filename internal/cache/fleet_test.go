@@ -12,12 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/rpc/rpctest"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -80,7 +81,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
-	plan, err := PlanMemory(MinMemoryLimit)
+	plan, err := PlanMemory(config.MinCacheMemory)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -149,26 +150,26 @@ func (f *testFleet) expectCounter(counter prometheus.Counter, expected float64) 
 
 // call is an operation in progress or complete.
 type call struct {
-	service.Result
+	frontend.Result
 	fleet   *testFleet
 	key     string
 	latency time.Duration
 }
 
 // start runs request as a protocol server does: the hit path first, then Submit.
-func (n *testNode) start(request service.Request) *call {
+func (n *testNode) start(request frontend.Request) *call {
 	c := &call{fleet: n.fleet, key: string(request.Key)}
 	request.ReceivedAt = n.process.Now()
-	if request.Operation == service.OperationRead && !request.IsStrict {
-		var results [1]service.Result
+	if request.Operation == frontend.OperationRead && !request.IsStrict {
+		var results [1]frontend.Result
 		n.NewLocalReader().ReadLocal(request.ReceivedAt, [][]byte{request.Key}, results[:])
-		if results[0].Status == service.StatusOK && results[0].Version >= request.MinVersion {
+		if results[0].Status == frontend.StatusOK && results[0].Version >= request.MinVersion {
 			c.Result = results[0]
 			return c
 		}
 	}
-	request.Done = func(result service.Result) {
-		if c.Status != service.StatusPending {
+	request.Done = func(result frontend.Result) {
+		if c.Status != frontend.StatusPending {
 			n.fleet.Fatalf("Done was called twice for %q", request.Key)
 		}
 		c.Result, c.latency = result, n.process.Now().Sub(request.ReceivedAt)
@@ -178,13 +179,13 @@ func (n *testNode) start(request service.Request) *call {
 }
 
 func (n *testNode) get(key string) *call {
-	return n.start(service.Request{Key: []byte(key), AllowsStale: true})
+	return n.start(frontend.Request{Key: []byte(key), AllowsStale: true})
 }
 
 // setPrice writes the next version of priceKey through the node.
 func (n *testNode) setPrice() *call {
 	value := fmt.Appendf(nil, "v%d", n.fleet.backend.rows[priceKey].Version+1)
-	return n.start(service.Request{Operation: service.OperationSet, Key: []byte(priceKey), Value: value})
+	return n.start(frontend.Request{Operation: frontend.OperationSet, Key: []byte(priceKey), Value: value})
 }
 
 func (n *testNode) isWarm() bool {
@@ -193,11 +194,11 @@ func (n *testNode) isWarm() bool {
 
 func (c *call) wait() *call {
 	c.fleet.Helper()
-	c.fleet.waitUntil(time.Second, "a reply", func() bool { return c.Status != service.StatusPending })
+	c.fleet.waitUntil(time.Second, "a reply", func() bool { return c.Status != frontend.StatusPending })
 	return c
 }
 
-func (c *call) expectStatus(expected service.Status) *call {
+func (c *call) expectStatus(expected frontend.Status) *call {
 	c.fleet.Helper()
 	if c.wait().Status != expected {
 		c.fleet.Fatalf("result = %+v, expected status %d", c.Result, expected)
@@ -207,14 +208,14 @@ func (c *call) expectStatus(expected service.Status) *call {
 
 func (c *call) expectValue(version keyspace.Version, isStale bool) *call {
 	c.fleet.Helper()
-	c.expectStatus(service.StatusOK)
+	c.expectStatus(frontend.StatusOK)
 	if c.Version != version || c.IsStale != isStale || !c.Exists || !bytes.Equal(c.Value, fmt.Appendf(nil, "v%d", version)) {
 		c.fleet.Fatalf("result = %+v with value %q, expected version %d and IsStale = %v", c.Result, c.Value, version, isStale)
 	}
 	return c
 }
 
-func (c *call) expectFresh(version keyspace.Version, source service.Source) *call {
+func (c *call) expectFresh(version keyspace.Version, source frontend.Source) *call {
 	c.fleet.Helper()
 	if c.expectValue(version, false).Source != source {
 		c.fleet.Fatalf("source = %v, expected %v", c.Source, source)
@@ -224,7 +225,7 @@ func (c *call) expectFresh(version keyspace.Version, source service.Source) *cal
 
 func (c *call) expectAbsent(version keyspace.Version) {
 	c.fleet.Helper()
-	if c.expectStatus(service.StatusOK); c.Exists || c.Version != version {
+	if c.expectStatus(frontend.StatusOK); c.Exists || c.Version != version {
 		c.fleet.Fatalf("result = %+v, expected absent at version %d", c.Result, version)
 	}
 }
@@ -232,7 +233,7 @@ func (c *call) expectAbsent(version keyspace.Version) {
 // expectNotReplaced accepts a refusal, or the key's latest version.
 func (c *call) expectNotReplaced() {
 	c.fleet.Helper()
-	if latest := c.fleet.backend.rows[c.key].Version; c.wait().Status == service.StatusOK && c.Version < latest {
+	if latest := c.fleet.backend.rows[c.key].Version; c.wait().Status == frontend.StatusOK && c.Version < latest {
 		c.fleet.Fatalf("version = %d, expected %d or a refusal", c.Version, latest)
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestNonOwnerDoesNotGoBackwards(t *testing.T) {
@@ -16,7 +16,7 @@ func TestNonOwnerDoesNotGoBackwards(t *testing.T) {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			f := startFleetWithProduct(t, 1)
 			f.stopRecords("r0-0")
-			f.nodes["r0-1"].setPrice().expectStatus(service.StatusOK)
+			f.nodes["r0-1"].setPrice().expectStatus(frontend.StatusOK)
 			if restarts {
 				f.startNode("r0-1", vfs.NewMem())
 			}
@@ -32,8 +32,8 @@ func TestRestartedNodeAnswersNothingBeforeItsFirstHead(t *testing.T) {
 	f := startFleetWithProduct(t, 1)
 	f.backend.withoutHeads = []string{"r0-1"}
 	node := f.startNode("r0-1", vfs.NewMem())
-	node.get(priceKey).expectStatus(service.StatusRefused)
-	node.get(catalogKey).expectStatus(service.StatusRefused)
+	node.get(priceKey).expectStatus(frontend.StatusRefused)
+	node.get(catalogKey).expectStatus(frontend.StatusRefused)
 }
 
 // A map names the log but not its head, so it gives no floor. The lease of the name
@@ -41,12 +41,12 @@ func TestRestartedNodeAnswersNothingBeforeItsFirstHead(t *testing.T) {
 func TestMapBeforeFirstHeadDoesNotTakeRestartedNodeBackwards(t *testing.T) {
 	f := startFleetWithProduct(t, 1)
 	f.stopRecords("r0-0")
-	f.nodes["r0-1"].setPrice().expectStatus(service.StatusOK)
+	f.nodes["r0-1"].setPrice().expectStatus(frontend.StatusOK)
 	f.backend.headDelay = 100 * time.Millisecond
 	node := f.startNode("r0-1", vfs.NewMem())
 	f.waitUntil(f.backend.headDelay, "the map", func() bool { return node.GetPlacement() != nil })
 	f.waitUntil(time.Second, "the node is ready", node.IsReady)
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceLocal)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceLocal)
 	read := node.get(priceKey)
 	f.run(200 * time.Millisecond)
 	f.stopRecords()
@@ -61,7 +61,7 @@ func TestReplyWithUnusableEvidenceIsRejected(t *testing.T) {
 			f.writeUnseen(priceKey)
 			f.run(time.Second)
 			editMessages(f, func(reply *wire.FetchReply) { reply.Version, reply.Value, reply.Evidence = 1, []byte("v1"), evidence })
-			f.nodes["r0-0"].get(priceKey).expectStatus(service.StatusRefused)
+			f.nodes["r0-0"].get(priceKey).expectStatus(frontend.StatusRefused)
 		})
 	}
 }
@@ -70,16 +70,16 @@ func TestLateRecordDoesNotReplaceNewerEntry(t *testing.T) {
 	f := startFleet(t, 1)
 	f.stopRecords("r0-0")
 	f.write(priceKey)
-	f.nodes["r0-0"].setPrice().expectStatus(service.StatusOK)
+	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
 	f.deliverThrough(1)
-	f.nodes["r0-0"].get(priceKey).expectFresh(2, service.SourceLocal)
+	f.nodes["r0-0"].get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestVersionAheadOfPeersLogRaisesFloor(t *testing.T) {
 	f := startFleetWithProduct(t, 2)
 	f.stopRecords("r0-0", "r1-0")
-	f.nodes["r0-0"].setPrice().expectStatus(service.StatusOK)
-	f.nodes["r0-1"].get(priceKey).expectFresh(2, service.SourcePeer)
+	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
+	f.nodes["r0-1"].get(priceKey).expectFresh(2, frontend.SourcePeer)
 	f.nodes["r0-0"].process.Kill()
 	f.nodes["r0-1"].get(priceKey).expectNotReplaced()
 }
@@ -90,9 +90,9 @@ func TestVersionAheadOfDonorsLogRaisesFloor(t *testing.T) {
 	f.stopRecords("r0-0", "r0-1", "r1-0")
 	f.assign(0, 1)
 	f.waitUntil(time.Second, "the successor follows", func() bool { return len(successor.recipient.transfers) > 0 })
-	donor.setPrice().expectStatus(service.StatusOK)
+	donor.setPrice().expectStatus(frontend.StatusOK)
 	f.waitUntil(time.Second, "warm", successor.isWarm)
-	successor.get(priceKey).expectFresh(2, service.SourceLocal)
+	successor.get(priceKey).expectFresh(2, frontend.SourceLocal)
 	successor.evictAll()
 	donor.process.Kill()
 	successor.get(priceKey).expectNotReplaced()
@@ -105,7 +105,7 @@ func TestLateWriteAcknowledgementCreatesNoEntry(t *testing.T) {
 	write := owner.setPrice()
 	f.run(time.Millisecond)
 	f.write(priceKey)
-	write.expectStatus(service.StatusOK)
+	write.expectStatus(frontend.StatusOK)
 	owner.get(priceKey).expectValue(2, false)
 }
 
@@ -119,22 +119,22 @@ func TestWriteBelowFloorReplacesResidentEntry(t *testing.T) {
 	write := owner.setPrice()
 	f.run(time.Millisecond)
 	f.write(catalogKey)
-	owner.get(catalogKey).expectFresh(1, service.SourceOrigin) // raises the floor past the write
-	write.expectStatus(service.StatusOK)
-	owner.get(priceKey).expectFresh(2, service.SourceLocal)
+	owner.get(catalogKey).expectFresh(1, frontend.SourceOrigin) // raises the floor past the write
+	write.expectStatus(frontend.StatusOK)
+	owner.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestSnapshotIsHiddenUntilReplayReachesFloor(t *testing.T) {
 	f := startFleetWithProduct(t, 1)
 	f.stopRecords("r0-0")
 	node := f.restartOnSlowDisk(f.exportPrice(f.backend.getHead()))
-	node.setPrice().expectStatus(service.StatusOK)
+	node.setPrice().expectStatus(frontend.StatusOK)
 	node.evictAll()
 	node.waitUntilLoaded()
 	node.get(priceKey).expectNotReplaced()
 	f.deliverThrough(3)
 	f.run(200 * time.Millisecond)
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestReplayedRecordIsHiddenUntilReplayReachesFloor(t *testing.T) {
@@ -144,7 +144,7 @@ func TestReplayedRecordIsHiddenUntilReplayReachesFloor(t *testing.T) {
 	f.stopRecords("r0-0")
 	node := f.startNode("r0-0", disk)
 	node.waitUntilLoaded()
-	node.setPrice().expectStatus(service.StatusOK)
+	node.setPrice().expectStatus(frontend.StatusOK)
 	node.evictAll()
 	f.deliverThrough(1)
 	f.run(200 * time.Millisecond)
@@ -159,7 +159,7 @@ func TestChunkOfLaggingDonorDoesNotTakeNodeBackwards(t *testing.T) {
 		},
 		"own write": func(f *testFleet, node *testNode) {
 			f.stopRecords("r0-0", "r1-0")
-			node.setPrice().expectStatus(service.StatusOK)
+			node.setPrice().expectStatus(frontend.StatusOK)
 			node.evictAll()
 		},
 	} {
@@ -183,7 +183,7 @@ func TestChunkWithUnusableEvidenceIsDiscarded(t *testing.T) {
 			})
 			node := f.startNode("r0-0", vfs.NewMem())
 			f.run(time.Second)
-			node.get(priceKey).expectFresh(1, service.SourcePeer)
+			node.get(priceKey).expectFresh(1, frontend.SourcePeer)
 		})
 	}
 	t.Run("more keys than the fence holds", func(t *testing.T) {
@@ -203,7 +203,7 @@ func TestChunkWithUnusableEvidenceIsDiscarded(t *testing.T) {
 func TestFilterLearnsOwnWriteBeforeItsRecord(t *testing.T) {
 	f, owner := startFleetWithFilters(t)
 	f.stopRecords("r0-0")
-	owner.setPrice().expectStatus(service.StatusOK)
+	owner.setPrice().expectStatus(frontend.StatusOK)
 	owner.evictAll()
 	owner.get(priceKey).expectValue(1, false)
 }
@@ -233,6 +233,6 @@ func TestReplyDoesNotFollowLaterAcknowledgement(t *testing.T) {
 	// The acknowledgement is below this read's head, so the fill outlives it.
 	f.write(catalogKey)
 	node.getPriceStrictly()
-	write.expectStatus(service.StatusOK)
+	write.expectStatus(frontend.StatusOK)
 	node.get(priceKey).expectNotReplaced()
 }

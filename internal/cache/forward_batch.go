@@ -3,8 +3,8 @@ package cache
 import (
 	"time"
 
-	"example.com/lodestar/internal/batching"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 )
 
 // forwardInterval is the least time between a busy node's batches of forwarded reads.
@@ -16,7 +16,7 @@ type forwardBatch struct {
 	fetches []*fetch
 	sentAt  clock.Instant
 	// waiterPeak is the peak of reads.waiterCount.
-	waiterPeak             batching.PeakTracker
+	waiterPeak             flow.PeakTracker
 	isDeferred, isTimerSet bool
 }
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 )
 
 func writeItems(f *testFleet, count int) (keys []string) {
@@ -30,7 +30,7 @@ func TestIndependentForwardsShareMessages(t *testing.T) {
 		f.run(100 * time.Microsecond)
 	}
 	for _, c := range calls {
-		c.expectFresh(1, service.SourcePeer)
+		c.expectFresh(1, frontend.SourcePeer)
 	}
 	if keysPerMessage := len(keys) / len(arrivals); keysPerMessage < 10 {
 		t.Errorf("keys per message = %d at 10,000 reads/s, expected at least 10", keysPerMessage)
@@ -42,7 +42,7 @@ func TestSequentialForwardsAreRarelyDelayed(t *testing.T) {
 	keys, node := writeItems(f, 2000), f.nodes["r0-1"]
 	roundTrip, delayedCount := node.get(keys[0]).wait().latency, 0
 	for _, key := range keys[1:] {
-		if node.get(key).expectFresh(1, service.SourcePeer).latency > roundTrip {
+		if node.get(key).expectFresh(1, frontend.SourcePeer).latency > roundTrip {
 			delayedCount++
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 // runInEachDecayPhase varies the time until expired copies are next removed.
@@ -32,7 +32,7 @@ func (f *testFleet) expectCopyExpires(node *testNode) {
 	f.write(priceKey)
 	f.run(890 * time.Millisecond)
 	node.startHotReads().expectValue(1, false)
-	node.get(priceKey).expectFresh(1, service.SourceLocal)
+	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.blockInput(node.options.Member.Name)
 	f.run(1110 * time.Millisecond)
 	node.get(priceKey).expectNotReplaced()
@@ -66,10 +66,10 @@ func TestCopyOfOldReplyExpiresAtTheBound(t *testing.T) {
 		node := f.nodes["r0-1"]
 		editMessages(f, func(reply *wire.FetchReply) { reply.Evidence.Age = 1890 * time.Millisecond })
 		node.startHotReads().expectValue(1, false)
-		node.get(priceKey).expectFresh(1, service.SourceLocal)
+		node.get(priceKey).expectFresh(1, frontend.SourceLocal)
 		f.blockInput("r0-1")
 		f.run(20 * time.Millisecond)
-		node.get(priceKey).expectStatus(service.StatusRefused)
+		node.get(priceKey).expectStatus(frontend.StatusRefused)
 	})
 }
 
@@ -92,8 +92,8 @@ func TestStrictAndMinVersionAreNeverMarkedStale(t *testing.T) {
 	f.write(catalogKey)
 	f.run(2 * time.Second)
 	owner.get(catalogKey).expectValue(1, true)
-	owner.start(service.Request{Key: []byte(catalogKey), AllowsStale: true, IsStrict: true}).expectStatus(service.StatusRefused)
-	owner.start(service.Request{Key: []byte(catalogKey), AllowsStale: true, MinVersion: 2}).expectStatus(service.StatusRefused)
+	owner.start(frontend.Request{Key: []byte(catalogKey), AllowsStale: true, IsStrict: true}).expectStatus(frontend.StatusRefused)
+	owner.start(frontend.Request{Key: []byte(catalogKey), AllowsStale: true, MinVersion: 2}).expectStatus(frontend.StatusRefused)
 }
 
 func TestFilterAnswersNothingWithoutProof(t *testing.T) {
@@ -104,8 +104,8 @@ func TestFilterAnswersNothingWithoutProof(t *testing.T) {
 	owner.get(priceKey).expectNotReplaced()
 }
 
-func (n *testNode) readPriceLocally(receivedAt clock.Instant) service.Result {
-	var results [1]service.Result
+func (n *testNode) readPriceLocally(receivedAt clock.Instant) frontend.Result {
+	var results [1]frontend.Result
 	n.NewLocalReader().ReadLocal(receivedAt, [][]byte{[]byte(priceKey)}, results[:])
 	return results[0]
 }
@@ -118,8 +118,8 @@ func TestProofIsPublishedAfterItsRecords(t *testing.T) {
 	f.write(catalogKey)
 	f.write(priceKey)
 	f.run(2 * time.Second)
-	var price service.Result
-	owner.Submit(&service.Request{Key: []byte(catalogKey), ReceivedAt: owner.process.Now(), Done: func(service.Result) {
+	var price frontend.Result
+	owner.Submit(&frontend.Request{Key: []byte(catalogKey), ReceivedAt: owner.process.Now(), Done: func(frontend.Result) {
 		price = owner.readPriceLocally(owner.process.Now())
 	}})
 	f.stopRecords()
@@ -153,14 +153,14 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		for readCount := 0; readCount < 2000 && !t.Failed(); readCount++ {
 			receivedAt := p.getProof() + step
 			minVersion := keyspace.Version((receivedAt - start) / step)
-			if result := owner.readPriceLocally(receivedAt); result.Status == service.StatusOK && result.Version < minVersion {
+			if result := owner.readPriceLocally(receivedAt); result.Status == frontend.StatusOK && result.Version < minVersion {
 				t.Errorf("version = %d, expected at least %d or a miss", result.Version, minVersion)
 			}
 			runtime.Gosched()
 		}
 		isFinished.Store(true)
 		writer.Wait()
-		if result := owner.readPriceLocally(p.getProof()); result.Status != service.StatusOK {
+		if result := owner.readPriceLocally(p.getProof()); result.Status != frontend.StatusOK {
 			t.Fatalf("result = %+v at the last proof, expected a hit", result)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
 func TestHotCopyTakesOnALaterVersion(t *testing.T) {
@@ -26,10 +26,10 @@ func TestHotCopyTakesOnALaterVersion(t *testing.T) {
 			// The copy answers these reads, so the key's read count decays to 0.
 			for range 50 {
 				f.run(100 * time.Millisecond)
-				node.get(priceKey).expectFresh(1, service.SourceLocal)
+				node.get(priceKey).expectFresh(1, frontend.SourceLocal)
 			}
-			learnVersion(f, node).expectStatus(service.StatusOK)
-			node.get(priceKey).expectFresh(2, service.SourceLocal)
+			learnVersion(f, node).expectStatus(frontend.StatusOK)
+			node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 		})
 	}
 }
@@ -38,7 +38,7 @@ func TestWarmingPartitionsAreReportedUntilWarm(t *testing.T) {
 	f := startFleet(t, 2)
 	f.write(priceKey)
 	node := f.startNode("r0-0", vfs.NewMem())
-	all := service.NewPartitionSet([]keyspace.Partition{0, 1, 2, 3}...)
+	all := frontend.NewPartitionSet([]keyspace.Partition{0, 1, 2, 3}...)
 	f.waitUntil(time.Second, "every partition is warming", func() bool { return node.GetWarmingPartitions() == all })
 	f.waitUntil(2*time.Second, "the node is warm", node.isWarm)
 	f.run(2 * tickInterval)

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
 )
 
 // observation is one version of a key with its evidence (I2), in the current
@@ -26,7 +26,7 @@ type observation struct {
 	validAt clock.Instant
 	// minAge is the age that another node's clock measured, or 0.
 	minAge time.Duration
-	source service.Source
+	source frontend.Source
 	// isReplayed marks a snapshot entry or a log record: every later record of
 	// the key is still to be applied.
 	isReplayed bool
@@ -104,7 +104,7 @@ func (n *Node) registerFence(p *partition) fence.Fence {
 func (n *Node) installRecord(p *partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index) {
 	o := observation{
 		Entry: *entry, hash: hash, writtenAt: index, asOf: index,
-		validAt: clock.Never, source: service.SourcePeer, isReplayed: true,
+		validAt: clock.Never, source: frontend.SourcePeer, isReplayed: true,
 	}
 	n.install(p, &o, n.registerFence(p), store.PutSpeculative)
 }

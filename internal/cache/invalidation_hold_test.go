@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 )
 
 // startHold returns a read of key, whose fill of version 1 holds the invalidation of version 2.
@@ -43,9 +43,9 @@ func TestHeldInvalidationIsAppliedWhenItsFillIsRefused(t *testing.T) {
 	f := startFleet(t, 1)
 	f.write(catalogKey)
 	f.backend.refusesFetches = true
-	startHold(f, priceKey, 100*time.Millisecond).expectStatus(service.StatusRefused)
+	startHold(f, priceKey, 100*time.Millisecond).expectStatus(frontend.StatusRefused)
 	f.run(2 * time.Second)
-	f.nodes["r0-0"].get(catalogKey).expectFresh(1, service.SourceLocal)
+	f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceLocal)
 }
 
 func TestHeldInvalidationHoldsBackProofBriefly(t *testing.T) {
@@ -90,5 +90,5 @@ func TestChunkEntryReleasesHeldInvalidation(t *testing.T) {
 func TestEntryInRefusalIsNotMarkedStaleAfterItsInvalidation(t *testing.T) {
 	f := startFleet(t, 1)
 	editMessages(f, func(reply *wire.FetchReply) { reply.Status, reply.Evidence.Age = wire.FetchRefused, 5*time.Second })
-	startHold(f, catalogKey, 100*time.Millisecond).expectStatus(service.StatusRefused)
+	startHold(f, catalogKey, 100*time.Millisecond).expectStatus(frontend.StatusRefused)
 }

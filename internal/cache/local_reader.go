@@ -2,10 +2,10 @@ package cache
 
 import (
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
 )
 
 const (
@@ -28,26 +28,26 @@ type localReader struct {
 	batchSize int
 }
 
-// NewLocalReader implements service.Node.
-func (n *Node) NewLocalReader() service.LocalReader {
+// NewLocalReader implements frontend.Node.
+func (n *Node) NewLocalReader() frontend.LocalReader {
 	return &localReader{node: n, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
 }
 
-// ReadLocal implements service.LocalReader. A turn may run between its stages.
-func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []service.Result) int {
+// ReadLocal implements frontend.LocalReader. A turn may run between its stages.
+func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) int {
 	if len(keys) == 0 {
 		return 0
 	}
 	lookups := r.readEntries(r.checkProofs(receivedAt, keys))
 	hitCount := r.buildResults(receivedAt, lookups, results)
 	hitCount -= r.node.withdrawUnleasedHits(receivedAt, keys, results[:len(lookups)])
-	r.node.metrics.readsBySource[service.SourceLocal].Add(float64(hitCount))
+	r.node.metrics.readsBySource[frontend.SourceLocal].Add(float64(hitCount))
 	return len(lookups)
 }
 
-// ReadLocalInto implements service.DirectReader.
-func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination []byte) service.Result {
-	var results [1]service.Result
+// ReadLocalInto implements frontend.DirectReader.
+func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination []byte) frontend.Result {
+	var results [1]frontend.Result
 	r.lentBuffer = destination
 	r.ReadLocal(receivedAt, [][]byte{key}, results[:])
 	r.lentBuffer = nil
@@ -89,7 +89,7 @@ func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
 }
 
 // buildResults answers each lookup from its entry, a hot copy or the existence filter, if any may.
-func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []service.Result) (hitCount int) {
+func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []frontend.Result) (hitCount int) {
 	n := r.node
 	for index := range lookups {
 		lookup := &lookups[index]
@@ -107,9 +107,9 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 		}
 		// A composite literal would be built on the stack and copied, which stalls store forwarding.
 		result := &results[index]
-		*result = service.Result{}
+		*result = frontend.Result{}
 		if kind == keyspace.KindValue || kind == keyspace.KindAbsent {
-			result.Status, result.Exists, result.KeyHash = service.StatusOK, kind == keyspace.KindValue, uint32(lookup.Hash)
+			result.Status, result.Exists, result.KeyHash = frontend.StatusOK, kind == keyspace.KindValue, uint32(lookup.Hash)
 			result.Version, result.Value = version, value
 			hitCount++
 		}

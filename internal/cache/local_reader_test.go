@@ -8,8 +8,8 @@ import (
 
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
 // A proof arrives between the checks of two lookups of one key, and a newer hot
@@ -27,13 +27,13 @@ func TestHotCopyDoesNotPrecedeOlderEntryInOneBatch(t *testing.T) {
 	owner.hotCopies.Put(lookups[0].Hash, hotkey.Copy{
 		Entry: keyspace.Entry{Key: key, Kind: keyspace.KindValue, Version: lookups[0].Version + 1}, ValidAt: receivedAt, RefreshAt: receivedAt + 1,
 	})
-	var results [2]service.Result
+	var results [2]frontend.Result
 	reader.buildResults(receivedAt, lookups, results[:])
 
-	if results[1].Status != service.StatusOK {
+	if results[1].Status != frontend.StatusOK {
 		t.Fatalf("second result = %+v, expected the resident entry", results[1])
 	}
-	if results[0].Status == service.StatusOK && results[0].Version > results[1].Version {
+	if results[0].Status == frontend.StatusOK && results[0].Version > results[1].Version {
 		t.Errorf("versions = %d and then %d, expected no decrease", results[0].Version, results[1].Version)
 	}
 }
@@ -50,7 +50,7 @@ func TestReaderPreparesOnlyTheLookupsThatFitItsBuffer(t *testing.T) {
 	for valueBytes, expectedCount := range map[int]int{0: localBatchSize, 32: localBatchSize, 4 << 10: 12, keyspace.MaxValueBytes: 1} {
 		reader, receivedAt := startReaderOfValue(t, make([]byte, valueBytes))
 		keys := slices.Repeat([][]byte{[]byte(priceKey)}, 2*localBatchSize)
-		readCount := reader.ReadLocal(receivedAt, keys, make([]service.Result, len(keys)))
+		readCount := reader.ReadLocal(receivedAt, keys, make([]frontend.Result, len(keys)))
 		if preparedCount := len(reader.checkProofs(receivedAt, keys)); readCount != expectedCount || preparedCount != expectedCount {
 			t.Errorf("values of %d bytes: %d were read and then %d prepared, expected %d", valueBytes, readCount, preparedCount, expectedCount)
 		}
@@ -69,7 +69,7 @@ func TestReadLocalIntoUsesDestinationOnlyDuringTheCall(t *testing.T) {
 		t.Errorf("allocationCount = %v and destination = %.20q, expected 0 and %.20q", allocationCount, destination, value)
 	}
 	clear(destination)
-	if reader.ReadLocal(receivedAt, [][]byte{key}, make([]service.Result, 1)); destination[0] != 0 {
+	if reader.ReadLocal(receivedAt, [][]byte{key}, make([]frontend.Result, 1)); destination[0] != 0 {
 		t.Errorf("destination = %.20q after a later ReadLocal, expected zeros", destination)
 	}
 }

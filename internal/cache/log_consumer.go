@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const recordGroupSize = 32

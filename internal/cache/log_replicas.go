@@ -1,6 +1,6 @@
 package cache
 
-import "example.com/lodestar/internal/rpc"
+import "example.com/lodestar/internal/network/rpc"
 
 // SetLogReplicas replaces the addresses of Options.Logs with as many others. It runs in a turn.
 func (n *Node) SetLogReplicas(addresses []rpc.Address) error {

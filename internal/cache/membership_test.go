@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc/rpctest"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestLeavingOwnerWaitsForTheMap(t *testing.T) {

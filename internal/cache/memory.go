@@ -1,10 +1,12 @@
 package cache
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/lodestar/internal/config"
+)
 
 const (
-	// MinMemoryLimit is the smallest limit that PlanMemory accepts.
-	MinMemoryLimit = 60 << 20
 	// ExecutableBytes is reserved for the mapped executable, all of which can be resident.
 	ExecutableBytes = 33 << 20
 	// bytesPerThread keeps the Go runtime's per-thread caches a small part of the heap.
@@ -38,8 +40,8 @@ type MemoryPlan struct {
 
 // PlanMemory divides limitBytes.
 func PlanMemory(limitBytes int64) (MemoryPlan, error) {
-	if limitBytes < MinMemoryLimit {
-		return MemoryPlan{}, fmt.Errorf("cache memory is %d bytes, expected at least %d (%dMiB)", limitBytes, MinMemoryLimit, MinMemoryLimit>>20)
+	if limitBytes < config.MinCacheMemory {
+		return MemoryPlan{}, fmt.Errorf("cache memory is %d bytes, expected at least %d (%dMiB)", limitBytes, config.MinCacheMemory, config.MinCacheMemory>>20)
 	}
 	workingBytes := min(max(limitBytes/8, 16<<20), 128<<20)
 	plan := MemoryPlan{

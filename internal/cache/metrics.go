@@ -6,18 +6,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
+	"example.com/lodestar/internal/frontend"
 )
 
 // latencyBuckets has a bound at 250 ms, the latency target of a fresh read.
 var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1}
 
 type metrics struct {
-	readsBySource            [service.SourceOrigin + 1]prometheus.Counter
+	readsBySource            [frontend.SourceOrigin + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
-	writesByStatus           [service.StatusInvalid + 1]prometheus.Counter
+	writesByStatus           [frontend.StatusInvalid + 1]prometheus.Counter
 	readWait, writeDuration  prometheus.Histogram
 	transferQueueDelay       prometheus.Histogram
 
@@ -81,24 +81,24 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		fillCount:  newGauge("fills", "Keys that are being fetched."),
 	}
 	for source := range m.readsBySource {
-		m.readsBySource[source] = reads(service.Source(source).String())
+		m.readsBySource[source] = reads(frontend.Source(source).String())
 	}
-	m.writesByStatus[service.StatusOK] = writes("acknowledged")
-	m.writesByStatus[service.StatusRefused] = writes("refused")
-	m.writesByStatus[service.StatusUnknown] = writes("unknown")
-	m.writesByStatus[service.StatusInvalid] = writes("invalid")
+	m.writesByStatus[frontend.StatusOK] = writes("acknowledged")
+	m.writesByStatus[frontend.StatusRefused] = writes("refused")
+	m.writesByStatus[frontend.StatusUnknown] = writes("unknown")
+	m.writesByStatus[frontend.StatusInvalid] = writes("invalid")
 	return m
 }
 
 // countFreshRead counts a read that a turn answers. The hit path counts its own, and reads no clock for that.
-func (n *Node) countFreshRead(request *service.Request, source service.Source) {
+func (n *Node) countFreshRead(request *frontend.Request, source frontend.Source) {
 	n.metrics.readsBySource[source].Inc()
 	n.metrics.readWait.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
 }
 
-func (n *Node) countWrite(request *service.Request, status service.Status) {
+func (n *Node) countWrite(request *frontend.Request, status frontend.Status) {
 	n.metrics.writesByStatus[status].Inc()
-	if status == service.StatusOK {
+	if status == frontend.StatusOK {
 		n.metrics.writeDuration.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
 	}
 }

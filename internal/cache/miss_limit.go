@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/popularity"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -43,7 +43,7 @@ type missLimit struct {
 	refilledAt clock.Instant
 
 	// refusal is admission's latest.
-	refusal service.Result
+	refusal frontend.Result
 	// localCount counts the limit's refusals since then, and localPerRemote is its mean.
 	localCount     int
 	localPerRemote float64
@@ -51,7 +51,7 @@ type missLimit struct {
 
 func (l *missLimit) isInForce(now clock.Instant) bool { return l.endsAt != 0 && now < l.endsAt }
 
-func (l *missLimit) recordRefusal(now clock.Instant, refusal service.Result) {
+func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
 	if !l.isInForce(now) {
 		*l = missLimit{tokens: maxMissTokens, refilledAt: now}
 	}
@@ -78,10 +78,10 @@ func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
 // getMeanRetryAfter extends the time that the budget needs for admission's own
 // refusals by those that admission never saw.
 func (l *missLimit) getMeanRetryAfter() time.Duration {
-	if l.refusal.Reason != service.ReasonOverBudget {
+	if l.refusal.Reason != frontend.ReasonOverBudget {
 		return l.refusal.RetryAfter
 	}
-	return min(time.Duration(float64(l.refusal.RetryAfter)*(1+l.localPerRemote)), service.MaxMeanRetryAfter)
+	return min(time.Duration(float64(l.refusal.RetryAfter)*(1+l.localPerRemote)), frontend.MaxMeanRetryAfter)
 }
 
 // overload is what a node knows of admission's refusals.
@@ -91,7 +91,7 @@ type overload struct {
 	// The latest overload is the refusals from startedAt to refusedAt, with no gap of
 	// maxRefillPause. missCounts is nil before the first one.
 	startedAt, refusedAt clock.Instant
-	missCounts           *popularity.Sketch
+	missCounts           *flow.Sketch
 	countedMisses        uint
 }
 
@@ -114,11 +114,11 @@ func (n *Node) countMiss(w *waiter, hash keyspace.Hash) uint16 {
 	return o.missCounts.AddReads(hash, w.readCount)
 }
 
-func (n *Node) recordAdmissionRefusal(sent *fetch, refusal service.Result) {
+func (n *Node) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
 	o, now := &n.reads.overload, n.env.Now()
 	if o.missCounts == nil || now.Sub(o.refusedAt) >= maxRefillPause {
 		// The sketch takes a sixteenth of the fills' memory, which the limit leaves mostly unused.
-		o.startedAt, o.missCounts = now, popularity.NewSketch(n.options.Memory.MaxFillCount)
+		o.startedAt, o.missCounts = now, flow.NewSketch(n.options.Memory.MaxFillCount)
 	}
 	o.refusedAt = now
 	o.getLimit(sent.IsLowPriority).recordRefusal(now, refusal)
@@ -138,7 +138,7 @@ func (n *Node) recordFetchHit(sent *fetch) {
 }
 
 // issueLimitRefusal counts and returns a refusal by limit.
-func (n *Node) issueLimitRefusal(limit *missLimit) service.Result {
+func (n *Node) issueLimitRefusal(limit *missLimit) frontend.Result {
 	n.metrics.limitedMisses.Inc()
 	mean := limit.getMeanRetryAfter()
 	return n.makeRefusal(limit.refusal.Reason, mean/2+time.Duration(n.env.Random().Int64N(int64(mean))))

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // floodRate is the reads per second of floodMisses.
@@ -20,7 +20,7 @@ type floodResult struct {
 }
 
 // floodMisses reads keys that were never read before. It calls onStep, if any, every 10 ms.
-func (n *testNode) floodMisses(duration time.Duration, session *service.Session, onStep func()) (result floodResult) {
+func (n *testNode) floodMisses(duration time.Duration, session *frontend.Session, onStep func()) (result floodResult) {
 	const stepsPerSecond = 100
 	f := n.fleet
 	f.world.OnDeliver = func(_, _ rpc.Address, _ []byte, message wire.Message) {
@@ -34,7 +34,7 @@ func (n *testNode) floodMisses(duration time.Duration, session *service.Session,
 	for range duration * stepsPerSecond / time.Second {
 		for range floodRate / stepsPerSecond {
 			key := fmt.Appendf(nil, "price:{%v-%d}", f.world.GetElapsed(), len(calls))
-			calls = append(calls, n.start(service.Request{Key: key, Session: session}))
+			calls = append(calls, n.start(frontend.Request{Key: key, Session: session}))
 		}
 		if onStep != nil {
 			onStep()
@@ -44,9 +44,9 @@ func (n *testNode) floodMisses(duration time.Duration, session *service.Session,
 	f.world.OnDeliver = nil
 	for _, c := range calls {
 		switch {
-		case c.wait().Status == service.StatusOK:
+		case c.wait().Status == frontend.StatusOK:
 			result.answeredCount++
-		case c.Reason != service.ReasonOverBudget || c.RetryAfter <= 0:
+		case c.Reason != frontend.ReasonOverBudget || c.RetryAfter <= 0:
 			f.Fatalf("result = %+v, expected a refusal for the budget with a retry-after", c.Result)
 		case c.latency == 0:
 			result.immediateRefusalCount++
@@ -72,7 +72,7 @@ func (f *testFleet) cacheElsewhere(count int) (keys []string) {
 		calls = append(calls, f.nodes["r1-0"].get(keys[item]))
 	}
 	for _, c := range calls {
-		c.expectFresh(1, service.SourceOrigin)
+		c.expectFresh(1, frontend.SourceOrigin)
 	}
 	return keys
 }
@@ -93,8 +93,8 @@ func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
 
 func TestRetryAfterCoversLocalRefusals(t *testing.T) {
 	_, node := startOverloadedFleet(t, 1)
-	if mean := node.reads.overload.normal.getMeanRetryAfter(); mean != service.MaxMeanRetryAfter {
-		t.Errorf("mean retry-after = %v, expected %v", mean, service.MaxMeanRetryAfter)
+	if mean := node.reads.overload.normal.getMeanRetryAfter(); mean != frontend.MaxMeanRetryAfter {
+		t.Errorf("mean retry-after = %v, expected %v", mean, frontend.MaxMeanRetryAfter)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestMissLimitEndsWithTheOverload(t *testing.T) {
 func TestLowPriorityMissesAreLimited(t *testing.T) {
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
-	node, crawler := f.nodes["r0-0"], &service.Session{AbsentMissScore: maxAbsentMissScore}
+	node, crawler := f.nodes["r0-0"], &frontend.Session{AbsentMissScore: maxAbsentMissScore}
 	node.floodMisses(2*time.Second, crawler, nil)
 	if result, limit := node.floodMisses(time.Second, crawler, nil), 2*missTokenRate; result.originFetchCount == 0 || result.originFetchCount > limit {
 		t.Errorf("fetches from admission = %d, expected 1 to %d", result.originFetchCount, limit)
@@ -137,7 +137,7 @@ func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
 	node := f.nodes["r0-0"]
-	node.floodMisses(time.Second, &service.Session{AbsentMissScore: maxAbsentMissScore}, nil)
+	node.floodMisses(time.Second, &frontend.Session{AbsentMissScore: maxAbsentMissScore}, nil)
 	f.backend.refusesFetches = false
 	if result := node.floodMisses(time.Second/2, nil, nil); result.answeredCount != floodRate/2 {
 		t.Errorf("result = %+v, expected %d answers", result, floodRate/2)
@@ -165,7 +165,7 @@ func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 			var calls []*call
 			result := node.floodMisses(time.Second, nil, func() { calls = append(calls, node.get(keys[len(calls)])) })
 			for _, c := range calls {
-				c.expectFresh(1, service.SourcePeer)
+				c.expectFresh(1, frontend.SourcePeer)
 			}
 			if limit := 2 * missTokenRate; result.originFetchCount > limit {
 				t.Errorf("fetches from admission = %d, expected at most %d", result.originFetchCount, limit)
@@ -191,7 +191,7 @@ func TestRefillingNodeAsksPeersThatHoldItsMisses(t *testing.T) {
 		}
 	}
 	for _, c := range calls[len(calls)/2:] {
-		c.expectFresh(1, service.SourcePeer)
+		c.expectFresh(1, frontend.SourcePeer)
 	}
 }
 
@@ -207,7 +207,7 @@ func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
 		for range readCount {
 			last = node.get(priceKey)
 		}
-		if latency := last.expectFresh(1, service.SourceOrigin).latency; latency.Truncate(10*time.Millisecond) != expected {
+		if latency := last.expectFresh(1, frontend.SourceOrigin).latency; latency.Truncate(10*time.Millisecond) != expected {
 			t.Errorf("latency of %d reads = %v, expected %v", readCount, latency, expected)
 		}
 		f.expectOriginReads(1)

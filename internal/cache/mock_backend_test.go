@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 // mockBackend plays the log, the origin and admission, under a test's control.
@@ -123,7 +123,7 @@ func (b *mockBackend) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		b.budgetSecond, b.readsInSecond = second, 0
 	}
 	if b.readsInSecond++; b.refusesFetches || b.budget > 0 && b.readsInSecond > b.budget {
-		refusal := &wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: service.ReasonOverBudget}
+		refusal := &wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: frontend.ReasonOverBudget}
 		b.env.After(b.originLatency, func() { conn.Send(refusal) })
 		return
 	}

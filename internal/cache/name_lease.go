@@ -8,14 +8,14 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
 )
 
 const (
 	reasonNameExpired = "the node has not reached the log for too long to answer under its name"
-	reasonNameInUse   = service.ReasonNameInUse
+	reasonNameInUse   = frontend.ReasonNameInUse
 
 	// notYetExclusive is past every instant, with room for adding a duration.
 	notYetExclusive clock.Instant = math.MaxInt64 / 2
@@ -170,14 +170,14 @@ func (n *Node) checkNameLease() error {
 
 // withdrawUnleasedHits clears the results that the lease does not cover, and
 // returns their count. It follows the reads of the entries, outside the turns.
-func (n *Node) withdrawUnleasedHits(receivedAt clock.Instant, keys [][]byte, results []service.Result) (withdrawnCount int) {
+func (n *Node) withdrawUnleasedHits(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) (withdrawnCount int) {
 	isExpired := receivedAt >= clock.Instant(n.name.hitsEndAt.Load())
 	if !isExpired && !freshness.IsFresh(clock.Instant(n.name.staleExclusiveAt.Load()), receivedAt) {
 		return 0
 	}
 	for index := range results {
-		if results[index].Status == service.StatusOK && (isExpired || n.isNameInUse(keys[index], receivedAt)) {
-			results[index] = service.Result{}
+		if results[index].Status == frontend.StatusOK && (isExpired || n.isNameInUse(keys[index], receivedAt)) {
+			results[index] = frontend.Result{}
 			withdrawnCount++
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
 )
 
 // setRPCAddress publishes a map in which the first node has address.
@@ -64,10 +64,10 @@ func TestTwoProcessesNeverAnswerUnderOneName(t *testing.T) {
 		var formerCount, successorCount int
 		for end := f.world.GetElapsed() + timeout; f.world.GetElapsed() < end; f.run(200 * time.Millisecond) {
 			f.write(key)
-			if successor.get(key).wait().Status == service.StatusOK {
+			if successor.get(key).wait().Status == frontend.StatusOK {
 				successorCount++
 			}
-			if former.get(key).wait().Status != service.StatusOK {
+			if former.get(key).wait().Status != frontend.StatusOK {
 				continue
 			}
 			if formerCount++; successorCount > 0 {
@@ -89,14 +89,14 @@ func TestNodeWithoutLeaseReturnsNoVersion(t *testing.T) {
 	f.backend.withoutHeads = []string{"r0-0"}
 	f.run(placement.NameLease - 500*time.Millisecond)
 	f.backend.writeDelay = 700 * time.Millisecond
-	node.setPrice().expectStatus(service.StatusUnknown)
-	node.setPrice().expectStatus(service.StatusRefused)
+	node.setPrice().expectStatus(frontend.StatusUnknown)
+	node.setPrice().expectStatus(frontend.StatusRefused)
 
 	// A reader that was paused since receivedAt finds a version from after the lease.
 	f.write(priceKey)
 	f.run(100 * time.Millisecond)
-	var results [1]service.Result
-	if node.NewLocalReader().ReadLocal(receivedAt, [][]byte{[]byte(priceKey)}, results[:]); results[0].Status != service.StatusPending {
+	var results [1]frontend.Result
+	if node.NewLocalReader().ReadLocal(receivedAt, [][]byte{[]byte(priceKey)}, results[:]); results[0].Status != frontend.StatusPending {
 		t.Fatalf("result = %+v, expected no hit", results[0])
 	}
 
@@ -112,7 +112,7 @@ func TestUnlistedNodeDoesNotRenewItsLease(t *testing.T) {
 	f.setRPCAddress("r0-0")
 	f.backend.placement.Nodes[1].Name = "other"
 	f.run(placement.NameLease + time.Second)
-	f.nodes["r0-1"].get(priceKey).expectStatus(service.StatusRefused)
+	f.nodes["r0-1"].get(priceKey).expectStatus(frontend.StatusRefused)
 }
 
 func TestSuccessorServesNoStaleValueFromBeforeTheHandover(t *testing.T) {
@@ -131,7 +131,7 @@ func TestSuccessorServesNoStaleValueFromBeforeTheHandover(t *testing.T) {
 	f.setRPCAddress("moved:1")
 	f.setRPCAddress("r0-0")
 	f.run(100 * time.Millisecond)
-	node.get(catalogKey).expectStatus(service.StatusRefused)
+	node.get(catalogKey).expectStatus(frontend.StatusRefused)
 }
 
 // Epochs of different logs are unrelated, so consecutive ones may enclose a handover.
@@ -144,7 +144,7 @@ func TestMapOfAnotherLogDoesNotShowThatTheNameWasKept(t *testing.T) {
 	f.backend.replaceLog()
 	f.setRPCAddress("r0-0")
 	f.run(100 * time.Millisecond)
-	node.get(catalogKey).expectStatus(service.StatusRefused)
+	node.get(catalogKey).expectStatus(frontend.StatusRefused)
 }
 
 func TestDrainingNodeHasOnlyTheShortLease(t *testing.T) {
@@ -156,5 +156,5 @@ func TestDrainingNodeHasOnlyTheShortLease(t *testing.T) {
 	f.run(placement.NameLease)
 	node.get(catalogKey).expectValue(1, true)
 	node.process.Do(node.BeginDrain)
-	node.get(catalogKey).expectStatus(service.StatusRefused)
+	node.get(catalogKey).expectStatus(frontend.StatusRefused)
 }

@@ -13,14 +13,14 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 	hotDecayInterval = 500 * time.Millisecond
 )
 
-// Node is a cache node. It implements service.Node and rpc.Handler.
+// Node is a cache node. It implements frontend.Node and rpc.Handler.
 type Node struct {
 	env     rpc.Env
 	options Options
@@ -47,7 +47,7 @@ type Node struct {
 	// the lease of its name and its links. Until then, requests wait in earlyRequests,
 	// as do the reads whose answer found the lease expired.
 	isStarted       bool
-	earlyRequests   []*service.Request
+	earlyRequests   []*frontend.Request
 	isDraining      bool
 	drainStartedAt  clock.Instant
 	isTickScheduled bool
@@ -96,17 +96,17 @@ func New(env rpc.Env, options Options) (*Node, error) {
 // Close releases the store. The node's turns and its readers must have stopped.
 func (n *Node) Close() { n.store.Close() }
 
-// GetPlacement implements service.Node.
+// GetPlacement implements frontend.Node.
 func (n *Node) GetPlacement() *placement.Map { return n.placement.Load() }
 
-// GetMember implements service.Node.
+// GetMember implements frontend.Node.
 func (n *Node) GetMember() wire.Member { return n.options.Member }
 
-// IsReady implements service.Node.
+// IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return n.isReady.Load() }
 
-// Submit implements service.Node.
-func (n *Node) Submit(requests ...*service.Request) {
+// Submit implements frontend.Node.
+func (n *Node) Submit(requests ...*frontend.Request) {
 	n.env.Do(func() {
 		for _, request := range requests {
 			n.startRequest(request)
@@ -170,14 +170,14 @@ func (n *Node) hasStartingLink() bool {
 	return isStarting
 }
 
-func (n *Node) startRequest(request *service.Request) {
+func (n *Node) startRequest(request *frontend.Request) {
 	n.scheduleTick()
 	switch {
 	case !n.isStarted:
 		n.postponeRequest(request)
 	case n.isNameInUse(request.Key, request.ReceivedAt):
 		n.refuseRequest(request, reasonNameInUse)
-	case request.Operation == service.OperationRead:
+	case request.Operation == frontend.OperationRead:
 		n.startClientRead(request)
 	default:
 		n.startWrite(request)
@@ -185,7 +185,7 @@ func (n *Node) startRequest(request *service.Request) {
 }
 
 // postponeRequest holds request until the node has started and has its lease, or until the deadline.
-func (n *Node) postponeRequest(request *service.Request) {
+func (n *Node) postponeRequest(request *frontend.Request) {
 	if len(n.earlyRequests) >= n.options.Memory.MaxWaiterCount {
 		n.refusePostponedRequest(request)
 		return
@@ -194,7 +194,7 @@ func (n *Node) postponeRequest(request *service.Request) {
 	n.scheduleTick()
 }
 
-func (n *Node) refusePostponedRequest(request *service.Request) {
+func (n *Node) refusePostponedRequest(request *frontend.Request) {
 	if n.isStarted {
 		n.refuseRequest(request, reasonNameExpired)
 	} else {
@@ -202,8 +202,8 @@ func (n *Node) refusePostponedRequest(request *service.Request) {
 	}
 }
 
-func (n *Node) refuseRequest(request *service.Request, reason string) {
-	if request.Operation == service.OperationRead {
+func (n *Node) refuseRequest(request *frontend.Request, reason string) {
+	if request.Operation == frontend.OperationRead {
 		n.refuseWaiter(&waiter{request: request}, n.makeRefusal(reason, 0), nil)
 	} else {
 		n.completeWrite(request, n.makeRefusal(reason, 0))
@@ -232,7 +232,7 @@ func (n *Node) tick() {
 	if !n.isStarted {
 		n.updateReadiness()
 	}
-	n.earlyRequests = removeIf(n.earlyRequests, func(request **service.Request) bool {
+	n.earlyRequests = removeIf(n.earlyRequests, func(request **frontend.Request) bool {
 		isExpired := n.env.Now() >= n.getDeadline(*request)
 		if isExpired {
 			n.refusePostponedRequest(*request)

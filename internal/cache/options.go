@@ -11,15 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
-)
-
-// The least values of Options.RequestTimeout and Options.TransferRate.
-const (
-	MinRequestTimeout = 100 * time.Millisecond
-	MinTransferRate   = 1 << 10
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // Options configures a Node. Every field but MaxStaleByFamily is required.
@@ -47,24 +42,19 @@ type Options struct {
 	OnFatal func(error)
 }
 
-// CanServeFamilyStale reports whether family may be a key of Options.MaxStaleByFamily.
-func CanServeFamilyStale(family string) bool {
-	return family != "" && family != "price" && family != "stock"
-}
-
 func (o *Options) validate() error {
 	for _, family := range slices.Sorted(maps.Keys(o.MaxStaleByFamily)) {
-		if !CanServeFamilyStale(family) {
+		if !config.CanServeFamilyStale(family) {
 			return fmt.Errorf("stale family is %q, expected a name other than price and stock, which are never served marked-stale", family)
 		}
 	}
 	switch {
 	case len(o.Logs) == 0 || len(o.Admissions) == 0:
 		return errors.New("at least one log replica and one admission server are required")
-	case o.RequestTimeout < MinRequestTimeout:
-		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, MinRequestTimeout)
-	case o.TransferRate < MinTransferRate:
-		return fmt.Errorf("transfer rate is %d bytes/s, expected at least %d", o.TransferRate, MinTransferRate)
+	case o.RequestTimeout < config.MinRequestTimeout:
+		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, config.MinRequestTimeout)
+	case o.TransferRate < config.MinTransferRate:
+		return fmt.Errorf("transfer rate is %d bytes/s, expected at least %d", o.TransferRate, config.MinTransferRate)
 	default:
 		return o.PartitionCount.Validate()
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 func TestRetryAfterGrowsWithAnOutage(t *testing.T) {
@@ -19,7 +19,7 @@ func TestRetryAfterGrowsWithAnOutage(t *testing.T) {
 			// sampleRetryAfter makes one call per 10 ms.
 			sampleRetryAfter := func(count int) (mean, longest time.Duration) {
 				for range count {
-					retryAfter := startCall(node).expectStatus(service.StatusRefused).RetryAfter
+					retryAfter := startCall(node).expectStatus(frontend.StatusRefused).RetryAfter
 					mean, longest = mean+retryAfter/time.Duration(count), max(longest, retryAfter)
 					f.run(10 * time.Millisecond)
 				}
@@ -37,7 +37,7 @@ func TestRetryAfterGrowsWithAnOutage(t *testing.T) {
 				}
 				f.world.IsBlocked = nil
 				f.run(5 * time.Second)
-				startCall(node).expectStatus(service.StatusOK)
+				startCall(node).expectStatus(frontend.StatusOK)
 			}
 		})
 	}
@@ -55,7 +55,7 @@ func TestReadBypassesAnOwnerWithoutAHead(t *testing.T) {
 	f := startFleetWithProduct(t, 2)
 	f.isolateOwner()
 	for _, key := range []string{priceKey, catalogKey} {
-		if c := f.nodes["r0-1"].get(key).expectFresh(1, service.SourcePeer); c.latency > 100*time.Millisecond {
+		if c := f.nodes["r0-1"].get(key).expectFresh(1, frontend.SourcePeer); c.latency > 100*time.Millisecond {
 			t.Errorf("latency of %s = %v, expected one round trip to r1", key, c.latency)
 		}
 	}
@@ -65,7 +65,7 @@ func TestReadBypassesAnOwnerWithoutAHead(t *testing.T) {
 func TestKeyThatOnlyAnOwnerWithoutAHeadHoldsIsMarkedStale(t *testing.T) {
 	f := startFleet(t, 2)
 	f.writeUnseen(catalogKey)
-	f.nodes["r0-0"].get(catalogKey).expectFresh(1, service.SourceOrigin)
+	f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceOrigin)
 	f.isolateOwner()
 	f.nodes["r0-1"].get(catalogKey).expectValue(1, true)
 	f.expectOriginReads(1)

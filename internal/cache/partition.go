@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/keyspace"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // peerServer is the state of the requests that other cache nodes send.

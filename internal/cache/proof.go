@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (

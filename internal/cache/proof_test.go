@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func startFleetWithProduct(t *testing.T, regionCount int) *testFleet {
@@ -22,19 +22,19 @@ func TestNodeWithoutHeadsRefusesPriceAndMarksCatalog(t *testing.T) {
 	f.run(1950 * time.Millisecond)
 	for _, name := range f.backend.withoutHeads {
 		node := f.nodes[name]
-		node.get(priceKey).expectStatus(service.StatusRefused)
+		node.get(priceKey).expectStatus(frontend.StatusRefused)
 		node.get(catalogKey).expectValue(1, true)
-		node.start(service.Request{Key: []byte(catalogKey)}).expectStatus(service.StatusRefused)
-		node.start(service.Request{Key: []byte(catalogKey), AllowsStale: true, IsStrict: true}).expectStatus(service.StatusRefused)
+		node.start(frontend.Request{Key: []byte(catalogKey)}).expectStatus(frontend.StatusRefused)
+		node.start(frontend.Request{Key: []byte(catalogKey), AllowsStale: true, IsStrict: true}).expectStatus(frontend.StatusRefused)
 		if node.IsReady() {
 			t.Fatalf("%s is ready without a head", name)
 		}
 	}
 	f.run(time.Minute)
-	f.nodes["r0-0"].get(catalogKey).expectStatus(service.StatusRefused)
+	f.nodes["r0-0"].get(catalogKey).expectStatus(frontend.StatusRefused)
 	f.backend.withoutHeads = nil
 	f.run(200 * time.Millisecond)
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceLocal)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.expectOriginReads(0)
 }
 
@@ -51,7 +51,7 @@ func TestMarkedStaleRepliesEndAtMaxStaleWhileHeadsArrive(t *testing.T) {
 	nonOwner.get(catalogKey).expectValue(1, true)
 	f.run(3 * time.Second)
 	for _, node := range []*testNode{owner, nonOwner} {
-		node.get(catalogKey).expectStatus(service.StatusRefused)
+		node.get(catalogKey).expectStatus(frontend.StatusRefused)
 		f.requireNoError(node.checkNameLease())
 	}
 }
@@ -61,7 +61,7 @@ func TestReplacedVersionIsNeverMarkedStale(t *testing.T) {
 	f.backend.refusesFetches = true
 	f.writeUnseen(catalogKey)
 	f.run(10 * time.Millisecond)
-	f.nodes["r0-0"].get(catalogKey).expectStatus(service.StatusRefused)
+	f.nodes["r0-0"].get(catalogKey).expectStatus(frontend.StatusRefused)
 }
 
 func TestLaggingSubscriptionProvesNothing(t *testing.T) {
@@ -69,7 +69,7 @@ func TestLaggingSubscriptionProvesNothing(t *testing.T) {
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.write(priceKey)
 	f.run(2 * time.Second)
-	f.nodes["r0-0"].get(priceKey).expectFresh(2, service.SourcePeer)
+	f.nodes["r0-0"].get(priceKey).expectFresh(2, frontend.SourcePeer)
 	f.expectOriginReads(0)
 }
 

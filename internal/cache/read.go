@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
 // reads is the state of the reads that the hit path could not answer.
@@ -26,7 +26,7 @@ type reads struct {
 	strictReads []strictRead
 	waiterCount int
 	// warming is read outside the turns. It is nil while no partition is warming.
-	warming atomic.Pointer[service.PartitionSet]
+	warming atomic.Pointer[frontend.PartitionSet]
 }
 
 // strictRead waits for the reply to a head query that was sent after it arrived.
@@ -35,7 +35,7 @@ type strictRead struct {
 	firstQueryID freshness.QueryID
 }
 
-func (n *Node) startClientRead(request *service.Request) {
+func (n *Node) startClientRead(request *frontend.Request) {
 	w := waiter{
 		receivedAt: request.ReceivedAt, deadline: n.getDeadline(request), request: request, readCount: 1,
 		isLowPriority: request.Session != nil && request.Session.AbsentMissScore >= maxAbsentMissScore/2,

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestMissGoesToOriginOnceThenToPeers(t *testing.T) {
@@ -20,11 +20,11 @@ func TestMissGoesToOriginOnceThenToPeers(t *testing.T) {
 		calls = append(calls, f.nodes["r0-0"].get(priceKey), f.nodes["r0-1"].get(priceKey))
 	}
 	for _, c := range calls {
-		c.expectFresh(1, service.SourceOrigin)
+		c.expectFresh(1, frontend.SourceOrigin)
 	}
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceLocal)
-	f.nodes["r1-1"].get(priceKey).expectFresh(1, service.SourcePeer)
-	f.nodes["r1-0"].get(priceKey).expectFresh(1, service.SourceLocal)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceLocal)
+	f.nodes["r1-1"].get(priceKey).expectFresh(1, frontend.SourcePeer)
+	f.nodes["r1-0"].get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.expectOriginReads(1)
 }
 
@@ -35,7 +35,7 @@ func TestRecordsInstallValuesAndTombstones(t *testing.T) {
 	owner.get(priceKey).expectAbsent(0)
 	f.write(priceKey)
 	f.run(10 * time.Millisecond)
-	owner.get(priceKey).expectFresh(1, service.SourceLocal)
+	owner.get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.backend.commit(priceKey, nil)
 	f.run(10 * time.Millisecond)
 	owner.get(priceKey).expectAbsent(2)
@@ -48,7 +48,7 @@ func TestHitPathDoesNotAllocate(t *testing.T) {
 		f.backend.commit(priceKey, make([]byte, size))
 		f.run(time.Second)
 		owner := f.nodes["r0-0"]
-		reader, keys, results := owner.NewLocalReader(), [][]byte{[]byte(priceKey)}, make([]service.Result, 1)
+		reader, keys, results := owner.NewLocalReader(), [][]byte{[]byte(priceKey)}, make([]frontend.Result, 1)
 		allocationCount := testing.AllocsPerRun(100, func() { reader.ReadLocal(owner.process.Now(), keys, results) })
 		if allocationCount != 0 || len(results[0].Value) != size {
 			t.Fatalf("allocationCount = %v with %d value bytes, expected 0 with %d", allocationCount, len(results[0].Value), size)
@@ -65,13 +65,13 @@ func TestStrictAndMinVersionSeeWritesThatTheLogHasNotDelivered(t *testing.T) {
 		f.write(priceKey)
 		node := f.nodes[name]
 		node.get(priceKey).expectValue(1, false)
-		strict := node.start(service.Request{Key: []byte(priceKey), IsStrict: true})
-		bounded := node.start(service.Request{Key: []byte(priceKey), MinVersion: 2})
+		strict := node.start(frontend.Request{Key: []byte(priceKey), IsStrict: true})
+		bounded := node.start(frontend.Request{Key: []byte(priceKey), MinVersion: 2})
 		f.run(200 * time.Millisecond)
 		f.backend.withoutRecords = nil
 		strict.expectValue(2, false)
 		bounded.expectValue(2, false)
-		node.start(service.Request{Key: []byte(priceKey), MinVersion: 3}).expectStatus(service.StatusInvalid)
+		node.start(frontend.Request{Key: []byte(priceKey), MinVersion: 3}).expectStatus(frontend.StatusInvalid)
 		f.expectOriginReads(0)
 	}
 }
@@ -83,7 +83,7 @@ func TestStrictIgnoresHeadQueriedBeforeIt(t *testing.T) {
 	f.run(time.Second)
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.write(priceKey)
-	f.nodes["r0-0"].start(service.Request{Key: []byte(priceKey), IsStrict: true}).expectNotReplaced()
+	f.nodes["r0-0"].start(frontend.Request{Key: []byte(priceKey), IsStrict: true}).expectNotReplaced()
 }
 
 func TestStalledOwnerIsBypassedWithinFreshLatency(t *testing.T) {
@@ -91,7 +91,7 @@ func TestStalledOwnerIsBypassedWithinFreshLatency(t *testing.T) {
 	f.write(priceKey)
 	f.run(time.Second)
 	f.nodes["r0-0"].process.Pause()
-	if c := f.nodes["r0-1"].get(priceKey).expectFresh(1, service.SourcePeer); c.latency > 150*time.Millisecond {
+	if c := f.nodes["r0-1"].get(priceKey).expectFresh(1, frontend.SourcePeer); c.latency > 150*time.Millisecond {
 		t.Fatalf("latency = %v, expected at most 150ms", c.latency)
 	}
 	f.expectOriginReads(0)
@@ -112,29 +112,29 @@ func TestNodesThatNameEachOtherAsOwnerBothReply(t *testing.T) {
 	f.backend.placement = &swapped // the maps agree
 	f.run(time.Second)
 	first.get(priceKey).expectValue(1, false)
-	second.get(priceKey).expectFresh(1, service.SourceLocal)
+	second.get(priceKey).expectFresh(1, frontend.SourceLocal)
 }
 
 func TestBusyPeerDoesNotCauseOriginRead(t *testing.T) {
 	f := startFleet(t, 2)
 	f.writeUnseen(priceKey)
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceOrigin)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.write("price:{2}")
 	f.run(3 * time.Second)
-	f.nodes["r1-0"].get(priceKey).expectStatus(service.StatusRefused)
+	f.nodes["r1-0"].get(priceKey).expectStatus(frontend.StatusRefused)
 	f.expectOriginReads(1)
 }
 
 func TestOnlyLastingStallOfPeerCausesOriginRead(t *testing.T) {
 	f := startFleet(t, 2)
 	f.writeUnseen(priceKey)
-	f.nodes["r0-0"].get(priceKey).expectFresh(1, service.SourceOrigin)
+	f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
 	f.nodes["r0-0"].process.Pause()
 	c := f.nodes["r1-0"].get(priceKey)
 	f.run(300 * time.Millisecond)
 	f.nodes["r0-0"].process.Resume()
-	c.expectFresh(1, service.SourcePeer)
+	c.expectFresh(1, frontend.SourcePeer)
 	f.expectOriginReads(1)
 
 	f.nodes["r0-0"].process.Pause()
@@ -146,19 +146,19 @@ func TestOriginFetchOutlivesWaiterThatIsNearItsDeadline(t *testing.T) {
 	f.writeUnseen(priceKey)
 	f.backend.headDelay, f.backend.originLatency = 900*time.Millisecond, 200*time.Millisecond
 	owner := f.nodes["r0-0"]
-	owner.start(service.Request{Key: []byte(priceKey), IsStrict: true}).expectStatus(service.StatusRefused)
+	owner.start(frontend.Request{Key: []byte(priceKey), IsStrict: true}).expectStatus(frontend.StatusRefused)
 	if timeout := f.backend.lastFetch.Timeout; timeout < f.backend.originLatency {
 		t.Fatalf("fetch timeout = %v, expected at least the origin latency", timeout)
 	}
 	f.run(200 * time.Millisecond)
-	owner.get(priceKey).expectFresh(1, service.SourceLocal)
+	owner.get(priceKey).expectFresh(1, frontend.SourceLocal)
 }
 
 func TestAdmissionRefusalReachesEveryWaiter(t *testing.T) {
 	f := startFleet(t, 1)
 	f.backend.refusesFetches = true
 	for _, c := range []*call{f.nodes["r0-0"].get(priceKey), f.nodes["r0-1"].get(priceKey)} {
-		if c.expectStatus(service.StatusRefused); c.RetryAfter != time.Second || c.Reason != service.ReasonOverBudget {
+		if c.expectStatus(frontend.StatusRefused); c.RetryAfter != time.Second || c.Reason != frontend.ReasonOverBudget {
 			t.Fatalf("result = %+v, expected admission's retry-after and reason", c.Result)
 		}
 	}
@@ -169,9 +169,9 @@ func TestFillsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 	f.backend.originLatency = 500 * time.Millisecond
 	owner := f.nodes["r0-0"]
 	for index := range owner.options.Memory.MaxFillCount {
-		owner.Submit(&service.Request{Key: fmt.Appendf(nil, "k%d", index), ReceivedAt: owner.process.Now(), Done: func(service.Result) {}})
+		owner.Submit(&frontend.Request{Key: fmt.Appendf(nil, "k%d", index), ReceivedAt: owner.process.Now(), Done: func(frontend.Result) {}})
 	}
-	if c := owner.get(priceKey); c.Status != service.StatusRefused {
+	if c := owner.get(priceKey); c.Status != frontend.StatusRefused {
 		t.Fatalf("result = %+v, expected an immediate refusal", c.Result)
 	}
 	f.run(time.Second)
@@ -183,12 +183,12 @@ func TestFillsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 
 func TestConnectionThatMissesOnAbsentKeysBecomesLowPriority(t *testing.T) {
 	f := startFleet(t, 1)
-	crawler := new(service.Session)
+	crawler := new(frontend.Session)
 	for index := range maxAbsentMissScore {
-		f.nodes["r0-1"].start(service.Request{Key: fmt.Appendf(nil, "k%d", index), Session: crawler}).expectAbsent(0)
+		f.nodes["r0-1"].start(frontend.Request{Key: fmt.Appendf(nil, "k%d", index), Session: crawler}).expectAbsent(0)
 	}
 	wasLowPriority := f.backend.lastFetch.IsLowPriority
-	f.nodes["r0-1"].start(service.Request{Key: []byte(priceKey), Session: new(service.Session)}).expectAbsent(0)
+	f.nodes["r0-1"].start(frontend.Request{Key: []byte(priceKey), Session: new(frontend.Session)}).expectAbsent(0)
 	if !wasLowPriority || f.backend.lastFetch.IsLowPriority {
 		t.Fatalf("IsLowPriority = %v for the crawler and %v for another session, expected true and false", wasLowPriority, f.backend.lastFetch.IsLowPriority)
 	}
@@ -200,7 +200,7 @@ func readUntilCopied(node *testNode, version keyspace.Version) {
 	for range 100 {
 		node.get(priceKey).expectValue(version, false)
 	}
-	node.get(priceKey).expectFresh(version, service.SourceLocal)
+	node.get(priceKey).expectFresh(version, frontend.SourceLocal)
 }
 
 func TestHotCopyIsRefreshedAheadOfExpiry(t *testing.T) {
@@ -212,11 +212,11 @@ func TestHotCopyIsRefreshedAheadOfExpiry(t *testing.T) {
 	f.write(priceKey)
 	for range 300 {
 		f.run(10 * time.Millisecond)
-		if c := node.get(priceKey); c.Status != service.StatusOK || c.Source != service.SourceLocal {
+		if c := node.get(priceKey); c.Status != frontend.StatusOK || c.Source != frontend.SourceLocal {
 			t.Fatalf("result = %+v, expected a local answer without waiting", c.Result)
 		}
 	}
-	node.get(priceKey).expectFresh(2, service.SourceLocal)
+	node.get(priceKey).expectFresh(2, frontend.SourceLocal)
 }
 
 func TestHotCopyYieldsToOwnWriteAndExpires(t *testing.T) {
@@ -225,13 +225,13 @@ func TestHotCopyYieldsToOwnWriteAndExpires(t *testing.T) {
 	f.run(time.Second)
 	node := f.nodes["r0-1"]
 	readUntilCopied(node, 1)
-	node.setPrice().expectStatus(service.StatusOK)
+	node.setPrice().expectStatus(frontend.StatusOK)
 	node.get(priceKey).expectValue(2, false)
 	readUntilCopied(node, 2)
 	f.world.IsBlocked = func(_, to rpc.Address) bool { return to.HostPort == "r0-1" }
 	f.write(priceKey)
 	f.run(2 * time.Second)
-	node.get(priceKey).expectStatus(service.StatusRefused)
+	node.get(priceKey).expectStatus(frontend.StatusRefused)
 }
 
 func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
@@ -244,7 +244,7 @@ func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
 		for range readCount {
 			last = f.nodes["r0-0"].get(priceKey)
 		}
-		latency := last.expectFresh(1, service.SourceOrigin).latency
+		latency := last.expectFresh(1, frontend.SourceOrigin).latency
 		if hasWaited := latency >= briefStallDuration; hasWaited != (readCount < urgentReadCount) {
 			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, briefStallDuration, urgentReadCount)
 		}

@@ -7,11 +7,11 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -303,7 +303,7 @@ func (n *Node) installChunk(request *chunkRequest, chunk *wire.TransferChunk) bo
 	}
 	err := n.installFilter(p, chunk.Filter, request.fences.GetHashes())
 	if err == nil {
-		template := observation{writtenAt: evidence.WrittenAt, asOf: evidence.AsOf, validAt: clock.Never, source: service.SourcePeer}
+		template := observation{writtenAt: evidence.WrittenAt, asOf: evidence.AsOf, validAt: clock.Never, source: frontend.SourcePeer}
 		err = n.installEntries(p, chunk.Entries, int(chunk.HotBytes), template, request.fences)
 	}
 	if err != nil {

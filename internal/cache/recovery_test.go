@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
 )
 
 const catalogSize = 2000
@@ -34,7 +34,7 @@ func (f *testFleet) expectCatalogIsLocal(node *testNode) {
 	f.Helper()
 	f.run(300 * time.Millisecond)
 	for item := range catalogSize {
-		node.get(makeKey(item)).expectFresh(f.backend.rows[makeKey(item)].Version, service.SourceLocal)
+		node.get(makeKey(item)).expectFresh(f.backend.rows[makeKey(item)].Version, frontend.SourceLocal)
 	}
 }
 
@@ -48,7 +48,7 @@ func (f *testFleet) waitForSnapshot(node *testNode) {
 func TestColdNodeServesAtOnceAndWarmsFromDonors(t *testing.T) {
 	f := startFleetWithCatalog(t, 3)
 	node := f.startNode("r1-0", vfs.NewMem())
-	node.get(makeKey(0)).expectFresh(1, service.SourcePeer)
+	node.get(makeKey(0)).expectFresh(1, frontend.SourcePeer)
 	f.waitUntil(2*time.Second, "warm", node.isWarm)
 	f.nodes["r0-0"].process.Pause()
 	f.nodes["r2-0"].process.Pause()
@@ -129,14 +129,14 @@ func TestRestartReplaysLogOverSnapshot(t *testing.T) {
 	f.write(makeKey(0))
 	f.write(priceKey) // created after the snapshot
 	f.run(10 * time.Millisecond)
-	node.get(makeKey(0)).expectFresh(2, service.SourceLocal)
+	node.get(makeKey(0)).expectFresh(2, frontend.SourceLocal)
 
 	f.backend.withoutRecords = []string{"r0-0"}
 	node = f.startNode("r0-0", node.disk)
-	node.get(makeKey(0)).expectStatus(service.StatusRefused) // hidden, even as marked-stale
+	node.get(makeKey(0)).expectStatus(frontend.StatusRefused) // hidden, even as marked-stale
 	f.backend.withoutRecords = nil
 	f.expectCatalogIsLocal(node)
-	node.get(priceKey).expectFresh(1, service.SourceLocal)
+	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.expectOriginReads(0)
 }
 
@@ -160,7 +160,7 @@ func TestSnapshotBehindTrimPointIsAGap(t *testing.T) {
 	f.backend.trimPoint = f.backend.getHead().Index
 	node := f.startNode("r0-0", f.nodes["r0-0"].disk)
 	f.run(time.Second)
-	node.get(makeKey(0)).expectFresh(2, service.SourceOrigin)
+	node.get(makeKey(0)).expectFresh(2, frontend.SourceOrigin)
 	f.expectCounter(node.metrics.logGaps, 1)
 }
 

@@ -6,9 +6,9 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // maxRefillPause is the time without a refusal from admission after which the

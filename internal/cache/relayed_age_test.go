@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // The owner's first fetches are answered busy, so the one that succeeds is sent

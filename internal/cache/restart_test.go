@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/frontend"
 )
 
 // restartIntoSlowRestore restarts a node that has a snapshot, and keeps it restoring.
@@ -31,7 +31,7 @@ func TestRestoringOwnerDelaysOnlyKeysThatItMayHold(t *testing.T) {
 	for index, name := range []string{"r0-0", "r0-1", "r1-0", "r1-1"} {
 		key := "price:{" + name + "}"
 		f.writeUnseen(key)
-		f.nodes[name].get(key).expectFresh(1, service.SourceOrigin)
+		f.nodes[name].get(key).expectFresh(1, frontend.SourceOrigin)
 		f.expectOriginReads(index + 1)
 	}
 
@@ -39,7 +39,7 @@ func TestRestoringOwnerDelaysOnlyKeysThatItMayHold(t *testing.T) {
 	f.nodes["r1-0"].process.Kill()
 	f.writeUnseen(priceKey)
 	for _, name := range []string{"r0-0", "r1-1"} {
-		f.nodes[name].get(priceKey).expectStatus(service.StatusRefused)
+		f.nodes[name].get(priceKey).expectStatus(frontend.StatusRefused)
 	}
 	f.expectOriginReads(4)
 }
@@ -49,7 +49,7 @@ func TestOnlyRegionAnswersFromTheOriginDuringASlowRestore(t *testing.T) {
 	f.run(3 * time.Second)
 	f.restartIntoSlowRestore("r0-0")
 	for name, key := range map[string]string{"r0-0": priceKey, "r0-1": catalogKey} {
-		if c := f.nodes[name].get(key).expectFresh(1, service.SourceOrigin); c.latency < 250*time.Millisecond {
+		if c := f.nodes[name].get(key).expectFresh(1, frontend.SourceOrigin); c.latency < 250*time.Millisecond {
 			t.Errorf("latency at %s = %v, expected a wait of 250ms for the restore", name, c.latency)
 		}
 	}
@@ -60,7 +60,7 @@ func TestDrainSavesFilledKeysAndNeverRemovesASnapshot(t *testing.T) {
 	f := startFleet(t, 1)
 	f.writeUnseen(priceKey)
 	node := f.nodes["r0-0"]
-	node.get(priceKey).expectFresh(1, service.SourceOrigin)
+	node.get(priceKey).expectFresh(1, frontend.SourceOrigin)
 	// The second drain begins before the node has a map.
 	for range 2 {
 		node.process.Do(node.BeginDrain)
@@ -71,7 +71,7 @@ func TestDrainSavesFilledKeysAndNeverRemovesASnapshot(t *testing.T) {
 		node = f.startNode("r0-0", node.disk)
 	}
 	f.waitUntil(2*time.Second, "the restore", node.isWarm)
-	node.get(priceKey).expectFresh(1, service.SourceLocal)
+	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
 }
 
 func TestStatusPredictsTheEndOfWarmUp(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/snapshot"
 )
 
 // restoreFrom loads the snapshot of each loading partition from index onwards,

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/snapshot"
 )
 
 const (

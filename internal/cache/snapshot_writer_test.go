@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/snapshot"
 )
 
 func TestSnapshotRoundSkipsUnfollowedPartitionsWithoutFiles(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"math"
 	"time"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // warmUpRateWindow is the period over which the rate of a warm-up is measured.
@@ -31,9 +31,9 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		WarmFraction: 1 - remainingPartitions/float64(max(followedCount, 1)),
 		EntryCount:   uint64(status.ReadMetric(m.entryCount)), StoreBytes: uint64(status.ReadMetric(m.storeBytes)),
 		Reads: status.Reads{
-			Local:   uint64(status.ReadMetric(m.readsBySource[service.SourceLocal])),
-			Peer:    uint64(status.ReadMetric(m.readsBySource[service.SourcePeer])),
-			Origin:  uint64(status.ReadMetric(m.readsBySource[service.SourceOrigin])),
+			Local:   uint64(status.ReadMetric(m.readsBySource[frontend.SourceLocal])),
+			Peer:    uint64(status.ReadMetric(m.readsBySource[frontend.SourcePeer])),
+			Origin:  uint64(status.ReadMetric(m.readsBySource[frontend.SourceOrigin])),
 			Stale:   uint64(status.ReadMetric(m.staleReads)),
 			Refused: uint64(status.ReadMetric(m.refusedReads)),
 		},

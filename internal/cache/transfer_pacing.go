@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pacing"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 // which shows a busy processor, and of pings, which also shows the queues between
 // the process and the network. Neither depends on which process uses the processor.
 type transferPacing struct {
-	send, receive pacing.Controller
+	send, receive flow.Controller
 	// isActive is set while samples are taken. usedAt is when a transfer last needed the rates.
 	isActive bool
 	usedAt   clock.Instant
@@ -52,8 +52,8 @@ func (n *Node) countRequests() float64 {
 	return count
 }
 
-func (n *Node) newSendController() pacing.Controller {
-	return pacing.NewController(n.env.Now(), pacing.Limits{MinRate: minSendRate, MaxRate: float64(n.options.TransferRate), TargetDelay: targetQueueDelay, MaxCredit: maxRateCredit})
+func (n *Node) newSendController() flow.Controller {
+	return flow.NewController(n.env.Now(), flow.Limits{MinRate: minSendRate, MaxRate: float64(n.options.TransferRate), TargetDelay: targetQueueDelay, MaxCredit: maxRateCredit})
 }
 
 // usePacing returns the rates, and starts them if no transfer was in progress.
@@ -62,10 +62,10 @@ func (n *Node) usePacing() *transferPacing {
 	if p.usedAt = now; !p.isActive {
 		p.isActive = true
 		p.send = n.newSendController()
-		p.receive = pacing.NewController(now, pacing.Limits{MinRate: minReceiveRate, MaxRate: pacing.Unlimited, TargetDelay: targetQueueDelay, MaxCredit: maxReceiveCredit})
+		p.receive = flow.NewController(now, flow.Limits{MinRate: minReceiveRate, MaxRate: flow.Unlimited, TargetDelay: targetQueueDelay, MaxCredit: maxReceiveCredit})
 		if p.requestCount, p.servingUntil = n.countRequests(), now; p.requestCount > 0 {
 			// The next samples show whether those requests were recent.
-			p.servingUntil = now.Add(4 * pacing.SampleInterval)
+			p.servingUntil = now.Add(4 * flow.SampleInterval)
 		}
 		n.sampleQueueDelay(now)
 	}
@@ -76,7 +76,7 @@ func (n *Node) usePacing() *transferPacing {
 func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
 	p, now := &n.pacing, n.env.Now()
 	if now.Sub(p.usedAt) > pacingIdleTimeout && p.send.IsPaidFor(now) {
-		p.isActive, p.send, p.receive = false, pacing.Controller{}, pacing.Controller{}
+		p.isActive, p.send, p.receive = false, flow.Controller{}, flow.Controller{}
 		return
 	}
 	if count := n.countRequests(); count != p.requestCount {
@@ -89,7 +89,7 @@ func (n *Node) sampleQueueDelay(dueAt clock.Instant) {
 	}
 	p.send.RecordSample(now, queueDelay, isServing)
 	p.receive.RecordSample(now, queueDelay, isServing)
-	n.env.After(pacing.SampleInterval, func() { n.sampleQueueDelay(now.Add(pacing.SampleInterval)) })
+	n.env.After(flow.SampleInterval, func() { n.sampleQueueDelay(now.Add(flow.SampleInterval)) })
 }
 
 // probeQueueDelay returns the least queue delay of the links to a few peers, or 0

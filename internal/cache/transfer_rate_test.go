@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pacing"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // Every chunk takes 30 ms longer than the link's round trip, whatever the window.
@@ -60,7 +60,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			runTransfer := func(duration time.Duration) {
 				for range duration / time.Millisecond {
 					node.process.Do(func() {
-						for _, controller := range []*pacing.Controller{&node.usePacing().send, &node.usePacing().receive} {
+						for _, controller := range []*flow.Controller{&node.usePacing().send, &node.usePacing().receive} {
 							if controller.GetWait(node.process.Now()) == 0 {
 								controller.ChargeBytes(node.process.Now(), maxChunkBytes)
 							}

@@ -7,12 +7,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // Each chunk costs the donor's rate for longer than the interval between its stalls.
@@ -25,7 +26,7 @@ func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
 			}
 			f.run(time.Second)
 			donor := f.nodes["r1-0"]
-			donor.setTransferRate(MinTransferRate)
+			donor.setTransferRate(config.MinTransferRate)
 			node := f.startNode("r0-0", vfs.NewMem())
 			for step := 0; !node.isWarm(); step++ {
 				if step == 300 {

@@ -6,10 +6,10 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -26,9 +26,9 @@ const (
 	reasonStarting      = "the node is starting"
 	reasonOverloaded    = "too many requests are pending on the node"
 	reasonTimeout       = "no fresh value was available within the request timeout"
-	reasonNoHead        = service.ReasonNoHead
+	reasonNoHead        = frontend.ReasonNoHead
 	reasonNoAdmission   = "no admission server is reachable"
-	reasonNoOrigin      = service.ReasonNoOrigin
+	reasonNoOrigin      = frontend.ReasonNoOrigin
 	reasonLogReplaced   = "the log was replaced"
 	reasonNoSuchVersion = "MINVERSION is above the key's current version"
 )
@@ -41,14 +41,14 @@ type waiter struct {
 	required      keyspace.Index
 	isLowPriority bool
 
-	request *service.Request
+	request *frontend.Request
 
 	conn      rpc.Conn
 	fetchID   uint64
 	readCount uint32 // the reads that a Fetch stands for
 }
 
-func (n *Node) getDeadline(request *service.Request) clock.Instant {
+func (n *Node) getDeadline(request *frontend.Request) clock.Instant {
 	return request.ReceivedAt.Add(n.options.RequestTimeout - replyMargin)
 }
 
@@ -72,9 +72,9 @@ func (a *answer) getOwnedValue() []byte {
 	return a.Value
 }
 
-func (a *answer) makeResult() service.Result {
-	return service.Result{
-		Status: service.StatusOK, Source: a.source, Exists: a.Kind == keyspace.KindValue,
+func (a *answer) makeResult() frontend.Result {
+	return frontend.Result{
+		Status: frontend.StatusOK, Source: a.source, Exists: a.Kind == keyspace.KindValue,
 		Version: a.Version, Value: a.getOwnedValue(),
 	}
 }
@@ -90,10 +90,10 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 		return
 	}
 	if a.Version < w.request.MinVersion {
-		w.request.Done(service.Result{Status: service.StatusInvalid, Reason: reasonNoSuchVersion})
+		w.request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: reasonNoSuchVersion})
 		return
 	}
-	if session := w.request.Session; session != nil && a.source == service.SourceOrigin {
+	if session := w.request.Session; session != nil && a.source == frontend.SourceOrigin {
 		if a.Version == 0 {
 			session.AbsentMissScore = min(session.AbsentMissScore+1, maxAbsentMissScore)
 		} else {
@@ -107,7 +107,7 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 // refuseWaiter ends a read that has no fresh answer. lastKnown is nil, or a
 // version that the node does not know to be replaced; it is returned marked-stale
 // if the family and the read allow that.
-func (n *Node) refuseWaiter(w *waiter, refusal service.Result, lastKnown *answer) {
+func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answer) {
 	if lastKnown != nil && !n.canServeStale(&lastKnown.observation, w.receivedAt) {
 		lastKnown = nil
 	}
@@ -136,11 +136,11 @@ func (n *Node) canServeStale(o *observation, receivedAt clock.Instant) bool {
 }
 
 // makeRefusal returns a refusal. A retryAfter of 0 selects a jittered default.
-func (n *Node) makeRefusal(reason string, retryAfter time.Duration) service.Result {
+func (n *Node) makeRefusal(reason string, retryAfter time.Duration) frontend.Result {
 	if retryAfter <= 0 {
 		retryAfter = defaultRetryAfter + time.Duration(n.env.Random().Int64N(int64(n.getRetryJitter(reason))))
 	}
-	return service.Result{Status: service.StatusRefused, Reason: reason, RetryAfter: retryAfter}
+	return frontend.Result{Status: frontend.StatusRefused, Reason: reason, RetryAfter: retryAfter}
 }
 
 // sendFetchReply answers another node's Fetch, with the entry o unless it is nil.
@@ -151,7 +151,7 @@ func (n *Node) sendFetchReply(w *waiter, outcome *wire.FetchReply, o *observatio
 	if o != nil && w.conn.GetBufferedBytes() > n.options.Memory.PeerBytes {
 		reply.Status = wire.FetchBusy
 	} else if o != nil {
-		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.source == service.SourceOrigin
+		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.source == frontend.SourceOrigin
 		// The Fetch was sent before receivedAt, so this age holds from its send time.
 		reply.Evidence = wire.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(w.receivedAt)}
 	}

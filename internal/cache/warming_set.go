@@ -1,12 +1,12 @@
 package cache
 
 import (
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
 )
 
-// GetWarmingPartitions implements service.Node.
-func (n *Node) GetWarmingPartitions() service.PartitionSet {
+// GetWarmingPartitions implements frontend.Node.
+func (n *Node) GetWarmingPartitions() frontend.PartitionSet {
 	if warming := n.reads.warming.Load(); warming != nil {
 		return *warming
 	}
@@ -31,6 +31,6 @@ func (n *Node) publishWarmingPartitions() {
 		n.reads.warming.Store(nil)
 		return
 	}
-	n.reads.warming.Store(new(service.NewPartitionSet(partitions...)))
+	n.reads.warming.Store(new(frontend.NewPartitionSet(partitions...)))
 	n.scheduleTick()
 }

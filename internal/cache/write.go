@@ -1,12 +1,12 @@
 package cache
 
 import (
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/store"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // The reasons of writes with an unknown result.
@@ -34,7 +34,7 @@ type writes struct {
 }
 
 type pendingWrite struct {
-	request *service.Request
+	request *frontend.Request
 	sentAt  clock.Instant
 }
 
@@ -44,11 +44,11 @@ func (w *writes) isOriginSilent() bool {
 	return w.origin.GetState() == rpc.LinkStalled && !isLinkBrieflyStalled(w.origin)
 }
 
-func (n *Node) startWrite(request *service.Request) {
+func (n *Node) startWrite(request *frontend.Request) {
 	w := &n.writes
 	message := wire.Write{
 		ID: w.firstID + uint64(len(w.pending)), Key: request.Key, Value: request.Value,
-		IsDelete: request.Operation == service.OperationDelete,
+		IsDelete: request.Operation == frontend.OperationDelete,
 	}
 	switch {
 	case n.env.Now() >= n.getDeadline(request):
@@ -69,9 +69,9 @@ func (n *Node) startWrite(request *service.Request) {
 	}
 }
 
-func (n *Node) completeWrite(request *service.Request, result service.Result) {
-	if result.Status == service.StatusOK && !n.canAnswerKey(request.Key) {
-		result = service.Result{Status: service.StatusUnknown, Reason: reasonNameExpired}
+func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) {
+	if result.Status == frontend.StatusOK && !n.canAnswerKey(request.Key) {
+		result = frontend.Result{Status: frontend.StatusUnknown, Reason: reasonNameExpired}
 	}
 	n.countWrite(request, result.Status)
 	request.Done(result)
@@ -91,20 +91,20 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 		n.writes.isOriginClosing = reply.IsClosing
 		n.completeWrite(request, n.makeRefusal(reply.Reason, reply.RetryAfter))
 	case reply.Status == wire.WriteInvalid:
-		n.completeWrite(request, service.Result{Status: service.StatusInvalid, Reason: reply.Reason})
+		n.completeWrite(request, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
 	case reply.Status == wire.WriteUnknown:
-		n.completeWrite(request, service.Result{Status: service.StatusUnknown, Reason: reply.Reason})
+		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
 	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.id:
 		// The node cannot raise its floor to another log's offset, so it must not
 		// return the version (I5).
-		n.completeWrite(request, service.Result{Status: service.StatusUnknown, Reason: reasonLogReplaced})
+		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
 	default:
 		o := observation{
 			Entry: keyspace.Entry{Key: request.Key, Value: request.Value, Version: reply.Version, Kind: keyspace.KindValue},
 			hash:  keyspace.HashKey(request.Key), writtenAt: reply.WrittenAt.Index, asOf: reply.WrittenAt.Index,
-			validAt: write.sentAt, source: service.SourcePeer,
+			validAt: write.sentAt, source: frontend.SourcePeer,
 		}
-		if request.Operation == service.OperationDelete {
+		if request.Operation == frontend.OperationDelete {
 			o.Kind, o.Value = keyspace.KindAbsent, nil
 		}
 		p := n.locateKey(request.Key)
@@ -112,27 +112,27 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 			o.Kind, o.Value = keyspace.KindInvalidated, nil
 		}
 		n.install(p, &o, n.registerFence(p), store.PutSpeculative)
-		n.completeWrite(request, service.Result{Status: service.StatusOK, Version: reply.Version, Exists: reply.Existed})
+		n.completeWrite(request, frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed})
 	}
 }
 
 // abandonWrites ends every pending write with an unknown result.
 func (n *Node) abandonWrites() {
 	n.writes.isOriginClosing = false
-	n.endWrites(reasonWriteDisconnected, func(*service.Request) bool { return true })
+	n.endWrites(reasonWriteDisconnected, func(*frontend.Request) bool { return true })
 }
 
 func (n *Node) tickWrites() {
-	n.endWrites(reasonWriteTimeout, func(request *service.Request) bool { return n.env.Now() >= n.getDeadline(request) })
+	n.endWrites(reasonWriteTimeout, func(request *frontend.Request) bool { return n.env.Now() >= n.getDeadline(request) })
 }
 
-func (n *Node) endWrites(reason string, isDue func(*service.Request) bool) {
+func (n *Node) endWrites(reason string, isDue func(*frontend.Request) bool) {
 	w := &n.writes
 	for index := range w.pending {
 		if request := w.pending[index].request; request != nil && isDue(request) {
 			w.origin.SendBatch() // It refers to the request's key and value, which Done releases.
 			w.pending[index].request = nil
-			n.completeWrite(request, service.Result{Status: service.StatusUnknown, Reason: reason})
+			n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
 		}
 	}
 	for len(w.pending) > 0 && w.pending[0].request == nil {

@@ -4,25 +4,25 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestWriteWithoutAcknowledgementIsUnknownAndNotResent(t *testing.T) {
 	f := startFleet(t, 1)
 	node := f.nodes["r0-1"]
 	f.blockInput("r0-1")
-	node.setPrice().expectStatus(service.StatusUnknown)
+	node.setPrice().expectStatus(frontend.StatusUnknown)
 	f.world.IsBlocked = nil
 	f.run(time.Second)
 	f.blockInput("r0-1")
 	interrupted := node.setPrice()
 	f.run(10 * time.Millisecond)
 	node.process.ResetConnections()
-	interrupted.expectStatus(service.StatusUnknown)
-	node.setPrice().expectStatus(service.StatusRefused)
+	interrupted.expectStatus(frontend.StatusUnknown)
+	node.setPrice().expectStatus(frontend.StatusRefused)
 	f.world.IsBlocked = nil
 	f.run(2 * time.Second)
-	if version := node.setPrice().expectStatus(service.StatusOK).Version; version != 3 {
+	if version := node.setPrice().expectStatus(frontend.StatusOK).Version; version != 3 {
 		t.Fatalf("version = %d, expected 3: each unknown write once, the refused one never", version)
 	}
 }
@@ -35,13 +35,13 @@ func TestWriteIsRefusedUnsentWhileOriginIsSilent(t *testing.T) {
 	f.run(briefStallDuration / 2)
 	second := node.setPrice()
 	f.run(briefStallDuration)
-	if refused := node.setPrice().expectStatus(service.StatusRefused); refused.Reason != reasonNoOrigin {
+	if refused := node.setPrice().expectStatus(frontend.StatusRefused); refused.Reason != reasonNoOrigin {
 		t.Fatalf("reason = %q, expected %q", refused.Reason, reasonNoOrigin)
 	}
 	f.world.IsBlocked = nil
-	first.expectStatus(service.StatusOK)
-	second.expectStatus(service.StatusOK)
-	if version := node.setPrice().expectStatus(service.StatusOK).Version; version != 3 {
+	first.expectStatus(frontend.StatusOK)
+	second.expectStatus(frontend.StatusOK)
+	if version := node.setPrice().expectStatus(frontend.StatusOK).Version; version != 3 {
 		t.Fatalf("version = %d, expected 3: the refused write is never applied", version)
 	}
 }
@@ -52,7 +52,7 @@ func TestWriteIsVisibleOnItsNodeBeforeItsRecord(t *testing.T) {
 		f.write(priceKey)
 		f.run(time.Second)
 		f.backend.withoutRecords = []string{"r0-0"}
-		f.nodes[name].setPrice().expectStatus(service.StatusOK)
+		f.nodes[name].setPrice().expectStatus(frontend.StatusOK)
 		f.nodes[name].get(priceKey).expectNotReplaced()
 		f.backend.withoutRecords = nil
 		f.nodes[name].get(priceKey).expectValue(2, false)
@@ -63,15 +63,15 @@ func TestWrittenValueIsCachedUnlessOriginSendsOnlyInvalidations(t *testing.T) {
 	f := startFleet(t, 1)
 	f.backend.isPlain = true
 	owner := f.nodes["r0-0"]
-	owner.setPrice().expectStatus(service.StatusOK)
-	owner.get(priceKey).expectFresh(1, service.SourceLocal)
+	owner.setPrice().expectStatus(frontend.StatusOK)
+	owner.get(priceKey).expectFresh(1, frontend.SourceLocal)
 	f.backend.isInvalidationOnly = true
-	owner.setPrice().expectStatus(service.StatusOK)
-	owner.get(priceKey).expectFresh(2, service.SourceOrigin)
+	owner.setPrice().expectStatus(frontend.StatusOK)
+	owner.get(priceKey).expectFresh(2, frontend.SourceOrigin)
 }
 
 func TestWriteInAnUnseenLogReturnsNoVersion(t *testing.T) {
 	f := startFleet(t, 1)
 	f.backend.withoutHeads, f.backend.logID = []string{"r0-0"}, 2
-	f.nodes["r0-0"].setPrice().expectStatus(service.StatusUnknown)
+	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusUnknown)
 }

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pacing"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // journal/log-catch-up.md has the measurements behind these values.
@@ -60,7 +60,7 @@ type catchUp struct {
 }
 
 type catchUpRate struct {
-	controller pacing.Controller
+	controller flow.Controller
 	gainWeight float64
 	// resume continues the readers once the controller allows it.
 	resume              func()
@@ -75,15 +75,15 @@ func (r *Replica) startCatchUp() {
 		sampledAt:     r.env.Now(), writtenAt: clock.Never,
 	}
 	r.storage.readForFollower = r.readForFollower
-	rpc.Repeat(r.env, pacing.SampleInterval, r.sampleCatchUp)
+	rpc.Repeat(r.env, flow.SampleInterval, r.sampleCatchUp)
 }
 
 // mustWait reports whether rate allows nothing now, and then schedules its resume.
 func (r *Replica) mustWait(rate *catchUpRate) bool {
 	now := r.env.Now()
 	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
-		rate.controller = pacing.NewController(now, pacing.Limits{
-			MinRate: rate.gainWeight * gainUnitRate, MaxRate: pacing.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
+		rate.controller = flow.NewController(now, flow.Limits{
+			MinRate: rate.gainWeight * gainUnitRate, MaxRate: flow.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
 		})
 		rate.controller.RecordSample(now, 0, r.mustYield(rate))
 	}

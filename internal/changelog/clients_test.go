@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/rpc/rpctest"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 )
 
 var testPadding [100]byte

@@ -7,11 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 )
-
-// MaxReplicaCount is the largest number of replicas of one log.
-const MaxReplicaCount = 7
 
 // CreateOptions describes a new log and one of its replicas. All fields but
 // ReplicaIndex must be equal for all replicas.
@@ -55,8 +53,8 @@ func Create(fs vfs.FS, directory string, options CreateOptions) error {
 }
 
 func validateReplicaIndex(index, count int) error {
-	if count < 1 || count > MaxReplicaCount {
-		return fmt.Errorf("replica count is %d, expected 1 to %d", count, MaxReplicaCount)
+	if count < 1 || count > config.MaxReplicaCount {
+		return fmt.Errorf("replica count is %d, expected 1 to %d", count, config.MaxReplicaCount)
 	}
 	if index < 0 || index >= count {
 		return fmt.Errorf("replica index is %d, expected 0 to %d", index, count-1)

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // minLoggedWriteDuration is the duration of a batch, with its syncs, from which it is logged.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 func (c *testCluster) setRoundTrip(duration time.Duration) {

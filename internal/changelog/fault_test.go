@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds that each random fault test runs")

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (

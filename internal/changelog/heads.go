@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (

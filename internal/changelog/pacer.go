@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // pacer runs an action on request, at most once per interval. After an idle

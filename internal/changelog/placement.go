@@ -3,8 +3,8 @@ package changelog
 import (
 	"fmt"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/wire"
 )
 
 func (r *Replica) startController() {

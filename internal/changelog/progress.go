@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // progressRoundInterval is the least time between the queries that a replica sends to the origin.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // SetLogReplicas replaces the addresses of Options.Replicas with as many others.

@@ -1,10 +1,10 @@
 package changelog
 
 import (
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // GetStatus implements status.Reporter.

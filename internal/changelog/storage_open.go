@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // openStorage reads and verifies the whole directory. It discards a corrupt

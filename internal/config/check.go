@@ -12,12 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/admission"
-	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/changelog"
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const (
@@ -89,7 +85,7 @@ func (c *checker) checkTopology() {
 		c.require(slices.Index(c.Regions, region) == index, setting, region, "each region once")
 	}
 	replicaCount := len(c.Log.Replicas)
-	c.require(replicaCount >= 1 && replicaCount <= changelog.MaxReplicaCount, "log.replicas", listLength(replicaCount), "1 to %d", changelog.MaxReplicaCount)
+	c.require(replicaCount >= 1 && replicaCount <= MaxReplicaCount, "log.replicas", listLength(replicaCount), "1 to %d", MaxReplicaCount)
 	c.require(len(c.Admission.Servers) >= 1, "admission.servers", listLength(0), "at least 1")
 	for _, process := range c.ListServers() {
 		c.checkLocation(process.setting, process.Region, process.Host)
@@ -145,7 +141,7 @@ func (c *checker) checkLimits() {
 	c.require(c.Origin.Budget >= 1, "origin.budget", c.Origin.Budget, "at least 1")
 	c.require(c.Origin.InlineLimit >= 0, "origin.inline_limit", c.Origin.InlineLimit, "at least 0")
 	simulated := c.Origin.Simulated
-	c.require(simulated.Items <= dataset.MaxItems, "origin.simulated.items", simulated.Items, "at most %d", uint64(dataset.MaxItems))
+	c.require(simulated.Items <= MaxItems, "origin.simulated.items", simulated.Items, "at most %d", uint64(MaxItems))
 	c.require(simulated.SlowShare >= 0 && simulated.SlowShare <= 1, "origin.simulated.slow_share", simulated.SlowShare, "0 to 1")
 	requireAtLeast("origin.simulated.latency", simulated.Latency, 0)
 	requireAtLeast("origin.simulated.slow_latency", simulated.SlowLatency, 0)
@@ -153,9 +149,9 @@ func (c *checker) checkLimits() {
 	c.require(c.Log.Retention.Duration > 0, "log.retention", c.Log.Retention, "more than 0")
 	c.require(c.Log.RetentionBytes > 0, "log.retention_bytes", c.Log.RetentionBytes, "more than 0")
 
-	c.require(c.Cache.Memory >= cache.MinMemoryLimit, "cache.memory", c.Cache.Memory, "at least %dMiB", cache.MinMemoryLimit>>20)
-	c.require(c.Cache.TransferRate >= cache.MinTransferRate, "cache.transfer_rate", c.Cache.TransferRate, "at least %d", cache.MinTransferRate)
-	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, cache.MinRequestTimeout)
+	c.require(c.Cache.Memory >= MinCacheMemory, "cache.memory", c.Cache.Memory, "at least %dMiB", MinCacheMemory>>20)
+	c.require(c.Cache.TransferRate >= MinTransferRate, "cache.transfer_rate", c.Cache.TransferRate, "at least %d", MinTransferRate)
+	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, MinRequestTimeout)
 	c.require(c.Cache.InitialNodes >= 0, "cache.initial_nodes", c.Cache.InitialNodes, "at least 0")
 	c.require(c.Cache.FailureGrace.Duration > 0, "cache.failure_grace", c.Cache.FailureGrace, "more than 0")
 
@@ -178,11 +174,11 @@ func (c *checker) checkFamilies() {
 		c.require(name != "" && !strings.Contains(name, ":"), setting, name, "the text before a key's first colon")
 		if maxStale := family.MaxStale; maxStale != nil {
 			c.require(maxStale.Duration >= 0, setting+".max_stale", maxStale, "at least 0s")
-			c.require(maxStale.Duration <= 0 || cache.CanServeFamilyStale(name), setting+".max_stale", maxStale,
+			c.require(maxStale.Duration <= 0 || CanServeFamilyStale(name), setting+".max_stale", maxStale,
 				"0s, because price and stock are never served marked-stale")
 		}
 		if weight := family.Weight; weight != nil {
-			c.require(*weight >= 1 && *weight <= admission.MaxFamilyWeight, setting+".weight", *weight, "1 to %d", admission.MaxFamilyWeight)
+			c.require(*weight >= 1 && *weight <= MaxFamilyWeight, setting+".weight", *weight, "1 to %d", MaxFamilyWeight)
 		}
 	}
 }

@@ -7,8 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
-	"example.com/lodestar/internal/secrets"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 // FileName is the default name of the file.
@@ -47,7 +46,7 @@ type Origin struct {
 	InlineLimit ByteSize        `toml:"inline_limit"`
 	Simulated   SimulatedOrigin `toml:"simulated"`
 	// Postgres, unless nil, replaces the simulated origin.
-	Postgres *postgres.Config `toml:"postgres,omitempty"`
+	Postgres *Postgres `toml:"postgres,omitempty"`
 }
 
 // SimulatedOrigin holds the settings of the built-in origin.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"example.com/lodestar/internal/durable"
+	"example.com/lodestar/internal/fileutil"
 )
 
 // typeErrorPattern matches the decoder's message for a value of the wrong type, which names Go's types.
@@ -93,7 +93,7 @@ func (f *Fleet) Save(path, header string) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(path, append([]byte("# "+header+"\n"), content...)); err != nil {
+	if err := fileutil.WriteFile(path, append([]byte("# "+header+"\n"), content...)); err != nil {
 		return nil, err
 	}
 	return Load(path)

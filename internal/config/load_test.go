@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const validFile = `regions = ["us", "eu"]

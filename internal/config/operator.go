@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/secrets"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 // FileFlags select the config file.

@@ -2,14 +2,12 @@ package config
 
 import (
 	"fmt"
-
-	"example.com/lodestar/internal/origin/postgres"
 )
 
 const postgresSetting = "origin.postgres"
 
 // LoadPostgres reads the table origin.postgres of a file, which need not describe a fleet.
-func LoadPostgres(path string) (*postgres.Config, error) {
+func LoadPostgres(path string) (*Postgres, error) {
 	fleet, err := load(path, func(f *Fleet, lines lineIndex) []problem {
 		c := &checker{Fleet: f, lines: lines}
 		c.checkPostgres()

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/secrets"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 // The default ports differ by role, so that roles can share a machine. A role's

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -50,12 +49,8 @@ type BaseData struct {
 	ValueSizes ValueSizes `toml:"value_sizes" json:"value_sizes" default:"price=32,stock=16,catalog=256" help:"Value size in bytes of each family of the base data set."`
 }
 
-// GetDataset returns the base data set.
-func (b BaseData) GetDataset() dataset.Dataset {
-	return dataset.Dataset{
-		Items: b.Items, PriceBytes: b.ValueSizes.Price, StockBytes: b.ValueSizes.Stock, CatalogBytes: b.ValueSizes.Catalog,
-	}
-}
+// BaseFamilies lists the key families of the base data set.
+var BaseFamilies = [...]string{"price", "stock", "catalog"}
 
 // ValueSizes holds the value size in bytes of each family of the base data set.
 type ValueSizes struct{ Price, Stock, Catalog int }
@@ -74,7 +69,7 @@ func (s *ValueSizes) UnmarshalText(text []byte) error {
 	sizes := []int{defaultValueSizes.Price, defaultValueSizes.Stock, defaultValueSizes.Catalog}
 	for pair := range strings.SplitSeq(string(text), ",") {
 		family, sizeText, _ := strings.Cut(pair, "=")
-		familyIndex := slices.Index(dataset.Families[:], family)
+		familyIndex := slices.Index(BaseFamilies[:], family)
 		size, err := strconv.Atoi(sizeText)
 		if familyIndex < 0 || err != nil || size < 0 || size > keyspace.MaxValueBytes {
 			return fmt.Errorf("value size is %q, expected price=N, stock=N or catalog=N with N from 0 to %d", pair, keyspace.MaxValueBytes)

@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/transport"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // maySend reports whether a process of role sender may send message on a

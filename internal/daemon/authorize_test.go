@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"testing"
 
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // recorder is both a connection and its handler.

@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
-	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // reloadInterval is the period at which the files of a role's directory are compared.

@@ -24,15 +24,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/auth"
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/logging"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/transport"
+	"example.com/lodestar/internal/daemon/logging"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // Options are the flags that every role takes. They describe this process; the config file describes the fleet.
@@ -43,7 +43,7 @@ type Options struct {
 	logging.Options  `embed:""`
 
 	// ClientBudget, if not nil, bounds the memory of the TLS connections of clients.
-	ClientBudget *service.BufferBudget `kong:"-"`
+	ClientBudget *frontend.BufferBudget `kong:"-"`
 }
 
 // Process is the plumbing of one running role.

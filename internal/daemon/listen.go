@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/transport"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/transport"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/secrets"
-	"example.com/lodestar/internal/transport"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 type silentHandler struct{}

@@ -2,8 +2,8 @@ package origin
 
 import (
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // maxBatchBytes is the size past which a Batch takes no further record.

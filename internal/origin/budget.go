@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // ExternalBackend is a database that applications also write directly. It turns

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (

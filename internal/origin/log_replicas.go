@@ -1,6 +1,6 @@
 package origin
 
-import "example.com/lodestar/internal/rpc"
+import "example.com/lodestar/internal/network/rpc"
 
 // SetLogReplicas replaces the addresses of Options.Logs with as many others.
 func (s *Server) SetLogReplicas(addresses []rpc.Address) error {

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (

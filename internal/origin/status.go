@@ -1,8 +1,8 @@
 package origin
 
 import (
-	"example.com/lodestar/internal/pki"
-	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // GetStatus implements status.Reporter. It omits the counts of reads, which are the auditor's.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // ListFirstPartitions returns the partitions that nodeName owns in the first

@@ -6,8 +6,8 @@ package placement
 import (
 	"slices"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/wire"
 )
 
 // NodeIndex is an index in Map.Nodes. It is meaningful within one map only.

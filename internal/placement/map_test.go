@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // FuzzDecodeMap checks that every accepted map can be indexed without a bounds check.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 func TestSecondProcessWaitsForTheName(t *testing.T) {

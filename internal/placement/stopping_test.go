@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 func TestStoppingNodeIsDeadAtOnceAndKeepsItsPartitions(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/status"
 )
 
 // Options configure any origin.

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

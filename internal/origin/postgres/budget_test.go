@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/service"
 )
 
 func (f *testFleet) countLoggedReads() (total, peak int) {
@@ -33,7 +33,7 @@ func TestBudgetHoldsInTheServersLog(t *testing.T) {
 		load.Go(func() {
 			for clock.Sleep(ctx, 10*time.Millisecond) == nil {
 				if index%2 == 0 {
-					f.submit(service.Request{Key: newKey()})
+					f.submit(frontend.Request{Key: newKey()})
 				} else {
 					// These stand for the reads that a replaced admission server left in the origin.
 					_, _ = f.backend.ReadRows([][]byte{newKey(), newKey(), newKey(), newKey()}, f.budget)

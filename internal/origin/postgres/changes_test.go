@@ -8,7 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestVersionsRiseThroughEveryKindOfChange(t *testing.T) {
@@ -50,7 +51,7 @@ func TestOnlyTheLastStateOfATransactionIsPublished(t *testing.T) {
 	}
 	f.execute("UPDATE products SET price = 0; UPDATE products SET price = -1 WHERE id = 100; UPDATE products SET price = id + 1")
 	f.expectValue("price:{100}", "101.00")
-	if result := f.write("price:{1}", "9", service.StatusOK); result.Version != 102 {
+	if result := f.write("price:{1}", "9", frontend.StatusOK); result.Version != 102 {
 		t.Fatalf("version is %d, expected 102 after 100 records", result.Version)
 	}
 }
@@ -89,7 +90,7 @@ func TestUnchangedToastColumnKeepsItsValue(t *testing.T) {
 		CREATE TABLE pages (id int PRIMARY KEY, views int, body text);
 		ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
 		INSERT INTO pages VALUES (1, 0, repeat('x', 100000))`,
-		Table{Keys: "page:*", Table: "pages", KeyColumn: "id"}, Table{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+		config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id"}, config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
 	body := strings.Repeat("x", 100_000)
 	f.expectValue("body:1", body)
 	f.execute("UPDATE pages SET views = 1, id = 2")
@@ -101,7 +102,7 @@ func TestUnchangedToastColumnKeepsItsValue(t *testing.T) {
 
 func TestOversizedValueIsRefusedWithItsCause(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body text); INSERT INTO pages VALUES (1, repeat('x', 1048577)), (2, '')",
-		Table{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+		config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
 	f.expectValue("body:2", "")
 	f.execute("UPDATE pages SET body = repeat('x', 1048577) WHERE id = 2")
 	f.expectValue("body:3", absent)
@@ -123,14 +124,14 @@ func TestDecodedAndQueriedValuesAreEqual(t *testing.T) {
 		CREATE TABLE t (at timestamptz, span interval, f float8, n numeric, b bool, j jsonb, raw bytea, list int[], m mood, s text, z int,
 			id uuid UNIQUE, doubled int GENERATED ALWAYS AS (z * 2) STORED);
 		INSERT INTO t VALUES (`+row+`, '00000000-0000-0000-0000-00000000000a')`,
-		Table{Keys: "row:*", Table: "t", KeyColumn: "id"}, Table{Keys: "raw:*", Table: "t", KeyColumn: "id", ValueColumn: "raw"})
+		config.PostgresTable{Keys: "row:*", Table: "t", KeyColumn: "id"}, config.PostgresTable{Keys: "raw:*", Table: "t", KeyColumn: "id", ValueColumn: "raw"})
 	const prefix = "00000000-0000-0000-0000-00000000000"
 	getExpected := func(id string) string {
 		return `{"id":"` + id + `","at":"2024-02-29 10:00:00+00","span":"1 day 02:00:00","f":0.30000000000000004,"n":"NaN","b":true,` +
 			`"j":{"a": [1]},"raw":"\\x00ff","list":"{1,2}","m":"sad","s":"\"\\\n é","z":null}`
 	}
 	f.execute("INSERT INTO t VALUES (" + row + ", '" + prefix + "b'), (" + row + ", NULL)")
-	f.write("row:"+prefix+"c", getExpected(prefix+"c"), service.StatusOK)
+	f.write("row:"+prefix+"c", getExpected(prefix+"c"), frontend.StatusOK)
 	for _, id := range []string{prefix + "a", prefix + "b", prefix + "c"} {
 		f.expectValue("row:"+id, getExpected(id))
 		f.expectValue("raw:"+id, "\x00\xff")
@@ -143,10 +144,10 @@ func TestEachRowHasOneKey(t *testing.T) {
 		CREATE SCHEMA "Odd ""schema";
 		CREATE TABLE "Odd ""schema"."t; DROP TABLE products" ("the ""key" varchar(24) PRIMARY KEY, "value'" text);
 		INSERT INTO "Odd ""schema"."t; DROP TABLE products" VALUES ('NULL', 'a'), (E'"},\\'' OR true --', 'b'), ('', 'c')`,
-		priceTable, Table{Keys: "odd:*", Table: `"Odd ""schema"."t; DROP TABLE products"`, KeyColumn: `the "key`, ValueColumn: "value'"})
+		priceTable, config.PostgresTable{Keys: "odd:*", Table: `"Odd ""schema"."t; DROP TABLE products"`, KeyColumn: `the "key`, ValueColumn: "value'"})
 	for key, expected := range map[string]string{"odd:NULL": "a", `odd:"},\' OR true --`: "b", "odd:": "c"} {
 		f.expectValue(key, expected)
-		f.write(key, "'); --", service.StatusOK)
+		f.write(key, "'); --", frontend.StatusOK)
 		f.expectValue(key, "'); --")
 	}
 	queriedCount := testutil.ToFloat64(f.backend.metrics.queriedKeys)
@@ -155,7 +156,7 @@ func TestEachRowHasOneKey(t *testing.T) {
 		"odd:\xff", "odd:a\x00", "odd:NULL" + strings.Repeat(" ", 21),
 	} {
 		f.expectValue(key, absent)
-		f.write(key, "1", service.StatusInvalid)
+		f.write(key, "1", frontend.StatusInvalid)
 	}
 	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys); count != queriedCount {
 		t.Errorf("%v keys that no row can have were queried, expected none", count-queriedCount)
@@ -177,7 +178,7 @@ func TestMillionRowTransaction(t *testing.T) {
 	f.expectValue("price:{1}", "2.00")
 	f.expectValue("price:{200}", "2.00")
 	f.expectValue(fmt.Sprintf("price:{%d}", rowCount), "1.00")
-	if result := f.write("price:{1}", "3", service.StatusOK); int(result.Version) != rowCount+2 {
+	if result := f.write("price:{1}", "3", frontend.StatusOK); int(result.Version) != rowCount+2 {
 		t.Errorf("version is %d, expected %d after a record for each row", result.Version, rowCount+2)
 	}
 	if names, err := f.disk.List("/origin/scratch"); err != nil || len(names) != 0 {
@@ -223,7 +224,7 @@ func (f *testFleet) commitInvisibly(statement string) func() {
 }
 
 func TestCommitThatIsDecodedBeforeItIsVisible(t *testing.T) {
-	f := startFleet(t, productsSchema+"; CREATE TABLE other (id int PRIMARY KEY)", priceTable, Table{Keys: "other:*", Table: "other", KeyColumn: "id"})
+	f := startFleet(t, productsSchema+"; CREATE TABLE other (id int PRIMARY KEY)", priceTable, config.PostgresTable{Keys: "other:*", Table: "other", KeyColumn: "id"})
 	f.expectValue("price:{2}", "2.00")
 	makeVisible := f.commitInvisibly("UPDATE products SET price = 10 WHERE id = 1")
 	if price := f.execute("SELECT price FROM products WHERE id = 1"); price != "1.00" {

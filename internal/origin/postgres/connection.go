@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/config"
 )
 
 // statementTimeout bounds a connection attempt, and each statement that the server does not bound.
 const statementTimeout = 10 * time.Second
-
-var errInvalidURL = errors.New("the PostgreSQL URL is malformed, expected postgres://USER@HOST:PORT/DATABASE")
 
 // sessionSettings make a value's text the same whether it is decoded, read or exported.
 var sessionSettings = map[string]string{
@@ -27,7 +27,7 @@ var sessionSettings = map[string]string{
 
 // connect opens a connection to serverURL whose settings override sessionSettings.
 // It reads the password file each time, so that a rotation needs no restart.
-func (c *Config) connect(ctx context.Context, serverURL, applicationName string, settings map[string]string) (*pgconn.PgConn, error) {
+func connect(ctx context.Context, c *config.Postgres, serverURL, applicationName string, settings map[string]string) (*pgconn.PgConn, error) {
 	parsed, err := pgconn.ParseConfig(serverURL)
 	if err != nil {
 		return nil, err

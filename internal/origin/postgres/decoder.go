@@ -65,7 +65,7 @@ func (d *decoder) run(start pglogrepl.LSN) error {
 			open.release()
 		}
 	}()
-	slot := quoteIdentifier(d.config.getSlot())
+	slot := quoteIdentifier(d.config.GetSlot())
 	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + slot + "'"}}
 	if err := pglogrepl.StartReplication(d.ctx, d.conn, slot, start, options); err != nil {
 		return fmt.Errorf("start replication: %w", err)

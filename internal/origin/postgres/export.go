@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -97,7 +97,7 @@ func (b *backend) awaitProgressAfterScan(ctx context.Context) error {
 func (b *backend) connectForExport(ctx context.Context, server string, g *generation) (*pgconn.PgConn, error) {
 	settings := map[string]string{"default_transaction_read_only": "on"}
 	if server != host.ServerStandby {
-		return b.config.connect(ctx, b.config.URL, exportApplicationName, settings)
+		return connect(ctx, b.config, b.config.URL, exportApplicationName, settings)
 	}
 	if b.config.StandbyURL == "" {
 		return nil, errors.New("origin.postgres.standby_url is not set")
@@ -111,7 +111,7 @@ func (b *backend) connectForExport(ctx context.Context, server string, g *genera
 		return nil, fmt.Errorf("the standby has database %s of system %s on timeline %d, expected the primary's %s, %s and %d",
 			standby.DBName, standby.SystemID, standby.Timeline, primary.DBName, primary.SystemID, primary.Timeline)
 	}
-	conn, err := b.config.connect(ctx, b.config.StandbyURL, exportApplicationName, settings)
+	conn, err := connect(ctx, b.config, b.config.StandbyURL, exportApplicationName, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (b *backend) connectForExport(ctx context.Context, server string, g *genera
 }
 
 func (b *backend) identifyServer(ctx context.Context, serverURL string) (pglogrepl.IdentifySystemResult, error) {
-	conn, err := b.config.connect(ctx, serverURL, exportApplicationName, replicationSettings)
+	conn, err := connect(ctx, b.config, serverURL, exportApplicationName, replicationSettings)
 	if err != nil {
 		return pglogrepl.IdentifySystemResult{}, err
 	}

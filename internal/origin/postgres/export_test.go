@@ -9,10 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/snapshot"
 )
 
 func (f *testFleet) export(directory string, options host.ExportOptions) error {
@@ -42,7 +42,7 @@ func (f *testFleet) expectTableIsLocal() {
 func TestExportIsConsistentDuringWritesAndKeepsItsRate(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	startedAt, result := time.Now(), make(chan error, 1)
-	f.write("price:{3}", absent, service.StatusOK)
+	f.write("price:{3}", absent, frontend.StatusOK)
 	go func() { result <- f.export("/export", host.ExportOptions{RowsPerSecond: 60}) }()
 	for item := 1; item <= 15 && len(result) == 0; item++ {
 		f.execute(fmt.Sprintf("UPDATE products SET price = 0 WHERE id IN (%d, %d); UPDATE products SET id = id + 100 WHERE id = %d", item+20, item+80, item))
@@ -73,7 +73,7 @@ func TestExportFromBeforeAGapIsDiscarded(t *testing.T) {
 
 func TestExportFromALaggingStandby(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	f.write("price:{1}", "9", service.StatusOK)
+	f.write("price:{1}", "9", frontend.StatusOK)
 	standby, err := f.server.StartStandby()
 	f.requireNoError(err)
 	defer func() { f.requireNoError(standby.Close()) }()
@@ -84,7 +84,7 @@ func TestExportFromALaggingStandby(t *testing.T) {
 		t.Fatalf("export from another system returned %v, expected a mismatch", err)
 	}
 	f.backend.config.StandbyURL = standby.GetURL()
-	conn, err := f.config.connect(t.Context(), standby.GetURL(), "test", nil)
+	conn, err := connect(t.Context(), f.config, standby.GetURL(), "test", nil)
 	f.requireNoError(err)
 	f.executeOn(conn, "SELECT pg_wal_replay_pause()")
 	f.execute("UPDATE products SET price = 0 WHERE id < 50; DELETE FROM products WHERE id > 90; INSERT INTO products VALUES (110, 1)")

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/config"
 )
 
 // fingerprintQuery hashes everything in the catalogs that can change a key's value,
@@ -15,7 +17,7 @@ import (
 // xmin or OID is included. After a slash follows a hash of the tables' files, which a
 // rewrite or a TRUNCATE of a partition replaces.
 //
-// $1 to $4 are the fields of Config.Tables, $5 is the publication, and $6 lists the types in use.
+// $1 to $4 are the fields of config.Postgres.Tables, $5 is the publication, and $6 lists the types in use.
 const fingerprintQuery = `
 WITH RECURSIVE mapping AS (
 	SELECT to_regclass(name)::oid AS id, keys, key_column, value_column
@@ -60,9 +62,9 @@ func hasSameDefinitions(first, second string) bool {
 	return strings.HasPrefix(second, definitions+"/")
 }
 
-func (s *schema) loadFingerprint(ctx context.Context, conn *pgconn.PgConn, config *Config) error {
+func (s *schema) loadFingerprint(ctx context.Context, conn *pgconn.PgConn, settings *config.Postgres) error {
 	var names, keys, keyColumns, valueColumns, types []string
-	for index, table := range config.Tables {
+	for index, table := range settings.Tables {
 		names, keys = append(names, table.Table), append(keys, table.Keys)
 		keyColumns, valueColumns = append(keyColumns, table.KeyColumn), append(valueColumns, table.ValueColumn)
 		for _, current := range s.ordered[index].columns {
@@ -73,7 +75,7 @@ func (s *schema) loadFingerprint(ctx context.Context, conn *pgconn.PgConn, confi
 	if err != nil {
 		return err
 	}
-	s.fingerprintArguments = []string{formatArray(names), formatArray(keys), formatArray(keyColumns), formatArray(valueColumns), config.getSlot(), closure}
+	s.fingerprintArguments = []string{formatArray(names), formatArray(keys), formatArray(keyColumns), formatArray(valueColumns), settings.GetSlot(), closure}
 	s.fingerprint, err = queryText(ctx, conn, fingerprintQuery, s.fingerprintArguments...)
 	return err
 }

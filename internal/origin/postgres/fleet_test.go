@@ -21,14 +21,15 @@ import (
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/service"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -43,8 +44,8 @@ const (
 )
 
 var (
-	priceTable   = Table{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "price"}
-	catalogTable = Table{Keys: "catalog:{*}", Table: "products", KeyColumn: "id"}
+	priceTable   = config.PostgresTable{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "price"}
+	catalogTable = config.PostgresTable{Keys: "catalog:{*}", Table: "products", KeyColumn: "id"}
 
 	logAddress, originAddress, admissionAddress = newAddress("log"), newAddress("origin"), newAddress("admission")
 	// fleetSlots bounds the servers and fleets that run at once, whatever the core count.
@@ -57,7 +58,7 @@ func newAddress(name string) rpc.Address { return rpc.Address{Region: "r0", Host
 type testFleet struct {
 	*testing.T
 	server *postgrestest.Server
-	config *Config
+	config *config.Postgres
 	budget int
 	disk   *vfs.MemFS
 	// originDisk, unless nil, wraps disk for the origin.
@@ -70,7 +71,7 @@ type testFleet struct {
 	// stopOrigin and stopNode may be called more than once.
 	stopOrigin, stopNode func()
 	// lastResults holds the latest answer for each key.
-	lastResults map[string]service.Result
+	lastResults map[string]frontend.Result
 }
 
 // newFleet starts the server and runs schema. The caller then calls start.
@@ -78,13 +79,13 @@ func newFleet(t *testing.T, schema string, settings ...string) *testFleet {
 	t.Parallel()
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
-	f := &testFleet{T: t, server: postgrestest.StartForTest(t, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]service.Result{}}
-	f.config = &Config{URL: f.server.GetURL()}
+	f := &testFleet{T: t, server: postgrestest.StartForTest(t, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]frontend.Result{}}
+	f.config = &config.Postgres{URL: f.server.GetURL()}
 	f.execute(schema)
 	return f
 }
 
-func startFleet(t *testing.T, schema string, tables ...Table) *testFleet {
+func startFleet(t *testing.T, schema string, tables ...config.PostgresTable) *testFleet {
 	return newFleet(t, schema).start(tables...)
 }
 
@@ -100,7 +101,7 @@ func (f *testFleet) setUpDatabase() {
 	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURL(), problems))
 }
 
-func (f *testFleet) start(tables ...Table) *testFleet {
+func (f *testFleet) start(tables ...config.PostgresTable) *testFleet {
 	f.config.Tables = tables
 	f.setUpDatabase()
 	logID := keyspace.NewLogID(7, true)
@@ -242,23 +243,23 @@ func (f *testFleet) pauseBackend(condition string) func() {
 	return resume
 }
 
-func (f *testFleet) submit(request service.Request) service.Result {
-	results := make(chan service.Result, 1)
-	request.ReceivedAt, request.Done = clock.Now(), func(result service.Result) { results <- result }
+func (f *testFleet) submit(request frontend.Request) frontend.Result {
+	results := make(chan frontend.Result, 1)
+	request.ReceivedAt, request.Done = clock.Now(), func(result frontend.Result) { results <- result }
 	f.node.Submit(&request)
 	return <-results
 }
 
-func (f *testFleet) submitUntilAccepted(request service.Request) (result service.Result) {
+func (f *testFleet) submitUntilAccepted(request frontend.Request) (result frontend.Result) {
 	f.Helper()
 	f.waitUntil(fmt.Sprintf("%q is not refused", request.Key), func() bool {
 		result = f.submit(request)
-		return result.Status != service.StatusRefused
+		return result.Status != frontend.StatusRefused
 	})
 	return result
 }
 
-func formatValue(result service.Result) string {
+func formatValue(result frontend.Result) string {
 	if !result.Exists {
 		return absent
 	}
@@ -267,10 +268,10 @@ func formatValue(result service.Result) string {
 
 // expectValue reads key with STRICT, which covers every earlier commit. It also
 // checks that the version is above the last one if the value changed, and never below.
-func (f *testFleet) expectValue(key, expected string) service.Result {
+func (f *testFleet) expectValue(key, expected string) frontend.Result {
 	f.Helper()
-	result := f.submitUntilAccepted(service.Request{Key: []byte(key), IsStrict: true})
-	if value := formatValue(result); result.Status != service.StatusOK || value != expected {
+	result := f.submitUntilAccepted(frontend.Request{Key: []byte(key), IsStrict: true})
+	if value := formatValue(result); result.Status != frontend.StatusOK || value != expected {
 		f.Fatalf("%s is %.200q with status %d, expected %.200q", key, value, result.Status, expected)
 	}
 	if last, isKnown := f.lastResults[key]; isKnown && (result.Version < last.Version || result.Version == last.Version && formatValue(last) != expected) {
@@ -280,21 +281,21 @@ func (f *testFleet) expectValue(key, expected string) service.Result {
 	return result
 }
 
-func (f *testFleet) expectRefusal(key string) service.Result {
+func (f *testFleet) expectRefusal(key string) frontend.Result {
 	f.Helper()
-	result := f.submit(service.Request{Key: []byte(key)})
-	if result.Status != service.StatusRefused {
+	result := f.submit(frontend.Request{Key: []byte(key)})
+	if result.Status != frontend.StatusRefused {
 		f.Fatalf("%s is %.200q with status %d, expected a refusal", key, formatValue(result), result.Status)
 	}
 	return result
 }
 
 // write sets key, or deletes it if value is absent.
-func (f *testFleet) write(key, value string, expected service.Status) service.Result {
+func (f *testFleet) write(key, value string, expected frontend.Status) frontend.Result {
 	f.Helper()
-	request := service.Request{Operation: service.OperationSet, Key: []byte(key), Value: []byte(value)}
+	request := frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Value: []byte(value)}
 	if value == absent {
-		request.Operation, request.Value = service.OperationDelete, nil
+		request.Operation, request.Value = frontend.OperationDelete, nil
 	}
 	result := f.submitUntilAccepted(request)
 	if result.Status != expected {
@@ -325,12 +326,12 @@ func (f *testFleet) expectOnlyAGap(key, initial, final string) {
 		if time.Now().After(staleAt) {
 			initial = final
 		}
-		result := f.submit(service.Request{Key: []byte(key)})
+		result := f.submit(frontend.Request{Key: []byte(key)})
 		value := formatValue(result)
-		if result.Status == service.StatusOK && value != initial && value != final {
+		if result.Status == frontend.StatusOK && value != initial && value != final {
 			f.Fatalf("%s is %q, expected %q or %q", key, value, initial, final)
 		}
-		return result.Status == service.StatusOK && value == final
+		return result.Status == frontend.StatusOK && value == final
 	})
 	f.expectValue(key, final)
 	f.expectGapCount(1)

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 )
 
 func (f *testFleet) dropSlot() {
@@ -45,7 +46,7 @@ func TestRestartsLoseNothing(t *testing.T) {
 		}
 		f.expectGapCount(0)
 	}
-	if result := f.expectValue("price:{2}", "2.00"); result.Version != unchanged.Version || result.Source != service.SourceLocal {
+	if result := f.expectValue("price:{2}", "2.00"); result.Version != unchanged.Version || result.Source != frontend.SourceLocal {
 		t.Fatalf("an unchanged key has version %d from source %d, expected its cached entry", result.Version, result.Source)
 	}
 }
@@ -78,7 +79,7 @@ func TestHiddenChangesAreGaps(t *testing.T) {
 		}),
 		"changed mapping": whileStopped(func(f *testFleet) {
 			f.execute("ALTER TABLE products ADD offer numeric(10, 2) DEFAULT 7")
-			f.config.Tables = []Table{{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "offer"}}
+			f.config.Tables = []config.PostgresTable{{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "offer"}}
 		}),
 		"recreated publication": whileStopped(func(f *testFleet) {
 			f.execute("DROP PUBLICATION lodestar")
@@ -96,7 +97,7 @@ func TestHiddenChangesAreGaps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
-			f.write("price:{1}", "5", service.StatusOK)
+			f.write("price:{1}", "5", frontend.StatusOK)
 			f.expectValue("price:{1}", "5.00")
 			inject(f)
 			f.expectValue("price:{1}", "7.00")
@@ -164,7 +165,7 @@ func TestPartitionsAndEnumLabels(t *testing.T) {
 		CREATE TABLE moods (id int PRIMARY KEY, value mood[]) PARTITION BY RANGE (id);
 		CREATE TABLE low PARTITION OF moods FOR VALUES FROM (0) TO (10);
 		CREATE TABLE high (value mood[], id int NOT NULL); ALTER TABLE moods ATTACH PARTITION high FOR VALUES FROM (10) TO (20);
-		INSERT INTO moods VALUES (1, '{sad}'), (2, '{sad}')`, Table{Keys: "mood:*", Table: "moods", KeyColumn: "id", ValueColumn: "value"})
+		INSERT INTO moods VALUES (1, '{sad}'), (2, '{sad}')`, config.PostgresTable{Keys: "mood:*", Table: "moods", KeyColumn: "id", ValueColumn: "value"})
 	f.expectValue("mood:1", "{sad}")
 	f.execute("UPDATE moods SET id = 11 WHERE id = 1")
 	f.expectValue("mood:1", absent)

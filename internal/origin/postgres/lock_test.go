@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestLockTimeoutsOfAGroupAreBounded(t *testing.T) {

@@ -46,10 +46,10 @@ func (m *metrics) recordMarker() { m.markerAppliedAt.Store(new(time.Now())) }
 // monitorSlot has a connection of its own, because the slot grows most while no session can run.
 func (b *backend) monitorSlot(ctx context.Context) {
 	for ctx.Err() == nil {
-		if conn, err := b.config.connect(ctx, b.config.URL, "lodestar-monitor", nil); err == nil {
+		if conn, err := connect(ctx, b.config, b.config.URL, "lodestar-monitor", nil); err == nil {
 			for err == nil {
 				var slot struct{ RetainedBytes float64 }
-				if _, err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.getSlot()); err == nil {
+				if _, err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.GetSlot()); err == nil {
 					b.metrics.slotLagBytes.Set(slot.RetainedBytes)
 					err = clock.Sleep(ctx, slotPollInterval)
 				}

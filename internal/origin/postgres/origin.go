@@ -21,12 +21,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
 )
 
 const (
@@ -55,7 +56,7 @@ type Origin struct {
 // backend implements origin.ExternalBackend.
 type backend struct {
 	*rowstore.Store
-	config  *Config
+	config  *config.Postgres
 	env     rpc.Env
 	host    *host.Host
 	fs      vfs.FS
@@ -77,13 +78,13 @@ var _ origin.ExternalBackend = (*backend)(nil)
 
 // Start opens the data directory, starts the server in env, and keeps connecting
 // to the database. It is called outside the turns.
-func Start(env rpc.Env, options host.Options, config *Config) (*Origin, error) {
+func Start(env rpc.Env, options host.Options, settings *config.Postgres) (*Origin, error) {
 	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	if err != nil {
 		return nil, err
 	}
 	b := &backend{
-		Store: store, config: config, env: env, fs: options.FS, logger: options.Logger, metrics: newMetrics(options.Registerer),
+		Store: store, config: settings, env: env, fs: options.FS, logger: options.Logger, metrics: newMetrics(options.Registerer),
 		scratchDirectory: options.FS.PathJoin(options.Directory, "scratch"),
 	}
 	if b.applier, err = newApplier(b); err == nil {

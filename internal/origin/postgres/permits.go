@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // permitGate keeps the budget at the database itself (I6): a key's permit is

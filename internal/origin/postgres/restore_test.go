@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/config"
 )
 
 func (f *testFleet) createBackup() {
@@ -49,7 +51,7 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body text); INSERT INTO pages SELECT generate_series(1, 1000), 'old'")
 			f.delayOriginSyncs(100 * time.Millisecond)
-			f.start(Table{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+			f.start(config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
 			f.expectValue("body:1", "old")
 			f.stopOrigin()
 			f.createBackup()

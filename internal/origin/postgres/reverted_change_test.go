@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin"
 )
 
@@ -26,7 +27,7 @@ func TestRevertedSchemaChangesAreGaps(t *testing.T) {
 		"later column":   swapWith("later"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, schema, Table{Keys: "mood:*", Table: "moods", KeyColumn: "id", ValueColumn: "value"})
+			f := startFleet(t, schema, config.PostgresTable{Keys: "mood:*", Table: "moods", KeyColumn: "id", ValueColumn: "value"})
 			f.expectValue("mood:1", "sad")
 			f.execute(statements)
 			f.expectOnlyAGap("mood:1", "sad", "glad")
@@ -79,7 +80,7 @@ func TestRevertedPartitionChangesAreGaps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, schema,
-				Table{Keys: "item:*", Table: "items", KeyColumn: "id", ValueColumn: "value"}, Table{Keys: "note:*", Table: "notes", KeyColumn: "id", ValueColumn: "value"})
+				config.PostgresTable{Keys: "item:*", Table: "items", KeyColumn: "id", ValueColumn: "value"}, config.PostgresTable{Keys: "note:*", Table: "notes", KeyColumn: "id", ValueColumn: "value"})
 			f.expectValue(change.key, change.initial)
 			f.execute(change.statements)
 			f.expectValue(change.key, change.final)
@@ -109,7 +110,7 @@ func TestQueryRejectsRenamedTablesAndColumns(t *testing.T) {
 
 func TestChangedMonetaryLocaleIsAGap(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE fees (id int PRIMARY KEY, value money); INSERT INTO fees VALUES (1, 1)",
-		Table{Keys: "fee:*", Table: "fees", KeyColumn: "id", ValueColumn: "value"})
+		config.PostgresTable{Keys: "fee:*", Table: "fees", KeyColumn: "id", ValueColumn: "value"})
 	f.expectValue("fee:1", "$1.00")
 	f.execute("ALTER SYSTEM SET lc_monetary = 'POSIX'") // Every system has it. Others print other symbols and scales.
 	f.execute("SELECT pg_reload_conf()")
@@ -119,7 +120,7 @@ func TestChangedMonetaryLocaleIsAGap(t *testing.T) {
 
 func TestDroppingAnEarlierUnmappedColumnIsNoGap(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE items (unmapped int, id int PRIMARY KEY, value text, note text); INSERT INTO items VALUES (0, 1, 'first')",
-		Table{Keys: "item:*", Table: "items", KeyColumn: "id", ValueColumn: "value"})
+		config.PostgresTable{Keys: "item:*", Table: "items", KeyColumn: "id", ValueColumn: "value"})
 	f.expectValue("item:1", "first")
 	f.execute("UPDATE items SET value = 'second'")
 	f.execute("ALTER TABLE items DROP unmapped")

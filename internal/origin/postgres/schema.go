@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -109,7 +110,7 @@ type Problem struct {
 // schema describes the mapped tables as of one snapshot.
 type schema struct {
 	families map[string]*family
-	// ordered is parallel to Config.Tables.
+	// ordered is parallel to config.Postgres.Tables.
 	ordered []*family
 	// rootIDs maps each mapped table, and each of its partitions, to the table.
 	rootIDs map[uint32]uint32
@@ -148,23 +149,23 @@ func joinProblems(problems []Problem) error {
 
 // loadSchema reads the catalogs in one snapshot, without a lock on any table.
 // After an error, conn is in a failed transaction.
-func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*schema, error) {
+func loadSchema(ctx context.Context, conn *pgconn.PgConn, settings *config.Postgres) (*schema, error) {
 	if _, err := queryText(ctx, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
 		return nil, err
 	}
 	s := &schema{families: map[string]*family{}, rootIDs: map[uint32]uint32{}}
 	var server serverFacts
-	if _, err := queryObject(ctx, conn, &server, serverQuery, config.getSlot()); err != nil {
+	if _, err := queryObject(ctx, conn, &server, serverQuery, settings.GetSlot()); err != nil {
 		return nil, fmt.Errorf("read the server's settings: %w", err)
 	}
-	s.checkServer(&server, config.getSlot())
-	for _, table := range config.Tables {
-		if err := s.loadTable(ctx, conn, table, config.getSlot(), &server); err != nil {
+	s.checkServer(&server, settings.GetSlot())
+	for _, table := range settings.Tables {
+		if err := s.loadTable(ctx, conn, table, settings.GetSlot(), &server); err != nil {
 			return nil, fmt.Errorf("look up table %q: %w", table.Table, err)
 		}
 	}
 	if len(s.problems) == 0 {
-		if err := s.loadFingerprint(ctx, conn, config); err != nil {
+		if err := s.loadFingerprint(ctx, conn, settings); err != nil {
 			return nil, fmt.Errorf("compute the schema's fingerprint: %w", err)
 		}
 	}
@@ -172,7 +173,7 @@ func loadSchema(ctx context.Context, conn *pgconn.PgConn, config *Config) (*sche
 	return s, err
 }
 
-func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table Table, slot string, server *serverFacts) error {
+func (s *schema) loadTable(ctx context.Context, conn *pgconn.PgConn, table config.PostgresTable, slot string, server *serverFacts) error {
 	role := server.Role
 	forbidden, err := queryText(ctx, conn, forbiddenSchemaQuery, table.Table)
 	if err != nil {
@@ -239,7 +240,7 @@ func (s *schema) checkTable(table *tableFacts, slot string, server *serverFacts)
 	s.require(table.IsFiltered == nil || !*table.IsFiltered, "", "%s has a row filter or column list in publication %s, expected neither", table.Name, slot)
 }
 
-func (s *schema) addFamily(mapping Table, table *tableFacts, server *serverFacts) {
+func (s *schema) addFamily(mapping config.PostgresTable, table *tableFacts, server *serverFacts) {
 	f := &family{tableID: table.ID, table: table.Name, isJSON: mapping.ValueColumn == ""}
 	f.prefix, f.suffix, _ = strings.Cut(mapping.Keys, "*")
 	var stored []column
@@ -271,5 +272,5 @@ func (s *schema) addFamily(mapping Table, table *tableFacts, server *serverFacts
 	}
 	s.require(!slices.ContainsFunc(f.columns, func(c column) bool { return !c.CanSelect }),
 		"GRANT SELECT ON "+table.Name+" TO "+server.Role, "role %s may not read %s", server.Role, table.Name)
-	s.families[mapping.getFamily()], s.ordered = f, append(s.ordered, f)
+	s.families[mapping.GetFamily()], s.ordered = f, append(s.ordered, f)
 }

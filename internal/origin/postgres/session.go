@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
 )
 
 // terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited.
@@ -93,10 +94,10 @@ func (b *backend) runSession(ctx context.Context) error {
 	return s.serve(control, start)
 }
 
-func (s *session) getApplicationName() string { return "lodestar " + s.config.getSlot() }
+func (s *session) getApplicationName() string { return "lodestar " + s.config.GetSlot() }
 
 func (s *session) openConnection(settings map[string]string) (*pgconn.PgConn, error) {
-	conn, err := s.config.connect(s.ctx, s.config.URL, s.getApplicationName(), settings)
+	conn, err := connect(s.ctx, s.config, s.config.URL, s.getApplicationName(), settings)
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -130,7 +131,7 @@ func (s *session) serve(control *pgconn.PgConn, start pglogrepl.LSN) error {
 		return err
 	}
 	var stream *pgconn.PgConn
-	readers := make([]*pgconn.PgConn, cmp.Or(s.config.ReadConnections, defaultReadConnections))
+	readers := make([]*pgconn.PgConn, cmp.Or(s.config.ReadConnections, config.DefaultReadConnections))
 	var opening errgroup.Group
 	open := func(target **pgconn.PgConn, settings map[string]string) {
 		opening.Go(func() (err error) {

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestUnusableTablesAreNamed(t *testing.T) {
@@ -29,7 +30,7 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": `"products; SELECT 1"`,
 		"naming": "regclass",
 	} {
-		f.config.Tables = []Table{{Keys: "k:*", Table: table, KeyColumn: "id"}}
+		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: table, KeyColumn: "id"}}
 		if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("CheckReady of %s = %v, expected %q", table, err, expected)
 		}
@@ -53,7 +54,7 @@ func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
 			continue
 		}
 		f.execute(test.schema)
-		f.config.Tables = []Table{{Keys: "k:*", Table: test.table, KeyColumn: "id"}}
+		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: test.table, KeyColumn: "id"}}
 		problems, err := FindProblems(t.Context(), f.config)
 		f.requireNoError(err)
 		if err := ApplyStatements(t.Context(), f.config, "", problems); (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
@@ -64,8 +65,8 @@ func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
 }
 
 func TestGeneratedColumnsAreNotInTheValue(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE items (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, value int)", Table{Keys: "item:*", Table: "items", KeyColumn: "id"})
-	f.write("item:1", `{"value": 1}`, service.StatusOK)
+	f := startFleet(t, "CREATE TABLE items (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, value int)", config.PostgresTable{Keys: "item:*", Table: "items", KeyColumn: "id"})
+	f.write("item:1", `{"value": 1}`, frontend.StatusOK)
 	f.expectValue("item:1", `{"id":1,"value":1}`)
 	f.execute("ALTER TABLE items ADD tripled int GENERATED ALWAYS AS (id * 3) STORED")
 	f.expectValue("item:1", `{"id":1,"value":1}`)
@@ -100,7 +101,7 @@ func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
 	f.start(priceTable)
 	f.requireNoError(CheckReady(t.Context(), f.config))
 	f.expectValue("price:{1}", "1.00")
-	if result := f.write("price:{1}", "2", service.StatusInvalid); !strings.Contains(result.Reason, "permission denied") {
+	if result := f.write("price:{1}", "2", frontend.StatusInvalid); !strings.Contains(result.Reason, "permission denied") {
 		t.Fatalf("reason is %q, expected permission denied", result.Reason)
 	}
 	f.stopOrigin()
@@ -112,7 +113,7 @@ func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
 
 func TestSetUpGrantsTheUseOfASchema(t *testing.T) {
 	f := newFleet(t, "CREATE ROLE reader LOGIN; CREATE SCHEMA shop; CREATE TABLE shop.items (id int PRIMARY KEY)")
-	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []Table{{Keys: "k:*", Table: "Shop.items", KeyColumn: "id"}}
+	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{{Keys: "k:*", Table: "Shop.items", KeyColumn: "id"}}
 	if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "may not use schema shop") {
 		t.Fatalf("CheckReady = %v, expected it to name the schema", err)
 	}
@@ -122,19 +123,19 @@ func TestSetUpGrantsTheUseOfASchema(t *testing.T) {
 }
 
 func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
-	for expected, change := range map[string]func(*Config){
-		"":                           func(*Config) {},
-		"url has a password":         func(c *Config) { c.URL = "postgres://user:secret@host/shop" },
-		"standby_url has a password": func(c *Config) { c.StandbyURL = "postgres://host/shop?password=secret" },
-		"url is not a URL":           func(c *Config) { c.URL = "host=db password=secret" },
-		`slot is "a'b"`:              func(c *Config) { c.Slot = "a'b" },
-		"tables is empty":            func(c *Config) { c.Tables = nil },
-		`tables[0].keys is "*:1"`:    func(c *Config) { c.Tables[0].Keys = "*:1" },
-		"each family once":           func(c *Config) { c.Tables = append(c.Tables, priceTable) },
+	for expected, change := range map[string]func(*config.Postgres){
+		"":                           func(*config.Postgres) {},
+		"url has a password":         func(c *config.Postgres) { c.URL = "postgres://user:secret@host/shop" },
+		"standby_url has a password": func(c *config.Postgres) { c.StandbyURL = "postgres://host/shop?password=secret" },
+		"url is not a URL":           func(c *config.Postgres) { c.URL = "host=db password=secret" },
+		`slot is "a'b"`:              func(c *config.Postgres) { c.Slot = "a'b" },
+		"tables is empty":            func(c *config.Postgres) { c.Tables = nil },
+		`tables[0].keys is "*:1"`:    func(c *config.Postgres) { c.Tables[0].Keys = "*:1" },
+		"each family once":           func(c *config.Postgres) { c.Tables = append(c.Tables, priceTable) },
 	} {
-		config, problems := &Config{URL: "postgres://user@host/shop", Tables: []Table{priceTable}}, ""
-		change(config)
-		config.CheckSettings(func(setting, problem string) { problems += fmt.Sprintln(setting, problem) })
+		settings, problems := &config.Postgres{URL: "postgres://user@host/shop", Tables: []config.PostgresTable{priceTable}}, ""
+		change(settings)
+		settings.CheckSettings(func(setting, problem string) { problems += fmt.Sprintln(setting, problem) })
 		if !strings.Contains(problems, expected) || (expected == "") != (problems == "") || strings.Contains(problems, "secret") {
 			t.Errorf("problems are %q, expected %q", problems, expected)
 		}

@@ -17,7 +17,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		WALEnd  string
 	}
 	const query = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AS hasSlot, pg_current_wal_flush_lsn() AS walEnd"
-	if _, err := queryObject(s.ctx, control, &facts, query, s.config.getSlot()); err != nil {
+	if _, err := queryObject(s.ctx, control, &facts, query, s.config.GetSlot()); err != nil {
 		return 0, err
 	}
 	walEnd, err := pglogrepl.ParseLSN(facts.WALEnd)
@@ -38,14 +38,14 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		return 0, err
 	}
 	if facts.HasSlot && a.isSlotUnusable {
-		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1)", s.config.getSlot()); err != nil {
+		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1)", s.config.GetSlot()); err != nil {
 			return 0, fmt.Errorf("drop the unusable replication slot: %w", err)
 		}
 	}
 	if !facts.HasSlot || a.isSlotUnusable {
-		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", s.config.getSlot())
+		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", s.config.GetSlot())
 		s.failure.Store(&errRecovering)
-		arguments := encodeArguments([]string{s.config.getSlot()})
+		arguments := encodeArguments([]string{s.config.GetSlot()})
 		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", arguments, nil, nil, nil).Close(); err != nil {
 			return 0, fmt.Errorf("create the replication slot: %w", err)
 		}

@@ -4,10 +4,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pglogrepl"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package postgres
 import (
 	"testing"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 func TestStateOfFormatVersion1IsRead(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

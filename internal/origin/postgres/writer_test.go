@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 )
 
 func TestWritesReachTheTable(t *testing.T) {
@@ -16,29 +17,29 @@ func TestWritesReachTheTable(t *testing.T) {
 			t.Fatalf("row %d is %s, expected %s", id, f.execute(fmt.Sprintf("SELECT products FROM products WHERE id = %d", id)), expected)
 		}
 	}
-	first := f.write("price:{1}", "19.9", service.StatusOK)
+	first := f.write("price:{1}", "19.9", frontend.StatusOK)
 	if read := f.expectValue("price:{1}", "19.90"); read.Version != first.Version {
 		t.Fatalf("version is %d, expected the write's %d", read.Version, first.Version)
 	}
-	if second := f.write("price:{1}", "19.90", service.StatusOK); second.Version <= first.Version {
+	if second := f.write("price:{1}", "19.90", frontend.StatusOK); second.Version <= first.Version {
 		t.Fatalf("version is %d after writing the same value, expected above %d", second.Version, first.Version)
 	}
-	f.write("price:{200}", "2", service.StatusOK)
+	f.write("price:{200}", "2", frontend.StatusOK)
 	expectRow(200, `(200,2.00,"")`)
 
 	// A delete keeps the columns that its family does not map.
-	if !f.write("price:{1}", absent, service.StatusOK).Exists || f.write("price:{1}", absent, service.StatusOK).Exists {
+	if !f.write("price:{1}", absent, frontend.StatusOK).Exists || f.write("price:{1}", absent, frontend.StatusOK).Exists {
 		t.Fatal("two deletes do not report that the key existed, and then that it did not")
 	}
 	expectRow(1, `(1,,"item 1")`)
-	f.write("catalog:{1}", `{"price": 5}`, service.StatusOK)
+	f.write("catalog:{1}", `{"price": 5}`, frontend.StatusOK)
 	f.expectValue("catalog:{1}", `{"id":1,"price":5.00,"name":"item 1"}`)
 	f.expectValue("price:{1}", "5.00")
-	f.write("catalog:{1}", absent, service.StatusOK)
+	f.write("catalog:{1}", absent, frontend.StatusOK)
 	expectRow(1, "")
 	f.expectValue("price:{1}", absent)
 
-	deleted := f.write("price:{300}", absent, service.StatusOK)
+	deleted := f.write("price:{300}", absent, frontend.StatusOK)
 	if read := f.expectValue("price:{300}", absent); deleted.Exists || deleted.Version == 0 || read.Version != deleted.Version {
 		t.Fatalf("delete of an absent key returned %+v, and a read version %d", deleted, read.Version)
 	}
@@ -46,9 +47,9 @@ func TestWritesReachTheTable(t *testing.T) {
 
 // Without values in records, only the acknowledgement could put the client's bytes in the cache.
 func TestRewrittenValueIsNeverServed(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body jsonb)", Table{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+	f := startFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body jsonb)", config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
 	large := strings.Repeat("x", 5000)
-	f.write("body:1", `[1,"`+large+`"]`, service.StatusOK)
+	f.write("body:1", `[1,"`+large+`"]`, frontend.StatusOK)
 	f.expectValue("body:1", `[1, "`+large+`"]`)
 }
 
@@ -56,7 +57,7 @@ func TestRejectedWriteFailsAlone(t *testing.T) {
 	f := startFleet(t, productsSchema+`;
 		CREATE TABLE prices (price numeric PRIMARY KEY); INSERT INTO prices SELECT generate_series(1, 100);
 		ALTER TABLE products ADD FOREIGN KEY (price) REFERENCES prices DEFERRABLE INITIALLY DEFERRED`, priceTable, catalogTable)
-	f.write("price:{1}", "1", service.StatusOK)
+	f.write("price:{1}", "1", frontend.StatusOK)
 	writes := []struct{ key, value, expectedReason string }{
 		{"price:{1}", "2", ""},
 		{"price:{2}", "abc", "invalid input syntax"},
@@ -69,20 +70,20 @@ func TestRejectedWriteFailsAlone(t *testing.T) {
 		{"catalog:{4}", `{"name": null}`, "not-null"},
 		{"price:{1}", "3", ""},
 	}
-	var requests []*service.Request
-	results := make([]chan service.Result, len(writes))
+	var requests []*frontend.Request
+	results := make([]chan frontend.Result, len(writes))
 	for index, write := range writes {
-		results[index] = make(chan service.Result, 1)
-		requests = append(requests, &service.Request{
-			Operation: service.OperationSet, Key: []byte(write.key), Value: []byte(write.value), ReceivedAt: clock.Now(),
-			Done: func(result service.Result) { results[index] <- result },
+		results[index] = make(chan frontend.Result, 1)
+		requests = append(requests, &frontend.Request{
+			Operation: frontend.OperationSet, Key: []byte(write.key), Value: []byte(write.value), ReceivedAt: clock.Now(),
+			Done: func(result frontend.Result) { results[index] <- result },
 		})
 	}
 	f.node.Submit(requests...)
 	for index, write := range writes {
-		expected := service.StatusInvalid
+		expected := frontend.StatusInvalid
 		if write.expectedReason == "" {
-			expected = service.StatusOK
+			expected = frontend.StatusOK
 		}
 		if result := <-results[index]; result.Status != expected || !strings.Contains(result.Reason, write.expectedReason) {
 			t.Errorf("write of %q to %s has status %d (%s), expected %d (%s)", write.value, write.key, result.Status, result.Reason, expected, write.expectedReason)
@@ -94,22 +95,22 @@ func TestRejectedWriteFailsAlone(t *testing.T) {
 
 func TestWriteToALockedRowIsRefused(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	f.write("price:{2}", "1", service.StatusOK)
+	f.write("price:{2}", "1", frontend.StatusOK)
 	holder := f.connect()
 	f.executeOn(holder, "BEGIN; UPDATE products SET price = 5 WHERE id = 1")
-	if result := f.submit(service.Request{Operation: service.OperationSet, Key: []byte("price:{1}"), Value: []byte("6")}); result.Status != service.StatusRefused {
+	if result := f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte("price:{1}"), Value: []byte("6")}); result.Status != frontend.StatusRefused {
 		t.Fatalf("status is %d (%s), expected a refusal", result.Status, result.Reason)
 	}
-	f.write("price:{2}", "2", service.StatusOK)
+	f.write("price:{2}", "2", frontend.StatusOK)
 	f.executeOn(holder, "COMMIT")
 	f.expectValue("price:{1}", "5.00")
-	f.write("price:{1}", "6", service.StatusOK)
+	f.write("price:{1}", "6", frontend.StatusOK)
 }
 
 func TestDeleteThatATriggerSkipsPublishesNoTombstone(t *testing.T) {
 	f := startFleet(t, productsSchema+`;
 		CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE TRIGGER skip BEFORE DELETE ON products FOR EACH ROW EXECUTE FUNCTION skip()`, catalogTable)
-	f.write("catalog:{1}", absent, service.StatusUnknown)
+	f.write("catalog:{1}", absent, frontend.StatusUnknown)
 	f.expectValue("catalog:{1}", `{"id":1,"price":1.00,"name":"item 1"}`)
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/wire"
 )
 
 // formatVersion identifies this layout of Pebble keys and values:

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/wire"
 )
 
 // FuzzParseRow checks that an accepted row is one that a write produces.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/wire"
 )
 
 const storeKind = "simulated"

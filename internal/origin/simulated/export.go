@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 )

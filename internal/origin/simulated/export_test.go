@@ -16,12 +16,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/existence"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/snapshot"
-	"example.com/lodestar/internal/wire"
 )
 
 var testExport = host.ExportOptions{OutputDirectory: "/export", PartitionCount: 4, Preload: 0.07}

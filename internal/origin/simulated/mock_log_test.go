@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // mockLog is the state that the mock replicas agree on.

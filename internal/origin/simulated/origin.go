@@ -3,9 +3,9 @@ package simulated
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
-	"example.com/lodestar/internal/rpc"
 )
 
 // Origin is a running simulated origin.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestReadReturnsRowWithEvidence(t *testing.T) {

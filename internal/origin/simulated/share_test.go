@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
 )
 
 func requirePermits(t *testing.T, servers []*client, expectedCounts ...int) {

@@ -13,12 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
 )
 
 func startLoop(b *testing.B) *rpc.Loop {

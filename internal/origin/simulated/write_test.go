@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/wire"
 )
 
 func TestWriteIsAcknowledgedOnlyWhenSequenced(t *testing.T) {

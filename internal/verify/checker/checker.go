@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 

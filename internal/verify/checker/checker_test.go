@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 

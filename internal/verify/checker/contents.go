@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 // Key stands for the key "family:{item}" without a pointer. A key whose item is

@@ -3,7 +3,7 @@ package history
 import (
 	"time"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 // Sampling makes a History score its operations as they arrive, and keep only a

@@ -18,7 +18,7 @@ var reviewedSwitches = []string{"IsInvalidationOnly"}
 // A rule could be disabled at run time by an option, a flag of its own package or
 // an environment variable.
 func TestNoSwitchReachesSafetyRules(t *testing.T) {
-	for _, directory := range strings.Fields("admission cache changelog clock existence httpapi native origin resp snapshot store") {
+	for _, directory := range strings.Fields("admission cache changelog clock format frontend origin") {
 		requireNoError(t, filepath.WalkDir(filepath.Join(internalDirectory, directory), func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 				return err

@@ -8,7 +8,7 @@ import (
 	"html/template"
 	"os"
 
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 )
 
 // Document is the content of a report file.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )

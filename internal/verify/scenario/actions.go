@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/netem"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/workload"
 )
 

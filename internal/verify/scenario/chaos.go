@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // The bounds on the duration of a chaos run. The history stays in memory, at about 1.5 GB per hour.
@@ -59,7 +58,7 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 	fleet.TransferRate = choose[config.ByteSize](random, 256<<10, 64<<20)
 	s.Load.LargeKeyShare = choose(random, 0, 0.3)
 	if isEvicting := random.IntN(4) == 0; isEvicting {
-		fleet.Items, fleet.CacheMemory, fleet.TransferRate, fleet.OriginBudget = 1000, cache.MinMemoryLimit, 8<<20, 2000
+		fleet.Items, fleet.CacheMemory, fleet.TransferRate, fleet.OriginBudget = 1000, config.MinCacheMemory, 8<<20, 2000
 		fleet.ValueSizes = config.ValueSizes{Price: 4000, Stock: 12_000, Catalog: 32_000}
 	}
 }
@@ -67,7 +66,7 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 // addSurges puts thousands of pipelined commands in flight just before some
 // faults. On a small node they exhaust the client buffers, so replies are read again.
 func (s *Scenario) addSurges(random *rand.Rand) {
-	s.Fleet.CacheMemory = min(s.Fleet.CacheMemory, choose[config.ByteSize](random, cache.MinMemoryLimit, 256<<20))
+	s.Fleet.CacheMemory = min(s.Fleet.CacheMemory, choose[config.ByteSize](random, config.MinCacheMemory, 256<<20))
 	var steps []Step
 	for _, step := range s.Steps {
 		if slices.Contains([]string{"kill", "pause", "cut"}, step.Do.name) && random.IntN(12) == 0 {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // chaosFaults plan one fault each, if it is possible at that time. Repeating a kind raises its probability.

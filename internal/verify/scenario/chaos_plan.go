@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 func generateChaos(t *testing.T, seed uint64, duration time.Duration) *Scenario {

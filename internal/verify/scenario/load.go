@@ -14,7 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 //go:embed defaults.toml

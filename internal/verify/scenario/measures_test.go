@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // newRecordedWindow returns seconds 2 to 6 of a run with 1,000 reads per second,

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 const sampleInterval = 250 * time.Millisecond

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/report"
 	"example.com/lodestar/internal/verify/workload"
 )

@@ -13,10 +13,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/lodestar/internal/auth"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/dataset"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/exchange"
 	"example.com/lodestar/internal/verify/history"

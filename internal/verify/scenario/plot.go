@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/report"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"example.com/lodestar/internal/statuspage/plot"
+	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
 )
 

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/sqltables"
 	"example.com/lodestar/internal/verify/workload"
 )

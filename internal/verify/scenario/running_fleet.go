@@ -13,9 +13,9 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/localcluster"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/workload"
 )
 

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/localcluster"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/workload"
 )
 

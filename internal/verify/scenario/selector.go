@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/lodestar/internal/localcluster"
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // selectorSpare names the nodes of Scenario.SpareNodes.

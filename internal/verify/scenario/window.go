@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestar/internal/pki"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
 )
 

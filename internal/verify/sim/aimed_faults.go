@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // The faults of this file are combinations that random ones seldom produce. Each

@@ -8,21 +8,21 @@ import (
 
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/verify/history"
 )
 
 // maxStepDelay is the longest time for which a protocol server's goroutine is descheduled.
 const maxStepDelay = 2500 * time.Millisecond
 
-// cacheNode is a running cache node, with the protocol server's side of service.Node.
+// cacheNode is a running cache node, with the protocol server's side of frontend.Node.
 type cacheNode struct {
 	*cache.Node
 	observer
 	simulation *simulation
 	process    *process
-	reader     service.LocalReader
-	session    service.Session
+	reader     frontend.LocalReader
+	session    frontend.Session
 	// connection is nil until the first pipeline.
 	connection *respConnection
 	// calls holds the unfinished calls, by the time at which they were sent.
@@ -32,7 +32,7 @@ type cacheNode struct {
 // call is an operation in progress.
 type call struct {
 	history.Operation
-	request service.Request
+	request frontend.Request
 	// onFinish, unless it is nil, receives the finished operation.
 	onFinish func(*history.Operation)
 }
@@ -86,14 +86,14 @@ func (n *cacheNode) startCall(c *call) {
 	n.sendCall(c)
 	submit := func() {
 		c.request.Session = &n.session
-		c.request.Done = func(result service.Result) { n.finishCall(c, &result) }
+		c.request.Done = func(result frontend.Result) { n.finishCall(c, &result) }
 		n.submitRequests(&c.request)
 	}
 	n.runStep(func() {
 		c.request.ReceivedAt = n.process.Now()
 		n.runStep(func() {
 			if c.Kind == history.KindGet {
-				if result := n.readLocal(c.request.ReceivedAt, c.request.Key); result.Status == service.StatusOK && result.Version >= c.MinVersion {
+				if result := n.readLocal(c.request.ReceivedAt, c.request.Key); result.Status == frontend.StatusOK && result.Version >= c.MinVersion {
 					n.finishCall(c, &result)
 					return
 				}
@@ -104,14 +104,14 @@ func (n *cacheNode) startCall(c *call) {
 }
 
 // submitRequests is Submit, with checks of the contract of Done.
-func (n *cacheNode) submitRequests(requests ...*service.Request) {
+func (n *cacheNode) submitRequests(requests ...*frontend.Request) {
 	s, p := n.simulation, n.process
 	for _, request := range requests {
 		done, key, isDone := request.Done, parseKey(request.Key), false
 		disturbanceCount, wasPaused := p.disturbanceCount, p.pauseCount > 0
 		// A request that is submitted late is refused at the next tick.
 		deadline := max(request.ReceivedAt.Add(s.RequestTimeout), p.Now().Add(30*time.Millisecond))
-		request.Done = func(result service.Result) {
+		request.Done = func(result frontend.Result) {
 			if isDone {
 				panic(fmt.Sprintf("%v called Done twice for %v", p.machine, key))
 			}
@@ -121,7 +121,7 @@ func (n *cacheNode) submitRequests(requests ...*service.Request) {
 			}
 			done(result)
 			// The client may read again before the turn has ended.
-			if result.Status == service.StatusOK && drawBool(s.random, 0.3) {
+			if result.Status == frontend.StatusOK && drawBool(s.random, 0.3) {
 				n.probeHitPath(key)
 			}
 		}
@@ -129,8 +129,8 @@ func (n *cacheNode) submitRequests(requests ...*service.Request) {
 	n.Submit(requests...)
 }
 
-func (n *cacheNode) readLocal(receivedAt clock.Instant, key []byte) service.Result {
-	var results [1]service.Result
+func (n *cacheNode) readLocal(receivedAt clock.Instant, key []byte) frontend.Result {
+	var results [1]frontend.Result
 	n.reader.ReadLocal(receivedAt, [][]byte{key}, results[:])
 	return results[0]
 }
@@ -138,7 +138,7 @@ func (n *cacheNode) readLocal(receivedAt clock.Instant, key []byte) service.Resu
 // probeHitPath reads key on the hit path alone, which is valid in the middle of a turn.
 func (n *cacheNode) probeHitPath(key history.Key) {
 	c := newRead(key)
-	if result := n.readLocal(n.process.Now(), c.request.Key); result.Status == service.StatusOK && !n.process.IsKilled() {
+	if result := n.readLocal(n.process.Now(), c.request.Key); result.Status == frontend.StatusOK && !n.process.IsKilled() {
 		c.Class = history.ClassProbe
 		n.sendCall(c)
 		n.finishCall(c, &result)
@@ -146,7 +146,7 @@ func (n *cacheNode) probeHitPath(key history.Key) {
 }
 
 // finishCall records the node's answer to c.
-func (n *cacheNode) finishCall(c *call, result *service.Result) {
+func (n *cacheNode) finishCall(c *call, result *frontend.Result) {
 	c.setResult(result)
 	if c.HasVersion() && !c.Kind.IsWrite() {
 		n.checkInvalidations(&c.Operation)
@@ -175,10 +175,10 @@ func (n *cacheNode) abandonCalls() {
 	}
 }
 
-func (c *call) setResult(result *service.Result) {
+func (c *call) setResult(result *frontend.Result) {
 	c.Outcome = [...]history.Outcome{
-		service.StatusOK: history.OutcomeOK, service.StatusRefused: history.OutcomeRefused,
-		service.StatusUnknown: history.OutcomeUnknown, service.StatusInvalid: history.OutcomeInvalid,
+		frontend.StatusOK: history.OutcomeOK, frontend.StatusRefused: history.OutcomeRefused,
+		frontend.StatusUnknown: history.OutcomeUnknown, frontend.StatusInvalid: history.OutcomeInvalid,
 	}[result.Status]
 	c.Version = result.Version
 	if c.Outcome != history.OutcomeOK || c.Kind.IsWrite() {

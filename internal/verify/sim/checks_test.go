@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/checker"
-	"example.com/lodestar/internal/wire"
 )
 
 // runWithDefect runs load without faults on a fleet in which addDefect has broken something.

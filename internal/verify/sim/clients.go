@@ -4,9 +4,9 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -109,7 +109,7 @@ func (s *simulation) chooseKey() history.Key {
 }
 
 func newRead(key history.Key) *call {
-	return &call{Operation: history.Operation{Key: key, Kind: history.KindGet}, request: service.Request{Key: key.Append(nil)}}
+	return &call{Operation: history.Operation{Key: key, Kind: history.KindGet}, request: frontend.Request{Key: key.Append(nil)}}
 }
 
 func newStrictRead(key history.Key) *call {
@@ -137,7 +137,7 @@ func (s *simulation) drawRead(key history.Key) *call {
 func (s *simulation) drawWrite(key history.Key) *call {
 	c := newRead(key)
 	if drawBool(s.random, 0.15) {
-		c.Kind, c.request.Operation = history.KindDelete, service.OperationDelete
+		c.Kind, c.request.Operation = history.KindDelete, frontend.OperationDelete
 		return c
 	}
 	s.clients.writeCount++
@@ -147,7 +147,7 @@ func (s *simulation) drawWrite(key history.Key) *call {
 	}
 	value := strconv.AppendUint(make([]byte, 0, size), s.clients.writeCount, 10)
 	c.request.Value = value[:max(len(value), size)]
-	c.Kind, c.request.Operation, c.Digest = history.KindSet, service.OperationSet, history.DigestValue(c.request.Value)
+	c.Kind, c.request.Operation, c.Digest = history.KindSet, frontend.OperationSet, history.DigestValue(c.request.Value)
 	return c
 }
 

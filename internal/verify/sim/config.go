@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/cache/store"
+	fleetconfig "example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/store"
+	"example.com/lodestar/internal/origin/dataset"
 )
 
 const (
@@ -115,7 +116,7 @@ func drawConfig(seed uint64) config {
 
 // planMemory returns the smallest plan, with the smallest store.
 func planMemory() cache.MemoryPlan {
-	plan, err := cache.PlanMemory(cache.MinMemoryLimit)
+	plan, err := cache.PlanMemory(fleetconfig.MinCacheMemory)
 	requireNoError(err)
 	plan.StoreBytes = store.MinMemoryLimit
 	return plan

@@ -11,13 +11,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/rpc/rpctest"
-	"example.com/lodestar/internal/snapshot"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/rpc"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/wire"
 )
 
 // holdTimeout is the 250 ms for which a plain invalidation may wait for its key's

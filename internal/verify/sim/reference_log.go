@@ -7,10 +7,10 @@ import (
 	"sort"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/wire"
 )
 
 // referenceLog is what the delivered messages show of the log. It knows of a write

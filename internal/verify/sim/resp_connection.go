@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/resp"
-	"example.com/lodestar/internal/service"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/workload"
 )
@@ -32,10 +32,10 @@ const (
 type respConnection struct {
 	// The embedded interfaces are nil: the server calls only the methods below.
 	net.Conn
-	service.Node
+	frontend.Node
 
 	node   *cacheNode
-	reader service.LocalReader
+	reader frontend.LocalReader
 	id     uint32
 
 	// The goroutine sends the step that it waits for on yielded, or nil to wait for input.
@@ -49,7 +49,7 @@ type respConnection struct {
 	calls     []*call
 	sentCount uint32
 	// inFlight holds the Done callback of each request that the node has.
-	inFlight map[*service.Request]func(service.Result)
+	inFlight map[*frontend.Request]func(frontend.Result)
 
 	isAwaitingInput, isReadingAhead, isClosed bool
 }
@@ -82,9 +82,9 @@ func openRESPConnection(n *cacheNode) *respConnection {
 	s.clients.connectionCount++
 	c := &respConnection{
 		node: n, reader: n.NewLocalReader(), id: s.clients.connectionCount,
-		yielded: make(chan func()), resumed: make(chan struct{}), inFlight: map[*service.Request]func(service.Result){},
+		yielded: make(chan func()), resumed: make(chan struct{}), inFlight: map[*frontend.Request]func(frontend.Result){},
 	}
-	server := resp.NewServer(resp.Options{Node: c, Budget: service.NewBufferBudget(respBudgetBytes)})
+	server := resp.NewServer(resp.Options{Node: c, Budget: frontend.NewBufferBudget(respBudgetBytes)})
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- server.Serve(ctx, &singleListener{closed: make(chan struct{}), conn: c}) }()
@@ -92,7 +92,7 @@ func openRESPConnection(n *cacheNode) *respConnection {
 	s.releases = append(s.releases, func() {
 		c.isClosed = true
 		for _, done := range c.inFlight {
-			done(service.Result{Status: service.StatusRefused})
+			done(frontend.Result{Status: frontend.StatusRefused})
 		}
 		close(c.resumed)
 		cancel()
@@ -138,11 +138,11 @@ func (c *respConnection) yield(step func()) bool {
 	return !c.isClosed
 }
 
-// NewLocalReader implements service.Node.
-func (c *respConnection) NewLocalReader() service.LocalReader { return c }
+// NewLocalReader implements frontend.Node.
+func (c *respConnection) NewLocalReader() frontend.LocalReader { return c }
 
-// ReadLocal implements service.LocalReader.
-func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []service.Result) (count int) {
+// ReadLocal implements frontend.LocalReader.
+func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []frontend.Result) (count int) {
 	isRunning := c.yield(func() {
 		count = c.reader.ReadLocal(c.receivedAt, keys, results)
 		c.node.runStep(c.resumeServer)
@@ -154,18 +154,18 @@ func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []ser
 	return count
 }
 
-// Submit implements service.Node. As in production, it returns after its turn.
-func (c *respConnection) Submit(requests ...*service.Request) {
+// Submit implements frontend.Node. As in production, it returns after its turn.
+func (c *respConnection) Submit(requests ...*frontend.Request) {
 	if c.isClosed {
 		for _, request := range requests {
-			request.Done(service.Result{Status: service.StatusRefused})
+			request.Done(frontend.Result{Status: frontend.StatusRefused})
 		}
 		return
 	}
 	for _, request := range requests {
 		done := request.Done
 		c.inFlight[request], request.ReceivedAt = done, c.receivedAt
-		request.Done = func(result service.Result) {
+		request.Done = func(result frontend.Result) {
 			delete(c.inFlight, request)
 			done(result)
 		}

@@ -10,12 +10,12 @@ import (
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/rpc"
 	"example.com/lodestar/internal/verify/checker"
-	"example.com/lodestar/internal/wire"
 )
 
 // wallEpoch is the wall-clock time at which every simulation starts.

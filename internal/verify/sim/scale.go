@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/wire"
 )
 
 const (

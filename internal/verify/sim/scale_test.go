@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
 )
 
 func TestControlTrafficPerNodeIsBounded(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/rpc"
-	"example.com/lodestar/internal/wire"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // triggerMessages are the messages after which a fault may wait to strike, so that

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/rpc/rpctest"
+	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )

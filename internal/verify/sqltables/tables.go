@@ -20,7 +20,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/postgres"
 )
 
@@ -29,7 +30,7 @@ const dropTimeout = 30 * time.Second
 // Tables is a schema with a table for each family. Its name is also that of the slot and the publication.
 type Tables struct {
 	// Config maps the families to the tables.
-	Config *postgres.Config
+	Config *config.Postgres
 	url    string
 
 	queues  [connectionCount]chan *write
@@ -39,11 +40,11 @@ type Tables struct {
 // Create creates the tables in the database of serverURL. If that has a password,
 // Config names a file for it in directory, so that no process argument shows it.
 func Create(ctx context.Context, serverURL, directory string, base dataset.Dataset) (*Tables, error) {
-	publicURL, password, err := postgres.SplitPassword(serverURL)
+	publicURL, password, err := config.SplitPassword(serverURL)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tables{url: serverURL, Config: &postgres.Config{URL: publicURL, Slot: "lodestar_verify_" + strings.ToLower(rand.Text()[:12])}}
+	t := &Tables{url: serverURL, Config: &config.Postgres{URL: publicURL, Slot: "lodestar_verify_" + strings.ToLower(rand.Text()[:12])}}
 	if password != "" {
 		t.Config.PasswordFile = filepath.Join(directory, "postgres-password")
 		if err := os.WriteFile(t.Config.PasswordFile, []byte(password), 0o600); err != nil {
@@ -51,7 +52,7 @@ func Create(ctx context.Context, serverURL, directory string, base dataset.Datas
 		}
 	}
 	for _, family := range dataset.Families {
-		t.Config.Tables = append(t.Config.Tables, postgres.Table{Keys: family + ":{*}", Table: t.Config.Slot + "." + family, KeyColumn: "id", ValueColumn: "value"})
+		t.Config.Tables = append(t.Config.Tables, config.PostgresTable{Keys: family + ":{*}", Table: t.Config.Slot + "." + family, KeyColumn: "id", ValueColumn: "value"})
 	}
 	if err := t.Execute(ctx, "CREATE SCHEMA "+t.Config.Slot); err != nil {
 		return nil, err

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
-	"example.com/lodestar/internal/netem"
+	"example.com/lodestar/internal/network/netem"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 

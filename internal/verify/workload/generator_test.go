@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/dataset"
+	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
 

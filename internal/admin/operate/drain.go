@@ -1,0 +1,83 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
+)
+
+// DrainNode makes a cache node hand its partitions to the other nodes of its
+// region, and waits until it has exited. It returns how many it owned. The node
+// continues if ctx ends.
+func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount int, err error) {
+	placement, node, err := o.findDrainTarget(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	if process := o.Client.FetchProcess(ctx, node, false); process.State == status.StateUnreachable {
+		return 0, fmt.Errorf("%s; a dead node needs no drain, and leaves the fleet after cache.failure_grace", describeState(&process))
+	}
+	others := slices.DeleteFunc(slices.Clone(placement.Nodes), func(other status.Member) bool { return other.Name == name || other.Region != node.Region })
+	if _, err := o.findFirst(ctx, others, false, func(other *status.Process) bool {
+		return other.State == status.StateReady || other.State == status.StateWarming
+	}); err != nil {
+		return 0, fmt.Errorf("region %s has no other ready node to take the partitions of %s; add one, or stop the node with SIGTERM", node.Region, name)
+	}
+	if err := o.Client.Call(ctx, http.MethodPost, node.HTTPAddr, status.DrainPath, nil, new(struct{})); err != nil {
+		return 0, fmt.Errorf("%s: %w", name, err)
+	}
+	partitionCount = placement.OwnedPartitions[name]
+	return partitionCount, waitUntil(ctx, func() (string, error) {
+		// In this order, the map is no older than the one that made the node exit.
+		process := o.Client.FetchProcess(ctx, node, false)
+		if process.State != status.StateDraining && process.State != status.StateUnreachable {
+			return "", fmt.Errorf("%s has stopped draining, after a restart or a cancellation", name)
+		}
+		current, err := o.fetchPlacement(ctx)
+		if err != nil {
+			o.Progress.ReportText("Waiting for a log replica.")
+			return err.Error(), nil //nolint:nilerr // the log may return
+		}
+		remainingCount := current.OwnedPartitions[name]
+		partitionCount = max(partitionCount, remainingCount)
+		switch isRunning := process.State != status.StateUnreachable; {
+		case isRunning && remainingCount > 0:
+			o.Progress.ReportCount("Draining "+name, int64(partitionCount-remainingCount), int64(partitionCount), "partitions")
+		case isRunning:
+			o.Progress.ReportText(fmt.Sprintf("Waiting: %s owns no partition, and exits after its --drain-delay.", name))
+		case remainingCount == 0:
+			return "", nil
+		default:
+			o.Progress.ReportText(fmt.Sprintf("%s; its %d partitions move when the failure grace ends.", describeState(&process), remainingCount))
+		}
+		return fmt.Sprintf("%s still owns %d partitions, and goes on draining unless you run drain --cancel", name, remainingCount), nil
+	})
+}
+
+// CancelDrain makes a draining node stay. The controller gives it partitions again.
+func (o *Operator) CancelDrain(ctx context.Context, name string) error {
+	_, node, err := o.findDrainTarget(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := o.Client.Call(ctx, http.MethodDelete, node.HTTPAddr, status.DrainPath, nil, new(struct{})); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (o *Operator) findDrainTarget(ctx context.Context, name string) (*status.Placement, status.Member, error) {
+	if slices.ContainsFunc(o.Client.Seeds, func(seed status.Member) bool { return seed.Name == name && seed.Role != pki.RoleCache }) {
+		return nil, status.Member{}, fmt.Errorf("%s is not a cache node; SIGTERM drains the other roles", name)
+	}
+	placement, err := o.fetchPlacement(ctx)
+	if err != nil {
+		return nil, status.Member{}, err
+	}
+	node, err := findNode(placement, name)
+	return placement, node, err
+}

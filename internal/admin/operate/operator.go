@@ -1,0 +1,121 @@
+// Package operate carries out an operator's commands through the HTTP endpoints
+// of a running fleet.
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/admin/progress"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// Operator runs commands on one fleet. All fields are required.
+type Operator struct {
+	Client *status.Client
+	// RPCAddresses holds the host:port of each log replica and admission server, by name.
+	RPCAddresses map[string]string
+	Progress     *progress.Reporter
+}
+
+// listSeeds returns the seeds that have one of roles.
+func (o *Operator) listSeeds(roles ...pki.Role) []status.Member {
+	return slices.DeleteFunc(slices.Clone(o.Client.Seeds), func(seed status.Member) bool { return !slices.Contains(roles, seed.Role) })
+}
+
+// findFirst asks members at once, and returns the first status that isAccepted,
+// without waiting for a hung process. Its error describes the others.
+func (o *Operator) findFirst(ctx context.Context, members []status.Member, needsPlacement bool, isAccepted func(*status.Process) bool) (status.Process, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan status.Process, len(members))
+	for _, member := range members {
+		go func() { results <- o.Client.FetchProcess(ctx, member, needsPlacement) }()
+	}
+	problems := []error{errors.New("none answered usefully")}
+	for range members {
+		process := <-results
+		if isAccepted(&process) {
+			return process, nil
+		}
+		problems = append(problems, errors.New(describeState(&process)))
+	}
+	return status.Process{}, errors.Join(problems...)
+}
+
+// fetchPlacement returns the map of a ready process, or else of any that has one.
+func (o *Operator) fetchPlacement(ctx context.Context) (*status.Placement, error) {
+	var latest *status.Placement
+	_, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog, pki.RoleCache), true, func(process *status.Process) bool {
+		if process.Placement != nil && (latest == nil || process.Placement.Epoch >= latest.Epoch) {
+			latest = process.Placement
+		}
+		return process.Placement != nil && process.State == status.StateReady
+	})
+	if latest == nil {
+		return nil, fmt.Errorf("list the cache nodes: ask the log replicas and any --seed: %w", err)
+	}
+	return latest, nil
+}
+
+func findNode(placement *status.Placement, name string) (status.Member, error) {
+	index := slices.IndexFunc(placement.Nodes, func(node status.Member) bool { return node.Name == name })
+	if index < 0 {
+		return status.Member{}, fmt.Errorf("the fleet has no cache node named %q; lodestar status --nodes lists them", name)
+	}
+	return placement.Nodes[index], nil
+}
+
+func describeState(process *status.Process) string {
+	text := fmt.Sprintf("%s is %s", process.Name, formatState(process.State))
+	if process.Reason != "" {
+		text += ": " + process.Reason
+	}
+	if c := process.Cache; c != nil && c.WarmFraction < 1 {
+		text += " (" + formatWarmUp(c.WarmFraction, c.WarmRemainingSeconds) + ")"
+	}
+	return text
+}
+
+// waitUntil polls check until it returns no reason to wait. If ctx ends, the error names the last one.
+func waitUntil(ctx context.Context, check func() (waitReason string, err error)) error {
+	for lastWaitReason := "no reply yet"; ; {
+		waitReason, err := check()
+		if ctx.Err() == nil {
+			if err != nil || waitReason == "" {
+				return err
+			}
+			lastWaitReason = waitReason
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", context.Cause(ctx), lastWaitReason)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// WaitUntilReady returns the fleet's status once every process is ready and warm.
+func (o *Operator) WaitUntilReady(ctx context.Context) (fleet *status.Fleet, err error) {
+	err = waitUntil(ctx, func() (string, error) {
+		fleet = status.Collect(ctx, o.Client)
+		unready := slices.DeleteFunc(slices.Clone(fleet.Processes), func(process status.Process) bool { return process.State == status.StateReady })
+		waitReason := ""
+		if len(unready) > 0 {
+			waitReason = fmt.Sprintf("waiting for %d of %d processes; %s", len(unready), len(fleet.Processes), describeState(&unready[0]))
+		} else if len(fleet.Regions) == 0 {
+			waitReason = "waiting for the first placement of cache nodes"
+		}
+		if waitReason != "" {
+			o.Progress.ReportText(waitReason)
+		}
+		return waitReason, nil
+	})
+	return fleet, err
+}

@@ -1,0 +1,155 @@
+package operate
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/lodestar/internal/admin/progress"
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
+)
+
+// maxUnreadyRows keeps the summary on one screen when a whole region is down.
+const maxUnreadyRows = 10
+
+// statesBySeverity orders the states, worst first.
+var statesBySeverity = []status.State{status.StateUnreachable, status.StateNotReady, status.StateDraining, status.StateWarming, status.StateReady}
+
+// writeTable writes aligned rows. Control characters in a cell become spaces.
+func writeTable(output io.Writer, rows [][]string) {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		for index := range row {
+			row[index] = strings.Join(strings.FieldsFunc(row[index], unicode.IsControl), " ")
+		}
+		_, _ = fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	_ = table.Flush()
+	for line := range strings.Lines(text.String()) {
+		_, _ = fmt.Fprintln(output, strings.TrimRight(line, " \n"))
+	}
+}
+
+// WriteStatus writes the regions, the other roles, and either every cache node or
+// the first of those that are not ready.
+func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
+	rows := [][]string{{"REGION", "NODES", "PROOF AGE", "LOG LAG", "WARM", "ENTRIES", "MEMORY"}}
+	for _, region := range fleet.Regions {
+		var counts []string
+		for _, state := range slices.Backward(statesBySeverity) {
+			if count := region.NodeStates[state]; count > 0 {
+				counts = append(counts, fmt.Sprint(count, " ", formatState(state)))
+			}
+		}
+		row := []string{region.Name, strings.Join(counts, ", "), "-", "-", "-", "-", "-"}
+		if region.NodeStates[status.StateUnreachable] < region.NodeCount {
+			copy(row[2:], formatFigures(region.MaxProofAgeSeconds, region.MaxLogLagRecords, region.WarmFraction, region.MaxWarmRemainingSeconds, region.EntryCount, region.StoreBytes))
+		}
+		rows = append(rows, row)
+	}
+	if len(fleet.Regions) == 0 {
+		rows = [][]string{{"No cache node is known: no log replica has a map. Name a node's HTTP address with --seed."}}
+	}
+	writeTable(output, rows)
+
+	rows = [][]string{{}, {"PROCESS", "REGION", "STATE", "DETAIL"}}
+	for _, process := range fleet.Processes {
+		if process.Role != pki.RoleCache {
+			rows = append(rows, []string{process.Name, process.Region, formatState(process.State), describeServer(&process)})
+		}
+	}
+	writeTable(output, rows)
+	writeNodes(output, fleet.GetProcesses(pki.RoleCache), listsAllNodes)
+}
+
+func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
+	omittedCount := 0
+	if !listsAllNodes {
+		nodes = slices.DeleteFunc(nodes, func(node status.Process) bool { return node.State == status.StateReady })
+		slices.SortStableFunc(nodes, func(a, b status.Process) int {
+			return slices.Index(statesBySeverity, a.State) - slices.Index(statesBySeverity, b.State)
+		})
+		omittedCount = max(len(nodes)-maxUnreadyRows, 0)
+	}
+	if len(nodes) == 0 {
+		return
+	}
+	rows := [][]string{{}, {"NODE", "REGION", "STATE", "PARTITIONS", "PROOF AGE", "LOG LAG", "WARM", "ENTRIES", "MEMORY", "DETAIL"}}
+	for _, node := range nodes[:len(nodes)-omittedCount] {
+		row := []string{node.Name, node.Region, formatState(node.State), "-", "-", "-", "-", "-", "-", node.Reason}
+		if c := node.Cache; c != nil {
+			row[3] = fmt.Sprint(c.OwnedPartitions)
+			copy(row[4:], formatFigures(c.ProofAgeSeconds, c.LogLagRecords, c.WarmFraction, c.WarmRemainingSeconds, c.EntryCount, c.StoreBytes))
+		}
+		rows = append(rows, row)
+	}
+	writeTable(output, rows)
+	if omittedCount > 0 {
+		_, _ = fmt.Fprintf(output, "%d more nodes are not ready; --nodes lists all.\n", omittedCount)
+	}
+}
+
+func formatFigures(proofAgeSeconds *float64, logLag uint64, warmFraction float64, warmRemainingSeconds *float64, entryCount, storeBytes uint64) []string {
+	return []string{formatAge(proofAgeSeconds), formatCount(logLag), formatWarmUp(warmFraction, warmRemainingSeconds), formatCount(entryCount), humanize.IBytes(storeBytes)}
+}
+
+func formatWarmUp(fraction float64, remainingSeconds *float64) string {
+	text := fmt.Sprintf("%d%%", int(100*fraction))
+	if remainingSeconds != nil {
+		text += ", " + progress.FormatRemaining(*remainingSeconds)
+	}
+	return text
+}
+
+func describeServer(process *status.Process) string {
+	var details []string
+	switch {
+	case process.Origin != nil:
+		details = append(details, DescribeBudget(process.Origin))
+	case process.Admission != nil:
+		details = append(details, fmt.Sprintf("%s permits, %s keys queued", formatCount(process.Admission.Permits), formatCount(process.Admission.QueuedKeys)))
+	case process.Log != nil:
+		role := "follower"
+		if process.Log.IsLeader {
+			role = "leader"
+		} else if !process.Log.IsVoter {
+			role = "learner"
+		}
+		details = append(details, fmt.Sprintf("%s, head %s, %s retained", role, formatCount(process.Log.Head), humanize.IBytes(uint64(process.Log.RetainedBytes))))
+	}
+	if process.Reason != "" {
+		details = append(details, process.Reason)
+	}
+	return strings.Join(details, "; ")
+}
+
+// DescribeBudget returns the budget and its use.
+func DescribeBudget(origin *status.Origin) string {
+	text := fmt.Sprintf("budget %s reads/s", formatCount(origin.Budget))
+	if origin.TargetBudget != origin.Budget {
+		text += fmt.Sprintf(" (lowering to %s)", formatCount(origin.TargetBudget))
+	} else if origin.ConfiguredBudget != origin.Budget {
+		text += fmt.Sprintf(" (configured: %s)", formatCount(origin.ConfiguredBudget))
+	}
+	return text + fmt.Sprintf(", %s used in the last second (%d%%), %s rejected",
+		formatCount(origin.ReadsLastSecond), 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), formatCount(origin.RejectedTotal))
+}
+
+func formatState(state status.State) string { return strings.ReplaceAll(string(state), "_", " ") }
+
+func formatCount[Count int | int64 | uint64](count Count) string { return humanize.Comma(int64(count)) }
+
+func formatAge(seconds *float64) string {
+	if seconds == nil {
+		return "none"
+	}
+	return time.Duration(*seconds * float64(time.Second)).Round(time.Millisecond).String()
+}

@@ -1,0 +1,58 @@
+// Package provision creates the state that a fleet needs before its first start.
+// No role creates such state, so a lost disk is never mistaken for a new fleet (I8).
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/fileutil"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres"
+	"example.com/lodestar/internal/origin/simulated"
+)
+
+// Initialize creates the fleet's secrets directory and data root, and returns the
+// offset after which its log starts. It changes nothing if either exists.
+func Initialize(fleet *config.Fleet) (start keyspace.Offset, err error) {
+	for _, path := range []string{string(fleet.GetSecrets()), fleet.GetDataRoot()} {
+		if _, err := os.Lstat(path); err == nil {
+			return start, fmt.Errorf("%s exists, so this fleet is already initialized; a process that lost its disk needs no init", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return start, err
+		}
+	}
+	staging, err := os.MkdirTemp(filepath.Dir(fleet.GetDataRoot()), "data.incomplete-")
+	if err != nil {
+		return start, err
+	}
+	defer os.RemoveAll(staging)
+	if start, err = CreateData(fleet, staging); err != nil {
+		return start, err
+	}
+	if err := fleet.GetSecrets().Create(fleet.ListCertificateHosts()); err != nil {
+		return start, err
+	}
+	return start, fileutil.Rename(staging, fleet.GetDataRoot())
+}
+
+// CreateData creates the data directories of the origin and of the log replicas under dataRoot.
+func CreateData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
+	originDirectory := filepath.Join(dataRoot, fleet.GetOrigin().Name)
+	var err error
+	if fleet.Origin.Postgres != nil {
+		err = postgres.Create(vfs.Default, originDirectory, 0)
+	} else {
+		err = simulated.Create(vfs.Default, originDirectory, simulated.NewBase(fleet.Origin.Simulated.BaseData))
+	}
+	if err != nil {
+		return keyspace.Offset{}, fmt.Errorf("create the origin: %w", err)
+	}
+	return CreateLog(fleet, originDirectory, dataRoot)
+}

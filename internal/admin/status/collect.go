@@ -1,0 +1,57 @@
+package status
+
+import (
+	"context"
+	"time"
+
+	"example.com/lodestar/internal/security/pki"
+)
+
+// maxPlacementCacheSeeds is how many cache nodes among the seeds are asked for
+// their map. They stand in for the log replicas when those are all down.
+const maxPlacementCacheSeeds = 3
+
+// Collect returns the status of the seeds and of every cache node that one of
+// them lists. Each process is asked once, as soon as its address is known, so
+// unreachable processes delay the result by one timeout together.
+func Collect(ctx context.Context, client *Client) *Fleet {
+	collectedAt := time.Now()
+	results := make(chan Process)
+	members := map[string]Member{}
+	startFetch := func(member Member, needsPlacement bool) {
+		known, isKnown := members[member.HTTPAddr]
+		if known.Name == "" {
+			members[member.HTTPAddr] = member
+		}
+		if !isKnown {
+			go func() { results <- client.FetchProcess(ctx, member, needsPlacement) }()
+		}
+	}
+	cacheSeedCount := 0
+	for _, seed := range client.Seeds {
+		if seed.Role == pki.RoleCache {
+			cacheSeedCount++
+		}
+		startFetch(seed, seed.Role != pki.RoleCache || cacheSeedCount <= maxPlacementCacheSeeds)
+	}
+	var processes []Process
+	var latest Placement
+	for len(processes) < len(members) {
+		process := <-results
+		if process.Placement != nil && process.Placement.Epoch > latest.Epoch {
+			latest = *process.Placement
+			for _, node := range latest.Nodes {
+				startFetch(node, false)
+			}
+		}
+		process.Placement = nil
+		processes = append(processes, process)
+	}
+	for index := range processes {
+		// A map names an unreachable seed that was given by its address alone.
+		if process := &processes[index]; process.State == StateUnreachable && members[process.HTTPAddr].Name != "" {
+			process.Member = members[process.HTTPAddr]
+		}
+	}
+	return NewFleet(collectedAt, processes)
+}

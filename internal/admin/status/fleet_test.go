@@ -1,0 +1,25 @@
+package status
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/security/pki"
+)
+
+func TestCountReadsSinceSurvivesRestartsAndGaps(t *testing.T) {
+	newNode := func(name string, startedUnixMS int64, uptimeSeconds float64, localCount uint64) Process {
+		return Process{
+			Member: Member{Name: name, Role: pki.RoleCache, Region: name}, StartedUnixMS: startedUnixMS, UptimeSeconds: uptimeSeconds,
+			Cache: &Cache{Reads: Reads{Local: localCount}},
+		}
+	}
+	previous := NewFleet(time.UnixMilli(10_000), []Process{newNode("steady", 1, 9, 100), newNode("restarted", 1, 9, 100), newNode("lost", 1, 9, 100)})
+	current := NewFleet(time.UnixMilli(11_000), []Process{
+		newNode("steady", 1, 10, 130), newNode("restarted", 10_500, 0.5, 7), newNode("joined", 10_500, 0.5, 5), newNode("returned", 1, 10, 900),
+	})
+	if counts, expected := current.CountReadsSince(previous), map[string]Reads{"steady": {Local: 30}, "restarted": {Local: 7}, "joined": {Local: 5}}; !maps.Equal(counts, expected) {
+		t.Fatalf("counts = %v, expected %v", counts, expected)
+	}
+}

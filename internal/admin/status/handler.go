@@ -1,0 +1,64 @@
+package status
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/security/pki"
+)
+
+// Path is where every role serves its Process. The query placement=true adds the
+// list of cache nodes.
+const Path = "/v1/status"
+
+// Reporter is the state machine of a role.
+type Reporter interface {
+	// GetStatus runs in a turn. It leaves the name, region, address and times empty.
+	GetStatus(needsPlacement bool) Process
+}
+
+// NewHandler returns the handler of Path for a process that starts now.
+func NewHandler(name, region string, env rpc.Env, reporter Reporter, getAuthorities func() *Authorities) http.Handler {
+	startedAt := time.Now()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var process Process
+		needsPlacement := request.URL.Query().Get("placement") == "true"
+		env.Do(func() { process = reporter.GetStatus(needsPlacement) })
+		if process.Role == "" {
+			http.Error(writer, "process is stopping", http.StatusServiceUnavailable)
+			return
+		}
+		process.Name, process.Region, process.HTTPAddr = name, region, request.Host
+		process.StartedUnixMS, process.UptimeSeconds = startedAt.UnixMilli(), time.Since(startedAt).Seconds()
+		process.Authorities = getAuthorities()
+		WriteJSON(writer, process)
+	})
+}
+
+// WriteJSON sends body as the reply.
+func WriteJSON(writer http.ResponseWriter, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(body) // fails only if the client is gone
+}
+
+// NewPlacement lists the nodes of current, which may be nil.
+func NewPlacement(current *placement.Map) *Placement {
+	if current == nil {
+		return nil
+	}
+	listed := &Placement{Epoch: current.Epoch, OwnedPartitions: map[string]int{}}
+	for _, region := range current.Regions {
+		for _, owner := range region.Owners {
+			if owner != placement.NoNode {
+				listed.OwnedPartitions[current.Nodes[owner].Name]++
+			}
+		}
+	}
+	for _, node := range current.Nodes {
+		listed.Nodes = append(listed.Nodes, Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr})
+	}
+	return listed
+}

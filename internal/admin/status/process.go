@@ -1,0 +1,190 @@
+// Package status describes running processes to operators. Every role serves a
+// Process at Path, and Collect joins them into a Fleet.
+package status
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"example.com/lodestar/internal/security/pki"
+)
+
+// FormatVersion is the version of the JSON forms in this package.
+const FormatVersion = 1
+
+// State summarizes the health of a process.
+type State string
+
+// The states.
+const (
+	// StateReady means that the process does its whole job.
+	StateReady State = "ready"
+	// StateWarming means that a cache node serves, and forwards the keys that it still lacks.
+	StateWarming State = "warming"
+	// StateDraining means that the process is handing its work over before it exits.
+	StateDraining State = "draining"
+	// StateNotReady means that the process runs, and Reason says why it cannot serve.
+	StateNotReady State = "not_ready"
+	// StateUnreachable means that the process gave no status, and Reason says why.
+	StateUnreachable State = "unreachable"
+)
+
+// Member identifies a process.
+type Member struct {
+	Name     string   `json:"name"`
+	Role     pki.Role `json:"role"`
+	Region   string   `json:"region"`
+	HTTPAddr string   `json:"http_addr"`
+}
+
+// Process is the status of one process. Unless it is unreachable, exactly the
+// section of its role is set. Fields that end in Total count from its start.
+type Process struct {
+	FormatVersion int `json:"format_version"`
+	Member
+	State  State  `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// StartedUnixMS changes when the process restarts.
+	StartedUnixMS int64        `json:"started_unix_ms,omitempty"`
+	UptimeSeconds float64      `json:"uptime_seconds,omitempty"`
+	Authorities   *Authorities `json:"authorities,omitempty"`
+
+	Cache     *Cache     `json:"cache,omitempty"`
+	Log       *Log       `json:"log,omitempty"`
+	Admission *Admission `json:"admission,omitempty"`
+	Origin    *Origin    `json:"origin,omitempty"`
+
+	// Placement is set by a cache node or a log replica that is asked for it.
+	Placement *Placement `json:"placement,omitempty"`
+}
+
+// Authorities names certificate authorities.
+type Authorities struct {
+	Trusted []string `json:"trusted"`
+	// InUse have signed the process's certificates, or those with which it opened a connection that is still open.
+	InUse []string `json:"in_use"`
+}
+
+// NewProcess returns a status whose state follows from a readiness check.
+func NewProcess(role pki.Role, readinessError error, isDraining bool) Process {
+	process := Process{FormatVersion: FormatVersion, Member: Member{Role: role}, State: StateReady}
+	if isDraining {
+		process.State = StateDraining
+	} else if readinessError != nil {
+		process.State, process.Reason = StateNotReady, readinessError.Error()
+	}
+	return process
+}
+
+// Placement lists the cache nodes of a placement map.
+type Placement struct {
+	Epoch uint64   `json:"epoch"`
+	Nodes []Member `json:"nodes"`
+	// OwnedPartitions counts by node name.
+	OwnedPartitions map[string]int `json:"owned_partitions"`
+}
+
+// Cache is the status of a cache node.
+type Cache struct {
+	RESPAddr string `json:"resp_addr"`
+	// ProofAgeSeconds is the age of the oldest proof of a followed partition, or
+	// nil if one has no proof.
+	ProofAgeSeconds *float64 `json:"proof_age_seconds"`
+	// LogLagRecords is the distance from the applied index to the latest head.
+	LogLagRecords uint64 `json:"log_lag_records"`
+	// OwnedPartitions is part of FollowedPartitions, which adds those that the node is taking over.
+	OwnedPartitions    int `json:"owned_partitions"`
+	FollowedPartitions int `json:"followed_partitions"`
+	// WarmFraction is the part of the followed partitions' data that has been loaded, from 0 to 1.
+	WarmFraction float64 `json:"warm_fraction"`
+	// WarmRemainingSeconds is nil while the node is warm or makes no progress.
+	WarmRemainingSeconds *float64 `json:"warm_remaining_seconds,omitempty"`
+	EntryCount           uint64   `json:"entry_count"`
+	StoreBytes           uint64   `json:"store_bytes"`
+	Reads                Reads    `json:"reads_total"`
+}
+
+// Reads counts client key reads by outcome. Local, Peer and Origin are the
+// sources of fresh answers.
+type Reads struct {
+	Local   uint64 `json:"local"`
+	Peer    uint64 `json:"peer"`
+	Origin  uint64 `json:"origin"`
+	Stale   uint64 `json:"stale"`
+	Refused uint64 `json:"refused"`
+}
+
+// CountFresh returns the number of fresh answers.
+func (r Reads) CountFresh() uint64 { return r.Local + r.Peer + r.Origin }
+
+// CountAll returns the number of reads.
+func (r Reads) CountAll() uint64 { return r.CountFresh() + r.Stale + r.Refused }
+
+// Add returns the sum of r and other.
+func (r Reads) Add(other Reads) Reads {
+	return Reads{r.Local + other.Local, r.Peer + other.Peer, r.Origin + other.Origin, r.Stale + other.Stale, r.Refused + other.Refused}
+}
+
+// Subtract returns the reads since earlier, which the same run of a node reported.
+func (r Reads) Subtract(earlier Reads) Reads {
+	return Reads{r.Local - earlier.Local, r.Peer - earlier.Peer, r.Origin - earlier.Origin, r.Stale - earlier.Stale, r.Refused - earlier.Refused}
+}
+
+// Log is the status of a log replica.
+type Log struct {
+	ReplicaIndex  int       `json:"replica_index"`
+	IsLeader      bool      `json:"is_leader"`
+	IsVoter       bool      `json:"is_voter"`
+	Term          uint64    `json:"term"`
+	Head          uint64    `json:"head"`
+	TrimPoint     uint64    `json:"trim_point"`
+	RetainedBytes int64     `json:"retained_bytes"`
+	Subscriptions int       `json:"subscriptions"`
+	Peers         []LogPeer `json:"peers"`
+}
+
+// LogPeer is one replica's view of another.
+type LogPeer struct {
+	ReplicaIndex int    `json:"replica_index"`
+	RPCAddr      string `json:"rpc_addr"`
+	IsResponsive bool   `json:"is_responsive"`
+}
+
+// Admission is the status of an admission server.
+type Admission struct {
+	// Permits counts those whose first window has passed.
+	Permits          int    `json:"permits"`
+	QueuedKeys       int    `json:"queued_keys"`
+	ReadsInFlight    int    `json:"reads_in_flight"`
+	OriginReadsTotal uint64 `json:"origin_reads_total"`
+	RefusalsTotal    uint64 `json:"refusals_total"`
+}
+
+// Origin is the status of the origin.
+type Origin struct {
+	// Budget is the limit in force, in key reads per second. TargetBudget is lower
+	// while a lowering is pending. ConfiguredBudget is the one that it may override.
+	Budget           int    `json:"budget"`
+	TargetBudget     int    `json:"target_budget"`
+	ConfiguredBudget int    `json:"configured_budget"`
+	ReadsLastSecond  int64  `json:"reads_last_second"`
+	ReadsTotal       int64  `json:"reads_total"`
+	RejectedTotal    int64  `json:"rejected_total"`
+	CommittedIndex   uint64 `json:"committed_index"`
+	SequencedIndex   uint64 `json:"sequenced_index"`
+	// Export is nil unless one is in progress.
+	Export *Export `json:"export,omitempty"`
+}
+
+// Export is the progress of an export.
+type Export struct {
+	DonePartitions int `json:"done_partitions"`
+	Partitions     int `json:"partitions"`
+}
+
+// ReadMetric returns the value of a counter or a gauge.
+func ReadMetric(metric prometheus.Metric) float64 {
+	var sample dto.Metric
+	_ = metric.Write(&sample) // counters and gauges never fail
+	return sample.GetCounter().GetValue() + sample.GetGauge().GetValue()
+}

@@ -1,0 +1,24 @@
+package config
+
+import "time"
+
+// The limits of settings. The roles check the same limits in their constructors.
+const (
+	// MinCacheMemory is the smallest cache.memory, in bytes.
+	MinCacheMemory = 60 << 20
+	// MinRequestTimeout is the shortest cache.request_timeout.
+	MinRequestTimeout = 100 * time.Millisecond
+	// MinTransferRate is the lowest cache.transfer_rate, in bytes per second.
+	MinTransferRate = 1 << 10
+	// MaxReplicaCount is the largest number of replicas of one log.
+	MaxReplicaCount = 7
+	// MaxFamilyWeight is the largest admission weight of a family.
+	MaxFamilyWeight = 1000
+	// MaxItems is the largest item count of the base data set.
+	MaxItems = 1 << 40
+)
+
+// CanServeFamilyStale reports whether family may have a max_stale.
+func CanServeFamilyStale(family string) bool {
+	return family != "" && family != "price" && family != "stock"
+}

@@ -1,0 +1,115 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	defaultSlot = "lodestar"
+	// DefaultReadConnections applies if Postgres.ReadConnections is 0.
+	DefaultReadConnections = 4
+	maxReadConnections     = 64
+)
+
+var (
+	// slotPattern is within PostgreSQL's rule for slots, and leaves room for the prefix of application_name.
+	slotPattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,39}$`)
+	keysPattern = regexp.MustCompile(`^[^:*]+:[^*]*\*[^*]*$`)
+)
+
+// ErrInvalidURL reports a PostgreSQL URL without quoting it, because it may hold a password.
+var ErrInvalidURL = errors.New("the PostgreSQL URL is malformed, expected postgres://USER@HOST:PORT/DATABASE")
+
+// Postgres is the table origin.postgres of the config file. docs/postgres.md describes each setting.
+type Postgres struct {
+	URL             string          `toml:"url"`
+	StandbyURL      string          `toml:"standby_url,omitempty"`
+	PasswordFile    string          `toml:"password_file,omitempty"`
+	Slot            string          `toml:"slot,omitempty"`
+	ReadConnections int             `toml:"read_connections,omitempty"`
+	Tables          []PostgresTable `toml:"tables"`
+}
+
+// PostgresTable maps one key family to a table.
+type PostgresTable struct {
+	// Keys is the family's keys, with * in place of the key column's value.
+	Keys string `toml:"keys"`
+	// Table is spelled as in SQL. The columns are spelled as in the catalog.
+	Table     string `toml:"table"`
+	KeyColumn string `toml:"key_column"`
+	// ValueColumn is empty if the value is the row as JSON.
+	ValueColumn string `toml:"value_column,omitempty"`
+}
+
+// GetSlot returns the name of the replication slot and of the publication.
+func (c *Postgres) GetSlot() string { return cmp.Or(c.Slot, defaultSlot) }
+
+// GetFamily returns the family of the keys.
+func (t *PostgresTable) GetFamily() string {
+	family, _, _ := strings.Cut(t.Keys, ":")
+	return family
+}
+
+// CheckSettings reports each invalid setting by its name within the table.
+func (c *Postgres) CheckSettings(report func(setting, problem string)) {
+	require := func(isValid bool, setting string, value any, expected string) {
+		if !isValid {
+			report(setting, fmt.Sprintf("is %#v, expected %s", value, expected))
+		}
+	}
+	checkURL("url", c.URL, report)
+	if c.StandbyURL != "" {
+		checkURL("standby_url", c.StandbyURL, report)
+	}
+	require(slotPattern.MatchString(c.GetSlot()), "slot", c.Slot, "1 to 40 lower-case letters, digits or underscores, not starting with a digit")
+	require(c.ReadConnections >= 0 && c.ReadConnections <= maxReadConnections, "read_connections", c.ReadConnections, fmt.Sprint("1 to ", maxReadConnections))
+	if len(c.Tables) == 0 {
+		report("tables", "is empty, expected at least one [[origin.postgres.tables]]")
+	}
+	for index, table := range c.Tables {
+		prefix := fmt.Sprintf("tables[%d].", index)
+		require(keysPattern.MatchString(table.Keys), prefix+"keys", table.Keys, `a family, a colon and text with one *, such as "price:{*}"`)
+		require(slices.IndexFunc(c.Tables, func(other PostgresTable) bool { return other.GetFamily() == table.GetFamily() }) == index,
+			prefix+"keys", table.Keys, "each family once")
+		require(table.Table != "", prefix+"table", table.Table, "a table's name")
+		require(table.KeyColumn != "", prefix+"key_column", table.KeyColumn, "a column's name")
+		require(table.ValueColumn == "" || table.ValueColumn != table.KeyColumn, prefix+"value_column", table.ValueColumn, "a column other than the key column")
+	}
+}
+
+// checkURL never quotes text, which may hold a password.
+func checkURL(setting, text string, report func(setting, problem string)) {
+	switch _, password, err := SplitPassword(text); {
+	case err != nil:
+		report(setting, "is not a URL, expected postgres://USER@HOST:PORT/DATABASE")
+	case password != "":
+		report(setting, "has a password, expected it in password_file, because every machine has a copy of this file")
+	}
+}
+
+// SplitPassword returns a PostgreSQL URL without its password, and the password.
+func SplitPassword(text string) (withoutPassword, password string, err error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != "postgres" && parsed.Scheme != "postgresql" {
+		return "", "", ErrInvalidURL
+	}
+	password, hasPassword := parsed.User.Password()
+	if hasPassword {
+		parsed.User = url.User(parsed.User.Username())
+	}
+	if query := parsed.Query(); query.Has("password") {
+		password = query.Get("password")
+		query.Del("password")
+		parsed.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
+	}
+	if password == "" {
+		return text, "", nil
+	}
+	return parsed.String(), password, nil
+}

@@ -1,0 +1,146 @@
+// Package frontend is the interface between a cache node and the servers of the
+// client protocols (RESP, HTTP and the Go client's).
+package frontend
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/placement"
+)
+
+// Node is a cache node. Its methods are safe for concurrent use. Callers check
+// the limits of package keyspace first.
+//
+// Each key is monotonic in real time (I5): an operation that starts after
+// another has completed returns no lower version. Concurrent operations complete
+// in any order, so a protocol with ordered replies must reconcile them.
+type Node interface {
+	// NewLocalReader returns a reader for one goroutine at a time. A reader holds
+	// about 64 KiB, so servers pool them instead of keeping one per connection.
+	NewLocalReader() LocalReader
+	// Submit starts the requests in order, and does not wait for them. Writes
+	// that are submitted in order are applied in order. Each request completes
+	// within the request timeout of its ReceivedAt.
+	Submit(requests ...*Request)
+	// GetPlacement returns the latest map, or nil before the first. The map may
+	// not yet contain this node or its region.
+	GetPlacement() *placement.Map
+	// GetMember describes this node.
+	GetMember() wire.Member
+	// IsReady reports whether the node has a recent head, a map and connections
+	// to its peers, and has finished loading its disk.
+	IsReady() bool
+	// GetWarmingPartitions returns the partitions that the node is still copying
+	// from other nodes. It must fetch most of their keys.
+	GetWarmingPartitions() PartitionSet
+}
+
+// LocalReader is the hit path. It does not allocate or wait.
+type LocalReader interface {
+	// ReadLocal answers a prefix of keys from memory, and returns its length,
+	// which is at least 1 unless keys is empty. receivedAt is a clock.Now reading
+	// taken after the keys were received (I4). Each result is StatusOK and fresh,
+	// or StatusPending, in which case the caller submits a request. The values are
+	// valid until the next call. results is at least as long as keys.
+	ReadLocal(receivedAt clock.Instant, keys [][]byte, results []Result) int
+}
+
+// DirectReader is a LocalReader that can save its caller a copy of a large value.
+type DirectReader interface {
+	// ReadLocalInto is ReadLocal for one key. If the value fits in the capacity of
+	// destination, it may be at its start. All of that capacity may be overwritten.
+	ReadLocalInto(receivedAt clock.Instant, key, destination []byte) Result
+}
+
+// Operation is what a Request does.
+type Operation uint8
+
+// The operations.
+const (
+	OperationRead Operation = iota
+	OperationSet
+	OperationDelete
+)
+
+// Request is one operation on one key. The node owns it, with its slices, from
+// Submit until it calls Done.
+type Request struct {
+	Operation Operation
+	Key       []byte
+	Value     []byte
+	// ReceivedAt is a clock.Now reading taken after the request was received.
+	ReceivedAt clock.Instant
+
+	// MinVersion makes a read return this version or a later one, fresh.
+	MinVersion keyspace.Version
+	// IsStrict makes a read return nothing older than a write that was
+	// acknowledged before it. A strict read must not use ReadLocal.
+	IsStrict bool
+	// AllowsStale is true if the caller can receive a marked-stale reply.
+	AllowsStale bool
+	// Session identifies the client connection. It may be nil.
+	Session *Session
+
+	// Done is called exactly once, possibly before Submit returns. It runs in the
+	// node's event loop, so it must not block or call Submit. result.Value is
+	// immutable, may be shared with other requests, and may be retained.
+	Done func(result Result)
+}
+
+// Session is the node's state for one client connection. The server allocates a
+// zero Session per connection; only the node accesses its fields.
+type Session struct {
+	// AbsentMissScore rises with each origin read that finds no key, and falls
+	// with each that finds one.
+	AbsentMissScore int
+}
+
+// Status is the outcome of an operation.
+type Status uint8
+
+// The outcomes.
+const (
+	// StatusPending means that ReadLocal could not answer.
+	StatusPending Status = iota
+	// StatusOK means answered, or written and acknowledged.
+	StatusOK
+	// StatusRefused carries RetryAfter and Reason. A refused write was not applied.
+	StatusRefused
+	// StatusUnknown carries Reason. The write may apply, once, at any later time.
+	StatusUnknown
+	// StatusInvalid carries Reason: MinVersion names a version that does not exist,
+	// or the origin's database rejected a write.
+	StatusInvalid
+)
+
+// Source says where a read's value came from.
+type Source uint8
+
+// The sources.
+const (
+	SourceLocal Source = iota
+	SourcePeer
+	SourceOrigin
+)
+
+func (s Source) String() string { return [...]string{"local", "peer", "origin"}[s] }
+
+// Result is the outcome of one operation.
+type Result struct {
+	Status Status
+	Source Source
+	// Exists is true if a read found a value, or if a delete removed one.
+	Exists  bool
+	IsStale bool
+	// KeyHash is set by ReadLocal. Equal keys have equal hashes.
+	KeyHash uint32
+	Version keyspace.Version
+	Value   []byte
+
+	RetryAfter time.Duration
+	// Reason is one line of text that contains no client input.
+	Reason string
+}

@@ -1,0 +1,148 @@
+// Package httpapi serves /v1/keys/ and /v1/batch over a frontend.Node.
+package httpapi
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/security/auth"
+)
+
+const (
+	keysPath = "/v1/keys/"
+	// The readers serve hits outside the node's event loop.
+	readerCount = 2
+	readerBytes = 64 << 10
+)
+
+type handler struct {
+	node    frontend.Node
+	budget  *frontend.BufferBudget
+	readers chan *localReader
+}
+
+// Register adds the key routes to mux. The server's handler must be
+// PreserveKeyPaths(mux), or keys that contain "//" or dot segments must be sent
+// with their slashes and dots percent-encoded.
+func Register(mux *http.ServeMux, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator) {
+	if !budget.Reserve(readerCount * readerBytes) {
+		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
+	}
+	h := &handler{node: node, budget: budget, readers: make(chan *localReader, readerCount)}
+	for range readerCount {
+		h.readers <- &localReader{reader: node.NewLocalReader()}
+	}
+	reads, writes := authenticator.Require(auth.AccessRead, takeOverReads(h)), authenticator.Require(auth.AccessWrite, takeOverReads(h))
+	mux.HandleFunc(keysPath, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet || request.Method == http.MethodHead {
+			reads.ServeHTTP(writer, request)
+		} else {
+			writes.ServeHTTP(writer, request)
+		}
+	})
+	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, takeOverReads(http.HandlerFunc(h.serveBatch))))
+	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
+		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
+	})
+}
+
+// PreserveKeyPaths routes key requests past the path cleaning of mux, which
+// redirects /v1/keys/a//b and /v1/keys/a/../b to the URL of another key.
+func PreserveKeyPaths(mux *http.ServeMux) http.Handler {
+	keysHandler, _ := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: keysPath}})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, keysPath) {
+			keysHandler.ServeHTTP(writer, request)
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	operation, err := parseRequest(request)
+	account := &quota.Account{Budget: h.budget}
+	defer account.ReleaseAll()
+	if err == nil && operation.Operation == frontend.OperationSet {
+		operation.Value, err = readBody(request, account, "value size in bytes")
+	}
+	if err != nil {
+		writeRequestError(writer, err, keyMethods)
+		return
+	}
+	operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
+	result := h.execute(operation, account)
+	setWriteTimeout(writer)
+	switch {
+	case result.Status != frontend.StatusOK:
+		writeFailure(writer, &result)
+	case operation.Operation == frontend.OperationRead:
+		writeValue(writer, request, &result)
+	default:
+		setVersionHeaders(writer.Header(), &result)
+		writer.Header()["Cache-Control"] = noStore
+	}
+}
+
+// execute runs request, and reserves the result's value in account. If that must
+// wait, the value is released and read again afterwards.
+func (h *handler) execute(request *frontend.Request, account *quota.Account) frontend.Result {
+	for {
+		result, missingBytes := h.executeOnce(request, account)
+		if missingBytes == 0 {
+			return result
+		}
+		if !account.ReserveWaiting(missingBytes) {
+			return quota.Refusal
+		}
+	}
+}
+
+func (h *handler) executeOnce(request *frontend.Request, account *quota.Account) (result frontend.Result, missingBytes int) {
+	keepResult := func(candidate frontend.Result) {
+		if size := len(candidate.Value) - account.GetUsedBytes(); size > 0 && !account.Reserve(size) {
+			missingBytes = size
+		} else {
+			result = candidate
+		}
+	}
+	if request.Operation == frontend.OperationRead && !request.IsStrict {
+		reader := <-h.readers
+		local := reader.readKey(request)
+		isHit := local.Status == frontend.StatusOK && local.Version >= request.MinVersion
+		if isHit {
+			keepResult(local)
+			result.Value = bytes.Clone(result.Value)
+		}
+		if h.readers <- reader; isHit {
+			return result, missingBytes
+		}
+	}
+	done := make(chan struct{})
+	submitted := *request
+	submitted.Done = func(candidate frontend.Result) {
+		keepResult(candidate)
+		close(done)
+	}
+	h.node.Submit(&submitted)
+	<-done
+	return result, missingBytes
+}
+
+type localReader struct {
+	reader  frontend.LocalReader
+	keys    [1][]byte
+	results [1]frontend.Result
+}
+
+func (r *localReader) readKey(request *frontend.Request) frontend.Result {
+	r.keys[0] = request.Key
+	r.reader.ReadLocal(request.ReceivedAt, r.keys[:], r.results[:])
+	return r.results[0]
+}

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
+)
+
+// writeTimeout bounds how long a client that does not read holds a value's memory.
+const writeTimeout = 10 * time.Second
+
+// Responses share these header values. Assigning them under canonical names
+// avoids the allocation and the name check of Header.Set.
+var (
+	noCache, noStore, noSniff = []string{"no-cache"}, []string{"no-store"}, []string{"nosniff"}
+	binaryType, jsonType      = []string{"application/octet-stream"}, []string{"application/json"}
+	freshState, staleState    = []string{"fresh"}, []string{"stale"}
+	sources                   = [...][]string{{frontend.SourceLocal.String()}, {frontend.SourcePeer.String()}, {frontend.SourceOrigin.String()}}
+)
+
+func setWriteTimeout(writer http.ResponseWriter) {
+	// This fails only on a writer that has no deadline, such as a recorder.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+func getState(result *frontend.Result) []string {
+	if result.IsStale {
+		return staleState
+	}
+	return freshState
+}
+
+// getStatusCode returns the status of a read, or of a failed write.
+func getStatusCode(result *frontend.Result) int {
+	switch {
+	case result.Status == frontend.StatusOK && result.Exists:
+		return http.StatusOK
+	case result.Status == frontend.StatusOK:
+		return http.StatusNotFound
+	case result.Status == frontend.StatusRefused:
+		return http.StatusServiceUnavailable
+	case result.Status == frontend.StatusUnknown:
+		return http.StatusGatewayTimeout
+	case result.Status == statusOverLimit:
+		return http.StatusRequestEntityTooLarge
+	}
+	return http.StatusBadRequest
+}
+
+func getRetryMilliseconds(result *frontend.Result) int64 {
+	return max(1, result.RetryAfter.Milliseconds())
+}
+
+func setVersionHeaders(header http.Header, result *frontend.Result) (entityTag string) {
+	var text [22]byte
+	entityTag = string(append(strconv.AppendUint(append(text[:0], '"'), uint64(result.Version), 10), '"'))
+	values := []string{entityTag, entityTag[1 : len(entityTag)-1]}
+	header["Etag"], header["Lodestar-Version"] = values[:1:1], values[1:]
+	return entityTag
+}
+
+func writeValue(writer http.ResponseWriter, request *http.Request, result *frontend.Result) {
+	header := writer.Header()
+	entityTag := setVersionHeaders(header, result)
+	header["Lodestar-State"], header["Lodestar-Source"] = getState(result), sources[result.Source]
+	// A reply may already be almost 2 s old, so an HTTP cache must revalidate every use.
+	header["Cache-Control"], header["X-Content-Type-Options"] = noCache, noSniff
+	switch {
+	case !result.Exists:
+		writer.WriteHeader(http.StatusNotFound)
+	case matchesEntityTag(request.Header["If-None-Match"], entityTag):
+		writer.WriteHeader(http.StatusNotModified)
+	default:
+		header["Content-Type"], header["Content-Length"] = binaryType, []string{strconv.Itoa(len(result.Value))}
+		_, _ = writer.Write(result.Value) // An error means that the client is gone.
+	}
+}
+
+// matchesEntityTag applies the weak comparison of If-None-Match.
+func matchesEntityTag(fields []string, entityTag string) bool {
+	for _, field := range fields {
+		for candidate := range strings.SplitSeq(field, ",") {
+			if candidate = strings.TrimSpace(candidate); candidate == "*" || strings.TrimPrefix(candidate, "W/") == entityTag {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func writeFailure(writer http.ResponseWriter, result *frontend.Result) {
+	message := result.Reason
+	switch result.Status {
+	case frontend.StatusRefused:
+		seconds := max(1, (result.RetryAfter+time.Second-1)/time.Second)
+		writer.Header().Set("Retry-After", strconv.FormatInt(int64(seconds), 10))
+		writer.Header().Set("Lodestar-Retry-After-Ms", strconv.FormatInt(getRetryMilliseconds(result), 10))
+	case frontend.StatusUnknown:
+		message = "the write may or may not be applied: " + message
+	}
+	writeError(writer, getStatusCode(result), message)
+}
+
+// writeRequestError answers for a *statusError or errNoMemory.
+func writeRequestError(writer http.ResponseWriter, err error, allowedMethods string) {
+	rejection, isRejected := errors.AsType[*statusError](err)
+	if !isRejected {
+		writeFailure(writer, &quota.Refusal)
+		return
+	}
+	if rejection.status == http.StatusMethodNotAllowed {
+		writer.Header().Set("Allow", allowedMethods)
+	}
+	writeError(writer, rejection.status, rejection.message)
+}
+
+func writeError(writer http.ResponseWriter, status int, message string) {
+	writer.Header()["Cache-Control"] = noStore
+	http.Error(writer, message, status)
+}

@@ -1,0 +1,85 @@
+// Package quota shares a frontend.BufferBudget among clients, so that no client
+// can hold all of it.
+package quota
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+)
+
+const (
+	// MaxWait is how long a request waits for memory before it is refused.
+	MaxWait = 400 * time.Millisecond
+	// PollInterval is the time between attempts during that wait.
+	PollInterval = 2 * time.Millisecond
+
+	// The last 1/headroomDivisor of the budget is only for reservations of up to
+	// smallBytes, so that large requests cannot starve small ones.
+	headroomDivisor = 8
+	smallBytes      = 16 << 10
+)
+
+// Refusal is the result of a request for which no memory became available.
+var Refusal = frontend.Result{
+	Status: frontend.StatusRefused, RetryAfter: 250 * time.Millisecond, Reason: "the node's client buffer memory is in use",
+}
+
+// Account is one client's part of Budget. It is safe for concurrent use.
+type Account struct {
+	Budget    *frontend.BufferBudget
+	usedBytes atomic.Int64
+}
+
+// Reserve takes memory without which the client cannot progress.
+func (a *Account) Reserve(size int) bool {
+	if size <= smallBytes {
+		return a.reserveLeaving(size, 0)
+	}
+	return a.reserveLeaving(size, a.getHeadroomBytes())
+}
+
+// ReserveOptional takes memory that only adds speed or concurrency. It leaves
+// at least as much free as the account then holds.
+func (a *Account) ReserveOptional(size int) bool {
+	return a.reserveLeaving(size, max(a.GetUsedBytes()+size, a.getHeadroomBytes()))
+}
+
+// ReserveWaiting retries Reserve for up to MaxWait.
+func (a *Account) ReserveWaiting(size int) bool {
+	for waited := time.Duration(0); !a.Reserve(size); waited += PollInterval {
+		if waited >= MaxWait {
+			return false
+		}
+		time.Sleep(PollInterval)
+	}
+	return true
+}
+
+// Overdraw takes memory that is already in use, even past the budget's limit.
+func (a *Account) Overdraw(size int) { a.Release(-size) }
+
+// Release returns size bytes to the budget.
+func (a *Account) Release(size int) {
+	if size != 0 {
+		a.usedBytes.Add(-int64(size))
+		a.Budget.Release(size)
+	}
+}
+
+// ReleaseAll returns all the account's memory to the budget.
+func (a *Account) ReleaseAll() { a.Budget.Release(int(a.usedBytes.Swap(0))) }
+
+// GetUsedBytes returns the bytes that the account holds.
+func (a *Account) GetUsedBytes() int { return int(a.usedBytes.Load()) }
+
+func (a *Account) getHeadroomBytes() int { return int(a.Budget.GetLimitBytes() / headroomDivisor) }
+
+func (a *Account) reserveLeaving(size, freeBytes int) bool {
+	if a.Budget.GetUsedBytes()+int64(size+freeBytes) > a.Budget.GetLimitBytes() || !a.Budget.Reserve(size) {
+		return false
+	}
+	a.usedBytes.Add(int64(size))
+	return true
+}

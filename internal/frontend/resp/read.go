@@ -1,0 +1,143 @@
+package resp
+
+import (
+	"bytes"
+
+	"example.com/lodestar/internal/frontend"
+)
+
+// executeBatch executes the reads in w.batch.
+func (c *connection) executeBatch(w *workspace) executionStatus {
+	w.lookup.reset(c.input.receivedAt, w.keys)
+	return c.executeReads(w.batch, w.keys, &w.lookup)
+}
+
+// executeReads executes reads, whose keys are the next ones of lookup.
+//
+// No result is collected between a lookup and the start of its operation, so an
+// earlier operation on the same key that the lookup may have overtaken is still
+// in lastOperations. If execution pauses, the remaining lookups are discarded.
+func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *localLookup) executionStatus {
+	status, localCount := statusContinue, 0
+	for index := 0; index < len(reads) && status == statusContinue; index++ {
+		read := &reads[index]
+		var progress localProgress
+		start := len(c.output.buffer)
+		if c.replies.head == nil {
+			progress = c.appendLocalResults(read, lookup)
+		}
+		switch {
+		case progress.keyCount == read.keyCount:
+			c.input.consume(read.size)
+			localCount++
+		case progress.isOutputFull && start > 0:
+			c.output.buffer, status = c.output.buffer[:start], statusYield
+		default:
+			encoded := c.output.buffer[start:]
+			c.output.buffer = c.output.buffer[:start]
+			status = c.queueRead(read, keys[progress.keyCount:read.keyCount], encoded, progress.existingCount, lookup)
+		}
+		keys = keys[read.keyCount:]
+		if status == statusContinue && lookup.isExhausted() {
+			status = statusYield
+		}
+	}
+	c.server.commandCounter.Add(float64(localCount))
+	return status
+}
+
+// localProgress says how much of a read appendLocalResults answered.
+type localProgress struct {
+	keyCount, existingCount int
+	isOutputFull            bool
+}
+
+// appendLocalResults is the hit path: it encodes results straight into the output
+// buffer, up to the first miss, the first value that does not fit, or maxCopiedBytes.
+func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) (progress localProgress) {
+	output, format := c.output.buffer, read.definition.format
+	if cap(output)-len(output) < resultFramingBytes {
+		return localProgress{isOutputFull: true}
+	}
+	if read.definition.hasArrayReply() {
+		output = appendArrayHeader(output, read.keyCount)
+	}
+	if format == formatValue && read.minVersion == 0 && !lookup.isExhausted() && !lookup.expectsLargeValue() {
+		output, progress.keyCount = appendSmallValues(output, lookup.peekResults(read.keyCount))
+		lookup.index += progress.keyCount
+	}
+	for ; progress.keyCount < read.keyCount && !lookup.isExhausted(); progress.keyCount++ {
+		if lookup.expectsLargeValue() && format.includesValue() && read.minVersion == 0 {
+			if lookup.lastValueBytes+2*resultFramingBytes <= cap(output)-len(output) {
+				c.protocol.placeValue(output, format, lookup)
+			} else if len(c.output.buffer) > 0 {
+				// The value would be read in vain: the earlier replies must be sent first.
+				progress.isOutputFull, c.output.excludedBytes = true, lookup.lastValueBytes
+				break
+			}
+		}
+		result := lookup.peekResult()
+		if result.Status != frontend.StatusOK || result.Version < read.minVersion {
+			break
+		}
+		if format.includesValue() {
+			if progress.isOutputFull = len(result.Value)+resultFramingBytes > cap(output)-len(output); progress.isOutputFull {
+				c.output.excludedBytes = len(result.Value)
+				break
+			}
+			output = c.protocol.appendResultStart(output, format, result, len(result.Value))
+			output = appendResultEnd(append(output, result.Value...), format, result)
+		} else {
+			output = c.protocol.appendResultStart(output, format, result, len(result.Value))
+		}
+		if result.Exists {
+			progress.existingCount++
+		}
+		lookup.advance()
+	}
+	if format == formatCount && progress.keyCount == read.keyCount {
+		output = appendInteger(output, progress.existingCount)
+	}
+	c.output.buffer = output
+	return progress
+}
+
+// queueRead starts a read that cannot be answered at once. encoded and
+// existingCount are the part of its reply that precedes keys.
+func (c *connection) queueRead(read *batchedRead, keys [][]byte, encoded []byte, existingCount int, lookup *localLookup) executionStatus {
+	r, outcome := c.newReply(read.definition, keys, readOptions{minVersion: read.minVersion}, len(encoded))
+	if r == nil {
+		return c.deferOrRefuse(outcome, read.size)
+	}
+	if len(encoded) > 0 {
+		r.encoded = bytes.Clone(encoded)
+	}
+	r.existingCount = existingCount
+	c.startReply(r, r, lookup)
+	c.finishCommand(read.size)
+	switch {
+	case c.isBackpressured:
+		return statusBlocked
+	case c.inFlightCount+len(c.unsubmitted) == 0:
+		return statusYield
+	}
+	return statusContinue
+}
+
+// placeValue reads the current key's value to where it will follow its header, in
+// the free capacity of output, so that appending it copies nothing. It assumes the
+// size of the last value, which must fit with twice resultFramingBytes to spare.
+//
+// A result whose value it has placed fits in output, and the caller must append it next.
+func (p protocolVersion) placeValue(output []byte, format resultFormat, lookup *localLookup) {
+	locateValue := func(valueBytes int) int {
+		var header [resultFramingBytes]byte
+		return len(output) + len(p.appendResultStart(header[:0], format, &frontend.Result{Exists: true}, valueBytes))
+	}
+	start, limit := locateValue(lookup.lastValueBytes), cap(output)-resultFramingBytes
+	result := lookup.peekResultInto(output[start:start:limit])
+	// A longer header would overwrite the start of the value.
+	if actualStart := locateValue(len(result.Value)); actualStart > start && start+len(result.Value) <= limit {
+		result.Value = append(output[actualStart:actualStart], result.Value...)
+	}
+}

@@ -1,0 +1,154 @@
+package resp
+
+import (
+	"bytes"
+	"math/bits"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+const (
+	// batchKeyCount is the key count at which a batch of reads is executed.
+	batchKeyCount = 128
+	// workspaceBytes covers a workspace's slices and its reader.
+	workspaceBytes = 192 << 10
+	// maxCopiedBytes of values are copied before a connection passes its workspace
+	// on. One command can name 4 GiB of values, and there are few workspaces.
+	maxCopiedBytes = 2 << 20
+	// From largeValueBytes up, a second copy of a value costs more than its
+	// lookup gains from being in a batch.
+	largeValueBytes = 32 << 10
+)
+
+// workspace is the scratch memory of one call of executeCommands.
+type workspace struct {
+	// keys holds the keys of batch, followed by the arguments of the command being parsed.
+	keys   [][]byte
+	batch  []batchedRead
+	lookup localLookup
+}
+
+// batchedRead is a parsed read command whose keys are in workspace.keys.
+type batchedRead struct {
+	definition *command
+	minVersion keyspace.Version
+	keyCount   int
+	size       int
+}
+
+func newWorkspace(reader frontend.LocalReader) *workspace {
+	directReader, _ := reader.(frontend.DirectReader)
+	return &workspace{
+		keys:   make([][]byte, 0, batchKeyCount+keyspace.MaxKeysPerCommand),
+		batch:  make([]batchedRead, 0, batchKeyCount),
+		lookup: localLookup{reader: reader, directReader: directReader},
+	}
+}
+
+// acquireWorkspace waits for a workspace, behind the connections that already wait.
+func (s *Server) acquireWorkspace() *workspace {
+	w := <-s.workspaces
+	w.lookup.copiedBytes = 0
+	return w
+}
+
+// localLookup iterates over the local results of a list of keys, with as few ReadLocal calls as possible.
+type localLookup struct {
+	reader frontend.LocalReader
+	// directReader is reader, or nil if that is no frontend.DirectReader.
+	directReader frontend.DirectReader
+	receivedAt   clock.Instant
+	// keys[readCount:] follow the keys of results[index:count].
+	keys                    [][]byte
+	readCount, index, count int
+	// copiedBytes is the size of the values read since the workspace was acquired.
+	copiedBytes int
+	// lastValueBytes is the size of the last value read, and predicts the next.
+	lastValueBytes int
+	results        [2 * batchKeyCount]frontend.Result
+	// positions is a hash table of indexes in results, plus one.
+	positions [16 * batchKeyCount]uint16
+}
+
+func (l *localLookup) reset(receivedAt clock.Instant, keys [][]byte) {
+	l.receivedAt, l.keys, l.readCount, l.index, l.count = receivedAt, keys, 0, 0, 0
+}
+
+// seek skips to keys[keyIndex], which must not precede the current key.
+func (l *localLookup) seek(keyIndex int) {
+	l.index = l.count - max(l.readCount-keyIndex, 0)
+	l.readCount = max(l.readCount, keyIndex)
+}
+
+// peekResult returns the current key's result, which is valid until the call after advance.
+func (l *localLookup) peekResult() *frontend.Result { return &l.peekResults(1)[0] }
+
+// peekResults returns the results of the current key and of up to maxCount-1 later ones.
+func (l *localLookup) peekResults(maxCount int) []frontend.Result {
+	if l.index == l.count {
+		l.readKeys()
+	}
+	return l.results[l.index:min(l.index+maxCount, l.count)]
+}
+
+// isExhausted reports whether the next peekResult would copy past maxCopiedBytes.
+func (l *localLookup) isExhausted() bool {
+	return l.index == l.count && l.copiedBytes >= maxCopiedBytes
+}
+
+func (l *localLookup) advance() { l.index++ }
+
+func (l *localLookup) readKeys() {
+	keys := l.keys[l.readCount:min(len(l.keys), l.readCount+len(l.results))]
+	l.index, l.count = 0, l.reader.ReadLocal(l.receivedAt, keys, l.results[:])
+	l.readCount += l.count
+	for index := range l.count {
+		l.copiedBytes += len(l.results[index].Value)
+	}
+	l.lastValueBytes = len(l.results[l.count-1].Value)
+	if l.count > 1 {
+		l.reconcileDuplicates(keys[:l.count])
+	}
+}
+
+// expectsLargeValue reports whether peekResultInto may replace the next peekResult, and is likely to gain.
+func (l *localLookup) expectsLargeValue() bool {
+	return l.lastValueBytes >= largeValueBytes && l.index == l.count && l.directReader != nil && !l.isExhausted()
+}
+
+// peekResultInto is peekResult, except that the value may be in destination.
+func (l *localLookup) peekResultInto(destination []byte) *frontend.Result {
+	result := &l.results[0]
+	*result = l.directReader.ReadLocalInto(l.receivedAt, l.keys[l.readCount], destination)
+	l.index, l.count, l.lastValueBytes = 0, 1, len(result.Value)
+	l.readCount++
+	l.copiedBytes += len(result.Value)
+	return result
+}
+
+// reconcileDuplicates enforces I5 within one ReadLocal call, whose lookups are
+// concurrent: a repeated key never gets a lower version than it had before.
+func (l *localLookup) reconcileDuplicates(keys [][]byte) {
+	positions := l.positions[:8<<bits.Len(uint(len(keys)-1))]
+	clear(positions)
+	mask := len(positions) - 1
+	for index := range keys {
+		result := &l.results[index]
+		if result.Status != frontend.StatusOK {
+			continue
+		}
+		bucket := int(result.KeyHash) & mask
+		for ; positions[bucket] != 0; bucket = (bucket + 1) & mask {
+			earlierIndex := positions[bucket] - 1
+			if earlier := &l.results[earlierIndex]; earlier.KeyHash == result.KeyHash && bytes.Equal(keys[earlierIndex], keys[index]) {
+				if earlier.Version > result.Version {
+					*result = *earlier
+				}
+				break
+			}
+		}
+		positions[bucket] = uint16(index + 1)
+	}
+}

@@ -1,0 +1,180 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/multiplex"
+)
+
+const (
+	// idleChecksPerTimeout divides the idle timeout into checks. Counting them lets
+	// a process that was paused read its sockets before it judges its peers.
+	idleChecksPerTimeout = 8
+	acceptRetryDelay     = 50 * time.Millisecond
+	// tlsBudgetDivisor keeps the rest of a budget for requests and replies.
+	tlsBudgetDivisor = 3
+)
+
+// The reasons for which a listener closes a connection.
+const (
+	DropLimit     = "limit"
+	DropIdle      = "idle"
+	DropHandshake = "handshake"
+)
+
+// Options configure a Listener.
+type Options struct {
+	// MaxConnectionCount bounds the open connections. It is required.
+	MaxConnectionCount int
+	// IdleTimeout closes a connection that sends nothing. It is 0 if the protocol's server does that.
+	IdleTimeout time.Duration
+	// OnDrop reports a connection that the listener closed. It is required.
+	OnDrop func(reason string, peer net.Addr, cause error)
+
+	// GetTLSConfig returns the configuration of a new connection. It is nil for
+	// plain TCP, and otherwise the next three fields are required.
+	GetTLSConfig     func() *tls.Config
+	Handshaker       *Handshaker
+	HandshakeTimeout time.Duration
+	// MaxHandshakeCount bounds the handshakes in progress. A further one replaces
+	// the oldest, so silent connections cannot keep others out.
+	MaxHandshakeCount int
+	// PlaintextReply is sent to a client that does not speak TLS.
+	PlaintextReply string
+	// Budget, if not nil, is charged for the memory of TLS.
+	Budget *frontend.BufferBudget
+}
+
+// Listener is a net.Listener. With TLS, Accept returns a *TLSConn.
+type Listener struct {
+	*Queue
+	tcp     *net.TCPListener
+	options Options
+
+	mutex         sync.Mutex // guards the fields below
+	sockets       map[*socket]struct{}
+	handshakes    list.List // of *socket, oldest first
+	reservedBytes int
+}
+
+// NewListener takes over tcp.
+func NewListener(tcp *net.TCPListener, options Options) *Listener {
+	l := &Listener{Queue: NewQueue(tcp.Addr()), tcp: tcp, options: options, sockets: map[*socket]struct{}{}}
+	go l.acceptSockets()
+	if options.IdleTimeout > 0 {
+		go l.closeIdleSockets()
+	}
+	return l
+}
+
+// Close stops accepting. The connections that Accept has returned stay open.
+func (l *Listener) Close() error { return errors.Join(l.tcp.Close(), l.Queue.Close()) }
+
+func (l *Listener) isChargingTLS() bool {
+	return l.options.Budget != nil && l.options.GetTLSConfig != nil
+}
+
+func (l *Listener) acceptSockets() {
+	for {
+		tcp, err := l.tcp.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			l.options.OnDrop(DropLimit, l.Addr(), err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		s := &socket{Conn: multiplex.NewConn(tcp), listener: l}
+		switch err := l.admitSocket(s); {
+		case err != nil:
+			l.dropSocket(s, DropLimit, err)
+		case l.options.GetTLSConfig == nil:
+			l.Push(s)
+		default:
+			go l.secureSocket(s, l.registerHandshake(s))
+		}
+	}
+}
+
+func (l *Listener) admitSocket(s *socket) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.sockets) >= l.options.MaxConnectionCount {
+		return fmt.Errorf("%d connections are open, which is the limit", len(l.sockets))
+	}
+	if budget := l.options.Budget; l.isChargingTLS() {
+		if int64(l.reservedBytes) > budget.GetLimitBytes()/tlsBudgetDivisor || !budget.Reserve(tlsStateBytes) {
+			return fmt.Errorf("%d connections are open: %w", len(l.sockets), errBudgetExhausted)
+		}
+		s.reservedBytes = tlsStateBytes
+		l.reservedBytes += tlsStateBytes
+	}
+	l.sockets[s] = struct{}{}
+	return nil
+}
+
+func (l *Listener) registerHandshake(s *socket) *list.Element {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.handshakes.Len() >= l.options.MaxHandshakeCount {
+		_ = l.handshakes.Remove(l.handshakes.Front()).(*socket).TCPConn.Close() // Its handshake fails, and drops it.
+	}
+	return l.handshakes.PushBack(s)
+}
+
+func (l *Listener) secureSocket(s *socket, element *list.Element) {
+	ctx, cancel := context.WithTimeout(l.ctx, l.options.HandshakeTimeout)
+	defer cancel()
+	conn, err := l.options.Handshaker.performHandshake(ctx, s, l.options.GetTLSConfig(), tls.Server)
+	l.mutex.Lock()
+	l.handshakes.Remove(element)
+	l.mutex.Unlock()
+	if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {
+		_, _ = io.WriteString(s, l.options.PlaintextReply)
+	}
+	switch {
+	case err == nil:
+		conn.canBatch = l.options.Budget == nil
+		l.Push(conn)
+	case errors.Is(err, io.EOF): // A load balancer's TCP check.
+		_ = s.Close()
+	default:
+		l.dropSocket(s, DropHandshake, err)
+	}
+}
+
+func (l *Listener) dropSocket(s *socket, reason string, cause error) {
+	l.options.OnDrop(reason, s.RemoteAddr(), cause)
+	_ = s.Close()
+}
+
+func (l *Listener) closeIdleSockets() {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-time.After(l.options.IdleTimeout / idleChecksPerTimeout):
+		}
+		var idle []*socket
+		l.mutex.Lock()
+		for s := range l.sockets {
+			if s.silentCheckCount.Add(1) > idleChecksPerTimeout {
+				idle = append(idle, s)
+			}
+		}
+		l.mutex.Unlock()
+		for _, s := range idle {
+			l.dropSocket(s, DropIdle, fmt.Errorf("nothing was received for %v", l.options.IdleTimeout))
+		}
+	}
+}

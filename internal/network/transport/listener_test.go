@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"io"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
+)
+
+// echoServer is a listener whose connections return what they receive.
+type echoServer struct {
+	*Listener
+	t        *testing.T
+	identity *pki.Identity
+	drops    chan string
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startEchoServer(t *testing.T, adjust func(*Options)) *echoServer {
+	t.Helper()
+	directory := secrets.Directory(filepath.Join(t.TempDir(), "secrets"))
+	requireNoError(t, directory.Create(nil))
+	identity, err := pki.LoadIdentity(directory.GetRolePath(pki.RoleCache), pki.RoleCache)
+	requireNoError(t, err)
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	s := &echoServer{t: t, identity: identity, drops: make(chan string, 1000)}
+	options := Options{
+		MaxConnectionCount: 100, OnDrop: func(reason string, _ net.Addr, _ error) { s.drops <- reason },
+		GetTLSConfig: func() *tls.Config { return identity.RPCServer }, Handshaker: NewHandshaker(),
+		HandshakeTimeout: time.Minute, MaxHandshakeCount: 100, PlaintextReply: "use TLS",
+	}
+	adjust(&options)
+	s.Listener = NewListener(tcp, options)
+	t.Cleanup(func() { _ = s.Close() })
+	go func() {
+		for conn, err := s.Accept(); err == nil; conn, err = s.Accept() {
+			go func() {
+				defer conn.Close()
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+	return s
+}
+
+func (s *echoServer) dialTCP() net.Conn {
+	conn, err := net.Dial("tcp", s.Addr().String())
+	requireNoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	requireNoError(s.t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return conn
+}
+
+func (s *echoServer) dialTLS() (net.Conn, error) {
+	return NewHandshaker().SecureClient(s.t.Context(), s.dialTCP(), s.identity.RPCClients[pki.RoleCache])
+}
+
+func (s *echoServer) expectEcho(size int) net.Conn {
+	s.t.Helper()
+	conn, err := s.dialTLS()
+	requireNoError(s.t, err)
+	sent, received := make([]byte, size), make([]byte, size)
+	_, _ = rand.Read(sent)
+	go func() { _, _ = conn.Write(sent) }()
+	if _, err := io.ReadFull(conn, received); err != nil || !bytes.Equal(sent, received) {
+		s.t.Fatalf("the echo of %d bytes differs, with error %v", size, err)
+	}
+	return conn
+}
+
+func (s *echoServer) expectDrop(conn net.Conn, expectedReason, expectedReply string) {
+	s.t.Helper()
+	reply, err := io.ReadAll(conn)
+	if timeout, isNetError := err.(net.Error); isNetError && timeout.Timeout() { //nolint:errorlint // A read returns its timeout unwrapped.
+		s.t.Fatalf("the connection is open, expected a drop for %s", expectedReason)
+	}
+	if reason := <-s.drops; reason != expectedReason || string(reply) != expectedReply {
+		s.t.Fatalf("reason is %q and reply is %q, expected %q and %q", reason, reply, expectedReason, expectedReply)
+	}
+}
+
+func TestDataOfAnySizeArrivesWhole(t *testing.T) {
+	server := startEchoServer(t, func(*Options) {})
+	for _, size := range []int{1, 16 << 10, 16<<10 + 1, 8<<20 + 1} {
+		server.expectEcho(size)
+	}
+}
+
+func TestPlaintextClientIsToldToUseTLS(t *testing.T) {
+	server := startEchoServer(t, func(*Options) {})
+	conn := server.dialTCP()
+	_, _ = io.WriteString(conn, "PING\r\n")
+	server.expectDrop(conn, DropHandshake, "use TLS")
+}
+
+func TestSilentHandshakeTimesOut(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.HandshakeTimeout = 20 * time.Millisecond })
+	server.expectDrop(server.dialTCP(), DropHandshake, "")
+}
+
+func TestOversizedHandshakeIsClosed(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.HandshakeTimeout = time.Hour })
+	conn := server.dialTCP()
+	// The records hold the first 48 KiB of a ClientHello that announces 60 KiB.
+	record := append([]byte{22, 3, 1, 4, 0, 1, 0, 0xf0, 0}, make([]byte, 1020)...)
+	_, _ = conn.Write(bytes.Repeat(record, 48))
+	server.expectDrop(conn, DropHandshake, "")
+}
+
+func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 2 })
+	oldest := server.dialTCP()
+	server.dialTCP()
+	server.expectEcho(1)
+	server.expectDrop(oldest, DropHandshake, "")
+}
+
+func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.MaxConnectionCount = 2 })
+	server.expectEcho(1)
+	server.expectEcho(1)
+	server.expectDrop(server.dialTCP(), DropLimit, "")
+}
+
+func TestIdleConnectionIsClosed(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.IdleTimeout, options.GetTLSConfig = 20*time.Millisecond, nil })
+	server.expectDrop(server.dialTCP(), DropIdle, "")
+}
+
+func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
+	budget := frontend.NewBufferBudget(300 << 10)
+	server := startEchoServer(t, func(options *Options) { options.Budget = budget })
+	var conns []net.Conn
+	for budget.GetUsedBytes() <= budget.GetLimitBytes()/tlsBudgetDivisor {
+		conns = append(conns, server.expectEcho(64<<10))
+	}
+	if bytesPerConnection := int(budget.GetUsedBytes()) / len(conns); bytesPerConnection < 16<<10 {
+		t.Fatalf("each connection is charged %d bytes, expected at least one record", bytesPerConnection)
+	}
+	server.expectDrop(server.dialTCP(), DropLimit, "")
+	for _, conn := range conns {
+		_ = conn.Close()
+	}
+	for deadline := time.Now().Add(time.Minute); budget.GetUsedBytes() != 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes are reserved, expected 0", budget.GetUsedBytes())
+		}
+	}
+	server.expectEcho(1)
+}

@@ -1,0 +1,124 @@
+package localcluster
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"example.com/lodestar/internal/security/pki"
+)
+
+const (
+	logReplicaCount = 3
+	admissionCount  = 2
+)
+
+// Member is a process before it has addresses.
+type Member struct {
+	Role         pki.Role
+	Name, Region string
+}
+
+// ListMembers returns a fleet's processes, with one more cache node for each
+// element of addedNodeRegions. Cache nodes come first, so that the first node's
+// RESP address is the base port.
+func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
+	regions := l.GetRegionNames()
+	nodeCounts := map[string]int{}
+	addNode := func(region string) {
+		members = append(members, Member{pki.RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region})
+		nodeCounts[region]++
+	}
+	for _, region := range regions {
+		for range l.NodesPerRegion {
+			addNode(region)
+		}
+	}
+	members = append(members, Member{pki.RoleOrigin, "origin", regions[0]})
+	for index := range logReplicaCount {
+		members = append(members, Member{pki.RoleLog, fmt.Sprintf("log-%d", index), regions[index%len(regions)]})
+	}
+	for index := range admissionCount {
+		members = append(members, Member{pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]})
+	}
+	for _, region := range addedNodeRegions {
+		addNode(region)
+	}
+	return members
+}
+
+// GetProcessNames returns the names that a fleet has after a call of
+// AddCacheNode for each element of addedNodeRegions.
+func (l Layout) GetProcessNames(addedNodeRegions []string) (names []string) {
+	for _, next := range l.ListMembers(addedNodeRegions) {
+		names = append(names, next.Name)
+	}
+	return names
+}
+
+func (f *Fleet) planProcesses() error {
+	for _, next := range f.config.ListMembers(nil) {
+		if _, err := f.addProcess(next); err != nil {
+			return err
+		}
+	}
+	for _, process := range f.processes {
+		process.Argv = f.buildArgv(process)
+	}
+	return f.writeSettings()
+}
+
+// AddCacheNode adds a cache node with an empty disk to region; it joins when the
+// caller starts it. AddCacheNode must not run concurrently with itself or Close.
+// cluster.json does not list the node.
+func (f *Fleet) AddCacheNode(region string) (*Process, error) {
+	if !slices.Contains(f.config.GetRegionNames(), region) {
+		return nil, fmt.Errorf("region is %q, expected one of %v", region, f.config.GetRegionNames())
+	}
+	f.addedNodeRegions = append(f.addedNodeRegions, region)
+	members := f.config.ListMembers(f.addedNodeRegions)
+	node, err := f.addProcess(members[len(members)-1])
+	if err != nil {
+		return nil, err
+	}
+	node.Argv = f.buildArgv(node)
+	return node, node.WipeDisk()
+}
+
+func (f *Fleet) addProcess(next Member) (*Process, error) {
+	process := &Process{
+		Name: next.Name, Role: next.Role, Region: next.Region, HTTPClient: f.httpClient,
+		DataDir: filepath.Join(f.directory, dataDirectoryName, next.Name),
+		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
+	}
+	addresses := []*string{&process.HTTPAddr, &process.RPCAddr}
+	if next.Role == pki.RoleCache {
+		addresses = slices.Insert(addresses, 0, &process.RESPAddr)
+	}
+	for _, address := range addresses {
+		var err error
+		if *address, err = f.ports.allocateAddress(); err != nil {
+			return nil, err
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.processes = append(f.processes, process)
+	return process, nil
+}
+
+func (f *Fleet) buildArgv(process *Process) []string {
+	argv := []string{f.executable, string(process.Role), "--config", f.GetConfigPath(), "--data-dir", process.DataDir}
+	if process.Role != pki.RoleOrigin {
+		argv = append(argv, "--name", process.Name)
+	}
+	if process.Role == pki.RoleCache {
+		argv = append(argv, "--region", process.Region, "--host", loopbackHost, "--drain-delay", "0s")
+		addPort := func(flagName, address string) { argv = append(argv, flagName, strconv.Itoa(getPort(address))) }
+		addPort("--resp-port", process.RESPAddr)
+		addPort("--http-port", process.HTTPAddr)
+		addPort("--rpc-port", process.RPCAddr)
+	}
+	return argv
+}
