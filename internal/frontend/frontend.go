@@ -55,6 +55,21 @@ type DirectReader interface {
 	ReadLocalInto(receivedAt clock.Instant, key, destination []byte) Result
 }
 
+// EvidenceReader is a LocalReader that can say what its results rest on.
+type EvidenceReader interface {
+	// ReadLocalWithEvidence is ReadLocal that also sets each hit's Evidence.
+	ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]byte, results []Result) int
+}
+
+// Evidence lets another process serve a result under its own name (I2).
+type Evidence struct {
+	LogID keyspace.LogID
+	// WrittenAt is at or past the version's record. No later version exists through AsOf.
+	WrittenAt, AsOf keyspace.Index
+	// Age is how long before the request was received the version was last known to be current.
+	Age time.Duration
+}
+
 // Operation is what a Request does.
 type Operation uint8
 
@@ -73,9 +88,15 @@ type Request struct {
 	Value     []byte
 	// ReceivedAt is a clock.Now reading taken after the request was received.
 	ReceivedAt clock.Instant
+	// Deadline, unless 0, is when the caller stops waiting. It can only shorten the request timeout.
+	Deadline clock.Instant
+	// IsFailover marks a request from another region, which gets only spare capacity (I9).
+	IsFailover bool
 
 	// MinVersion makes a read return this version or a later one, fresh.
 	MinVersion keyspace.Version
+	// Floor, unless zero, is the least Evidence.AsOf of a read's result, also of a marked-stale one.
+	Floor keyspace.Offset
 	// IsStrict makes a read return nothing older than a write that was
 	// acknowledged before it. A strict read must not use ReadLocal.
 	IsStrict bool
@@ -139,7 +160,11 @@ type Result struct {
 	KeyHash uint32
 	Version keyspace.Version
 	Value   []byte
+	// Evidence is set with StatusOK by Submit and by an EvidenceReader.
+	Evidence Evidence
 
+	// Code is set with StatusRefused.
+	Code       RefusalCode
 	RetryAfter time.Duration
 	// Reason is one line of text that contains no client input.
 	Reason string

@@ -1,0 +1,29 @@
+package frontend
+
+// RefusalCode is the cause of a refusal. Programs act on it, and never on
+// Result.Reason. The values cross the wire, so they do not change.
+type RefusalCode uint8
+
+// The causes.
+const (
+	// RefusalOther is any cause without a code of its own.
+	RefusalOther RefusalCode = iota
+	// RefusalOverloaded means that the process has no capacity for the request.
+	RefusalOverloaded
+	// RefusalOverBudget means that more reads need the origin than its budget allows.
+	RefusalOverBudget
+	// RefusalNoHead means that freshness cannot be proved without a head from the log.
+	RefusalNoHead
+	// RefusalNoOrigin means that the origin is unreachable or shutting down.
+	RefusalNoOrigin
+	// RefusalNoAdmission means that no admission server is reachable.
+	RefusalNoAdmission
+	// RefusalNoLease means that the node may not answer under its name.
+	RefusalNoLease
+	// RefusalStarting means that the process has not yet read a head.
+	RefusalStarting
+	// RefusalTimeout means that no fresh value was available by the deadline.
+	RefusalTimeout
+	// RefusalNoRoute means that no node is reachable.
+	RefusalNoRoute
+)
