@@ -17,12 +17,13 @@ import (
 	"testing"
 )
 
-// ErrNotInstalled means that the server's programs were not found.
-var ErrNotInstalled = errors.New("PostgreSQL is not installed: neither PATH nor /usr/lib/postgresql has initdb")
+// OldestVersion is the oldest major version that Lodestar supports.
+const OldestVersion = 14
 
 // Server is one database cluster.
 type Server struct {
-	programDirectory, directory string
+	Installation
+	directory string
 	// credential is nil unless this process is root, as which PostgreSQL does not run.
 	credential *syscall.Credential
 }
@@ -30,10 +31,20 @@ type Server struct {
 // StartForTest starts a server that ends with the test, or skips the test if PostgreSQL is not installed.
 func StartForTest(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s, err := Start(append([]string{"fsync = off", "shared_buffers = 16MB"}, settings...)...)
+	return StartAtLeastForTest(t, OldestVersion, settings...)
+}
+
+// StartAtLeastForTest is StartForTest for a case that needs minVersion. It uses the newest version if the default is too old.
+func StartAtLeastForTest(t testing.TB, minVersion int, settings ...string) *Server {
+	t.Helper()
+	installation, err := findAtLeast(minVersion)
 	if errors.Is(err, ErrNotInstalled) {
 		t.Skip(err)
 	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := installation.StartServer(append([]string{"fsync = off", "shared_buffers = 16MB"}, settings...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,9 +56,18 @@ func StartForTest(t testing.TB, settings ...string) *Server {
 	return s
 }
 
-// Start creates and starts a server with logical decoding. settings are lines of postgresql.conf.
+// Start calls StartServer for the default version.
 func Start(settings ...string) (*Server, error) {
-	s, err := newServer()
+	installation, err := findAtLeast(OldestVersion)
+	if err != nil {
+		return nil, err
+	}
+	return installation.StartServer(settings...)
+}
+
+// StartServer creates and starts a server with logical decoding. settings are lines of postgresql.conf.
+func (i Installation) StartServer(settings ...string) (*Server, error) {
+	s, err := i.newServer()
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +77,7 @@ func Start(settings ...string) (*Server, error) {
 
 // StartStandby starts a streaming replica of s.
 func (s *Server) StartStandby() (*Server, error) {
-	standby, err := newServer()
+	standby, err := s.newServer()
 	if err != nil {
 		return nil, err
 	}
@@ -65,18 +85,8 @@ func (s *Server) StartStandby() (*Server, error) {
 	return standby, standby.configureAndStart(err, nil)
 }
 
-func newServer() (_ *Server, err error) {
-	path, _ := exec.LookPath("initdb")
-	if debianPaths, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); path == "" && len(debianPaths) > 0 {
-		path = debianPaths[len(debianPaths)-1]
-	}
-	if path == "" {
-		return nil, ErrNotInstalled
-	}
-	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return nil, err
-	}
-	s := &Server{programDirectory: filepath.Dir(path)}
+func (i Installation) newServer() (_ *Server, err error) {
+	s := &Server{Installation: i}
 	userID, groupID := -1, -1
 	if os.Getuid() == 0 {
 		account, err := user.Lookup("nobody")
