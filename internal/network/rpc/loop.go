@@ -3,9 +3,12 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -53,8 +56,10 @@ func NewLoop(dial DialFunc, logger *slog.Logger) *Loop {
 	}
 }
 
-// Do implements Env. After Close it returns without running callback.
+// Do implements Env. After Close it returns without running callback. A panic
+// in a turn ends the process.
 func (l *Loop) Do(callback func()) {
+	defer exitOnPanic()
 	l.mutex.Lock()
 	if !l.isClosed {
 		l.now = clock.Now()
@@ -63,6 +68,15 @@ func (l *Loop) Do(callback func()) {
 	}
 	// Not deferred: after a panic, no other turn may see the broken state.
 	l.mutex.Unlock()
+}
+
+// exitOnPanic does what the runtime does for an unrecovered panic. A caller that
+// recovers, such as net/http, would leave a live process whose mutex is never unlocked.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
+		os.Exit(2)
+	}
 }
 
 func (l *Loop) finishTurn() {
