@@ -12,9 +12,9 @@ import (
 	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 const (
@@ -35,7 +35,7 @@ func init() {
 
 // system is one design, running and warm.
 type system struct {
-	options workload.Options
+	options loadgen.Options
 	// servers are the cache processes of faultRegion.
 	servers          []*localcluster.Process
 	blockRoutes      func([]netem.Route) error
@@ -109,11 +109,11 @@ type observation struct {
 
 func measureFault(ctx context.Context, s *system, f fault, baseline *scenario.Scenario) ([]harness.Figure, error) {
 	s.options.Dataset, s.options.RegionRoundTrip = baseline.Fleet.GetDataset(), baseline.Fleet.RegionRTT.Duration
-	generator, err := workload.New(ctx, s.options)
+	generator, err := loadgen.New(ctx, s.options)
 	if err != nil {
 		return nil, err
 	}
-	err = generator.SetMix(workload.Mix{
+	err = generator.SetMix(loadgen.Mix{
 		ReadRate: baseline.Load.ReadRate * baseline.LoadScale, WriteRate: baseline.Load.WriteRate * baseline.LoadScale,
 	})
 	observeAfter := func(delay time.Duration) (o observation) {

@@ -15,8 +15,8 @@ import (
 	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 const loadBatchArguments = 2000
@@ -47,7 +47,7 @@ func newValkeyFleet(env *harness.Env, config localcluster.Config) (*valkeyFleet,
 		f.database.isCut.Store(len(routes) > 0)
 		return netem.WriteFaults(f.options.FaultsPath, routes)
 	}
-	f.options.Connect = func(_ context.Context, options client.Options) (workload.Client, error) {
+	f.options.Connect = func(_ context.Context, options client.Options) (loadgen.Client, error) {
 		return f.applications[options.Region], nil
 	}
 	return f, nil

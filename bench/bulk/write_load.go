@@ -16,7 +16,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/security/pki"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -76,7 +76,7 @@ type writeWorker struct {
 
 // startWriteLoad connects to the origin of fleet. The connections last until the scope of env ends.
 func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
-	load, drawKey := new(writeLoad), workload.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, rand.Uint64())
+	load, drawKey := new(writeLoad), loadgen.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, rand.Uint64())
 	for range writeWorkerCount {
 		loop, err := startNodeLoop(env, fleet, pki.RoleOrigin)
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/origin/dataset"
-	sampling "example.com/lodestar/internal/verify/workload"
+	sampling "example.com/lodestar/internal/verify/loadgen"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -59,7 +59,7 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 	}
 	data := config.GetDataset()
 	keyCount := data.CountKeys()
-	drawZipf := workload.NewZipfSampler(keyCount, harness.ZipfExponent, rand.Uint64())
+	drawZipf := loadgen.NewZipfSampler(keyCount, harness.ZipfExponent, rand.Uint64())
 	drawUniform := func(random *rand.Rand) uint64 { return random.Uint64N(keyCount) }
 	newContender := func(name string, server *harness.Server, drawKey func(*rand.Rand) uint64, batchKeyCount int) harness.Contender {
 		t := &traffic{address: server.Address, data: data, drawKey: drawKey, batchKeyCount: batchKeyCount, checksValues: server == node}

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"example.com/lodestar/internal/origin/dataset"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -40,7 +40,7 @@ func NewTrace(data dataset.Dataset, exponent float64) *Trace {
 	trace := &Trace{dataset: data, keys: make([]keyIndex, min(max(8*keyCount, 1<<16), maxTraceLength))}
 	draw := func(random *rand.Rand) uint64 { return random.Uint64N(keyCount) }
 	if exponent > 0 {
-		draw = workload.NewZipfSampler(keyCount, exponent, rand.Uint64())
+		draw = loadgen.NewZipfSampler(keyCount, exponent, rand.Uint64())
 	}
 	var group sync.WaitGroup
 	for part := range slices.Chunk(trace.keys, len(trace.keys)/runtime.GOMAXPROCS(0)) {

@@ -10,8 +10,8 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/scenario"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 type verifyFleetCommand struct {
@@ -51,7 +51,7 @@ func (c *verifyFleetCommand) Run(ctx context.Context) error {
 	}
 	options := scenario.FleetOptions{
 		Operator: operator, RegionRTT: c.RegionRTT, Duration: c.Duration, Seed: c.Seed, Progress: getProgressWriter(c.JSON),
-		Load: workload.Mix{
+		Load: loadgen.Mix{
 			ReadRate: c.ReadRate, WriteRate: c.WriteRate, RESPRate: c.RESPRate, LargeKeyShare: c.LargeKeyShare,
 			ChurnReadRate: c.ChurnReadRate, ChurnWriteRate: c.ChurnWriteRate, MaxRetries: c.MaxRetries,
 		},

@@ -20,7 +20,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/origin/dataset"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 var bulkItemCount = flag.Uint64("bulk-items", 5_000_000, "item count of BenchmarkBulk")
@@ -95,7 +95,7 @@ func BenchmarkBulk(b *testing.B) {
 	}
 	reportTime(keyCount, "scan-ns/entry")
 
-	drawKey, random := workload.NewZipfSampler(keyCount, 0.99, 1), rand.New(rand.NewPCG(1, 2))
+	drawKey, random := loadgen.NewZipfSampler(keyCount, 0.99, 1), rand.New(rand.NewPCG(1, 2))
 	for data, record.Version = data[:0], 1<<24; record.Index < keyspace.Index(keyCount); {
 		keyIndex := drawKey(random)
 		buildEntry(int(keyIndex%3), keyIndex/3)

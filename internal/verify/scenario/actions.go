@@ -15,8 +15,8 @@ import (
 	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 // writeBatchSize bounds a write step's pending writes, so that it does not fill
@@ -186,7 +186,7 @@ func (i *invocation) setLoad(context.Context) error {
 }
 
 func (i *invocation) offerSurge(ctx context.Context) error {
-	return errors.Join(i.setLoad(ctx), clock.Sleep(ctx, i.step.Interval.Duration), i.generator.SetMix(i.scenario.getMix(workload.Mix{})))
+	return errors.Join(i.setLoad(ctx), clock.Sleep(ctx, i.step.Interval.Duration), i.generator.SetMix(i.scenario.getMix(loadgen.Mix{})))
 }
 
 func (i *invocation) sendBurst(ctx context.Context) error {
@@ -195,12 +195,12 @@ func (i *invocation) sendBurst(ctx context.Context) error {
 }
 
 // buildRequests returns a request for each of count consecutive items, from the step's key.
-func (i *invocation) buildRequests(kind history.Kind) []workload.Request {
-	requests := make([]workload.Request, max(i.step.Count, 1))
+func (i *invocation) buildRequests(kind history.Kind) []loadgen.Request {
+	requests := make([]loadgen.Request, max(i.step.Count, 1))
 	first := i.step.Key.key
 	for index := range requests {
 		key := history.NewKey(first.FamilyIndex(), first.Item()+uint64(index))
-		requests[index] = workload.Request{Kind: kind, Key: key, ValueBytes: i.step.ValueBytes}
+		requests[index] = loadgen.Request{Kind: kind, Key: key, ValueBytes: i.step.ValueBytes}
 	}
 	return requests
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 func loadText(t *testing.T, content string, size Size) (*Scenario, error) {
@@ -56,7 +56,7 @@ partitions = 4
 			"replaced steps":      len(full.Steps) == 3 && full.Steps[0].Do.name == "",
 			"scaled delay":        full.getDelay(&full.Steps[0]) == 10*time.Second && small.getDelay(&small.Steps[0]) == 1500*time.Millisecond,
 			"small_after":         full.getDelay(&full.Steps[2]) == time.Second && small.getDelay(&small.Steps[2]) == 3*time.Second,
-			"added, scaled rates": small.getMix(workload.Mix{WriteRate: 500}).WriteRate == 100,
+			"added, scaled rates": small.getMix(loadgen.Mix{WriteRate: 500}).WriteRate == 100,
 		} {
 			if !isCorrect {
 				t.Errorf("%s is wrong:\nfull = %+v\nsmall = %+v", name, full, small)

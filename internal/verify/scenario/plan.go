@@ -15,7 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 // tallyMeasures are the measures that need neither a whole history nor the fleet's metrics.
@@ -29,7 +29,7 @@ type Plan struct {
 	Marks map[string]int `toml:"marks"`
 	// Faults describes, by mark, what is injected then. It labels the plot.
 	Faults map[string]string `toml:"faults"`
-	Load   workload.Mix      `toml:"load"`
+	Load   loadgen.Mix       `toml:"load"`
 	// ReadsUncachedItems extends the load to the items that were not preloaded.
 	ReadsUncachedItems bool `toml:"reads_uncached_items"`
 	// Burst reads one key that was not preloaded.

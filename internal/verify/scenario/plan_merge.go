@@ -12,9 +12,9 @@ import (
 	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/report"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 // minOfferedShare is the share of the planned reads that the generators must have
@@ -76,7 +76,7 @@ func sumParts(parts []*PartResult) (*PartResult, error) {
 	}
 	parts = slices.SortedFunc(slices.Values(parts), func(a, b *PartResult) int { return cmp.Compare(a.Index, b.Index) })
 	total := *parts[0]
-	total.Tallies, total.Checked, total.Replies, total.Failures = make([]history.Tally, len(total.Tallies)), checker.Report{}, workload.ReplyCheck{}, nil
+	total.Tallies, total.Checked, total.Replies, total.Failures = make([]history.Tally, len(total.Tallies)), checker.Report{}, loadgen.ReplyCheck{}, nil
 	for index, part := range parts {
 		switch {
 		case part.Format != partResultFormat:

@@ -20,7 +20,7 @@ import (
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/exchange"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -77,8 +77,8 @@ type PartResult struct {
 	// Tallies is parallel to Plan.listFilters.
 	Tallies []history.Tally `json:"tallies"`
 	// Checked holds the verdicts on the keys that this generator checked.
-	Checked checker.Report      `json:"checked"`
-	Replies workload.ReplyCheck `json:"replies"`
+	Checked checker.Report     `json:"checked"`
+	Replies loadgen.ReplyCheck `json:"replies"`
 	// Failures describes what did not complete after the load.
 	Failures         []string      `json:"failures"`
 	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
@@ -158,9 +158,9 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	}
 	// Each run has its own key, because a burst leaves its key cached.
 	p.burstKey = history.NewKey(0, p.PreloadedItems+uint64(p.Start.Unix())%max(uncachedCount, 1))
-	options := workload.Options{
+	options := loadgen.Options{
 		Nodes: p.Nodes, Dataset: p.Dataset, DrawnItems: p.PreloadedItems, Seed: p.Seed, TLS: p.TLS, Token: p.Token,
-		Part: &workload.Part{
+		Part: &loadgen.Part{
 			Index: p.Index, Count: len(p.Generators), Region: p.Generators[p.Index].Region,
 			Start: p.Start, Filters: filters, SampledKeys: []history.Key{p.burstKey},
 		},
@@ -168,7 +168,7 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	if p.Plan.ReadsUncachedItems {
 		options.DrawnItems = p.Dataset.Items
 	}
-	if p.generator, err = workload.New(ctx, options); err != nil {
+	if p.generator, err = loadgen.New(ctx, options); err != nil {
 		return err
 	}
 	p.history, p.printer = p.generator.History(), &progressPrinter{output: p.Progress}
@@ -204,7 +204,7 @@ func (p *part) offerLoad(ctx context.Context) error {
 	defer background.Wait()
 	defer cancel()
 	start := p.history.Start()
-	if err := errors.Join(clock.Sleep(ctx, time.Until(start)), p.generator.SetMix(p.scenario.getMix(workload.Mix{}))); err != nil {
+	if err := errors.Join(clock.Sleep(ctx, time.Until(start)), p.generator.SetMix(p.scenario.getMix(loadgen.Mix{}))); err != nil {
 		return err
 	}
 	background.Go(func() { p.printProgress(ctx, start) })

@@ -18,9 +18,9 @@ import (
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/sqltables"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 const (
@@ -55,7 +55,7 @@ type run struct {
 	fleet *localcluster.Fleet
 	// tables is nil with the simulated origin.
 	tables    *sqltables.Tables
-	generator *workload.Generator
+	generator *loadgen.Generator
 	history   *history.History
 	monitor   *monitor
 	timeline  timeline
@@ -63,7 +63,7 @@ type run struct {
 	marks map[string]time.Time
 	// resolvedNames maps each dynamic selector to its process.
 	resolvedNames          map[string]string
-	pendingProbes          []*workload.Pipeline
+	pendingProbes          []*loadgen.Pipeline
 	originReadsBeforeProbe int64
 }
 
@@ -84,7 +84,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 	if !options.KeepsDirectory {
 		defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 	}
-	config, mix := &scenario.Fleet, scenario.getMix(workload.Mix{})
+	config, mix := &scenario.Fleet, scenario.getMix(loadgen.Mix{})
 	r.printer.printLine("%s: %s\n%d regions x %d nodes, %v apart; %d items; %.0f key reads/s; %.0f writes/s. Starting in %s",
 		scenario.Name, scenario.Description, config.Regions, config.NodesPerRegion, config.RegionRTT, config.Items,
 		mix.ReadRate, mix.WriteRate, r.directory)
@@ -130,7 +130,7 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	options := workload.Options{
+	options := loadgen.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
 	}
@@ -147,7 +147,7 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 	for _, node := range r.fleet.GetProcesses(pki.RoleCache) {
 		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr})
 	}
-	if r.generator, err = workload.New(ctx, options); err != nil {
+	if r.generator, err = loadgen.New(ctx, options); err != nil {
 		return err
 	}
 	r.history = r.generator.History()
@@ -165,10 +165,10 @@ func (r *run) primeHottestItems(ctx context.Context) error {
 	group.SetLimit(2 * len(nodes))
 	rank := uint64(r.scenario.PrimedShare * float64(r.scenario.Fleet.Items))
 	for batchIndex := 0; rank > 0 && ctx.Err() == nil; batchIndex++ {
-		var requests []workload.Request
+		var requests []loadgen.Request
 		for end := rank - min(rank, primeBatchItems); rank > end; rank-- {
 			for familyIndex := range dataset.Families {
-				requests = append(requests, workload.Request{Kind: history.KindSet, Key: history.NewKey(familyIndex, r.generator.GetItem(rank))})
+				requests = append(requests, loadgen.Request{Kind: history.KindSet, Key: history.NewKey(familyIndex, r.generator.GetItem(rank))})
 			}
 		}
 		group.Go(func() error {
@@ -182,8 +182,8 @@ func (r *run) primeHottestItems(ctx context.Context) error {
 
 // completeRequests sends requests to node, and repeats each until it is
 // acknowledged or answered fresh.
-func (r *run) completeRequests(ctx context.Context, node *process, requests []workload.Request) error {
-	if !slices.ContainsFunc(requests, func(request workload.Request) bool { return !request.Kind.IsWrite() }) {
+func (r *run) completeRequests(ctx context.Context, node *process, requests []loadgen.Request) error {
+	if !slices.ContainsFunc(requests, func(request loadgen.Request) bool { return !request.Kind.IsWrite() }) {
 		requests = r.generator.CommitMostWrites(requests)
 	}
 	return r.waitUntil(ctx, func() error {
@@ -196,7 +196,7 @@ func (r *run) completeRequests(ctx context.Context, node *process, requests []wo
 		if err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}
-		var remaining []workload.Request
+		var remaining []loadgen.Request
 		for index := range operations {
 			if operations[index].Outcome != history.OutcomeOK {
 				remaining = append(remaining, requests[index])
@@ -218,7 +218,7 @@ func (r *run) waitUntil(ctx context.Context, check func() error) error {
 func (r *run) runSteps(ctx context.Context) error {
 	start := time.Now()
 	r.marks[markStart] = start
-	if err := r.generator.SetMix(r.scenario.getMix(workload.Mix{})); err != nil {
+	if err := r.generator.SetMix(r.scenario.getMix(loadgen.Mix{})); err != nil {
 		return err
 	}
 	progressContext, stopProgress := context.WithCancel(ctx)
@@ -336,7 +336,7 @@ func (r *run) probeNodes(ctx context.Context, nodes []*process) error {
 	for index, node := range nodes {
 		key := history.NewKey(0, uint64(index))
 		group.Go(func() error {
-			return r.completeRequests(ctx, node, []workload.Request{{Kind: history.KindSet, Key: key}, {Kind: history.KindStrictGet, Key: key}})
+			return r.completeRequests(ctx, node, []loadgen.Request{{Kind: history.KindSet, Key: key}, {Kind: history.KindStrictGet, Key: key}})
 		})
 	}
 	return group.Wait()

@@ -15,8 +15,8 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 // auditInterval bounds the origin reads that a crash hides from VerifyFleet, which
@@ -30,7 +30,7 @@ type FleetOptions struct {
 	Operator *config.Operator
 	// RegionRTT is added between each region's clients and the nodes of other regions.
 	RegionRTT time.Duration
-	Load      workload.Mix
+	Load      loadgen.Mix
 	Duration  time.Duration
 	Seed      uint64
 	// Progress receives a line for each second. It is required.
@@ -57,7 +57,7 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
 		printer:  &progressPrinter{output: options.Progress}, marks: map[string]time.Time{},
 	}
 	var err error
-	r.generator, err = workload.New(ctx, workload.Options{
+	r.generator, err = loadgen.New(ctx, loadgen.Options{
 		Nodes: options.Nodes, Dataset: r.scenario.Fleet.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
 		TLS: operator.TLS, Token: operator.Token,
 	})

@@ -14,8 +14,8 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
-	"example.com/lodestar/internal/verify/workload"
 )
 
 // Size selects a scenario's scale.
@@ -57,7 +57,7 @@ type Scenario struct {
 	ReadBackKeys int `toml:"read_back_keys"`
 
 	Fleet localcluster.Config `toml:"fleet"`
-	Load  workload.Mix        `toml:"load"`
+	Load  loadgen.Mix         `toml:"load"`
 	Small smallSettings       `toml:"small"`
 	Steps []Step              `toml:"steps"`
 
@@ -84,11 +84,11 @@ type Step struct {
 	// On is a comma-separated list of process selectors.
 	On string `toml:"on"`
 
-	Key        *keyText     `toml:"key"`
-	Count      int          `toml:"count"`
-	ValueBytes int          `toml:"value_bytes"`
-	Routes     []routeText  `toml:"routes"`
-	Load       workload.Mix `toml:"load"`
+	Key        *keyText    `toml:"key"`
+	Count      int         `toml:"count"`
+	ValueBytes int         `toml:"value_bytes"`
+	Routes     []routeText `toml:"routes"`
+	Load       loadgen.Mix `toml:"load"`
 	// Interval is the delay after each process of a rolling restart, or the length of a surge.
 	Interval config.Duration `toml:"interval"`
 }
@@ -176,14 +176,14 @@ func (s *Scenario) scaleDuration(duration config.Duration) time.Duration {
 	return time.Duration(float64(duration.Duration) * s.TimeScale)
 }
 
-func getRates(mix *workload.Mix) []*float64 {
+func getRates(mix *loadgen.Mix) []*float64 {
 	return []*float64{
 		&mix.ReadRate, &mix.WriteRate, &mix.HotWriteRate, &mix.CrawlerRate, &mix.ChurnReadRate, &mix.ChurnWriteRate, &mix.RESPRate,
 	}
 }
 
 // getMix returns the scenario's load plus the rates of extra, scaled.
-func (s *Scenario) getMix(extra workload.Mix) workload.Mix {
+func (s *Scenario) getMix(extra loadgen.Mix) loadgen.Mix {
 	mix := s.Load
 	extraRates := getRates(&extra)
 	for index, rate := range getRates(&mix) {
@@ -219,7 +219,7 @@ func (s *Scenario) Check() error {
 	if err := s.Fleet.Check(); err != nil {
 		return fmt.Errorf("fleet: %w", err)
 	}
-	report("load", s.getMix(workload.Mix{}).Validate())
+	report("load", s.getMix(loadgen.Mix{}).Validate())
 	report("spare_nodes", checkMembers("region", s.SpareNodes, s.Fleet.GetRegionNames()))
 	require := func(isValid bool, name string, value any, expected string) {
 		if !isValid {
@@ -254,14 +254,14 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 		return errors.New("after, interval, count or value_bytes is negative")
 	case step.Mark != "" && (!markPattern.MatchString(step.Mark) || slices.Contains(earlierMarks, step.Mark)):
 		return fmt.Errorf("mark is %q, expected an unused name of lower-case letters, digits and underscores", step.Mark)
-	case extra != workload.Mix{}:
+	case extra != loadgen.Mix{}:
 		return errors.New("load may hold only rates")
 	}
 	for _, argument := range []struct {
 		name    string
 		isGiven bool
 	}{
-		{"on", step.On != ""}, {"key", step.Key != nil}, {"routes", len(step.Routes) > 0}, {"load", step.Load != workload.Mix{}},
+		{"on", step.On != ""}, {"key", step.Key != nil}, {"routes", len(step.Routes) > 0}, {"load", step.Load != loadgen.Mix{}},
 		{"count", step.Count != 0}, {"value_bytes", step.ValueBytes != 0}, {"interval", step.Interval.Duration != 0},
 	} {
 		isRequired := slices.Contains(strings.Fields(action.required), argument.name)

@@ -14,7 +14,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/workload"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -72,7 +72,7 @@ func (s *simulation) sendPipeline() {
 		next.Class, next.Connection, next.Position = history.ClassRESP, c.id, c.sentCount
 		n.sendCall(next)
 		c.calls, c.sentCount = append(c.calls, next), c.sentCount+1
-		c.input = workload.AppendCommand(c.input, &next.Operation, next.request.Value)
+		c.input = loadgen.AppendCommand(c.input, &next.Operation, next.request.Value)
 	}
 	c.wakeReader()
 }
@@ -115,7 +115,7 @@ func (c *respConnection) resumeServer() {
 	for len(c.output) > 0 {
 		source := bytes.NewReader(c.output)
 		reader := bufio.NewReaderSize(source, 256)
-		err := workload.ReadReply(reader, &c.calls[0].Operation)
+		err := loadgen.ReadReply(reader, &c.calls[0].Operation)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			break
 		}

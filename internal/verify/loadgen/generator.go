@@ -1,7 +1,7 @@
-// Package workload offers open-loop load to a fleet, and records each request
+// Package loadgen offers open-loop load to a fleet, and records each request
 // and reply in a history. An operation's send time never depends on a reply, and
 // every offered operation is recorded, whether or not it could be sent.
-package workload
+package loadgen
 
 import (
 	"cmp"
