@@ -20,6 +20,7 @@ type commandLine struct {
 	VerifyFleet verifyFleetCommand `cmd:"" help:"Apply load to a running test fleet, and check the promises."`
 	VerifyLoad  verifyLoadCommand  `cmd:"" help:"Apply one generator's share of a plan's load to a running test fleet."`
 	VerifyMerge verifyMergeCommand `cmd:"" help:"Judge a plan's run from the results of its generators."`
+	VerifyQuota verifyQuotaCommand `cmd:"" hidden:"" help:"Limit the CPU time of a scenario's process."`
 	Simulate    simulateCommand    `cmd:"" help:"Run seeded simulations of a fleet under faults, and check the promises."`
 	StatusPage  statusPageCommand  `cmd:"" help:"Serve the live status page of a fleet, and its list of Prometheus targets."`
 

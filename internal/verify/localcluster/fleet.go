@@ -50,6 +50,8 @@ type Options struct {
 	IsFlagOmitted func(flagName string) bool
 	// ProgressOutput, if not nil, receives the progress of a start that takes long.
 	ProgressOutput io.Writer
+	// Environments holds, by role, further NAME=VALUE variables for the processes.
+	Environments map[pki.Role][]string
 }
 
 // Fleet is a set of running processes that has exclusive use of a directory.
@@ -60,6 +62,8 @@ type Fleet struct {
 	lock       *os.File
 	ports      *portAllocator
 	progress   *progress.Reporter
+
+	environments map[pki.Role][]string
 
 	// settings is the config file that the processes read, and httpClient has the operator's token.
 	settings   *config.Fleet
@@ -94,7 +98,7 @@ func Start(ctx context.Context, options Options) (*Fleet, error) {
 	fleet := &Fleet{
 		config: options.Config, directory: directory, executable: options.Executable,
 		lock: lock, ports: newPortAllocator(options.Config.BasePort, directory),
-		progress: progress.NewReporter(cmp.Or(options.ProgressOutput, io.Discard)),
+		progress: progress.NewReporter(cmp.Or(options.ProgressOutput, io.Discard)), environments: options.Environments,
 	}
 	if err := fleet.startProcesses(ctx, options.IsFlagOmitted); err != nil {
 		return nil, errors.Join(err, fleet.Close())
@@ -173,6 +177,7 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 
 func (f *Fleet) startRoles(roles ...pki.Role) error {
 	for _, process := range f.GetProcesses(roles...) {
+		process.Environment = f.environments[process.Role]
 		if err := process.Start(); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type Process struct {
 
 	// HTTPClient has the credentials for HTTPAddr. CheckReady and ScrapeMetrics require it.
 	HTTPClient *http.Client `json:"-"`
+	// Environment holds NAME=VALUE variables that a launch has in addition to the inherited ones.
+	Environment []string `json:"-"`
 
 	launch atomic.Pointer[launch]
 }
@@ -68,6 +70,7 @@ func (p *Process) Start() error {
 	// report errors while SetDiskFull makes its file writes fail.
 	command.Stdout = logWriter{output}
 	command.Stderr = command.Stdout
+	command.Env = append(os.Environ(), p.Environment...)
 	command.SysProcAttr = newProcessAttributes()
 	started := &launch{command: command, exited: make(chan struct{})}
 	startErrors := make(chan error)
