@@ -2,34 +2,79 @@ package frontend
 
 import "sync/atomic"
 
-// BufferBudget bounds the memory that all client connections of a node hold
+// The classes of memory.
+const (
+	classReads = iota
+	classWrites
+	classConnections
+	classCount
+)
+
+// reserveDivisors gives each class's reserve as a fraction of the limit.
+var reserveDivisors = [classCount]int64{classReads: 4, classWrites: 16, classConnections: 16}
+
+// BufferBudget bounds the memory that all client connections of a process hold
 // together: per-connection state, input, pending requests and unsent replies.
+//
+// Reads, writes and connections share the limit, and each has a reserve that the
+// others leave free (I9). A BufferBudget charges one of these classes.
 type BufferBudget struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
+	classes      *[classCount]BufferBudget
+	totalBytes   *atomic.Int64
+	limitBytes   int64
+	reserveBytes int64
+	classBytes   atomic.Int64
 }
 
-// NewBufferBudget returns a budget of limitBytes.
-func NewBufferBudget(limitBytes int64) *BufferBudget { return &BufferBudget{limitBytes: limitBytes} }
+// NewBufferBudget returns a budget of limitBytes that charges reads.
+func NewBufferBudget(limitBytes int64) *BufferBudget {
+	classes, totalBytes := new([classCount]BufferBudget), new(atomic.Int64)
+	for class, divisor := range reserveDivisors {
+		classes[class] = BufferBudget{classes: classes, totalBytes: totalBytes, limitBytes: limitBytes, reserveBytes: limitBytes / divisor}
+	}
+	return &classes[classReads]
+}
+
+// ForWrites returns the same budget, charging writes.
+func (b *BufferBudget) ForWrites() *BufferBudget { return &b.classes[classWrites] }
+
+// ForConnections returns the same budget, charging the memory that connections and servers hold while idle.
+func (b *BufferBudget) ForConnections() *BufferBudget { return &b.classes[classConnections] }
 
 // Reserve takes size bytes from the budget, or reports false and takes nothing.
+// It checks only the limit. A quota.Account also leaves the other classes' reserves.
 func (b *BufferBudget) Reserve(size int) bool {
 	for {
-		usedBytes := b.usedBytes.Load()
+		usedBytes := b.totalBytes.Load()
 		if usedBytes+int64(size) > b.limitBytes {
 			return false
 		}
-		if b.usedBytes.CompareAndSwap(usedBytes, usedBytes+int64(size)) {
+		if b.totalBytes.CompareAndSwap(usedBytes, usedBytes+int64(size)) {
+			b.classBytes.Add(int64(size))
 			return true
 		}
 	}
 }
 
 // Release returns size bytes to the budget.
-func (b *BufferBudget) Release(size int) { b.usedBytes.Add(-int64(size)) }
+func (b *BufferBudget) Release(size int) {
+	b.classBytes.Add(-int64(size))
+	b.totalBytes.Add(-int64(size))
+}
 
 // GetLimitBytes returns the size of the budget.
 func (b *BufferBudget) GetLimitBytes() int64 { return b.limitBytes }
 
-// GetUsedBytes returns the bytes that are reserved.
-func (b *BufferBudget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+// GetUsedBytes returns the bytes that all classes hold.
+func (b *BufferBudget) GetUsedBytes() int64 { return b.totalBytes.Load() }
+
+// GetAvailableBytes returns the free bytes, less the unused reserves of the other classes.
+func (b *BufferBudget) GetAvailableBytes() int64 {
+	availableBytes := b.limitBytes - b.totalBytes.Load()
+	for class := range b.classes {
+		if other := &b.classes[class]; other != b {
+			availableBytes -= max(other.reserveBytes-other.classBytes.Load(), 0)
+		}
+	}
+	return availableBytes
+}

@@ -33,7 +33,7 @@ func interceptByKey(request *frontend.Request) (frontend.Result, bool) {
 
 // occupyMemory leaves 256 KiB of the budget, and the headroom for small reservations.
 func (f *fixture) occupyMemory() (release func()) {
-	size := int(f.budget.GetLimitBytes()*7/8-f.budget.GetUsedBytes()) - 256<<10
+	size := int(f.budget.GetAvailableBytes()-f.budget.GetLimitBytes()/16) - 256<<10
 	f.budget.Reserve(size)
 	return func() { f.budget.Release(size) }
 }

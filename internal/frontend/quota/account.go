@@ -17,16 +17,16 @@ const (
 
 	// The last 1/headroomDivisor of the budget is only for reservations of up to
 	// smallBytes, so that large requests cannot starve small ones.
-	headroomDivisor = 8
+	headroomDivisor = 16
 	smallBytes      = 16 << 10
 )
 
 // Refusal is the result of a request for which no memory became available.
 var Refusal = frontend.Result{
-	Status: frontend.StatusRefused, RetryAfter: 250 * time.Millisecond, Reason: "the node's client buffer memory is in use",
+	Status: frontend.StatusRefused, Code: frontend.RefusalOverloaded, RetryAfter: 250 * time.Millisecond, Reason: "the node's client buffer memory is in use",
 }
 
-// Account is one client's part of Budget. It is safe for concurrent use.
+// Account is one client's part of one class of Budget. It is safe for concurrent use.
 type Account struct {
 	Budget    *frontend.BufferBudget
 	usedBytes atomic.Int64
@@ -77,7 +77,7 @@ func (a *Account) GetUsedBytes() int { return int(a.usedBytes.Load()) }
 func (a *Account) getHeadroomBytes() int { return int(a.Budget.GetLimitBytes() / headroomDivisor) }
 
 func (a *Account) reserveLeaving(size, freeBytes int) bool {
-	if a.Budget.GetUsedBytes()+int64(size+freeBytes) > a.Budget.GetLimitBytes() || !a.Budget.Reserve(size) {
+	if int64(size+freeBytes) > a.Budget.GetAvailableBytes() || !a.Budget.Reserve(size) {
 		return false
 	}
 	a.usedBytes.Add(int64(size))

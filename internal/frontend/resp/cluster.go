@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -47,17 +48,15 @@ func newShard(name, address string) *shard {
 	return &shard{id: getNodeID(name), host: host, port: port}
 }
 
-// newTopology builds the topology from placementMap, which may be nil.
-// localAddress is used if this node's own address is a wildcard. A node that the
+// newOwnShard uses localAddress if the address of self is a wildcard.
+func newOwnShard(self wire.Member, localAddress string) *shard {
+	return cmp.Or(newShard(self.Name, self.RESPAddr), newShard(self.Name, localAddress), &shard{id: getNodeID(self.Name)})
+}
+
+// newTopology builds the topology from placementMap, which may be nil. A node that the
 // map lists as dead keeps its slots only if it is ready, which a draining one is not.
 func newTopology(placementMap *placement.Map, self wire.Member, localAddress string, isReady bool) *topology {
-	ownShard := newShard(self.Name, self.RESPAddr)
-	if ownShard == nil {
-		ownShard = newShard(self.Name, localAddress)
-	}
-	if ownShard == nil {
-		ownShard = &shard{id: getNodeID(self.Name)}
-	}
+	ownShard := newOwnShard(self, localAddress)
 	t := &topology{shards: []*shard{ownShard}}
 	if placementMap == nil || placementMap.FindRegion(self.Region) == nil {
 		t.addRange(0, keyspace.SlotCount-1, ownShard)
@@ -120,6 +119,10 @@ func (t *topology) getShardsWithSlots() (shards []*shard) {
 func (c *connection) handleCluster(arguments [][]byte) []byte {
 	node, subcommand := c.server.options.Node, arguments[0]
 	getTopology := func() *topology {
+		if getEndpoints := c.server.options.GetEndpoints; getEndpoints != nil {
+			epoch, endpoints := getEndpoints()
+			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.socket.LocalAddr().String())
+		}
 		return newTopology(node.GetPlacement(), node.GetMember(), c.socket.LocalAddr().String(), node.IsReady())
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
 )
 
@@ -83,4 +84,40 @@ func TestClusterReplies(t *testing.T) {
 		expand("ID1 127.0.0.1:PORT1@0 myself,master - 0 0 7 connected 8192-16383\nID0 127.0.0.1:PORT0@0 master - 0 0 7 connected 0-8191\n"),
 		expand("[[slots [:8192 :16383] nodes [[id ID1 port :PORT1 ip 127.0.0.1 endpoint 127.0.0.1 role master replication-offset :0 health online]]] [slots [:0 :8191] ...]]"),
 	)
+}
+
+func TestSlotsFollowEndpointWeights(t *testing.T) {
+	for expected, weights := range map[string][3]int{
+		"[[:0 :4095 [h :1 ...]] [:4096 :16383 [h :3 ...]]]": {1, 0, 3},
+		"[[:0 :16383 [h :2 ...]]]":                          {1, 1 << 20, 0},
+		"[[:0 :16383 [127.0.0.1 ...]]]":                     {},
+	} {
+		client := startFixture(t, defaultBudgetBytes, func(options *Options) {
+			options.GetEndpoints = func() (uint64, []frontend.Endpoint) {
+				return 7, []frontend.Endpoint{
+					{Name: "c", RESPAddr: "h:3", Weight: weights[2]}, {Name: "a", RESPAddr: "h:1", Weight: weights[0]},
+					{Name: "b", RESPAddr: "h:2", Weight: weights[1]}, {Name: "wildcard", RESPAddr: "0.0.0.0:4", Weight: 9},
+				}
+			}
+		}).connect()
+		client.send("CLUSTER SLOTS", "CLUSTER INFO")
+		client.expect(expected, "...cluster_known_nodes:4...cluster_current_epoch:7...")
+	}
+}
+
+func TestShedConnectionEndsAfterItsReplies(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	idleClient := f.connect()
+	client.send("GET a")
+	requests := f.takeExpected("read a")
+	f.server.ShedConnections(1)
+	f.node.Complete(requests...)
+	client.expect("nil")
+	client.send("SET a v")
+	client.expectEOF()
+	idleClient.send("GET b")
+	f.node.Complete(f.takeExpected("read b")...)
+	idleClient.expect("nil")
+	idleClient.send("PING")
+	idleClient.expect("+PONG")
 }

@@ -135,6 +135,9 @@ func (c *connection) runTurn() bool {
 	if isDrained {
 		c.isBackpressured, c.lastOperations, c.unsubmitted = false, nil, nil
 	}
+	if c.input.receivedAt != 0 && c.isIdle() && c.server.takeShedRequest() {
+		c.phase = phaseClosing
+	}
 	switch {
 	case c.phase == phaseBroken, c.phase != phaseOpen && isDrained:
 		return false

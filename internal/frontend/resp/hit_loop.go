@@ -180,5 +180,5 @@ func (c *connection) returnFromLoop() {
 		c.account.Overdraw(c.output.overdrawnBytes)
 	}
 	// After a full read, TLS may hold input of which the socket gives no notice.
-	c.multiplexed.Release(c.isIdle() && c.isAuthorized() && !c.input.wasFilled && c.output.overdrawnBytes == 0)
+	c.multiplexed.Release(c.isIdle() && c.server.shedCount.Load() <= 0 && c.isAuthorized() && !c.input.wasFilled && c.output.overdrawnBytes == 0)
 }

@@ -56,6 +56,9 @@ type Options struct {
 	// ends. If it is nil, that command is an error. It must check the grant's
 	// access, which can change, for each batch of requests.
 	ServeNative func(context.Context, net.Conn, *auth.Grant)
+	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
+	// replies. epoch rises when the endpoints change. It must not block.
+	GetEndpoints func() (epoch uint64, endpoints []frontend.Endpoint)
 	// StallTimeout closes a connection that holds buffer memory and neither
 	// completes a command nor reads its replies. The default is 10 s.
 	StallTimeout time.Duration
@@ -75,6 +78,8 @@ type Server struct {
 	maxConnectionCount         int64
 	connectionCount            atomic.Int64
 	lastConnectionID           atomic.Int64
+	// shedCount is the number of connections that ShedConnections has yet to close.
+	shedCount atomic.Int64
 
 	commandCounter         prometheus.Counter
 	closeCounters          *prometheus.CounterVec
@@ -102,14 +107,14 @@ func NewServer(options Options) *Server {
 	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/16/loopBytes)))
 	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
-	if fixedBytes := workspaceCount*workspaceBytes + loopCount*(loopBytes+loopOutputBytes); !options.Budget.Reserve(fixedBytes) {
+	if fixedBytes := workspaceCount*workspaceBytes + loopCount*(loopBytes+loopOutputBytes); !options.Budget.ForConnections().Reserve(fixedBytes) {
 		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its workspaces and loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
 		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount),
 		loopCount: loopCount, loopOutputBytes: loopOutputBytes,
-		maxConnectionCount: limitBytes * 3 / 4 / connectionBytes,
+		maxConnectionCount: options.Budget.ForConnections().GetAvailableBytes() / connectionBytes,
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
 		}),
@@ -187,7 +192,7 @@ func (s *Server) startLoops() (stop func(), err error) {
 // admitConnection reserves a connection's memory, or answers with an error and closes socket.
 func (s *Server) admitConnection(socket net.Conn) bool {
 	openCount := s.connectionCount.Load()
-	if openCount < s.maxConnectionCount && s.options.Budget.Reserve(connectionBytes) {
+	if openCount < s.maxConnectionCount && s.options.Budget.ForConnections().Reserve(connectionBytes) {
 		s.connectionCount.Add(1)
 		return true
 	}
@@ -204,9 +209,26 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	c := newConnection(s, socket)
 	isNative := c.serve(ctx)
 	s.connectionCount.Add(-1)
-	s.options.Budget.Release(connectionBytes)
+	s.options.Budget.ForConnections().Release(connectionBytes)
 	if isNative {
 		s.options.ServeNative(ctx, socket, c.authentication.grant)
 	}
 	_ = socket.Close()
+}
+
+// GetConnectionCount returns the number of open RESP connections.
+func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load()) }
+
+// ShedConnections closes the next count connections that have had all their commands
+// answered, so that their clients reconnect elsewhere. Idle connections cause no load, and
+// stay open. A command that crosses the close is not executed. A call replaces the previous count.
+func (s *Server) ShedConnections(count int) { s.shedCount.Store(int64(count)) }
+
+// takeShedRequest reports whether the caller's connection is one to shed.
+func (s *Server) takeShedRequest() bool {
+	isShed := s.shedCount.Load() > 0 && s.shedCount.Add(-1) >= 0
+	if isShed {
+		s.closeCounters.WithLabelValues("shed").Inc()
+	}
+	return isShed
 }

@@ -1,0 +1,23 @@
+package quota
+
+import (
+	"testing"
+
+	"example.com/lodestar/internal/frontend"
+)
+
+func TestTwoClassesCannotTakeTheReserveOfTheThird(t *testing.T) {
+	const limitBytes = 4 << 20
+	for last, expectedBytes := range []int{limitBytes / 4, limitBytes / 16, limitBytes / 16} {
+		budget := frontend.NewBufferBudget(limitBytes)
+		accounts := []*Account{{Budget: budget}, {Budget: budget.ForWrites()}, {Budget: budget.ForConnections()}}
+		for offset := range accounts {
+			account := accounts[(last+1+offset)%len(accounts)]
+			for account.Reserve(1 << 10) {
+			}
+		}
+		if usedBytes := accounts[last].GetUsedBytes(); usedBytes != expectedBytes || budget.GetUsedBytes() != limitBytes {
+			t.Errorf("class %d got %d of %d used bytes, expected %d of %d", last, usedBytes, budget.GetUsedBytes(), expectedBytes, limitBytes)
+		}
+	}
+}
