@@ -39,17 +39,18 @@ paths:
           description: The value.
           headers: &readHeaders
             Lodestar-Version: &version { required: true, schema: { $ref: "#/components/schemas/Version" } }
-            ETag: &entityTag { required: true, description: The quoted version., schema: { type: string, pattern: '^"[0-9]+"$' } }
+            ETag: { required: true, description: An opaque tag of the version and the value., schema: { type: string, pattern: '^"[^"]+"$' } }
             Lodestar-State: { required: true, schema: { $ref: "#/components/schemas/State" } }
             Lodestar-Source: { required: true, schema: { $ref: "#/components/schemas/Source" } }
             Cache-Control: { required: true, schema: { type: string, enum: [no-cache] } }
           content: &value
             application/octet-stream:
               schema: { type: string, format: binary }
-        "304": { description: The version matches `If-None-Match`., headers: *readHeaders }
+        "304": { description: The ETag matches `If-None-Match`., headers: *readHeaders }
         "404": { description: The key is absent at this version., headers: *readHeaders }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "414": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Other" }
@@ -67,7 +68,7 @@ paths:
       responses:
         "200": &written
           description: The write is durable at this version.
-          headers: { Lodestar-Version: *version, ETag: *entityTag }
+          headers: { Lodestar-Version: *version }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -100,6 +101,7 @@ paths:
         "200": { $ref: "#/components/responses/Batch" }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Other" }
     post:
@@ -121,6 +123,7 @@ paths:
         "200": { $ref: "#/components/responses/Batch" }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "415": { $ref: "#/components/responses/Invalid" }
         "503": { $ref: "#/components/responses/Refused" }
@@ -205,7 +208,7 @@ components:
       headers:
         WWW-Authenticate: { required: true, schema: { type: string } }
       content: *text
-    Forbidden: { description: The credential is read-only., content: *text }
+    Forbidden: { description: The credential's access level is too low., content: *text }
     TooLarge: { description: A limit is exceeded. The body names it and the size received., content: *text }
     Refused:
       description: Refused. A refused write was not applied.
@@ -214,4 +217,4 @@ components:
         Lodestar-Retry-After-Ms: { required: true, schema: { type: integer, minimum: 1 } }
       content: *text
     Unknown: { description: "The write may apply, once, at any later time.", content: *text }
-    Other: { description: 408 for a request that is too slow; 431 for headers over 16 KiB or 100 lines., content: *text }
+    Other: { description: 408 for a request that is too slow; 411 for an HTTP/1.0 body without Content-Length; 431 for headers over 16 KiB or 100 lines., content: *text }

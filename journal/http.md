@@ -43,6 +43,20 @@ The loop returns the connection to `http.Server` through a listener of one conne
 inputs to both and compares the responses. `http.ReadRequest` accepts `Content-Length : 5`, which only `http.Server` rejects, so the
 loop checks that itself. `Shutdown` does not wait for hijacked connections, so the listener's `Close` does.
 
+## The loop was removed
+
+It was a second HTTP response path, 300 lines that had to agree with `net/http` on framing, for a ratio on a secondary protocol. Batches are
+12 times cheaper per key than either path. Single reads are back on the table's first row, and miss the 80%. Commit 17bbe9b has the loop.
+
+## Entity tags
+
+The tag was the quoted version. That gave a 304 for other bytes in two ways: a fleet that is created again reuses versions, and a `PUT` of
+`19.999` returned the tag of the `20.00` that PostgreSQL stored. Adding the log ID would fix only the first. The tag now includes a hash of the
+value, and a write returns none, because the node does not always learn the stored bytes.
+
+`net/http` deletes `Transfer-Encoding` from an HTTP/1.0 request before a handler sees it, so a chunked body read as empty. Such a request now needs
+`Content-Length`. With both headers, the length decides, as it does in `net/http`.
+
 ## Batch format
 
 A JSON request cannot carry a key that is not UTF-8, and `encoding/json` would silently replace its bytes and read another key. A form

@@ -102,10 +102,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	httpapi.Register(process.Mux, node, budget, process.Authenticator)
-	process.HTTPServer.Handler = httpapi.PreserveKeyPaths(process.Mux)
-	httpapi.LimitHeaderLines(process.HTTPServer)
-	process.HTTPListener = httpapi.LimitListener(process.HTTPListener, budget)
+	process.HTTPListener = httpapi.Attach(process.HTTPServer, process.Mux, process.HTTPListener, node, budget, process.Authenticator)
 	respServer := resp.NewServer(resp.Options{
 		Node: node, Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
 		ServeNative: native.NewServer(node, budget, process.Logger).ServeConn,

@@ -28,7 +28,7 @@ func (c *credentialsCommand) AfterApply(parsed *kong.Context) error {
 
 type addCredentialCommand struct {
 	User         string      `arg:"" help:"Name of the user."`
-	Access       auth.Access `required:"" placeholder:"LEVEL" help:"read, write or admin."`
+	Access       auth.Access `required:"" placeholder:"LEVEL" help:"monitor, read, write or admin."`
 	PasswordFile string      `placeholder:"FILE" help:"Use the password in this file, which can be /dev/stdin, instead of a random token."`
 }
 

@@ -50,7 +50,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	process.Registry.MustRegister(server.NewAuditCollector())
 	routes := http.NewServeMux()
 	server.RegisterRoutes(routes)
-	process.Handle(auth.AccessRead, "GET /v1/audit", routes)
+	process.Handle(auth.AccessMonitor, "GET /v1/audit", routes)
 	process.Handle(auth.AccessAdmin, "/v1/", routes)
 	process.HandleLogReplicas(server.SetLogReplicas)
 	daemon.HandleOperation(process, auth.AccessAdmin, "PUT "+status.BudgetPath, func(request *status.BudgetRequest, reply func(any, error)) {

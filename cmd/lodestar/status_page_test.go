@@ -13,7 +13,7 @@ import (
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
-// monitoredFleet is a secured fleet with a status page, which uses a read-only token.
+// monitoredFleet is a secured fleet with a status page, which uses a monitor token.
 type monitoredFleet struct {
 	*localcluster.Fleet
 	t        *testing.T
@@ -38,7 +38,7 @@ func startMonitoredFleet(t *testing.T) *monitoredFleet {
 		t.Fatal(err)
 	}
 	writeTextFile(t, filepath.Join(f.directory, "lodestar-ca.pem"), readTextFile(t, f.operator.Fleet.GetSecrets().GetTrustPath()))
-	f.issueReadToken()
+	f.issueMonitorToken()
 	f.page = startLodestar(t, "status-page", "--dir", f.fleetDirectory, "--token-file", filepath.Join(f.directory, "lodestar-token"), "--listen", "127.0.0.1:0")
 	f.pageURL = waitForStatusPageURL(f.page)
 	return f
@@ -49,8 +49,8 @@ func waitForStatusPageURL(process *child) string {
 	return regexp.MustCompile(`Status page: (\S+)`).FindStringSubmatch(process.stdout.String())[1]
 }
 
-func (f *monitoredFleet) issueReadToken() string {
-	token := runLodestar(f.t, "credentials", "--dir", f.fleetDirectory, "add", "monitoring", "--access", "read")
+func (f *monitoredFleet) issueMonitorToken() string {
+	token := runLodestar(f.t, "credentials", "--dir", f.fleetDirectory, "add", "monitoring", "--access", "monitor")
 	writeTextFile(f.t, filepath.Join(f.directory, "lodestar-token"), token+"\n")
 	return token
 }
@@ -69,7 +69,12 @@ func TestStatusPageNeedsCredentialsAndFollowsTheirRotation(t *testing.T) {
 			}
 		}
 	}
-	oldToken, token := strings.TrimSpace(readTextFile(t, filepath.Join(f.directory, "lodestar-token"))), f.issueReadToken()
+	oldToken, token := strings.TrimSpace(readTextFile(t, filepath.Join(f.directory, "lodestar-token"))), f.issueMonitorToken()
+	keyURL := "https://monitoring:" + oldToken + "@" + f.GetProcesses(pki.RoleCache)[0].HTTPAddr + "/v1/keys/k"
+	waitUntil(t, "a node accepts the token, and forbids it a key", func() bool {
+		status, _ := fetchText(t.Context(), client, http.MethodGet, keyURL)
+		return status == http.StatusForbidden
+	})
 	startLodestar(t, "credentials", "--dir", f.fleetDirectory, "remove", "monitoring", "--keep-newest").expectExit("")
 	waitUntil(t, "the page and the origin reject the old token", func() bool {
 		pageStatus, _ := fetchText(t.Context(), client, http.MethodGet, getURL(oldToken, ""))

@@ -121,7 +121,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 		ReadTimeout: 10 * time.Second, WriteTimeout: 45 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	p.Handle(auth.AccessRead, "GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{DisableCompression: true}))
+	p.Handle(auth.AccessMonitor, "GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{DisableCompression: true}))
 	p.Handle(auth.AccessNone, "GET /healthz", newCheckHandler(func() error { return nil }))
 	if fleet.Profiling {
 		p.Handle(auth.AccessAdmin, "/debug/pprof/", http.HandlerFunc(pprof.Index))
@@ -158,7 +158,7 @@ type Role interface {
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
 	p.registerMetrics(checkReady)
-	p.Handle(auth.AccessRead, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler, p.getAuthorityStatus))
+	p.Handle(auth.AccessMonitor, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler, p.getAuthorityStatus))
 	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
 		err := errStopping
 		if !p.isDraining.Load() {

@@ -35,12 +35,12 @@ type server struct {
 }
 
 // Serve polls the fleet and serves the page on listener until ctx ends. It calls
-// getClient for each poll. Every request needs read access. It closes listener.
+// getClient for each poll. Every request needs monitor access. It closes listener.
 func Serve(ctx context.Context, listener net.Listener, getClient func() *status.Client, authenticator *auth.Authenticator) error {
 	s := new(server)
 	s.latest.Store(&recording{fleet: collectFleet(ctx, getClient(), nil)})
 	httpServer := &http.Server{
-		Handler: authenticator.Require(auth.AccessRead, s.newHandler()), MaxHeaderBytes: 16 << 10,
+		Handler: authenticator.Require(auth.AccessMonitor, s.newHandler()), MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute,
 	}
 	ctx, cancel := context.WithCancel(ctx)

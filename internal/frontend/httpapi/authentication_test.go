@@ -11,7 +11,7 @@ import (
 const readerHeader, writerHeader = "Authorization: Bearer secret-r", "Authorization: Bearer secret-w"
 
 func newTestAuthenticator() *auth.Authenticator {
-	return auth.NewAuthenticator(auth.AccessNone,
+	return auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("prometheus", auth.AccessMonitor, "secret-m"),
 		auth.NewCredential("reader", auth.AccessRead, "secret-r"), auth.NewCredential("writer", auth.AccessWrite, "secret-w"))
 }
 
@@ -36,6 +36,8 @@ func TestAccessLevels(t *testing.T) {
 	client.run(
 		exchange{request: "PUT /v1/keys/k", header: writerHeader, body: "v", expectedStatus: 200},
 		exchange{request: "PUT /v1/keys/k", header: readerHeader, body: "w", expectedStatus: 403},
+		exchange{request: "GET /v1/keys/k", header: "Authorization: Bearer secret-m", expectedStatus: 403, expectedBody: "has monitor access, expected read"},
+		exchange{request: "GET /v1/batch?key=k", header: "Authorization: Bearer secret-m", expectedStatus: 403},
 		exchange{request: "DELETE /v1/keys/k", header: readerHeader, expectedStatus: 403},
 		exchange{request: "GET /v1/keys/k", header: readerHeader, expectedStatus: 200, expectedBody: "v"},
 		exchange{

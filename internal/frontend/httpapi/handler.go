@@ -4,6 +4,7 @@ package httpapi
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -27,18 +28,25 @@ type handler struct {
 	readers chan *localReader
 }
 
-// Register adds the key routes to mux. The server's handler must be
-// PreserveKeyPaths(mux), or keys that contain "//" or dot segments must be sent
-// with their slashes and dots percent-encoded.
-func Register(mux *http.ServeMux, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator) {
-	if !budget.Reserve(readerCount * readerBytes) {
+// Attach adds the key routes to mux, and makes it the handler of server. It returns
+// the listener for server to serve, which holds the connections of listener within budget.
+func Attach(
+	server *http.Server, mux *http.ServeMux, listener net.Listener, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator,
+) net.Listener {
+	registerRoutes(mux, node, budget, authenticator)
+	server.Handler, server.ConnContext, server.ConnState = markRequestStart(preserveKeyPaths(mux)), addConnectionToContext, markRequestEnd
+	return newLimitedListener(listener, budget)
+}
+
+func registerRoutes(mux *http.ServeMux, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator) {
+	if !budget.ForConnections().Reserve(readerCount * readerBytes) {
 		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
 	}
 	h := &handler{node: node, budget: budget, readers: make(chan *localReader, readerCount)}
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
-	reads, writes := authenticator.Require(auth.AccessRead, takeOverReads(h)), authenticator.Require(auth.AccessWrite, takeOverReads(h))
+	reads, writes := authenticator.Require(auth.AccessRead, h), authenticator.Require(auth.AccessWrite, h)
 	mux.HandleFunc(keysPath, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet || request.Method == http.MethodHead {
 			reads.ServeHTTP(writer, request)
@@ -46,15 +54,15 @@ func Register(mux *http.ServeMux, node frontend.Node, budget *frontend.BufferBud
 			writes.ServeHTTP(writer, request)
 		}
 	})
-	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, takeOverReads(http.HandlerFunc(h.serveBatch))))
+	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, http.HandlerFunc(h.serveBatch)))
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
 	})
 }
 
-// PreserveKeyPaths routes key requests past the path cleaning of mux, which
+// preserveKeyPaths routes key requests past the path cleaning of mux, which
 // redirects /v1/keys/a//b and /v1/keys/a/../b to the URL of another key.
-func PreserveKeyPaths(mux *http.ServeMux) http.Handler {
+func preserveKeyPaths(mux *http.ServeMux) http.Handler {
 	keysHandler, _ := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: keysPath}})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, keysPath) {
@@ -68,6 +76,9 @@ func PreserveKeyPaths(mux *http.ServeMux) http.Handler {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	operation, err := parseRequest(request)
 	account := &quota.Account{Budget: h.budget}
+	if err == nil && operation.Operation != frontend.OperationRead {
+		account.Budget = h.budget.ForWrites()
+	}
 	defer account.ReleaseAll()
 	if err == nil && operation.Operation == frontend.OperationSet {
 		operation.Value, err = readBody(request, account, "value size in bytes")
@@ -85,7 +96,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case operation.Operation == frontend.OperationRead:
 		writeValue(writer, request, &result)
 	default:
-		setVersionHeaders(writer.Header(), &result)
+		setVersionHeader(writer.Header(), &result)
 		writer.Header()["Cache-Control"] = noStore
 	}
 }

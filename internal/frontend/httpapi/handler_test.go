@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
@@ -40,13 +42,10 @@ func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture 
 
 func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
 	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), budget: frontend.NewBufferBudget(limitBytes)}
-	mux := http.NewServeMux()
-	Register(mux, f.node, f.budget, authenticator)
-	idleBytes := f.budget.GetUsedBytes()
-	server := httptest.NewUnstartedServer(PreserveKeyPaths(mux))
-	server.Listener = LimitListener(server.Listener, f.budget)
+	server := httptest.NewUnstartedServer(nil)
+	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, f.node, f.budget, authenticator)
 	f.listener = server.Listener.(*limitedListener)
-	LimitHeaderLines(server.Config)
+	idleBytes := f.budget.GetUsedBytes()
 	server.Start()
 	t.Cleanup(func() {
 		server.Close()
@@ -121,17 +120,18 @@ func encodeChunked(body string) string { return fmt.Sprintf("%x\r\n%s\r\n0\r\n\r
 
 func TestKeyLifecycle(t *testing.T) {
 	const url = " /v1/keys/price:%7B1%7D"
+	absentTag, tag := fmt.Sprintf(`"0-%016x"`, xxh3.HashString("")), fmt.Sprintf(`"1-%016x"`, xxh3.HashString("<html>"))
 	startFixture(t).connect().run(
 		exchange{request: "GET" + url, expectedStatus: 404, expectedHeaders: map[string]string{
-			"Lodestar-Version": "0", "Lodestar-State": "fresh", "Lodestar-Source": "origin", "ETag": `"0"`, "Cache-Control": "no-cache",
+			"Lodestar-Version": "0", "Lodestar-State": "fresh", "Lodestar-Source": "origin", "ETag": absentTag, "Cache-Control": "no-cache",
 		}},
 		exchange{request: "PUT" + url, body: "<html>", expectedStatus: 200, expectedHeaders: map[string]string{"Lodestar-Version": "1"}},
 		exchange{request: "GET /v1/keys/price:{1}", expectedStatus: 200, expectedBody: "<html>", expectedHeaders: map[string]string{
-			"Lodestar-Version": "1", "Lodestar-Source": "local", "ETag": `"1"`, "Cache-Control": "no-cache",
+			"Lodestar-Version": "1", "Lodestar-Source": "local", "ETag": tag, "Cache-Control": "no-cache",
 			"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff",
 		}},
 		exchange{request: "HEAD" + url, expectedStatus: 200, expectedHeaders: map[string]string{"Content-Length": "6"}},
-		exchange{request: "GET" + url, header: `If-None-Match: "7", W/"1"`, expectedStatus: 304, expectedHeaders: map[string]string{"ETag": `"1"`}},
+		exchange{request: "GET" + url, header: `If-None-Match: "7", W/` + tag, expectedStatus: 304, expectedHeaders: map[string]string{"ETag": tag}},
 		exchange{request: "GET" + url, header: `If-None-Match: "11"`, expectedStatus: 200, expectedBody: "<html>"},
 		exchange{request: "GET" + url + "?strict=true&min_version=1", expectedStatus: 200, expectedBody: "<html>", expectedHeaders: map[string]string{"Lodestar-Source": "origin"}},
 		exchange{request: "GET" + url + "?min_version=2", expectedStatus: 400, expectedBody: "minimum version 2"},
@@ -249,5 +249,44 @@ func TestConnectionLimit(t *testing.T) {
 	clients[1].run(read)
 	if _, err := clients[0].reader.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("read on the connection that was idle longest: error = %v, expected EOF", err)
+	}
+}
+
+func TestHTTP10BodyNeedsContentLength(t *testing.T) {
+	f := startFixture(t)
+	for _, test := range []struct {
+		start, rest    string
+		expectedStatus int
+	}{
+		{"PUT /v1/keys/k", "Content-Length: 3\r\n\r\nold", 200},
+		{"PUT /v1/keys/k", "Transfer-Encoding: chunked\r\nConnection: keep-alive\r\n\r\n" + encodeChunked("new"), 411},
+		{"POST /v1/batch", formHeader + "\r\nTransfer-Encoding: chunked\r\n\r\n" + encodeChunked("key=k"), 411},
+	} {
+		client := f.connect()
+		_, _ = io.WriteString(client.socket, test.start+" HTTP/1.0\r\n"+test.rest)
+		client.expect(exchange{request: test.start, expectedStatus: test.expectedStatus})
+		if rest, _ := io.ReadAll(client.reader); len(rest) > 0 {
+			t.Errorf("%s: output after the response = %q, expected none", test.start, rest)
+		}
+	}
+	f.connect().run(exchange{request: "GET /v1/keys/k", expectedStatus: 200, expectedBody: "old"})
+}
+
+func TestConnectionWithRequestInFlightIsNotEvicted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.node.SetHolding(true)
+	clients := make([]*testClient, f.listener.maxConnectionCount)
+	for index := range clients {
+		clients[index] = f.connect()
+		_, _ = io.WriteString(clients[index].socket, "DELETE /v1/keys/k HTTP/1.1\r\nHost: node\r\n\r\n")
+	}
+	requests := f.node.TakeHeld(t, len(clients))
+	f.node.SetHolding(false)
+	time.Sleep(minEvictionIdleTime)
+	f.connect().run(exchange{request: "GET /v1/keys/k", expectedStatus: 503})
+	f.node.Complete(requests...)
+	for _, client := range clients {
+		client.expect(exchange{request: "DELETE", expectedStatus: 200})
 	}
 }

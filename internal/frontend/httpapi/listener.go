@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,18 +10,16 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
 )
 
 const (
 	// connectionBytes is what net/http holds for a connection: two goroutines,
 	// its buffers and a typical request.
 	connectionBytes = 24 << 10
-	// minEvictionIdleTime is the silence after which a connection can be closed
-	// for a new one. It exceeds the default request timeout.
+	// minEvictionIdleTime is the silence after which a connection without a request can be closed for a new one.
 	minEvictionIdleTime = 2 * time.Second
 	rejectionTimeout    = 50 * time.Millisecond
-	// drainTimeout bounds the wait of Close for a client that does not read.
-	drainTimeout = 2 * time.Second
 )
 
 // processStart is the origin of activity times. Unlike clock.Now, time.Since needs no system call.
@@ -28,22 +27,19 @@ var processStart = time.Now()
 
 type limitedListener struct {
 	net.Listener
-	budget             *frontend.BufferBudget
+	account            quota.Account
 	maxConnectionCount int
 
 	mutex       sync.Mutex
 	connections map[*limitedConn]struct{}
-	// isClosed is set under mutex. directLoops counts the connections that net/http does not track.
-	isClosed    atomic.Bool
-	directLoops sync.WaitGroup
 }
 
-// LimitListener reserves each connection's memory in budget, up to half of it.
+// newLimitedListener reserves each connection's memory in budget, up to half of it.
 // Past that, a new connection replaces the one that has been idle longest, or gets a 503.
-func LimitListener(listener net.Listener, budget *frontend.BufferBudget) net.Listener {
+func newLimitedListener(listener net.Listener, budget *frontend.BufferBudget) *limitedListener {
 	return &limitedListener{
-		Listener: listener, budget: budget, maxConnectionCount: int(budget.GetLimitBytes() / 2 / connectionBytes),
-		connections: map[*limitedConn]struct{}{},
+		Listener: listener, account: quota.Account{Budget: budget.ForConnections()},
+		maxConnectionCount: int(budget.GetLimitBytes() / 2 / connectionBytes), connections: map[*limitedConn]struct{}{},
 	}
 }
 
@@ -64,22 +60,6 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// Close also ends the direct loops, after the responses that they are sending.
-func (l *limitedListener) Close() error {
-	err := l.Listener.Close()
-	l.mutex.Lock()
-	l.isClosed.Store(true)
-	for connection := range l.connections {
-		if connection.isDirect {
-			_ = connection.SetReadDeadline(time.Now())
-			defer time.AfterFunc(drainTimeout, func() { _ = connection.Close() }).Stop()
-		}
-	}
-	l.mutex.Unlock()
-	l.directLoops.Wait()
-	return err
-}
-
 // writeRejection sends a response outside net/http. Each line of extraHeader ends with CRLF.
 func writeRejection(socket net.Conn, status int, extraHeader, body string) {
 	_ = socket.SetDeadline(time.Now().Add(rejectionTimeout))
@@ -90,7 +70,7 @@ func writeRejection(socket net.Conn, status int, extraHeader, body string) {
 func (l *limitedListener) admitConnection(connection *limitedConn) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.connections) >= l.maxConnectionCount || !l.budget.Reserve(connectionBytes) {
+	if len(l.connections) >= l.maxConnectionCount || !l.account.Reserve(connectionBytes) {
 		return false
 	}
 	l.connections[connection] = struct{}{}
@@ -102,7 +82,7 @@ func (l *limitedListener) evictIdleConnection() bool {
 	oldestActiveAt := int64(time.Since(processStart) - minEvictionIdleTime)
 	l.mutex.Lock()
 	for connection := range l.connections {
-		if activeAt := connection.activeAt.Load(); activeAt < oldestActiveAt {
+		if activeAt := connection.activeAt.Load(); activeAt < oldestActiveAt && !connection.isInRequest.Load() {
 			oldest, oldestActiveAt = connection, activeAt
 		}
 	}
@@ -118,25 +98,10 @@ type limitedConn struct {
 	listener *limitedListener
 	activeAt atomic.Int64
 	session  frontend.Session
-	header   headerLimit
-
-	// plainReadCount counts the consecutive plain reads that net/http has served.
-	plainReadCount int
-	// isDirect is true while a direct loop owns the connection. It is set under the listener's mutex.
-	isDirect bool
-	// unparsed is the input that a direct loop left for net/http.
-	unparsed []byte
-}
-
-func (c *limitedConn) readInput(destination []byte) (int, error) {
-	if len(c.unparsed) == 0 {
-		return c.Conn.Read(destination)
-	}
-	size := copy(destination, c.unparsed)
-	if c.unparsed = c.unparsed[size:]; len(c.unparsed) == 0 {
-		c.unparsed = nil
-	}
-	return size, nil
+	// isInRequest is true from the start of a handler until its response has been sent.
+	isInRequest atomic.Bool
+	// headerLineCount counts the lines received since then.
+	headerLineCount atomic.Int64
 }
 
 func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(time.Since(processStart))) }
@@ -167,32 +132,35 @@ func (c *limitedConn) Close() error {
 	l.mutex.Lock()
 	if _, isOpen := l.connections[c]; isOpen {
 		delete(l.connections, c)
-		l.budget.Release(connectionBytes)
+		l.account.Release(connectionBytes)
 	}
 	l.mutex.Unlock()
 	return c.Conn.Close()
 }
 
-// connectionAddr carries a connection to its handlers, which see only its local address.
-type connectionAddr struct {
-	net.Addr
-	connection *limitedConn
+type connectionKey struct{}
+
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
-func (c *limitedConn) LocalAddr() net.Addr {
-	return connectionAddr{Addr: c.Conn.LocalAddr(), connection: c}
-}
-
-// getConnection returns the request's connection, or nil without LimitListener.
 func getConnection(request *http.Request) *limitedConn {
-	address, _ := request.Context().Value(http.LocalAddrContextKey).(connectionAddr)
-	return address.connection
+	return request.Context().Value(connectionKey{}).(*limitedConn)
 }
 
-// getSession returns the session of the request's connection, or nil without LimitListener.
-func getSession(request *http.Request) *frontend.Session {
-	if connection := getConnection(request); connection != nil {
-		return &connection.session
+func getSession(request *http.Request) *frontend.Session { return &getConnection(request).session }
+
+func markRequestStart(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		getConnection(request).isInRequest.Store(true)
+		next.ServeHTTP(response, request)
+	})
+}
+
+func markRequestEnd(socket net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		connection := socket.(*limitedConn)
+		connection.headerLineCount.Store(0)
+		connection.isInRequest.Store(false)
 	}
-	return nil
 }

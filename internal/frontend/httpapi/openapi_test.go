@@ -78,6 +78,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	for _, method := range strings.Split(keyMethods, ", ") {
 		check(400, method, "/v1/keys/k?ttl=1", "")
 		check(401, method, "/v1/keys/k", "", "Authorization", "Bearer wrong")
+		check(403, method, "/v1/keys/k", "", "Authorization", "Bearer secret-m")
 		check(414, method, keysPath+strings.Repeat("k", 1025), "")
 		check(503, method, "/v1/keys/busy", "")
 		if method == http.MethodPut || method == http.MethodDelete {
@@ -88,7 +89,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		}
 		check(200, method, "/v1/keys/hit?min_version=1&strict=true", "")
 		check(200, method, "/v1/keys/old?allow_stale=true", "")
-		check(304, method, "/v1/keys/hit", "", "If-None-Match", `"1"`)
+		check(304, method, "/v1/keys/hit", "", "If-None-Match", f.getEntityTag("hit", readerHeader+"\r\n"))
 		check(404, method, "/v1/keys/none", "")
 	}
 	check(413, http.MethodPut, "/v1/keys/k", strings.Repeat("v", keyspace.MaxValueBytes+1))
@@ -101,6 +102,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	checkBatch(200, "key=hit&key=none&key=busy&key=old&key=huge&allow_stale=true&strict=false")
 	checkBatch(400, "key=")
 	checkBatch(401, "key=hit", "Authorization", "")
+	checkBatch(403, "key=hit", "Authorization", "Bearer secret-m")
 	check(413, http.MethodPost, batchPath, strings.Repeat("key=k&", 5000))
 	check(415, http.MethodPost, batchPath, "{}", "Content-Type", "application/json")
 	defer f.occupyMemory()()

@@ -143,6 +143,10 @@ func newBodySizeError(quantity string, size int) error {
 
 // readBody reads up to keyspace.MaxValueBytes into memory that it reserves in account. quantity names the size in an error.
 func readBody(request *http.Request, account *quota.Account, quantity string) ([]byte, error) {
+	// net/http removes Transfer-Encoding from an HTTP/1.0 request, whose body then reads as empty.
+	if !request.ProtoAtLeast(1, 1) && len(request.Header["Content-Length"]) == 0 {
+		return nil, newStatusError(http.StatusLengthRequired, "an HTTP/1.0 body needs Content-Length; send that header, or use HTTP/1.1 for a chunked body")
+	}
 	// One byte more than the limit detects an oversized chunked body.
 	maxBytes := keyspace.MaxValueBytes + 1
 	if request.ContentLength >= 0 {

@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
@@ -56,17 +59,21 @@ func getRetryMilliseconds(result *frontend.Result) int64 {
 	return max(1, result.RetryAfter.Milliseconds())
 }
 
-func setVersionHeaders(header http.Header, result *frontend.Result) (entityTag string) {
-	var text [22]byte
-	entityTag = string(append(strconv.AppendUint(append(text[:0], '"'), uint64(result.Version), 10), '"'))
-	values := []string{entityTag, entityTag[1 : len(entityTag)-1]}
-	header["Etag"], header["Lodestar-Version"] = values[:1:1], values[1:]
-	return entityTag
+func setVersionHeader(header http.Header, result *frontend.Result) {
+	header["Lodestar-Version"] = []string{strconv.FormatUint(uint64(result.Version), 10)}
+}
+
+// formatEntityTag includes a hash of the value, because a fleet that is created again reuses versions.
+// Only a read has a tag: the origin may store other bytes than a write sent.
+func formatEntityTag(result *frontend.Result) string {
+	return fmt.Sprintf(`"%d-%016x"`, result.Version, xxh3.Hash(result.Value))
 }
 
 func writeValue(writer http.ResponseWriter, request *http.Request, result *frontend.Result) {
 	header := writer.Header()
-	entityTag := setVersionHeaders(header, result)
+	entityTag := formatEntityTag(result)
+	header["Etag"] = []string{entityTag}
+	setVersionHeader(header, result)
 	header["Lodestar-State"], header["Lodestar-Source"] = getState(result), sources[result.Source]
 	// A reply may already be almost 2 s old, so an HTTP cache must revalidate every use.
 	header["Cache-Control"], header["X-Content-Type-Options"] = noCache, noSniff
@@ -113,8 +120,11 @@ func writeRequestError(writer http.ResponseWriter, err error, allowedMethods str
 		writeFailure(writer, &quota.Refusal)
 		return
 	}
-	if rejection.status == http.StatusMethodNotAllowed {
+	switch rejection.status {
+	case http.StatusMethodNotAllowed:
 		writer.Header().Set("Allow", allowedMethods)
+	case http.StatusLengthRequired:
+		writer.Header().Set("Connection", "close") // The unread body is not a request.
 	}
 	writeError(writer, rejection.status, rejection.message)
 }

@@ -144,7 +144,10 @@ func (c *connection) handleAuth(arguments [][]byte) []byte {
 // checkCredential returns the grant of a credential, or an error. user is nil for the one-argument AUTH.
 func (c *connection) checkCredential(user, secret []byte) (grant *auth.Grant, errorReply []byte) {
 	authenticator := c.server.options.Authenticator
-	switch grant = authenticator.GetGrant(string(user), string(secret)); {
+	grant = authenticator.GetGrant(string(user), string(secret))
+	switch {
+	case grant.GetAccess() == auth.AccessMonitor:
+		return nil, appendErrorf(nil, "NOPERM User %s has monitor access, expected read, write or admin on this port", quoteText([]byte(grant.GetUser())))
 	case grant.GetAccess() != auth.AccessNone:
 		return grant, nil
 	case authenticator.IsRequired():

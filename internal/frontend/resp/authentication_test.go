@@ -145,3 +145,11 @@ func TestAuthenticationTimeout(t *testing.T) {
 		t.Error("the timer is active after AUTH, expected it to be stopped")
 	}
 }
+
+func TestMonitorCredentialReadsNoKey(t *testing.T) {
+	client := startSecuredFixture(t, func(options *Options) {
+		options.Authenticator = auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("prometheus", auth.AccessMonitor, "secret-m"))
+	}).connect()
+	client.send("AUTH secret-m", "HELLO 3 AUTH prometheus secret-m", "GET k", "LS.NATIVE 1")
+	client.expect("-NOPERM User 'prometheus' has monitor access...", "-NOPERM ...", "-NOAUTH ...", "-NOAUTH ...")
+}

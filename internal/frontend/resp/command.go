@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,7 @@ type command struct {
 	format     resultFormat
 	operation  frontend.Operation
 	isMultiKey bool
+	isStrict   bool
 
 	// handle returns the reply of any other command. A reply that is longer than
 	// inlineBufferBytes may be discarded and computed again.
@@ -38,17 +40,18 @@ var commands map[string]*command
 
 func init() {
 	commands = map[string]*command{
-		"get":     {minArguments: 1, maxArguments: 1, format: formatValue},
-		"mget":    {minArguments: 1, maxArguments: unlimited, format: formatValue, isMultiKey: true},
-		"exists":  {minArguments: 1, maxArguments: unlimited, format: formatCount, isMultiKey: true},
-		"strlen":  {minArguments: 1, maxArguments: 1, format: formatLength},
-		"pttl":    {minArguments: 1, maxArguments: 1, format: formatTTL},
-		"ls.get":  {minArguments: 1, maxArguments: unlimited, format: formatVersioned},
-		"ls.mget": {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true},
-		"set":     {minArguments: 2, maxArguments: unlimited, format: formatOK, operation: frontend.OperationSet},
-		"del":     {minArguments: 1, maxArguments: unlimited, format: formatCount, operation: frontend.OperationDelete, isMultiKey: true},
-		"ls.set":  {minArguments: 2, maxArguments: unlimited, format: formatVersion, operation: frontend.OperationSet},
-		"ls.del":  {minArguments: 1, maxArguments: 1, format: formatVersion, operation: frontend.OperationDelete},
+		"get":           {minArguments: 1, maxArguments: 1, format: formatValue},
+		"mget":          {minArguments: 1, maxArguments: unlimited, format: formatValue, isMultiKey: true},
+		"exists":        {minArguments: 1, maxArguments: unlimited, format: formatCount, isMultiKey: true},
+		"strlen":        {minArguments: 1, maxArguments: 1, format: formatLength},
+		"pttl":          {minArguments: 1, maxArguments: 1, format: formatTTL},
+		"ls.get":        {minArguments: 1, maxArguments: unlimited, format: formatVersioned},
+		"ls.mget":       {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true},
+		"ls.mgetstrict": {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true, isStrict: true},
+		"set":           {minArguments: 2, maxArguments: unlimited, format: formatOK, operation: frontend.OperationSet},
+		"del":           {minArguments: 1, maxArguments: unlimited, format: formatCount, operation: frontend.OperationDelete, isMultiKey: true},
+		"ls.set":        {minArguments: 2, maxArguments: unlimited, format: formatVersion, operation: frontend.OperationSet},
+		"ls.del":        {minArguments: 1, maxArguments: 1, format: formatVersion, operation: frontend.OperationDelete},
 
 		"multi":     {handle: (*connection).handleMulti},
 		"exec":      {handle: (*connection).handleExec},
@@ -93,6 +96,9 @@ func (d *command) isWrite() bool { return d.operation != frontend.OperationRead 
 
 // hasArrayReply reports whether the reply has one element per key.
 func (d *command) hasArrayReply() bool { return d.isMultiKey && d.format != formatCount }
+
+// hasErrorPerKey reports whether a failed key is an element of the reply, instead of replacing it.
+func (d *command) hasErrorPerKey() bool { return d.isMultiKey && d.format == formatVersioned }
 
 func (d *command) getKeys(arguments [][]byte) [][]byte {
 	if d.isMultiKey {
@@ -152,12 +158,25 @@ type readOptions struct {
 // parseOptions parses what follows the key and value of a data command.
 func (d *command) parseOptions(arguments [][]byte) (readOptions, error) {
 	switch {
+	case d.isStrict:
+		return readOptions{isStrict: true}, nil
+	case d.hasErrorPerKey():
+		return readOptions{}, rejectTrailingOption(arguments)
 	case d.format == 0 || d.isMultiKey || len(arguments) == d.minArguments:
 		return readOptions{}, nil
 	case d.isRead():
 		return parseReadOptions(arguments[1:])
 	}
 	return readOptions{}, explainSetOption(arguments[2])
+}
+
+// rejectTrailingOption keeps LS.MGET from reading an option of LS.GET as a key.
+func rejectTrailingOption(arguments [][]byte) error {
+	last := len(arguments) - 1
+	if isKeyword(arguments[last], "STRICT") || last > 0 && isKeyword(arguments[last-1], "MINVERSION") {
+		return errors.New("LS.MGET takes no options; send LS.MGETSTRICT key... for a strict read, or LS.GET key MINVERSION n for each key")
+	}
+	return nil
 }
 
 func parseReadOptions(arguments [][]byte) (options readOptions, err error) {

@@ -32,6 +32,16 @@ var commandScripts = map[string][]string{
 		"LS.MGET hit busy none", "[[h :1 fresh local] -RETRYAFTER 40 over budget [nil :0 fresh origin]]",
 		"LS.GET old", "[o :3 stale local]", "GET old", "-RETRYAFTER ...", "MGET hit old", "-RETRYAFTER ...",
 	},
+	"strict reads of several keys": {
+		"LS.MGETSTRICT hit busy STRICT", "[[h :1 fresh origin] -RETRYAFTER 40 over budget [nil :0 fresh origin]]",
+		"LS.MGETSTRICT hit", "[[h :1 fresh origin]]", "LS.MGET hit miss strict", "-ERR ...LS.MGETSTRICT key...",
+		"LS.MGET hit", "[[h :1 fresh local]]", "LS.MGET STRICT", "-ERR ...LS.MGETSTRICT key...",
+		"LS.MGET hit MINVERSION 2", "-ERR ...LS.GET key MINVERSION n...", "LS.MGET STRICT hit", "[[nil :0 fresh origin] [h :1 fresh local]]",
+	},
+	"advice on updates": {
+		"DECR stock", "-ERR unknown command 'DECR': ...GET and then SET loses concurrent updates...one conditional UPDATE...",
+		"GETDEL coupon", "-ERR unknown command 'GETDEL': ...one conditional UPDATE...", "SET k v NX", "-ERR ...one conditional UPDATE...",
+	},
 	"failures": {
 		"GET busy", "-RETRYAFTER 40 over budget", "MGET hit busy miss", "-RETRYAFTER 40 over budget", "EXISTS hit busy", "-RETRYAFTER ...",
 		"SET busy v", "-RETRYAFTER ...", "SET lost v", "-UNKNOWN no  acknowledgement", "DEL busy1 busy2", "-RETRYAFTER ...",

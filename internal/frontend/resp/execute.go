@@ -103,7 +103,7 @@ func (c *connection) collectReads(w *workspace) (next parsedCommand) {
 		}
 		next.err = validateFrame(next.definition, &next.frame, next.arguments)
 		isValid := next.protocolErr == nil && next.err == nil && next.isComplete && next.name != nil
-		if isValid && len(next.arguments) > 1 {
+		if isValid {
 			next.options, next.err = next.definition.parseOptions(next.arguments)
 		}
 		if isRead := isValid && next.err == nil && next.definition.isRead(); !isRead || !c.canBatch() || next.options.isStrict {
@@ -113,7 +113,7 @@ func (c *connection) collectReads(w *workspace) (next parsedCommand) {
 		w.keys = keys[:len(w.keys)+keyCount]
 		w.batch = append(w.batch, batchedRead{definition: next.definition, minVersion: next.options.minVersion, keyCount: keyCount, size: next.size})
 		command := input[:next.size]
-		if input = input[next.size:]; len(input) > 0 && next.argumentCount == 1 && !next.isInline {
+		if input = input[next.size:]; len(input) > 0 && next.argumentCount == 1 && !next.isInline && !next.definition.isMultiKey {
 			keyStart := len(command) - len(next.arguments[0]) - len("\r\n")
 			input = w.collectRepeats(input, command[:bytes.LastIndexByte(command[:keyStart], '$')], next.definition)
 		}

@@ -248,7 +248,7 @@ func (c *connection) releaseValue(o *operation) {
 
 // findFailure returns the error that replaces the whole group, or nil.
 func findFailure(group *reply) *frontend.Result {
-	if definition := group.definition; definition != nil && definition.isMultiKey && definition.format == formatVersioned {
+	if definition := group.definition; definition != nil && definition.hasErrorPerKey() {
 		return nil
 	}
 	var failure *frontend.Result

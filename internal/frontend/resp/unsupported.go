@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	noExpiryRemedy    = "keys do not expire, because every write updates all caches; send SET key value, and DEL to remove a key"
-	conditionalRemedy = "writes are unconditional; send SET key value, or make conditional writes at the origin"
-	swapRemedy        = "send GET and then SET or DEL, which is not atomic"
+	noExpiryRemedy = "keys do not expire, because every write updates all caches; send SET key value, and DEL to remove a key"
+	updateRemedy   = "writes are unconditional, and GET and then SET loses concurrent updates; " +
+		"change the value in the database with one conditional UPDATE, as under Checkout in docs/migration.md"
 	// maxUnsupportedNameBytes bounds the part of a name that is looked up.
 	maxUnsupportedNameBytes = 32
 )
@@ -17,12 +17,11 @@ const (
 // commandRemedies maps the upper-case name of a Redis command to what a client can do instead.
 var commandRemedies = indexRemedies([][2]string{
 	{"SETEX PSETEX MSETEX GETEX EXPIRE PEXPIRE EXPIREAT PEXPIREAT EXPIRETIME PEXPIRETIME PERSIST TTL TOUCH", noExpiryRemedy},
-	{"SETNX MSETNX DELIFEQ WATCH UNWATCH", conditionalRemedy},
-	{"GETSET GETDEL RENAME RENAMENX COPY MOVE", swapRemedy},
+	{"SETNX MSETNX DELIFEQ WATCH UNWATCH", updateRemedy},
+	{"GETSET GETDEL RENAME RENAMENX COPY MOVE", updateRemedy},
 	{"MSET", "writes to several keys are not atomic; send one SET per key in a pipeline"},
 	{"UNLINK", "send DEL, which deletes the key at the origin too"},
-	{"INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND SETRANGE SETBIT BITOP BITFIELD",
-		"a value is written whole; compute it in the application or at the origin, and send SET key value"},
+	{"INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND SETRANGE SETBIT BITOP BITFIELD", updateRemedy},
 	{"GETRANGE SUBSTR GETBIT BITCOUNT BITPOS DUMP TYPE OBJECT", "every value is a string that is read whole; send GET or STRLEN"},
 	{"HGET HMGET HGETALL HSET HMSET HSETNX HDEL HEXISTS HINCRBY HKEYS HVALS HLEN HSCAN " +
 		"LPUSH RPUSH LPOP RPOP BLPOP BRPOP LRANGE LLEN LINDEX LSET LREM LTRIM LMOVE " +
@@ -32,7 +31,7 @@ var commandRemedies = indexRemedies([][2]string{
 		"values are strings only; serialize the structure into one value, or use one key per field with MGET"},
 	{"KEYS SCAN RANDOMKEY DBSIZE", "a node holds only a part of the keys; list or count keys at the origin"},
 	{"FLUSHALL FLUSHDB SWAPDB", "the cache follows the origin and needs no flush; DEL deletes a key, at the origin too"},
-	{"EVAL EVALSHA EVAL_RO EVALSHA_RO SCRIPT FCALL FCALL_RO FUNCTION", "there is no scripting; run the logic in the application or at the origin"},
+	{"EVAL EVALSHA EVAL_RO EVALSHA_RO SCRIPT FCALL FCALL_RO FUNCTION", "there is no scripting; run logic that must be atomic in a transaction of the database"},
 	{"SUBSCRIBE PSUBSCRIBE SSUBSCRIBE UNSUBSCRIBE PUNSUBSCRIBE SUNSUBSCRIBE PUBLISH SPUBLISH PUBSUB",
 		"there is no pub/sub; use a message broker, or poll the version that LS.GET returns"},
 	{"WAIT WAITAOF SAVE BGSAVE BGREWRITEAOF", "an acknowledged write is already durable; LS.GET key MINVERSION n reads it on any node"},
@@ -70,10 +69,8 @@ func explainSetOption(option []byte) error {
 	switch normalizeName(option) {
 	case "EX", "PX", "EXAT", "PXAT", "KEEPTTL":
 		remedy = noExpiryRemedy
-	case "NX", "XX", "IFEQ":
-		remedy = conditionalRemedy
-	case "GET":
-		remedy = swapRemedy
+	case "NX", "XX", "IFEQ", "GET":
+		remedy = updateRemedy
 	}
 	return errors.New("SET option " + quoteText(option) + " is not supported: " + remedy)
 }

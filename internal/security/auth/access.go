@@ -13,7 +13,9 @@ type Access uint32
 // The access levels.
 const (
 	AccessNone Access = iota
-	// AccessRead allows reads of keys, metrics and status.
+	// AccessMonitor allows reads of metrics and status, and of no key.
+	AccessMonitor
+	// AccessRead adds reads of keys.
 	AccessRead
 	// AccessWrite adds writes of keys.
 	AccessWrite
@@ -21,18 +23,18 @@ const (
 	AccessAdmin
 )
 
-var accessNames = []string{"none", "read", "write", "admin"}
+var accessNames = []string{"none", "monitor", "read", "write", "admin"}
 
 func (a Access) String() string { return accessNames[a] }
 
 // MarshalText returns the form that UnmarshalText parses.
 func (a Access) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 
-// UnmarshalText parses read, write or admin.
+// UnmarshalText parses monitor, read, write or admin.
 func (a *Access) UnmarshalText(text []byte) error {
 	index := slices.Index(accessNames, string(text))
-	if index < int(AccessRead) {
-		return fmt.Errorf("access is %q, expected read, write or admin", text)
+	if index < int(AccessMonitor) {
+		return fmt.Errorf("access is %q, expected monitor, read, write or admin", text)
 	}
 	*a = Access(index)
 	return nil

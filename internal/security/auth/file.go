@@ -59,7 +59,7 @@ func checkCredentials(credentials []Credential) error {
 		case !userPattern.MatchString(credential.User):
 			return fmt.Errorf("user is %q, expected 1 to 64 letters, digits or characters of ._@-", credential.User)
 		case credential.Access == AccessNone:
-			return fmt.Errorf("user %q has no access, expected read, write or admin", credential.User)
+			return fmt.Errorf("user %q has no access, expected monitor, read, write or admin", credential.User)
 		case len(digest) != sha256.Size || hex.EncodeToString(digest) != credential.Digest:
 			return fmt.Errorf("sha256 of user %q is invalid, expected 64 lowercase hexadecimal digits", credential.User)
 		case usersByDigest[credential.Digest] != "":
