@@ -17,11 +17,8 @@ const (
 	maxReadConnections     = 64
 )
 
-var (
-	// slotPattern is within PostgreSQL's rule for slots, and leaves room for the prefix of application_name.
-	slotPattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,39}$`)
-	keysPattern = regexp.MustCompile(`^[^:*]+:[^*]*\*[^*]*$`)
-)
+// slotPattern is within PostgreSQL's rule for slots, and leaves room for the prefix of application_name.
+var slotPattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,39}$`)
 
 // ErrInvalidURL reports a PostgreSQL URL without quoting it, because it may hold a password.
 var ErrInvalidURL = errors.New("the PostgreSQL URL is malformed, expected postgres://USER@HOST:PORT/DATABASE")
@@ -36,25 +33,8 @@ type Postgres struct {
 	Tables          []PostgresTable `toml:"tables"`
 }
 
-// PostgresTable maps one key family to a table.
-type PostgresTable struct {
-	// Keys is the family's keys, with * in place of the key column's value.
-	Keys string `toml:"keys"`
-	// Table is spelled as in SQL. The columns are spelled as in the catalog.
-	Table     string `toml:"table"`
-	KeyColumn string `toml:"key_column"`
-	// ValueColumn is empty if the value is the row as JSON.
-	ValueColumn string `toml:"value_column,omitempty"`
-}
-
 // GetSlot returns the name of the replication slot and of the publication.
 func (c *Postgres) GetSlot() string { return cmp.Or(c.Slot, defaultSlot) }
-
-// GetFamily returns the family of the keys.
-func (t *PostgresTable) GetFamily() string {
-	family, _, _ := strings.Cut(t.Keys, ":")
-	return family
-}
 
 // CheckSettings reports each invalid setting by its name within the table.
 func (c *Postgres) CheckSettings(report func(setting, problem string)) {
@@ -74,12 +54,9 @@ func (c *Postgres) CheckSettings(report func(setting, problem string)) {
 	}
 	for index, table := range c.Tables {
 		prefix := fmt.Sprintf("tables[%d].", index)
-		require(keysPattern.MatchString(table.Keys), prefix+"keys", table.Keys, `a family, a colon and text with one *, such as "price:{*}"`)
 		require(slices.IndexFunc(c.Tables, func(other PostgresTable) bool { return other.GetFamily() == table.GetFamily() }) == index,
 			prefix+"keys", table.Keys, "each family once")
-		require(table.Table != "", prefix+"table", table.Table, "a table's name")
-		require(table.KeyColumn != "", prefix+"key_column", table.KeyColumn, "a column's name")
-		require(table.ValueColumn == "" || table.ValueColumn != table.KeyColumn, prefix+"value_column", table.ValueColumn, "a column other than the key column")
+		table.checkSettings(func(setting, problem string) { report(prefix+setting, problem) })
 	}
 }
 

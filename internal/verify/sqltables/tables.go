@@ -52,7 +52,7 @@ func Create(ctx context.Context, serverURL, directory string, base dataset.Datas
 		}
 	}
 	for _, family := range dataset.Families {
-		t.Config.Tables = append(t.Config.Tables, config.PostgresTable{Keys: family + ":{*}", Table: t.Config.Slot + "." + family, KeyColumn: "id", ValueColumn: "value"})
+		t.Config.Tables = append(t.Config.Tables, config.PostgresTable{Keys: family + ":{*}", Table: t.Config.Slot + "." + family, KeyColumn: "id", ValueColumn: "value", Writes: config.WritesAll})
 	}
 	if err := t.Execute(ctx, "CREATE SCHEMA "+t.Config.Slot); err != nil {
 		return nil, err

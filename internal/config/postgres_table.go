@@ -1,0 +1,88 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/lodestar/internal/keyspace/keytemplate"
+)
+
+// The values of PostgresTable.Writes.
+const (
+	// WritesNone rejects SET and DEL.
+	WritesNone = "none"
+	// WritesUpdate lets SET change existing rows.
+	WritesUpdate = "update"
+	// WritesAll also lets SET insert rows, and allows DEL.
+	WritesAll = "all"
+)
+
+// The values of PostgresTable.ArrayFormat and PostgresTable.TimeFormat.
+const (
+	FormatPostgres = "postgres"
+	FormatJSON     = "json"
+	FormatRFC3339  = "rfc3339"
+)
+
+// PostgresTable maps one key family to a table.
+type PostgresTable struct {
+	// Keys is the family's keys, with <name> for each key column's value, or * for that of KeyColumn.
+	Keys string `toml:"keys"`
+	// Table is spelled as in SQL. The columns are spelled as in the catalog.
+	Table     string `toml:"table"`
+	KeyColumn string `toml:"key_column,omitempty"`
+	// ValueColumn is empty if the value is a JSON object of Columns.
+	ValueColumn string   `toml:"value_column,omitempty"`
+	Columns     []string `toml:"columns,omitempty"`
+	Writes      string   `toml:"writes,omitempty"`
+	ArrayFormat string   `toml:"array_format,omitempty"`
+	TimeFormat  string   `toml:"time_format,omitempty"`
+}
+
+// GetFamily returns the family of the keys.
+func (t *PostgresTable) GetFamily() string {
+	family, _, _ := strings.Cut(t.Keys, ":")
+	return family
+}
+
+// GetWrites returns Writes, or its default.
+func (t *PostgresTable) GetWrites() string { return cmp.Or(t.Writes, WritesNone) }
+
+// HasAllColumns reports whether Columns is ["*"].
+func (t *PostgresTable) HasAllColumns() bool { return slices.Equal(t.Columns, []string{"*"}) }
+
+// ParseKeys returns the template in Keys.
+func (t *PostgresTable) ParseKeys() (*keytemplate.Template, error) {
+	return keytemplate.Parse(t.Keys, t.KeyColumn)
+}
+
+func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
+	if t.Table == "" {
+		report("table", `is "", expected a table's name`)
+	}
+	template, err := t.ParseKeys()
+	if err != nil {
+		report("keys", fmt.Sprintf("is %q, %v", t.Keys, err))
+	} else if slices.Contains(template.Columns, t.ValueColumn) {
+		report("value_column", fmt.Sprintf("is %q, expected a column other than the key's", t.ValueColumn))
+	}
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(t.Columns))))
+	switch {
+	case t.ValueColumn == "" && len(t.Columns) == 0:
+		report("columns", `is missing: list the columns that clients may read, as in columns = ["title", "price"], or add the line columns = ["*"] for all`)
+	case t.ValueColumn != "" && len(t.Columns) > 0:
+		report("columns", fmt.Sprintf("is %q, expected either columns or value_column", t.Columns))
+	case distinctCount < len(t.Columns) || slices.Contains(t.Columns, "*") && !t.HasAllColumns():
+		report("columns", fmt.Sprintf(`is %q, expected each column once, or only "*"`, t.Columns))
+	}
+	checkChoice := func(setting, value string, choices ...string) {
+		if value != "" && !slices.Contains(choices, value) {
+			report(setting, fmt.Sprintf("is %q, expected one of %q", value, choices))
+		}
+	}
+	checkChoice("writes", t.Writes, WritesNone, WritesUpdate, WritesAll)
+	checkChoice("array_format", t.ArrayFormat, FormatPostgres, FormatJSON)
+	checkChoice("time_format", t.TimeFormat, FormatPostgres, FormatRFC3339)
+}
