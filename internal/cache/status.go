@@ -37,6 +37,11 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 			Stale:   uint64(status.ReadMetric(m.staleReads)),
 			Refused: uint64(status.ReadMetric(m.refusedReads)),
 		},
+		Writes: status.Writes{
+			Acknowledged: uint64(status.ReadMetric(m.writesByStatus[frontend.StatusOK])),
+			Refused:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusRefused])),
+			Unknown:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusUnknown])),
+		},
 	}
 	if proofAge := status.ReadMetric(m.proofAge); followedCount > 0 && !math.IsInf(proofAge, 0) {
 		section.ProofAgeSeconds = &proofAge

@@ -50,6 +50,7 @@ type Process struct {
 	Authorities   *Authorities `json:"authorities,omitempty"`
 
 	Cache     *Cache     `json:"cache,omitempty"`
+	Gateway   *Gateway   `json:"gateway,omitempty"`
 	Log       *Log       `json:"log,omitempty"`
 	Admission *Admission `json:"admission,omitempty"`
 	Origin    *Origin    `json:"origin,omitempty"`
@@ -102,6 +103,21 @@ type Cache struct {
 	EntryCount           uint64   `json:"entry_count"`
 	StoreBytes           uint64   `json:"store_bytes"`
 	Reads                Reads    `json:"reads_total"`
+	Writes               Writes   `json:"writes_total"`
+}
+
+// Gateway is the status of a gateway. It counts the outcomes that its own clients got.
+type Gateway struct {
+	RESPAddr string `json:"resp_addr"`
+	Reads    Reads  `json:"reads_total"`
+	Writes   Writes `json:"writes_total"`
+}
+
+// Writes counts client writes by outcome. It omits invalid ones, which are the client's errors.
+type Writes struct {
+	Acknowledged uint64 `json:"acknowledged"`
+	Refused      uint64 `json:"refused"`
+	Unknown      uint64 `json:"unknown"`
 }
 
 // Reads counts client key reads by outcome. Local, Peer and Origin are the
