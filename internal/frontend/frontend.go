@@ -92,6 +92,8 @@ type Request struct {
 	Deadline clock.Instant
 	// IsFailover marks a request from another region, which gets only spare capacity (I9).
 	IsFailover bool
+	// WriteID, unless zero, is passed to the origin with a write.
+	WriteID wire.WriteID
 
 	// MinVersion makes a read return this version or a later one, fresh.
 	MinVersion keyspace.Version
