@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 func TestSearchReportsOnlyAPassedRate(t *testing.T) {
 	for capacity, expectedRate := range map[float64]float64{1: 0, 100: 64, 300: 256, 1e6: 32768} {
 		best, err := searchHighestRate(1, 65536, 4, func(readRate float64) (*trial, error) {
-			return &trial{readRate: readRate, fleet: scenario.WindowResult{Targets: []scenario.TargetResult{{IsMet: readRate <= capacity}}}}, nil
+			return &trial{readRate: readRate, fleet: scoring.WindowResult{Targets: []scoring.TargetResult{{IsMet: readRate <= capacity}}}}, nil
 		})
 		if best == nil {
 			best = new(trial)

@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"example.com/lodestar/bench/harness"
-	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 const (
@@ -32,11 +32,11 @@ type trial struct {
 	readRate float64
 	// restarted and killed cover the clients of r1, from the restart and from the
 	// kill. fleet covers all clients and cache nodes from the restart.
-	restarted, fleet, killed scenario.WindowResult
+	restarted, fleet, killed scoring.WindowResult
 }
 
 func (t *trial) isPassed() bool {
-	return !slices.ContainsFunc(slices.Concat(t.restarted.Targets, t.fleet.Targets, t.killed.Targets), func(target scenario.TargetResult) bool { return !target.IsMet })
+	return !slices.ContainsFunc(slices.Concat(t.restarted.Targets, t.fleet.Targets, t.killed.Targets), func(target scoring.TargetResult) bool { return !target.IsMet })
 }
 
 // getNodeCoresUsed returns the cache nodes' CPU time per second, from the window's last target.
@@ -71,7 +71,7 @@ func runTrial(ctx context.Context, env *harness.Env, executable string, nodeCore
 		command.Stderr = &progress
 		// The command also fails when a target is missed, so the report decides.
 		output, runError := command.Output()
-		var report scenario.Report
+		var report scoring.Report
 		if err := json.Unmarshal(output, &report); err != nil || len(report.Windows) < 3 {
 			return fmt.Errorf("%s verify gave no report: %w\n%s", executable, errors.Join(runError, err), &progress)
 		}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/internal/verify/report"
-	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 type reportFlags struct {
@@ -35,7 +35,7 @@ func (p reportPath) Validate() error {
 	return nil
 }
 
-func (f reportFlags) writeReportFile(result *scenario.Report) error {
+func (f reportFlags) writeReportFile(result *scoring.Report) error {
 	if f.Report == "" {
 		return nil
 	}

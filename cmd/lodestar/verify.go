@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 type verifyCommand struct {
@@ -27,18 +29,21 @@ type verifyCommand struct {
 
 	reportFlags `embed:""`
 
-	Seed           *uint64            `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
-	LoadScale      *float64           `group:"Overrides" help:"Factor on every rate in the scenario file."`
-	NodesPerRegion *int               `group:"Overrides" help:"As for up."`
-	Items          *uint64            `group:"Overrides" help:"As for up."`
-	Partitions     *int               `group:"Overrides" help:"As for up."`
-	OriginBudget   *int               `group:"Overrides" help:"As for up."`
-	CacheMemory    *config.ByteSize   `group:"Overrides" help:"As for up."`
-	TransferRate   *config.ByteSize   `group:"Overrides" help:"As for up."`
-	LogInlineLimit *config.ByteSize   `group:"Overrides" help:"As for up."`
-	LogRetention   *config.Duration   `group:"Overrides" help:"As for up."`
-	ValueSizes     *config.ValueSizes `group:"Overrides" help:"As for up."`
-	RegionRTT      *config.Duration   `group:"Overrides" name:"region-rtt" help:"As for up."`
+	Seed            *uint64               `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
+	LoadScale       *float64              `group:"Overrides" help:"Factor on every rate in the scenario file."`
+	Capacity        *float64              `group:"Overrides" help:"Key reads per second that the fleet serves, instead of measuring that for a scenario's capacity_share."`
+	Clients         *loadgen.ClientCounts `group:"Overrides" placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover."`
+	FleetExecutable string                `group:"Overrides" type:"existingfile" help:"Another build of lodestar for the fleet's processes."`
+	NodesPerRegion  *int                  `group:"Overrides" help:"As for up."`
+	Items           *uint64               `group:"Overrides" help:"As for up."`
+	Partitions      *int                  `group:"Overrides" help:"As for up."`
+	OriginBudget    *int                  `group:"Overrides" help:"As for up."`
+	CacheMemory     *config.ByteSize      `group:"Overrides" help:"As for up."`
+	TransferRate    *config.ByteSize      `group:"Overrides" help:"As for up."`
+	LogInlineLimit  *config.ByteSize      `group:"Overrides" help:"As for up."`
+	LogRetention    *config.Duration      `group:"Overrides" help:"As for up."`
+	ValueSizes      *config.ValueSizes    `group:"Overrides" help:"As for up."`
+	RegionRTT       *config.Duration      `group:"Overrides" name:"region-rtt" help:"As for up."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
@@ -52,6 +57,8 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	loaded.Fleet.Profiling = c.Profiling
 	applyOverride(&loaded.Seed, c.Seed)
 	applyOverride(&loaded.LoadScale, c.LoadScale)
+	applyOverride(&loaded.Capacity, c.Capacity)
+	applyOverride(&loaded.Clients, c.Clients)
 	applyOverride(&loaded.Fleet.NodesPerRegion, c.NodesPerRegion)
 	applyOverride(&loaded.Fleet.Items, c.Items)
 	applyOverride(&loaded.Fleet.Partitions, c.Partitions)
@@ -93,7 +100,8 @@ func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenar
 		return err
 	}
 	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{
-		Executable: executable, Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady, PostgresURL: c.Postgres,
+		Executable: executable, FleetExecutable: c.FleetExecutable,
+		Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady, PostgresURL: c.Postgres,
 	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted; the fleet has stopped")
@@ -112,7 +120,8 @@ func getProgressWriter(isJSON bool) io.Writer {
 }
 
 // printReport returns an error if the report did not pass.
-func printReport(report *scenario.Report, isJSON bool) (err error) {
+func printReport(report *scoring.Report, isJSON bool) (err error) {
+	report.Version = getVersionLine()
 	if isJSON {
 		err = printJSON(report)
 	} else {

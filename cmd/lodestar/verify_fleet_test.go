@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // TestSeparateSetUpAndVerifyFleet follows docs/deployment.md. It takes only the
@@ -53,7 +53,7 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 	children["origin"].stopWithSignal(syscall.SIGTERM, "")
 	startChild(t, children["origin"].command.Args...)
 	verify.expectExit("")
-	var report scenario.Report
+	var report scoring.Report
 	if err := json.Unmarshal([]byte(verify.stdout.String()), &report); err != nil {
 		t.Fatal(err)
 	}

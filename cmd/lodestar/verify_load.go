@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/daemon/heaplimit"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/scenario"
 )
 
@@ -33,13 +34,15 @@ const (
 
 type verifyLoadCommand struct {
 	config.OperatorFlags `embed:""`
-	Plan                 string        `required:"" type:"existingfile" help:"File with the load, the marks and the targets."`
-	Start                int64         `required:"" placeholder:"UNIX_TIME" help:"When the load starts on every generator."`
-	Nodes                []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
-	Generators           []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every generator, with the address at which it serves its sampled operations to the others."`
-	PreloadedItems       uint64        `required:"" help:"Number of items, from item 0, that the nodes hold."`
-	LoadScale            float64       `default:"1" help:"Factor on every rate in the plan."`
-	Seed                 uint64        `default:"1" help:"Seed of the keys' popularity."`
+	Plan                 string               `required:"" type:"existingfile" help:"File with the load, the marks and the targets."`
+	Start                int64                `required:"" placeholder:"UNIX_TIME" help:"When the load starts on every generator."`
+	Nodes                []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
+	Gateways             []nodeAddress        `placeholder:"NAME=REGION@HOST:PORT" help:"Every gateway, with its RESP address."`
+	Clients              loadgen.ClientCounts `placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover. The default is one native client per generator."`
+	Generators           []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every generator, with the address at which it serves its sampled operations to the others."`
+	PreloadedItems       uint64               `required:"" help:"Number of items, from item 0, that the nodes hold."`
+	LoadScale            float64              `default:"1" help:"Factor on every rate in the plan."`
+	Seed                 uint64               `default:"1" help:"Seed of the keys' popularity."`
 
 	Name        string `required:"" group:"This generator" help:"Its name in --generators."`
 	Output      string `required:"" group:"This generator" type:"path" help:"File for its result, as gzipped JSON, which verify-merge reads."`
@@ -72,10 +75,14 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 	readRate := plan.Load.ReadRate * c.LoadScale / float64(len(c.Generators))
 	floorBytes := min(readRate*(garbageHeapBytes+sampleHeapBytes*plan.GetDuration().Seconds()), maxHeapFloorBytes)
 	go heaplimit.KeepFloor(ctx, int64(floorBytes), time.Unix(c.Start, 0).Add(-heapLeadTime))
-	fleet := operator.Fleet
+	fleet, nodes := operator.Fleet, convertNodes(c.Nodes)
+	for _, gateway := range convertNodes(c.Gateways) {
+		gateway.IsGateway = true
+		nodes = append(nodes, gateway)
+	}
 	result, err := scenario.RunPart(ctx, scenario.PartOptions{
 		PlanRun: scenario.PlanRun{
-			Start: time.Unix(c.Start, 0), Nodes: convertNodes(c.Nodes), Generators: convertNodes(c.Generators),
+			Start: time.Unix(c.Start, 0), Nodes: nodes, Generators: convertNodes(c.Generators), Clients: c.Clients,
 			Dataset: simulated.NewBase(fleet.Origin.Simulated.BaseData), PreloadedItems: c.PreloadedItems,
 			StaleFamilies: slices.Sorted(maps.Keys(fleet.GetMaxStaleByFamily())), LoadScale: c.LoadScale, Seed: c.Seed,
 		},

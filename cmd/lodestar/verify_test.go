@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/verify/scenario"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // TestScenarios checks the promises and progress of every built-in scenario. The
@@ -43,6 +44,7 @@ func TestVerifyFailsAFleetThatAnswersNothing(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "outage.toml")
 	content := `
 steps = [{ do = "kill", on = "cache" }, { small_after = "2s" }]
+recovery_timeout = "5s"
 load.resp_rate = 0
 load.write_rate = 0
 `
@@ -51,14 +53,14 @@ load.write_rate = 0
 	}
 	verify := startLodestar(t, "verify", "--scenario", path, "--size", "small", "--json", "--items", "1000")
 	verify.expectExit("missed a target")
-	var report scenario.Report
+	var report scoring.Report
 	if err := json.Unmarshal([]byte(verify.stdout.String()), &report); err != nil {
 		t.Fatal(err)
 	}
 	progressCheck := report.Windows[0].Targets[0]
-	hasViolation := slices.ContainsFunc(report.Promises, func(promise scenario.PromiseResult) bool { return !promise.Holds })
-	if report.IsPassed || hasViolation || progressCheck.IsMet || progressCheck.Value == nil {
-		t.Fatalf("expected no violation and a missed progress check:\n%v", &report)
+	hasViolation := slices.ContainsFunc(report.Promises, func(promise scoring.PromiseResult) bool { return !promise.Holds })
+	if report.IsPassed || hasViolation || progressCheck.IsMet || progressCheck.Value == nil || report.FinalChecks[0].IsMet {
+		t.Fatalf("expected no violation and missed checks of progress and recovery:\n%v", &report)
 	}
 }
 
@@ -71,11 +73,11 @@ func TestHistoryIsJudgedAfterAFailedStep(t *testing.T) {
 	}
 	verify := startLodestar(t, "verify", "--scenario", path, "--size", "small", "--json", "--items", "1000")
 	verify.expectExit("missed a target")
-	var report scenario.Report
+	var report scoring.Report
 	if err := json.Unmarshal([]byte(verify.stdout.String()), &report); err != nil {
 		t.Fatal(err)
 	}
-	isJudged := slices.ContainsFunc(report.Promises, func(promise scenario.PromiseResult) bool { return promise.CheckedCount > 0 })
+	isJudged := slices.ContainsFunc(report.Promises, func(promise scoring.PromiseResult) bool { return promise.CheckedCount > 0 })
 	if report.IsPassed || !isJudged || !strings.Contains(report.FinalChecks[0].Measured, "step 3 (restore_disk r1)") {
 		t.Fatalf("expected a failure of step 3 and verdicts on the promises:\n%v", &report)
 	}

@@ -82,6 +82,9 @@ func (v Verdict) Holds() bool { return v.ViolationCount == 0 }
 
 // String returns one line, followed by the examples if there are any.
 func (v Verdict) String() string {
+	if v.Holds() && v.CheckedCount == 0 {
+		return fmt.Sprintf("%-18v  not exercised", v.Promise)
+	}
 	if v.Holds() {
 		return fmt.Sprintf("%-18v  holds (%d checked)", v.Promise, v.CheckedCount)
 	}

@@ -8,6 +8,8 @@ const (
 	// ReplyDeadline is the latency within which a reply counts as Answered: a
 	// node's default request timeout of 1 s, plus FreshLatency for the network.
 	ReplyDeadline = time.Second + FreshLatency
+	// RefusalLatency is the latency within which a refusal counts as RefusedPromptly.
+	RefusalLatency = 100 * time.Millisecond
 )
 
 // Metric is a property that an operation has or lacks.
@@ -35,6 +37,10 @@ const (
 	Unsent
 	// Answered is a read that got a value or retry-after within ReplyDeadline.
 	Answered
+	// AnsweredInTime is a read that got a value or retry-after within FreshLatency.
+	AnsweredInTime
+	// RefusedPromptly is a read answered with retry-after or marked-stale within RefusalLatency.
+	RefusedPromptly
 	// Writes is every offered write, sent or not.
 	Writes
 	// Acknowledged is an acknowledged write.
@@ -67,9 +73,10 @@ func (c Counts) Sub(earlier Counts) Counts {
 
 // GetShare returns the share of offered reads, or for a write metric of offered
 // writes, that have metric. It is 0 if none was offered.
-func (c Counts) GetShare(metric Metric) float64 { return getRatio(c[metric], c.getOffered(metric)) }
+func (c Counts) GetShare(metric Metric) float64 { return getRatio(c[metric], c.GetOffered(metric)) }
 
-func (c Counts) getOffered(metric Metric) int64 {
+// GetOffered returns the offered reads, or for a write metric the offered writes.
+func (c Counts) GetOffered(metric Metric) int64 {
 	if metric >= Writes {
 		return c[Writes]
 	}
@@ -117,6 +124,12 @@ func (h *History) countOperation(c *Counts, o *Operation) {
 	}
 	if o.Latency() <= ReplyDeadline {
 		c[Answered]++
+	}
+	if o.Latency() <= FreshLatency {
+		c[AnsweredInTime]++
+	}
+	if o.Outcome != OutcomeOK && o.Latency() <= RefusalLatency {
+		c[RefusedPromptly]++
 	}
 }
 

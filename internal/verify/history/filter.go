@@ -15,8 +15,11 @@ type Filter struct {
 	From, To time.Time
 	// Regions are the clients' regions. Empty means all.
 	Regions []string
-	// Nodes are the nodes that replied. Empty means any node, or none.
+	// Nodes are the nodes that replied. Empty means any. An operation that no node answered
+	// is selected if its client is in the region of one of them, because it may have been theirs.
 	Nodes []string
+	// Clients are the kinds of client. Empty means all.
+	Clients []ClientKind
 	// Classes are the traffic classes. Empty means ClassMain.
 	Classes []Class
 	// MatchKey selects keys. It is called concurrently. Nil means all.
@@ -29,6 +32,9 @@ type selector struct {
 	// regions, nodes and classes are indexed by RegionID, NodeID and Class.
 	regions, nodes []bool
 	classes        [len(ClassNames)]bool
+	clients        [len(ClientKindNames)]bool
+	// regionsOfNodes is indexed by RegionID.
+	regionsOfNodes []bool
 	matchKey       func(Key) bool
 }
 
@@ -46,6 +52,13 @@ func (h *History) newSelector(filter Filter) *selector {
 	for _, node := range h.nodes {
 		s.nodes = append(s.nodes, len(filter.Nodes) == 0 || slices.Contains(filter.Nodes, node.Name))
 	}
+	s.regionsOfNodes = make([]bool, len(h.regions))
+	for _, name := range filter.Nodes {
+		s.regionsOfNodes[h.nodeRegions[h.GetNodeID(name)]] = true
+	}
+	for kind := range s.clients {
+		s.clients[kind] = len(filter.Clients) == 0 || slices.Contains(filter.Clients, ClientKind(kind))
+	}
 	s.classes[ClassMain] = len(filter.Classes) == 0
 	for _, class := range filter.Classes {
 		s.classes[class] = true
@@ -55,7 +68,7 @@ func (h *History) newSelector(filter Filter) *selector {
 
 func (s *selector) matches(o *Operation) bool {
 	return o.Scheduled >= s.from && o.Scheduled < s.to && s.classes[o.Class] && s.regions[o.Region] &&
-		s.nodes[o.Node] && (s.matchKey == nil || s.matchKey(o.Key))
+		s.clients[o.Client] && (s.nodes[o.Node] || o.Node == NoNode && s.regionsOfNodes[o.Region]) && (s.matchKey == nil || s.matchKey(o.Key))
 }
 
 // Visit calls visit for each operation that filter selects, in no particular order.

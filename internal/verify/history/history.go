@@ -17,11 +17,12 @@ const (
 	chunkCapacity = 4096
 )
 
-// Node is a cache node, as clients know it.
+// Node is a cache node or a gateway, as clients know it.
 type Node struct {
 	Name, Region string
 	// Addr is the host and port of the node's RESP listener.
-	Addr string
+	Addr      string
+	IsGateway bool
 }
 
 // History is an append-only set of operations. It is safe for concurrent use.
@@ -165,5 +166,8 @@ func (h *History) FormatOperation(o *Operation) string {
 		fmt.Fprintf(&text, " connection=%d position=%d", o.Connection, o.Position)
 	}
 	fmt.Fprintf(&text, " client=%s class=%v", h.regions[o.Region], o.Class)
+	if o.Client != ClientNone {
+		fmt.Fprintf(&text, " kind=%v", o.Client)
+	}
 	return text.String()
 }

@@ -20,8 +20,8 @@ func getWindow(h *History, from, to time.Duration) Filter {
 
 func TestOperationIsCompactAndPointerFree(t *testing.T) {
 	operationType := reflect.TypeFor[Operation]()
-	if operationType.Size() != 72 {
-		t.Errorf("size is %d, expected 72", operationType.Size())
+	if operationType.Size() != 80 {
+		t.Errorf("size is %d, expected 80", operationType.Size())
 	}
 	for field := range operationType.Fields() {
 		if kind := field.Type.Kind(); kind < reflect.Int || kind > reflect.Uint64 {
@@ -49,11 +49,13 @@ func TestMetrics(t *testing.T) {
 		operation Operation
 		expected  Counts
 	}{
-		{"at the latency limit", newRead(0, FreshLatency, OutcomeOK), Counts{Reads: 1, Fresh: 1, Local: 1, Answered: 1}},
+		{"at the latency limit", newRead(0, FreshLatency, OutcomeOK), Counts{Reads: 1, Fresh: 1, Local: 1, Answered: 1, AnsweredInTime: 1}},
 		{"past the latency limit", newRead(0, FreshLatency+1, OutcomeOK), Counts{Reads: 1, Late: 1, Answered: 1}},
-		{"memory of another region", otherRegion, Counts{Reads: 1, Fresh: 1, Answered: 1}},
+		{"memory of another region", otherRegion, Counts{Reads: 1, Fresh: 1, Answered: 1, AnsweredInTime: 1}},
 		{"slow miss", fromOrigin, Counts{Reads: 1, Late: 1, FromOrigin: 1, Answered: 1}},
-		{"marked-stale", newRead(0, 0, OutcomeStale), Counts{Reads: 1, Stale: 1, Answered: 1}},
+		{"marked-stale", newRead(0, 0, OutcomeStale), Counts{Reads: 1, Stale: 1, Answered: 1, AnsweredInTime: 1, RefusedPromptly: 1}},
+		{"refused promptly", newRead(0, RefusalLatency, OutcomeRefused), Counts{Reads: 1, Refused: 1, Answered: 1, AnsweredInTime: 1, RefusedPromptly: 1}},
+		{"refused slowly", newRead(0, RefusalLatency+1, OutcomeRefused), Counts{Reads: 1, Refused: 1, Answered: 1, AnsweredInTime: 1}},
 		{"refused in time", newRead(0, ReplyDeadline, OutcomeRefused), Counts{Reads: 1, Refused: 1, Answered: 1}},
 		{"refused late", newRead(0, ReplyDeadline+1, OutcomeRefused), Counts{Reads: 1, Refused: 1}},
 		{"timeout", newRead(0, 0, OutcomeUnknown), Counts{Reads: 1, Failed: 1}},
@@ -76,7 +78,7 @@ func TestMetrics(t *testing.T) {
 func TestFilter(t *testing.T) {
 	h := New(testNodes)
 	h.Append(
-		Operation{Scheduled: time.Second - 1, Node: 1},
+		Operation{Scheduled: time.Second - 1, Node: 1, Client: ClientCluster},
 		Operation{Scheduled: time.Second, Node: 2, Region: 1, Key: NewKey(0, 7)},
 		Operation{Scheduled: 2 * time.Second},
 		Operation{Scheduled: time.Second, Class: ClassCrawler},
@@ -88,7 +90,9 @@ func TestFilter(t *testing.T) {
 		{Filter{}, 3},
 		{getWindow(h, time.Second, 2*time.Second), 1},
 		{Filter{Regions: []string{"r0"}}, 2},
-		{Filter{Nodes: []string{"a"}}, 1},
+		{Filter{Nodes: []string{"a"}}, 2}, // With the read from its region that no node answered
+		{Filter{Nodes: []string{testNodes[1].Name}}, 1},
+		{Filter{Clients: []ClientKind{ClientCluster}}, 1},
 		{Filter{Classes: []Class{ClassCrawler}}, 1},
 		{Filter{MatchKey: func(key Key) bool { return key.Item() == 7 }}, 1},
 	}

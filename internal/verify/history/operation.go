@@ -103,6 +103,28 @@ var ClassNames = [...]string{"main", "retry", "crawler", "churn", "resp", "burst
 
 func (c Class) String() string { return ClassNames[c] }
 
+// ClientKind is the kind of application process that issued an operation.
+type ClientKind uint8
+
+// The kinds of client.
+const (
+	// ClientNone is a connection of the checker's own, or a database session.
+	ClientNone ClientKind = iota
+	// ClientNative is the Go client.
+	ClientNative
+	// ClientStandalone is a RESP client with one address.
+	ClientStandalone
+	// ClientCluster is a RESP client that follows CLUSTER SLOTS.
+	ClientCluster
+	// ClientFailover is a cluster client for each region, with failover between them.
+	ClientFailover
+)
+
+// ClientKindNames holds the name of each ClientKind.
+var ClientKindNames = [...]string{"none", "native", "standalone", "cluster", "failover"}
+
+func (k ClientKind) String() string { return ClientKindNames[k] }
+
 // Digest identifies a value's bytes.
 type Digest uint64
 
@@ -146,6 +168,7 @@ type Operation struct {
 	Node NodeID
 	// Region is the client's region.
 	Region  RegionID
+	Client  ClientKind
 	Class   Class
 	Kind    Kind
 	Outcome Outcome

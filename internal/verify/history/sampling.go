@@ -32,17 +32,38 @@ func NewSampled(nodes []Node, sampling Sampling) *History {
 	return h
 }
 
-// GetTallies returns a tally of all operations so far for each of Sampling.Filters.
-func (h *History) GetTallies() []Tally {
-	tallies := make([]Tally, len(h.selectors))
+// SetTallyFilter replaces the filter at index in Sampling.Filters, for an interval whose bounds are
+// known only during the run. Another From restarts the tally. It must not run concurrently with GetTally.
+func (h *History) SetTallyFilter(index int, filter Filter) {
+	selector := h.newSelector(filter)
 	for shardIndex := range h.shards {
 		s := &h.shards[shardIndex]
 		s.mutex.Lock()
-		for index, selector := range h.selectors {
-			tallies[index].coverInterval(selector)
-			tallies[index].Merge(&s.tallies[index])
+		defer s.mutex.Unlock()
+		if selector.from != h.selectors[index].from {
+			s.tallies[index] = Tally{}
 		}
+	}
+	h.selectors[index] = selector
+}
+
+// GetTally returns a tally of all operations so far for the filter at index in Sampling.Filters.
+func (h *History) GetTally(index int) *Tally {
+	tally := new(Tally)
+	tally.coverInterval(h.selectors[index])
+	for shardIndex := range h.shards {
+		s := &h.shards[shardIndex]
+		s.mutex.Lock()
+		tally.Merge(&s.tallies[index])
 		s.mutex.Unlock()
+	}
+	return tally
+}
+
+// GetTallies returns the result of GetTally for every filter.
+func (h *History) GetTallies() (tallies []Tally) {
+	for index := range h.selectors {
+		tallies = append(tallies, *h.GetTally(index))
 	}
 	return tallies
 }
@@ -50,5 +71,5 @@ func (h *History) GetTallies() []Tally {
 // IsWellFormed reports whether the fields of an operation from another process are in range for h.
 func (h *History) IsWellFormed(o *Operation) bool {
 	return int(o.Node) <= len(h.nodes) && int(o.Region) < len(h.regions) && int(o.Class) < len(ClassNames) && int(o.Source) < len(sourceNames) &&
-		o.Kind <= KindDelete && o.Outcome <= OutcomeUnknown && o.Key.FamilyIndex() < len(dataset.Families)
+		int(o.Client) < len(ClientKindNames) && o.Kind <= KindDelete && o.Outcome <= OutcomeUnknown && o.Key.FamilyIndex() < len(dataset.Families)
 }

@@ -66,7 +66,7 @@ func (s Score) getSeconds() []Counts {
 func (s Score) GetWorstSecond(metric Metric) (share float64, start time.Duration) {
 	isFirst := true
 	for step, counts := range s.getSeconds() {
-		if counts.getOffered(metric) > 0 && (isFirst || counts.GetShare(metric) < share) {
+		if counts.GetOffered(metric) > 0 && (isFirst || counts.GetShare(metric) < share) {
 			share, start, isFirst = counts.GetShare(metric), time.Duration(step)*slideStep, false
 		}
 	}
@@ -79,7 +79,7 @@ func (s Score) GetWorstSecond(metric Metric) (share float64, start time.Duration
 func (s Score) FindRecovery(metric Metric, share float64) (time.Duration, bool) {
 	seconds := s.getSeconds()
 	first := len(seconds)
-	for first > 0 && seconds[first-1].getOffered(metric) > 0 && seconds[first-1].GetShare(metric) >= share {
+	for first > 0 && seconds[first-1].GetOffered(metric) > 0 && seconds[first-1].GetShare(metric) >= share {
 		first--
 	}
 	return time.Duration(first) * slideStep, first < len(seconds)

@@ -2,10 +2,11 @@ package loadgen
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -16,11 +17,6 @@ const burstPipelineLength = 100
 // regions. It waits for the replies, and records them as history.ClassBurst. It uses
 // RESP connections that it opens in advance, because a Go client would merge the reads.
 func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
-	g.BurstAt(ctx, key, count, time.Time{})
-}
-
-// BurstAt is Burst, except that the reads are scheduled for at, unless that is zero.
-func (g *Generator) BurstAt(ctx context.Context, key history.Key, count int, at time.Time) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var nodes []history.Node
@@ -31,7 +27,7 @@ func (g *Generator) BurstAt(ctx context.Context, key history.Key, count int, at 
 	}
 	connectionCount := min(count, (count/(burstPipelineLength*len(nodes))+1)*len(nodes))
 	var readers sync.WaitGroup
-	scheduled := at.Sub(g.history.Start())
+	var scheduled time.Duration
 	release := make(chan struct{})
 	var dials sync.WaitGroup
 	dials.Add(connectionCount)
@@ -53,13 +49,25 @@ func (g *Generator) BurstAt(ctx context.Context, key history.Key, count int, at 
 			_, _ = session.sendOperations(operations, nil).Wait(ctx)
 		})
 	}
-	if at.IsZero() {
-		dials.Wait()
-		scheduled = g.history.Now()
-	} else {
-		_ = clock.Sleep(ctx, scheduled-g.history.Now())
-	}
+	dials.Wait()
+	scheduled = g.history.Now()
 	defer time.AfterFunc(g.options.Timeout, cancel).Stop()
 	close(release)
 	readers.Wait()
+}
+
+// OfferClientBurst makes the clients of the main load read key count times at once, as
+// history.ClassBurst. Each region offers its share of count. The reads are scheduled for
+// at, which must have passed. It does not wait for the replies, and must precede Stop.
+func (g *Generator) OfferClientBurst(key history.Key, count int, at time.Time) {
+	inFlight := new(atomic.Int64)
+	regionCount := int(math.Ceil(float64(count) * g.getLoadShare()))
+	for _, r := range g.regions {
+		read := r.newOperation(history.ClassBurst, history.KindGet, key, at.Sub(g.history.Start()))
+		for index, through := range r.clients {
+			if clientCount := (regionCount + index) / len(r.clients); clientCount > 0 {
+				r.offerCall(through.newCall(read, clientCount), inFlight)
+			}
+		}
+	}
 }

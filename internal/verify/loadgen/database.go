@@ -19,6 +19,19 @@ func (g *Generator) shouldUseDatabase() bool {
 	return g.options.Database != nil && g.writeCount.Add(1)%fleetWriteInterval != 0
 }
 
+// databaseClient writes to Options.Database.
+type databaseClient struct{ *region }
+
+func (databaseClient) Close() error { return nil }
+
+func (d databaseClient) startCall(c *call) { d.workers.Start(c) }
+
+func (d databaseClient) performCall(c *call) {
+	d.writeDatabase(&c.operations[0], 0)
+	c.isRecorded = true
+	d.finishCall(c)
+}
+
 // writeDatabase performs and records one write. valueBytes is as in Request.
 func (g *Generator) writeDatabase(operation *history.Operation, valueBytes int) {
 	var value []byte

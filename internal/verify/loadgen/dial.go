@@ -38,12 +38,8 @@ func authenticate(conn net.Conn, token string, timeout time.Duration) error {
 		return err
 	}
 	// The node sends nothing after this reply, so the reader buffers no more than it.
-	reply, err := replyReader{bufio.NewReader(conn)}.readElement()
-	if err != nil {
+	if err := (&replyReader{Reader: bufio.NewReaderSize(conn, 512)}).readStatus(); err != nil {
 		return err
-	}
-	if reply.prefix != '+' {
-		return fmt.Errorf("reply to AUTH is %c%.200s, expected +OK", reply.prefix, reply.text)
 	}
 	return conn.SetDeadline(time.Time{})
 }

@@ -9,6 +9,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen/openloop"
 )
 
 const (
@@ -27,7 +30,7 @@ const (
 
 // Options configures a Generator. A zero field selects its default.
 type Options struct {
-	// Nodes lists every cache node, also those that start later. It is required.
+	// Nodes lists every cache node and gateway, also those that start later. It is required.
 	Nodes []history.Node
 	// Dataset is the fleet's base data set. It is required.
 	Dataset dataset.Dataset
@@ -38,6 +41,12 @@ type Options struct {
 	Token string
 	// Part is nil if this generator offers the whole load.
 	Part *Part
+	// Sample is nil if the history keeps every operation.
+	Sample *Sample
+	// TallyFilters select the operations of each history.Tally.
+	TallyFilters []history.Filter
+	// Clients holds each region's application processes. The default is one Go client.
+	Clients ClientCounts
 	// RegionRoundTrip and FaultsPath are the arguments of netem.NewNetwork.
 	RegionRoundTrip time.Duration
 	FaultsPath      string
@@ -45,7 +54,7 @@ type Options struct {
 	Seed uint64
 	// ZipfExponent is the skew of reads and writes. The default is 0.99.
 	ZipfExponent float64
-	// Timeout bounds each operation of a Go client or a Burst. The default is 3 s.
+	// Timeout bounds each operation of a client or a Burst. The default is 3 s.
 	Timeout time.Duration
 	// MaxInFlight bounds the unfinished calls of one kind from one region. Further
 	// calls are recorded as unsent. The default is 65,536.
@@ -73,6 +82,9 @@ type Generator struct {
 	regions []*region
 	mix     atomic.Pointer[activeMix]
 	replies replyChecker
+	workers openloop.Workers[*call]
+
+	nodesByAddress map[string]history.NodeID
 
 	lastWriteID, lastConnection, writeCount atomic.Uint64
 	// lastAcknowledged is the write that STRICT and MINVERSION reads race with.
@@ -83,6 +95,8 @@ type Generator struct {
 	stopLoad    context.CancelFunc
 	// calls counts the schedulers and the calls that they started.
 	calls sync.WaitGroup
+	// epoch counts the unfinished calls that started since the last Flush.
+	epoch atomic.Pointer[atomic.Int64]
 
 	mutex    sync.Mutex
 	sessions map[*Session]struct{}
@@ -93,14 +107,19 @@ type Generator struct {
 // region is the clients of one region.
 type region struct {
 	*Generator
-	id              history.RegionID
-	network         *netem.Network
-	client, crawler Client
-	targets         []*respTarget
-	retries         limiter
-	waitingRetries  retryQueue
-	// tickMix is the mix of the scheduler's current tick. Only the scheduler uses it.
-	tickMix *activeMix
+	id      history.RegionID
+	name    string
+	network *netem.Network
+	clients []application
+	// crawler is a further Go client, for all that is not the main load.
+	crawler *nativeClient
+	targets []*respTarget
+	// loadFactorBits holds the float64 of SetLoadFactor.
+	loadFactorBits atomic.Uint64
+	// inFlightByStream is parallel to streamKinds.
+	inFlightByStream []atomic.Int64
+	retriesInFlight  atomic.Int64
+	waitingRetries   retryQueue
 }
 
 // New connects to the fleet. It offers no load until SetMix.
@@ -116,35 +135,38 @@ func New(ctx context.Context, options Options) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{
-		options:  options,
-		history:  history.New(options.Nodes),
-		sampler:  newZipfSampler(options.DrawnItems, options.ZipfExponent, options.Seed),
-		sessions: make(map[*Session]struct{}),
+		options:        options,
+		sampler:        newZipfSampler(options.DrawnItems, options.ZipfExponent, options.Seed),
+		sessions:       make(map[*Session]struct{}),
+		nodesByAddress: make(map[string]history.NodeID),
 	}
-	if options.Part != nil {
-		g.startPart(options.Part)
+	g.workers.Perform = func(c *call) { c.adapter.(blockingAdapter).performCall(c) }
+	g.epoch.Store(new(atomic.Int64))
+	g.createHistory()
+	for _, node := range options.Nodes {
+		g.nodesByAddress[node.Addr] = g.history.GetNodeID(node.Name)
 	}
 	g.loadContext, g.stopLoad = context.WithCancel(context.Background())
 	if err := g.SetMix(Mix{}); err != nil {
 		return nil, err
 	}
 	for id, name := range g.history.Regions() {
-		if options.Part != nil && options.Part.Region != name {
+		if part := options.Part; part != nil && part.Regions[part.Index] != name {
 			continue
 		}
 		r := &region{
-			Generator: g,
-			id:        history.RegionID(id),
-			network:   netem.NewNetwork(name, options.RegionRoundTrip, options.FaultsPath),
-			retries:   make(limiter, options.MaxInFlight),
+			Generator: g, id: history.RegionID(id), name: name,
+			network:          netem.NewNetwork(name, options.RegionRoundTrip, options.FaultsPath),
+			inFlightByStream: make([]atomic.Int64, len(streamKinds)),
 		}
 		g.regions = append(g.regions, r)
-		if err := r.connectClients(ctx, name); err != nil {
+		if err := r.connectClients(ctx); err != nil {
 			return nil, errors.Join(fmt.Errorf("connect from region %s: %w", name, err), g.Close())
 		}
 	}
+	g.SetLoadFactor(1)
 	for _, r := range g.regions {
-		g.calls.Go(r.runScheduler)
+		r.startSchedulers()
 	}
 	return g, nil
 }
@@ -169,34 +191,6 @@ func (o Options) validate() error {
 	return o.Dataset.Validate()
 }
 
-func (r *region) connectClients(ctx context.Context, name string) error {
-	options := client.Options{
-		Region:    name,
-		Timeout:   r.options.Timeout,
-		Dial:      r.network.Dial,
-		TLSConfig: r.options.TLS,
-		Password:  r.options.Token,
-	}
-	for _, node := range r.options.Nodes {
-		if node.Region == name {
-			options.Addrs = append(options.Addrs, node.Addr)
-			r.targets = append(r.targets, &respTarget{nodeName: node.Name})
-		}
-	}
-	fields := []*Client{&r.client, &r.crawler}
-	if r.options.Part != nil {
-		fields, options.Addrs = fields[:1], options.Addrs[:min(len(options.Addrs), maxSeedCount)]
-	}
-	for _, field := range fields {
-		connected, err := r.options.Connect(ctx, options)
-		if err != nil {
-			return err
-		}
-		*field = connected
-	}
-	return nil
-}
-
 // History returns the record of all operations that have finished.
 func (g *Generator) History() *history.History { return g.history }
 
@@ -205,13 +199,19 @@ func (g *Generator) SetMix(mix Mix) error {
 	if err := mix.Validate(); err != nil {
 		return err
 	}
-	if mix.CrawlerRate > 0 && g.options.Part != nil {
-		return fmt.Errorf("crawler_rate is %v, expected 0 in a load that several generators share", mix.CrawlerRate)
-	}
 	mix.LargeValueBytes = cmp.Or(mix.LargeValueBytes, defaultLargeValueBytes)
 	hotKey, err := mix.parseHotKey()
 	g.mix.Store(&activeMix{Mix: mix, hotKey: hotKey})
 	return err
+}
+
+// SetLoadFactor multiplies the rates of the mix by factor in these regions, or in all if none is named.
+func (g *Generator) SetLoadFactor(factor float64, regions ...string) {
+	for _, r := range g.regions {
+		if len(regions) == 0 || slices.Contains(regions, r.name) {
+			r.loadFactorBits.Store(math.Float64bits(factor))
+		}
+	}
 }
 
 // GetItem returns the item with this popularity rank, from 1 to the item count.
@@ -224,7 +224,7 @@ func (g *Generator) Stop() {
 	g.calls.Wait()
 	for _, r := range g.regions {
 		for _, target := range r.targets {
-			target.closeSession()
+			_ = target.Close() // It cannot fail.
 		}
 	}
 }
@@ -238,13 +238,9 @@ func (g *Generator) Close() error {
 	}
 	var problems []error
 	for _, r := range g.regions {
-		for _, connected := range []Client{r.client, r.crawler} {
-			if connected != nil {
-				problems = append(problems, connected.Close())
-			}
-		}
-		r.network.Close()
+		problems = append(problems, r.closeClients())
 	}
+	g.workers.Close()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return errors.Join(append(problems, g.protocolError)...)
@@ -261,7 +257,7 @@ func (g *Generator) reportProtocolError(err error) {
 // findRegion returns the clients of the region with this name, or nil.
 func (g *Generator) findRegion(name string) *region {
 	for _, r := range g.regions {
-		if g.history.Regions()[r.id] == name {
+		if r.name == name {
 			return r
 		}
 	}

@@ -10,68 +10,58 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-const (
-	// MaxPartCount bounds Part.Count, so that parts have distinct write and connection IDs.
-	MaxPartCount = 1 << 8
-	// The history of a part keeps one key in sampleDivisor, and all keys of the
-	// sampledHottestItems hottest items.
-	sampleDivisor       = 80
-	sampledHottestItems = 3
-	// maxSeedCount bounds the nodes that a part's client asks for the placement map.
-	maxSeedCount = 4
-)
+// MaxPartCount bounds the generators of a load, so that parts have distinct write and connection IDs.
+const MaxPartCount = 1 << 8
 
 // Part makes a Generator one of several that share a load, usually on different
-// machines. It has clients in one region, offers 1/Count of each rate, checks the
-// bytes of every reply, and keeps the operations of only a sample of the keys. All
-// parts sample the same keys.
+// machines. Each region gets an equal share of the load, and its generators divide that
+// and its clients evenly.
 type Part struct {
-	Index, Count int
-	Region       string
+	// Regions holds the region of every generator, and Index selects this one.
+	Regions []string
+	Index   int
 	// Start is the instant from which the history counts. It is the same for all
 	// parts of a run, and at least a second later for the next run on the fleet.
 	Start time.Time
-	// Filters select the operations of each history.Tally.
-	Filters []history.Filter
-	// SampledKeys are sampled in addition.
-	SampledKeys []history.Key
 }
 
 func (p *Part) validate(nodes []history.Node) error {
-	if p.Index < 0 || p.Index >= p.Count || p.Count > MaxPartCount {
-		return fmt.Errorf("part index is %d of %d, expected from 0 and below a count of at most %d", p.Index, p.Count, MaxPartCount)
+	if p.Index < 0 || p.Index >= len(p.Regions) || len(p.Regions) > MaxPartCount {
+		return fmt.Errorf("part index is %d of %d, expected from 0 and below a count of at most %d", p.Index, len(p.Regions), MaxPartCount)
 	}
-	if !slices.ContainsFunc(nodes, func(node history.Node) bool { return node.Region == p.Region }) {
-		return fmt.Errorf("region of part %d is %q, expected the region of a cache node", p.Index, p.Region)
+	generatorRegions := slices.Compact(slices.Sorted(slices.Values(p.Regions)))
+	if nodeRegions := slices.Sorted(slices.Values(history.New(nodes).Regions())); !slices.Equal(generatorRegions, nodeRegions) {
+		return fmt.Errorf("the generators are in the regions %v, expected those of the nodes, %v", generatorRegions, nodeRegions)
 	}
 	return nil
 }
 
-// startPart creates the sampled history.
-func (g *Generator) startPart(part *Part) {
-	var hottestItems []uint64
-	for rank := range min(sampledHottestItems, g.sampler.itemCount) {
-		hottestItems = append(hottestItems, g.GetItem(rank+1))
+// locateInRegion returns the index of p among the generators of its region, and their count. p may be nil.
+func (p *Part) locateInRegion() (index, generatorCount int) {
+	if p == nil {
+		return 0, 1
 	}
-	g.history = history.NewSampled(g.options.Nodes, history.Sampling{Start: part.Start, Filters: part.Filters, IsSampled: func(key history.Key) bool {
-		return (getSampleOrder(key)>>32)%sampleDivisor == 0 || slices.Contains(hottestItems, key.Item()) || slices.Contains(part.SampledKeys, key)
-	}})
-	g.lastWriteID.Store(uint64(part.Start.Unix())<<40 | uint64(part.Index)<<32)
-	g.lastConnection.Store(uint64(part.Index) << 24)
+	for other, region := range p.Regions {
+		if other == p.Index {
+			index = generatorCount
+		}
+		if region == p.Regions[p.Index] {
+			generatorCount++
+		}
+	}
+	return index, generatorCount
 }
 
-// getLoadShare returns the share of each rate that one region's clients offer.
+// getLoadShare returns the share of each rate that one of the generator's regions offers.
 func (g *Generator) getLoadShare() float64 {
-	if part := g.options.Part; part != nil {
-		return 1 / float64(part.Count)
-	}
-	return 1 / float64(len(g.regions))
+	_, generatorCount := g.options.Part.locateInRegion()
+	return 1 / float64(len(g.history.Regions())*generatorCount)
 }
 
 // WriteMarker writes a key that no load uses, outside the history, and returns its
 // version. An origin that draws all versions from one counter, as the simulated
 // one does, has given every earlier write a lower version.
 func (g *Generator) WriteMarker(ctx context.Context) (keyspace.Version, error) {
-	result, err := g.regions[0].client.Set(ctx, "verify:marker", nil)
+	result, err := g.regions[0].crawler.client.Set(ctx, "verify:marker", nil)
 	return keyspace.Version(result.Version), err
 }

@@ -13,14 +13,15 @@ import (
 func newPartOptions(index int, filters ...history.Filter) Options {
 	options := testOptions
 	options.Dataset.Items = 1_000_000
-	options.Part = &Part{Index: index, Count: 4, Region: "r1", Start: time.Now(), Filters: filters}
+	options.Part = &Part{Index: index, Regions: []string{"r0", "r1", "r1", "r2"}, Start: time.Now()}
+	options.Sample, options.TallyFilters = new(Sample), filters
 	return options
 }
 
 func TestPartTalliesAllAndKeepsASample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := startGenerator(t, newPartOptions(2, history.Filter{From: time.Now(), Regions: []string{"r1"}}), &fakeFleet{readLatency: 7 * time.Millisecond})
-		offerLoad(t, g, Mix{ReadRate: 400_000, WriteRate: 4000}, 2*time.Second)
+		offerLoad(t, g, Mix{ReadRate: 600_000, WriteRate: 6000}, 2*time.Second)
 		g.Stop()
 		score := g.History().GetTallies()[0].GetScore()
 		if reads := score.Counts[history.Reads]; math.Abs(float64(reads)-200_000) > 8000 || score.Counts != g.History().GetTotals() || score.Pages*24 != reads {

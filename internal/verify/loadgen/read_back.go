@@ -83,7 +83,8 @@ func (g *Generator) readBatchBack(ctx context.Context, regionIndex int, keys []h
 		for index, key := range keys {
 			operations[index] = r.newOperation(history.ClassReadBack, history.KindStrictGet, key, now)
 		}
-		retryAfter := r.performReads(ctx, r.client, operations)
+		retryAfter := r.crawler.performReads(ctx, operations)
+		g.history.Append(operations...)
 		keys = keys[:0]
 		for index := range operations {
 			if operations[index].HasVersion() {

@@ -2,11 +2,14 @@ package loadgen
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"slices"
 	"strconv"
-	"strings"
+	"time"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
@@ -18,97 +21,163 @@ var errMalformedReply = errors.New("malformed reply")
 
 // AppendCommand appends the command of operation. value is that of a set.
 func AppendCommand(destination []byte, operation *history.Operation, value []byte) []byte {
-	key := operation.Key.String()
-	arguments := []string{"LS.GET", key}
 	switch operation.Kind {
 	case history.KindSet:
-		arguments = []string{"LS.SET", key, string(value)}
+		return appendBulk(appendKey(appendCommandName(destination, "LS.SET", 2), operation.Key), value)
 	case history.KindDelete:
-		arguments = []string{"LS.DEL", key}
-	default:
-		if operation.MinVersion != 0 {
-			arguments = append(arguments, "MINVERSION", strconv.FormatUint(uint64(operation.MinVersion), 10))
-		}
-		if operation.Kind == history.KindStrictGet {
-			arguments = append(arguments, "STRICT")
-		}
+		return appendKey(appendCommandName(destination, "LS.DEL", 1), operation.Key)
 	}
-	return appendArguments(destination, arguments...)
-}
-
-func appendArguments(destination []byte, arguments ...string) []byte {
-	destination = fmt.Appendf(destination, "*%d\r\n", len(arguments))
-	for _, argument := range arguments {
-		destination = fmt.Appendf(destination, "$%d\r\n%s\r\n", len(argument), argument)
+	var options []string
+	if operation.MinVersion != 0 {
+		options = append(options, "MINVERSION", strconv.FormatUint(uint64(operation.MinVersion), 10))
+	}
+	if operation.Kind == history.KindStrictGet {
+		options = append(options, "STRICT")
+	}
+	destination = appendKey(appendCommandName(destination, "LS.GET", 1+len(options)), operation.Key)
+	for _, option := range options {
+		destination = appendBulk(destination, option)
 	}
 	return destination
 }
 
-type replyReader struct{ *bufio.Reader }
+func appendPageCommand(destination []byte, page []history.Operation) []byte {
+	destination = appendCommandName(destination, "LS.MGET", len(page))
+	for index := range page {
+		destination = appendKey(destination, page[index].Key)
+	}
+	return destination
+}
+
+func appendArguments(destination []byte, arguments ...string) []byte {
+	destination = appendHeader(destination, '*', len(arguments))
+	for _, argument := range arguments {
+		destination = appendBulk(destination, argument)
+	}
+	return destination
+}
+
+func appendCommandName(destination []byte, name string, argumentCount int) []byte {
+	return appendBulk(appendHeader(destination, '*', 1+argumentCount), name)
+}
+
+func appendKey(destination []byte, key history.Key) []byte {
+	var buffer [32]byte
+	return appendBulk(destination, key.Append(buffer[:0]))
+}
+
+func appendBulk[Text string | []byte](destination []byte, text Text) []byte {
+	return append(append(appendHeader(destination, '$', len(text)), text...), '\r', '\n')
+}
+
+func appendHeader(destination []byte, prefix byte, size int) []byte {
+	return append(strconv.AppendInt(append(destination, prefix), int64(size), 10), '\r', '\n')
+}
+
+type replyReader struct {
+	*bufio.Reader
+	// retryAfter is the longest retry-after since it was last reset.
+	retryAfter time.Duration
+	// bulk holds the last bulk string, and value the last value.
+	bulk, value []byte
+}
 
 // element is a RESP value, or the header of an array.
 type element struct {
+	// text is valid until the next read.
+	text []byte
 	// prefix is the type byte.
 	prefix byte
-	text   string
 	isNil  bool
 }
 
 // ReadReply reads the reply to operation into it.
 func ReadReply(reader *bufio.Reader, operation *history.Operation) error {
-	_, err := readReplyValue(reader, operation)
+	_, err := (&replyReader{Reader: reader}).readReply(operation)
 	return err
 }
 
-// readReplyValue is ReadReply, and also returns the value of a read.
-func readReplyValue(reader *bufio.Reader, operation *history.Operation) ([]byte, error) {
-	r := replyReader{reader}
+// readReply is ReadReply, and also returns the value of a read, which is valid until the next call.
+func (r *replyReader) readReply(operation *history.Operation) ([]byte, error) {
 	first, err := r.readElement()
 	switch {
 	case err != nil:
 		return nil, err
 	case first.prefix == '-':
-		return nil, applyErrorReply(operation, first.text)
+		return nil, r.applyErrorReply(operation, first.text)
 	case operation.Kind.IsWrite():
-		return nil, applyVersionReply(operation, first)
-	case first != element{prefix: '*', text: "4"}:
+		version, err := first.parseNumber(':')
+		operation.Outcome, operation.Version = history.OutcomeOK, keyspace.Version(version)
+		return nil, err
+	case first.prefix != '*' || string(first.text) != "4":
 		return nil, fmt.Errorf("%w: %c%.64q, expected an array of 4", errMalformedReply, first.prefix, first.text)
 	}
-	var value, version, state, source element
-	for _, field := range []*element{&value, &version, &state, &source} {
-		if *field, err = r.readElement(); err != nil {
-			return nil, err
-		}
-	}
-	operation.Source = history.ParseSource(source.text)
-	if value.prefix != '$' || operation.Source == history.SourceNone || state.text != "fresh" && state.text != "stale" {
-		return nil, fmt.Errorf("%w: value type %q, state %.64q, source %.64q", errMalformedReply, value.prefix, state.text, source.text)
-	}
-	if err := applyVersionReply(operation, version); err != nil {
+	return r.readAnswer(operation)
+}
+
+// readAnswer reads the value, version, state and source.
+func (r *replyReader) readAnswer(operation *history.Operation) ([]byte, error) {
+	value, err := r.readElement()
+	if err != nil {
 		return nil, err
 	}
-	if !value.isNil {
-		operation.Digest = history.DigestValue([]byte(value.text))
+	r.bulk, r.value = r.value, r.bulk
+	version, err := r.readNumber(':')
+	if err != nil {
+		return nil, err
 	}
-	if state.text == "stale" {
+	state, err := r.readElement()
+	switch {
+	case err != nil:
+		return nil, err
+	case string(state.text) == "fresh":
+		operation.Outcome = history.OutcomeOK
+	case string(state.text) == "stale":
 		operation.Outcome = history.OutcomeStale
+	default:
+		return nil, fmt.Errorf("%w: state is %.64q, expected fresh or stale", errMalformedReply, state.text)
 	}
-	return []byte(value.text), nil
+	source, err := r.readElement()
+	if err != nil {
+		return nil, err
+	}
+	operation.Version, operation.Source = keyspace.Version(version), history.ParseSource(string(source.text))
+	if value.prefix != '$' || operation.Source == history.SourceNone {
+		return nil, fmt.Errorf("%w: value type %q, source %.64q", errMalformedReply, value.prefix, source.text)
+	}
+	if !value.isNil {
+		operation.Digest = history.DigestValue(value.text)
+	}
+	return value.text, nil
 }
 
-func applyVersionReply(operation *history.Operation, reply element) error {
-	version, err := strconv.ParseUint(reply.text, 10, 64)
-	if reply.prefix != ':' || err != nil {
-		return fmt.Errorf("%w: version is %c%.64q, expected an integer", errMalformedReply, reply.prefix, reply.text)
+// readPageHeader returns false if an error, which it applies to every key, is the whole reply.
+func (r *replyReader) readPageHeader(page []history.Operation) (hasElements bool, err error) {
+	header, err := r.readElement()
+	if err != nil {
+		return false, err
 	}
-	operation.Outcome, operation.Version = history.OutcomeOK, keyspace.Version(version)
-	return nil
+	if header.prefix == '-' {
+		err = r.applyErrorReply(&page[0], header.text)
+		for index := range page {
+			page[index].Outcome = page[0].Outcome
+		}
+		return false, err
+	}
+	if count, err := header.parseNumber('*'); err != nil || count != uint64(len(page)) {
+		return false, fmt.Errorf("%w: %c%.64q, expected an array of %d", errMalformedReply, header.prefix, header.text, len(page))
+	}
+	return true, nil
 }
 
-func applyErrorReply(operation *history.Operation, text string) error {
-	switch code, _, _ := strings.Cut(text, " "); code {
+func (r *replyReader) applyErrorReply(operation *history.Operation, text []byte) error {
+	code, rest, _ := bytes.Cut(text, []byte(" "))
+	switch string(code) {
 	case "RETRYAFTER":
-		operation.Outcome = history.OutcomeRefused
+		digits, _, _ := bytes.Cut(rest, []byte(" "))
+		milliseconds, err := element{text: digits}.parseNumber(0)
+		operation.Outcome, r.retryAfter = history.OutcomeRefused, max(r.retryAfter, time.Duration(milliseconds)*time.Millisecond)
+		return err
 	case "UNKNOWN":
 		operation.Outcome = history.OutcomeUnknown
 	case "ERR":
@@ -119,33 +188,104 @@ func applyErrorReply(operation *history.Operation, text string) error {
 	return nil
 }
 
-func (r replyReader) readElement() (element, error) {
-	line, err := r.ReadSlice('\n')
-	if errors.Is(err, bufio.ErrBufferFull) {
-		return element{}, fmt.Errorf("%w: line exceeds %d bytes", errMalformedReply, r.Size())
-	} else if err != nil {
-		return element{}, err
+// readStatus reads a simple string. An error reply is an error, but not errMalformedReply.
+func (r *replyReader) readStatus() error {
+	reply, err := r.readElement()
+	if err == nil && reply.prefix != '+' {
+		return fmt.Errorf("reply is %c%.200s, expected a simple string", reply.prefix, reply.text)
 	}
-	text, hasTerminator := strings.CutSuffix(string(line[1:]), "\r\n")
-	if !hasTerminator {
+	return err
+}
+
+// readUnsolicitedReply always fails. A server may send only an error unasked, before it closes the connection.
+func (r *replyReader) readUnsolicitedReply() error {
+	reply, err := r.readElement()
+	if err == nil && reply.prefix != '-' {
+		return fmt.Errorf("%w: %c%.64q follows no command", errMalformedReply, reply.prefix, reply.text)
+	}
+	return errors.Join(err, errConnectionFailed)
+}
+
+// readSlots reads the reply to CLUSTER SLOTS, which must list every slot in order, each with one node.
+func (r *replyReader) readSlots(nodesByAddress map[string]history.NodeID) (slots slotMap, err error) {
+	header, err := r.readElement()
+	if err != nil || header.prefix == '-' {
+		return nil, errors.Join(err, errConnectionFailed)
+	}
+	rangeCount, err := header.parseNumber('*')
+	nextSlot := 0
+	for ; err == nil && rangeCount > 0; rangeCount-- {
+		// The fields are an array header, the first and last slot, an array header, the host, port and ID.
+		var fields [7]string
+		for index := range fields {
+			field, err := r.readElement()
+			if err != nil {
+				return nil, err
+			}
+			fields[index] = string(field.text)
+		}
+		last, _ := strconv.Atoi(fields[2])
+		node := nodesByAddress[net.JoinHostPort(fields[4], fields[5])]
+		if fields[0] != "3" || fields[3] != "3" || fields[1] != strconv.Itoa(nextSlot) || last < nextSlot || node == history.NoNode {
+			return nil, fmt.Errorf("%w: slot range %.64q, expected one from slot %d on a known node", errMalformedReply, fields, nextSlot)
+		}
+		slots, nextSlot = append(slots, slotRange{keyspace.Slot(last), node}), last+1
+	}
+	if err == nil && nextSlot != keyspace.SlotCount {
+		return nil, fmt.Errorf("%w: %d slots are mapped, expected %d", errMalformedReply, nextSlot, keyspace.SlotCount)
+	}
+	return slots, err
+}
+
+func (r *replyReader) readNumber(prefix byte) (uint64, error) {
+	reply, err := r.readElement()
+	if err != nil {
+		return 0, err
+	}
+	return reply.parseNumber(prefix)
+}
+
+// maxDigits is the length of the longest number that cannot overflow a uint64.
+const maxDigits = 19
+
+func (e element) parseNumber(prefix byte) (number uint64, err error) {
+	isValid := e.prefix == prefix && len(e.text) > 0 && len(e.text) <= maxDigits
+	for _, digit := range e.text {
+		number, isValid = number*10+uint64(digit-'0'), isValid && digit-'0' <= 9
+	}
+	if !isValid {
+		return 0, fmt.Errorf("%w: %q %.64q, expected a number of type %q", errMalformedReply, e.prefix, e.text, prefix)
+	}
+	return number, nil
+}
+
+func (r *replyReader) readElement() (element, error) {
+	line, err := r.ReadSlice('\n')
+	switch {
+	case err != nil && errors.Is(err, bufio.ErrBufferFull):
+		return element{}, fmt.Errorf("%w: line exceeds %d bytes", errMalformedReply, r.Size())
+	case err != nil:
+		return element{}, err
+	case len(line) < 3 || line[len(line)-2] != '\r':
 		return element{}, fmt.Errorf("%w: line %.64q does not end in CRLF", errMalformedReply, line)
 	}
-	if line[0] != '$' {
-		return element{prefix: line[0], text: text}, nil
+	header := element{prefix: line[0], text: line[1 : len(line)-2]}
+	if header.prefix != '$' {
+		return header, nil
 	}
-	size, err := strconv.Atoi(text)
-	if err != nil || size < -1 || size > keyspace.MaxValueBytes {
-		return element{}, fmt.Errorf("%w: bulk string size is %.64q", errMalformedReply, text)
-	}
-	if size == -1 {
+	if string(header.text) == "-1" {
 		return element{prefix: '$', isNil: true}, nil
 	}
-	body := make([]byte, size+2)
-	if _, err := io.ReadFull(r, body); err != nil {
+	size, err := header.parseNumber('$')
+	if err != nil || size > keyspace.MaxValueBytes {
+		return element{}, fmt.Errorf("%w: bulk string size is %.64q", errMalformedReply, header.text)
+	}
+	r.bulk = slices.Grow(r.bulk[:0], int(size)+2)[:size+2]
+	if _, err := io.ReadFull(r.Reader, r.bulk); err != nil {
 		return element{}, err
 	}
-	if string(body[size:]) != "\r\n" {
+	if string(r.bulk[size:]) != "\r\n" {
 		return element{}, fmt.Errorf("%w: bulk string of %d bytes does not end in CRLF", errMalformedReply, size)
 	}
-	return element{prefix: '$', text: string(body[:size])}, nil
+	return element{prefix: '$', text: r.bulk[:size]}, nil
 }

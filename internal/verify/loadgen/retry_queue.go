@@ -13,20 +13,20 @@ const maxWaitingRetries = 1 << 18
 // zero value is ready, and it is safe for concurrent use.
 type retryQueue struct {
 	mutex     sync.Mutex
-	byTick    map[int64][]call
+	byTick    map[int64][]*call
 	nextTick  int64
 	callCount int
 }
 
 // add holds c until dueAt, and reports false if the queue is full.
-func (q *retryQueue) add(dueAt time.Duration, c call) bool {
+func (q *retryQueue) add(dueAt time.Duration, c *call) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.callCount == maxWaitingRetries {
 		return false
 	}
 	if q.byTick == nil {
-		q.byTick = map[int64][]call{}
+		q.byTick = map[int64][]*call{}
 	}
 	tick := max(int64(dueAt/tickInterval)+1, q.nextTick)
 	q.byTick[tick] = append(q.byTick[tick], c)
@@ -35,7 +35,7 @@ func (q *retryQueue) add(dueAt time.Duration, c call) bool {
 }
 
 // takeDue removes and returns the calls that are due at now.
-func (q *retryQueue) takeDue(now time.Duration) (due []call) {
+func (q *retryQueue) takeDue(now time.Duration) (due []*call) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ; q.nextTick <= int64(now/tickInterval); q.nextTick++ {

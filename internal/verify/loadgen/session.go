@@ -152,14 +152,14 @@ func (s *Session) sendOperations(operations []history.Operation, valueSizes []in
 
 func (s *Session) readReplies() {
 	recorder := s.region.history
-	replies := bufio.NewReader(s.conn)
+	replies := &replyReader{Reader: bufio.NewReader(s.conn)}
 	var err error
 	for pipeline := range s.pending {
 		for index := range pipeline.operations {
 			operation := &pipeline.operations[index]
 			var value []byte
 			if err == nil {
-				if value, err = readReplyValue(replies, operation); err != nil {
+				if value, err = replies.readReply(operation); err != nil {
 					s.handleReadError(operation, err)
 				}
 			}
@@ -167,7 +167,7 @@ func (s *Session) readReplies() {
 				operation.Outcome = history.OutcomeUnknown
 			}
 			operation.Received = recorder.Now()
-			s.region.checkReplies(pipeline.operations[index:index+1], func(int) []byte { return value })
+			s.region.replies.checkedCount.Add(s.region.checkReply(operation, value))
 		}
 		recorder.Append(pipeline.operations...)
 		close(pipeline.done)

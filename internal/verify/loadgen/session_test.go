@@ -43,16 +43,16 @@ func startRESPNode(t *testing.T, reply func(arguments []string) string) *Generat
 
 func serveCommands(conn net.Conn, reply func([]string) string) {
 	defer conn.Close()
-	commands := replyReader{bufio.NewReader(conn)}
+	commands := replyReader{Reader: bufio.NewReader(conn)}
 	for header, err := commands.readElement(); err == nil; header, err = commands.readElement() {
-		count, _ := strconv.Atoi(header.text)
+		count, _ := strconv.Atoi(string(header.text))
 		var arguments []string
 		for range count {
 			argument, err := commands.readElement()
 			if err != nil {
 				return
 			}
-			arguments = append(arguments, argument.text)
+			arguments = append(arguments, string(argument.text))
 		}
 		text := reply(arguments)
 		if _, err := io.WriteString(conn, text); err != nil || text == "" {

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -40,7 +41,7 @@ func appendWrittenValue(destination []byte, key history.Key, prefix uint64, size
 	return destination[:end]
 }
 
-// ReplyCheck counts the answers to reads whose bytes a Part has checked.
+// ReplyCheck counts the answers to reads whose bytes a generator with Options.Sample has checked.
 type ReplyCheck struct {
 	CheckedCount, WrongCount int64
 	// FirstWrong describes the first wrong answer, if there is one.
@@ -64,27 +65,19 @@ func (g *Generator) GetReplyCheck() ReplyCheck {
 	return check
 }
 
-// checkReplies checks the answered reads among operations, if the generator is a Part.
-func (g *Generator) checkReplies(operations []history.Operation, getValue func(index int) []byte) {
-	if g.options.Part == nil {
-		return
+// checkReply checks an answered read if the history keeps only a sample, and returns the number of reads that it checked.
+func (g *Generator) checkReply(read *history.Operation, value []byte) (checkedCount int64) {
+	if g.options.Sample == nil || read.Kind.IsWrite() || !read.HasVersion() {
+		return 0
 	}
-	var checkedCount int64
-	var buffer [512]byte
-	for index := range operations {
-		read := &operations[index]
-		if read.Kind.IsWrite() || !read.HasVersion() {
-			continue
-		}
-		if checkedCount++; !g.isPossibleValue(read, getValue(index), buffer[:0]) {
-			g.replies.mutex.Lock()
-			if g.replies.wrong.WrongCount++; g.replies.wrong.WrongCount == 1 {
-				g.replies.wrong.FirstWrong = g.history.FormatOperation(read)
-			}
-			g.replies.mutex.Unlock()
-		}
+	var buffer [320]byte
+	if !g.isPossibleValue(read, value, buffer[:0]) {
+		g.replies.mutex.Lock()
+		defer g.replies.mutex.Unlock()
+		g.replies.wrong.WrongCount++
+		g.replies.wrong.FirstWrong = cmp.Or(g.replies.wrong.FirstWrong, g.history.FormatOperation(read))
 	}
-	g.replies.checkedCount.Add(checkedCount)
+	return 1
 }
 
 func (g *Generator) isPossibleValue(read *history.Operation, value, buffer []byte) bool {

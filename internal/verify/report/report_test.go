@@ -33,7 +33,13 @@ func TestTimelineCountsEachSecond(t *testing.T) {
 		{Seconds: 0.5, Regions: map[string]plot.ReadCounts{"r0": {Total: 1, Fresh: 1, Local: 1}}, OriginReads: 3, OriginBudget: 80},
 		{Seconds: 1.5, Regions: map[string]plot.ReadCounts{"r0": {Total: 2, Fresh: 1}}, OriginReads: 4, OriginBudget: 50},
 	}
-	if samples := BuildTimeline(operations, audits, from, from.Add(2500*time.Millisecond), nil).Samples; !reflect.DeepEqual(samples, expected) {
+	timeline, to := &plot.Timeline{Regions: operations.Regions()}, from.Add(2500*time.Millisecond)
+	var scores []history.Score
+	for _, region := range timeline.Regions {
+		scores = append(scores, operations.Score(history.Filter{From: from, To: to, Regions: []string{region}}))
+	}
+	AddSamples(timeline, scores, audits, from, to)
+	if samples := timeline.Samples; !reflect.DeepEqual(samples, expected) {
 		t.Fatalf("samples are %+v, expected %+v", samples, expected)
 	}
 }

@@ -8,19 +8,8 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-// BuildTimeline returns a sample for each whole second of from-to, drawn at the
-// middle of that second. The times of samples and events count from from.
-func BuildTimeline(operations *history.History, audits *checker.AuditCollector, from, to time.Time, events []plot.Event) *plot.Timeline {
-	timeline := &plot.Timeline{Regions: operations.Regions(), Events: events}
-	var scores []history.Score
-	for _, region := range timeline.Regions {
-		scores = append(scores, operations.Score(history.Filter{From: from, To: to, Regions: []string{region}}))
-	}
-	AddSamples(timeline, scores, audits, from, to)
-	return timeline
-}
-
-// AddSamples adds the samples of BuildTimeline. scores cover from-to, and are parallel to timeline.Regions.
+// AddSamples adds a sample for each whole second of from-to, drawn at the middle of that second.
+// Its time counts from from. scores cover from-to, and are parallel to timeline.Regions.
 func AddSamples(timeline *plot.Timeline, scores []history.Score, audits *checker.AuditCollector, from, to time.Time) {
 	collected := audits.GetAudits()
 	for start := from; !start.Add(time.Second).After(to); start = start.Add(time.Second) {

@@ -58,9 +58,9 @@ var actions = map[string]action{
 	"finish_leave": newEndAction(allowEarlierExit((*process).Leave)),
 	"abort_leave":  newEndAction(allowEarlierExit((*process).Kill)),
 
-	"start":        newProcessAction((*process).Start),
-	"pause":        newProcessAction((*process).Pause),
-	"resume":       newProcessAction((*process).Resume),
+	"start":        newQuotaAction((*run).startProcess),
+	"pause":        newQuotaAction((*run).pauseProcess),
+	"resume":       newQuotaAction((*run).resumeProcess),
 	"wipe":         newProcessAction((*process).WipeDisk),
 	"corrupt_disk": newProcessAction((*process).CorruptDisk),
 	"fill_disk":    newProcessAction(func(p *process) error { return p.SetDiskFull(true) }),
@@ -76,6 +76,8 @@ var actions = map[string]action{
 	"heal":       {perform: (*invocation).blockRoutes},
 	"add_load":   {required: "load", perform: (*invocation).setLoad},
 	"surge":      {required: "load interval", perform: (*invocation).offerSurge},
+	"scale_load": {required: "factor", optional: "regions", perform: (*invocation).scaleLoad},
+	"scale_cpu":  {required: "on factor", perform: (*invocation).scaleQuotas},
 	"reset_load": {perform: (*invocation).setLoad},
 
 	"burst":  {required: "key count", perform: (*invocation).sendBurst},
@@ -93,6 +95,13 @@ var actions = map[string]action{
 
 func newProcessAction(perform func(*process) error) action {
 	return action{required: "on", perform: func(i *invocation, _ context.Context) error { return i.applyToProcesses(perform) }}
+}
+
+// newQuotaAction is newProcessAction for an action that also concerns the process's CPU quota.
+func newQuotaAction(perform func(*run, *process) error) action {
+	return action{required: "on", perform: func(i *invocation, _ context.Context) error {
+		return i.applyToProcesses(func(p *process) error { return perform(i.run, p) })
+	}}
 }
 
 func newEndAction(end func(*process, context.Context) error) action {
@@ -160,7 +169,7 @@ func (i *invocation) restartInSequence(ctx context.Context) error {
 		if err := i.endProcess(ctx, p, (*process).Stop); err != nil {
 			return err
 		}
-		if err := p.Start(); err != nil {
+		if err := i.startProcess(p); err != nil {
 			return err
 		}
 		if err := i.fleet.WaitUntilReady(ctx, []*process{p}); err != nil {
@@ -183,6 +192,11 @@ func (i *invocation) blockRoutes(context.Context) error {
 
 func (i *invocation) setLoad(context.Context) error {
 	return i.generator.SetMix(i.scenario.getMix(i.step.Load))
+}
+
+func (i *invocation) scaleLoad(context.Context) error {
+	i.generator.SetLoadFactor(i.step.Factor, i.step.Regions...)
+	return nil
 }
 
 func (i *invocation) offerSurge(ctx context.Context) error {

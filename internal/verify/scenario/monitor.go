@@ -9,20 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 const sampleInterval = 250 * time.Millisecond
-
-// sample is one scrape of one launch of a process.
-type sample struct {
-	at      time.Time
-	pid     int
-	metrics localcluster.Metrics
-}
 
 // monitor collects each process's metrics and the origin's audits, across restarts.
 type monitor struct {
@@ -32,12 +28,13 @@ type monitor struct {
 	cancel  context.CancelFunc
 	pollers sync.WaitGroup
 
-	mutex   sync.Mutex // guards samples
-	samples map[*process][]sample
+	mutex                  sync.Mutex // guards the fields below
+	samples, kernelSamples map[*process][]scoring.Sample
 }
 
 func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
-	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(pki.RoleOrigin)[0], samples: map[*process][]sample{}}
+	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(pki.RoleOrigin)[0], samples: map[*process][]scoring.Sample{}}
+	m.kernelSamples = map[*process][]scoring.Sample{}
 	m.audits = checker.NewAuditCollector(m.origin.HTTPAddr)
 	m.audits.Client = m.origin.HTTPClient
 	ctx, m.cancel = context.WithCancel(ctx)
@@ -68,16 +65,17 @@ func (m *monitor) sampleProcess(ctx context.Context, p *process) {
 	if p == m.origin {
 		_ = m.fetchAudit(ctx)
 	}
+	m.sampleResidentMemory(p)
 	if !p.IsResponsive() {
 		return
 	}
-	next := sample{pid: p.GetLatestPID()}
+	next := scoring.Sample{PID: p.GetLatestPID()}
 	var err error
-	if next.metrics, err = p.ScrapeMetrics(ctx); err != nil || next.pid != p.GetLatestPID() {
+	if next.Metrics, err = p.ScrapeMetrics(ctx); err != nil || next.PID != p.GetLatestPID() {
 		return
 	}
-	next.at = time.Now()
-	maps.DeleteFunc(next.metrics, func(name string, _ float64) bool { return strings.HasPrefix(name, "go_") })
+	next.At = time.Now()
+	maps.DeleteFunc(next.Metrics, func(name string, _ float64) bool { return strings.HasPrefix(name, "go_") })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.samples[p] = append(m.samples[p], next)
@@ -99,33 +97,23 @@ func (m *monitor) getOriginReadTotal() (total int64) {
 	return total
 }
 
-// getSamples returns a process's samples in time order. It is an error if none of
-// them has the series' metric, so that a misspelled name does not read as 0.
-func (m *monitor) getSamples(p *process, series string) ([]sample, error) {
+// observeProcess returns what is known of p so far.
+func (m *monitor) observeProcess(p *process) scoring.Process {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	name, _, _ := strings.Cut(series, "{")
-	if !slices.ContainsFunc(m.samples[p], func(s sample) bool { _, exists := s.metrics[name]; return exists }) {
-		return nil, fmt.Errorf("%s has no metric %s", p.Name, name)
-	}
-	return slices.Clone(m.samples[p]), nil
+	return scoring.Process{Name: p.Name, LogFile: p.LogFile, Samples: slices.Clone(m.samples[p]), KernelSamples: slices.Clone(m.kernelSamples[p])}
 }
 
-// sumIncrease returns a counter's growth over the sampling intervals that overlap
-// from-to. A new launch counts from 0.
-func sumIncrease(samples []sample, series string, from, to time.Time) (increase float64) {
-	for index, current := range samples {
-		previous := sample{at: current.at}
-		if index > 0 {
-			previous = samples[index-1]
-		}
-		if current.at.Before(from) || !previous.at.Before(to) {
-			continue
-		}
-		increase += current.metrics[series]
-		if previous.pid == current.pid {
-			increase -= previous.metrics[series]
-		}
+// sampleResidentMemory does nothing on a system without /proc.
+func (m *monitor) sampleResidentMemory(p *process) {
+	entry, err := procfs.NewProc(p.GetLatestPID())
+	if err != nil || !p.IsRunning() {
+		return
 	}
-	return increase
+	if stat, err := entry.Stat(); err == nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		metrics := map[string]float64{scoring.MemorySeries: float64(stat.ResidentMemory())}
+		m.kernelSamples[p] = append(m.kernelSamples[p], scoring.Sample{At: time.Now(), Metrics: metrics})
+	}
 }

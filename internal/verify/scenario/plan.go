@@ -16,10 +16,8 @@ import (
 
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
+	"example.com/lodestar/internal/verify/scoring"
 )
-
-// tallyMeasures are the measures that need neither a whole history nor the fleet's metrics.
-var tallyMeasures = []string{"share", "count", "worst_second", "time_to", "whole_pages", "p999", "page_p99", "origin_reads", "origin_use", "max_cpu", "median_cpu"}
 
 // Plan is a scenario for a fleet on separate machines, whose load several
 // generators share. It has no steps: its faults are injected from outside, at its marks.
@@ -32,12 +30,12 @@ type Plan struct {
 	Load   loadgen.Mix       `toml:"load"`
 	// ReadsUncachedItems extends the load to the items that were not preloaded.
 	ReadsUncachedItems bool `toml:"reads_uncached_items"`
-	// Burst reads one key that was not preloaded.
+	// Burst reads one key that was not preloaded, through the clients of the main load. Its count is never scaled.
 	Burst struct {
 		At    instant `toml:"at"`
 		Count int     `toml:"count"`
 	} `toml:"burst"`
-	// Windows select nodes with REGION, or REGION:N for the first N nodes of a region.
+	// Windows select nodes with REGION, REGION:N for the first N cache nodes of a region, or gateway.
 	Windows []Window `toml:"windows"`
 
 	source layer
@@ -72,7 +70,7 @@ func (p *Plan) check() error {
 		if offset := p.getOffset(at); offset < 0 || offset > p.getOffset(instant{mark: markEnd}) {
 			return fmt.Errorf("%s is %v after the start, expected from the start to the end", name, offset)
 		}
-		return checkMembers(name, []string{at.mark}, slices.Sorted(maps.Keys(p.Marks)))
+		return scoring.CheckMembers(name, []string{at.mark}, slices.Sorted(maps.Keys(p.Marks)))
 	}
 	problems := []error{p.Load.Validate()}
 	for _, mark := range slices.Sorted(maps.Keys(p.Faults)) {
@@ -82,18 +80,14 @@ func (p *Plan) check() error {
 		problems = append(problems, checkInstant("burst.at", p.Burst.At))
 	}
 	for _, window := range p.Windows {
-		err := errors.Join(checkInstant("from", window.From), checkInstant("to", window.To), checkMembers("class", window.Classes, history.ClassNames[:]))
+		err := errors.Join(checkInstant("from", window.From), checkInstant("to", window.To), scoring.CheckMembers("class", window.Classes, history.ClassNames[:]))
 		if p.getOffset(window.From) >= p.getOffset(window.To) {
 			err = errors.Join(err, errors.New("from is not before to"))
 		}
 		if len(window.Families)+len(window.Keys)+len(window.Counters)+len(window.Checks) > 0 || window.HottestItems > 0 {
 			err = errors.Join(err, errors.New("a plan's window takes no families, keys, hottest_items, counters or checks"))
 		}
-		for _, target := range window.Targets {
-			if name := targetPattern.FindStringSubmatch(target.text)[1]; outcomes[name] == nil {
-				err = errors.Join(err, checkMembers("measure", []string{name}, tallyMeasures))
-			}
-		}
+		err = errors.Join(err, scoring.CheckNeeds(window.Targets, scoring.NeedsCPU), scoring.CheckMembers("client", window.Clients, history.ClientKindNames[:]))
 		if err != nil {
 			problems = append(problems, fmt.Errorf("window %q: %w", window.Name, err))
 		}
@@ -113,9 +107,10 @@ func (p *Plan) listFilters(start time.Time, nodes []history.Node) (filters []his
 	regions := history.New(nodes).Regions()
 	for _, window := range p.Windows {
 		filter := history.Filter{From: start.Add(p.getOffset(window.From)), To: start.Add(p.getOffset(window.To)), Regions: window.Regions, Classes: window.getClasses()}
+		filter.Clients = window.getClientKinds()
 		filter.Nodes, err = selectNodes(window.RepliedBy, nodes)
 		_, onError := selectNodes(window.On, nodes)
-		if err := errors.Join(err, onError, checkMembers("region", window.Regions, regions)); err != nil {
+		if err := errors.Join(err, onError, scoring.CheckMembers("region", window.Regions, regions)); err != nil {
 			return nil, fmt.Errorf("%s: window %q: %w", p.source.fileName, window.Name, err)
 		}
 		filters = append(filters, filter)
@@ -126,19 +121,23 @@ func (p *Plan) listFilters(start time.Time, nodes []history.Node) (filters []his
 	return filters, nil
 }
 
-// selectNodes returns the names of the nodes that a comma-separated list of REGION or REGION:N selects.
+// selectNodes returns the names of the nodes that a comma-separated list of REGION, REGION:N or gateway selects.
 func selectNodes(list string, nodes []history.Node) (names []string, err error) {
 	for selector := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' || character == ' ' }) {
 		region, countText, _ := strings.Cut(selector, ":")
 		remainingCount, err := strconv.Atoi(cmp.Or(countText, strconv.Itoa(len(nodes))))
 		previousCount := len(names)
 		for _, node := range nodes {
-			if node.Region == region && remainingCount > 0 {
+			group := node.Region
+			if node.IsGateway {
+				group = string(roleGateway)
+			}
+			if group == region && remainingCount > 0 {
 				names, remainingCount = append(names, node.Name), remainingCount-1
 			}
 		}
 		if err != nil || len(names) == previousCount {
-			return nil, fmt.Errorf("selector is %q, expected REGION or REGION:N with at least one node", selector)
+			return nil, fmt.Errorf("selector is %q, expected REGION, REGION:N or gateway with at least one node", selector)
 		}
 	}
 	return names, nil

@@ -13,8 +13,8 @@ import (
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
-	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/report"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // minOfferedShare is the share of the planned reads that the generators must have
@@ -28,8 +28,8 @@ type CPUSample struct {
 }
 
 // MergeParts judges a plan's run from the results of all its generators. cpuSamples
-// holds, by the name of a cache node, the samples of its machine in time order.
-func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*Report, error) {
+// holds, by the name of a cache node or gateway, the samples of its machine in time order.
+func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*scoring.Report, error) {
 	total, err := sumParts(parts)
 	if err != nil {
 		return nil, err
@@ -45,27 +45,34 @@ func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*Report
 	if len(filters) != len(total.Tallies) || len(total.Audits) == 0 {
 		return nil, fmt.Errorf("the results have %d tallies and %d audits, expected %d and at least 1", len(total.Tallies), len(total.Audits), len(filters))
 	}
-	r, processes := restoreRun(total, total.Start.Add(plan.getOffset(instant{mark: markEnd})), cpuSamples)
-	merged := &Report{Scenario: total.PlanName, OriginBudget: r.scenario.Fleet.OriginBudget, Timeline: total.buildTimeline(plan, r)}
+	audits := checker.NewAuditCollector("")
+	merged := &scoring.Report{Scenario: total.PlanName, StartedAt: total.Start, FinalChecks: total.listFinalChecks(plan)}
+	for _, audit := range total.Audits {
+		at := time.UnixMilli(audit.NowUnixMillis)
+		audits.AddAudit(audit, at, at)
+		merged.OriginBudget = int(audit.Budget)
+	}
+	merged.Timeline = total.buildTimeline(plan, audits)
 	for index, window := range plan.Windows {
-		scored := &scoredWindow{run: r, filter: filters[index], score: total.Tallies[index].GetScore()}
+		filter := filters[index]
+		scored := &scoring.Window{
+			Name: window.Name, Filter: filter, Score: total.Tallies[index].GetScore(), Start: total.Start,
+			OriginReads: audits.CountReads(filter.From, filter.To), OriginBudget: merged.OriginBudget,
+		}
 		names, _ := selectNodes(window.On, total.Nodes) // listFilters has checked it.
-		for _, p := range processes {
-			if len(names) == 0 || slices.Contains(names, p.Name) {
-				scored.processes = append(scored.processes, p)
+		for _, node := range total.Nodes {
+			if len(names) == 0 && !node.IsGateway || slices.Contains(names, node.Name) {
+				scored.Processes = append(scored.Processes, observeMachine(node.Name, cpuSamples[node.Name], filter))
 			}
 		}
-		result, err := scored.buildResult(&window)
+		result, err := scored.BuildResult(window.Targets, nil)
 		if err != nil {
 			return nil, err
 		}
 		merged.Windows = append(merged.Windows, result)
 	}
-	merged.FinalChecks = total.listFinalChecks(plan)
 	total.Checked.CheckBudget(total.Audits)
-	merged.addVerdicts(total.Checked)
-	violatedCount, missedCount := merged.countFailures()
-	merged.IsPassed = violatedCount+missedCount == 0
+	merged.Conclude(total.Checked)
 	return merged, nil
 }
 
@@ -98,49 +105,40 @@ func sumParts(parts []*PartResult) (*PartResult, error) {
 			total.Failures = append(total.Failures, total.Generators[index].Name+": "+failure)
 		}
 	}
-	if replies := total.Replies; replies.WrongCount > 0 {
-		var wrong checker.Report
-		wrong.Verdicts[checker.Durability] = checker.Verdict{ViolationCount: replies.WrongCount, Examples: []checker.Violation{{
-			Description: "a read returned bytes that are no value of its key", Operations: []string{replies.FirstWrong},
-		}}}
-		total.Checked.Merge(wrong)
-	}
+	total.Checked.Merge(reportWrongReplies(total.Replies))
 	return &total, nil
 }
 
-// restoreRun returns as much of a run as the measures in tallyMeasures need, and the cache nodes.
-func restoreRun(total *PartResult, end time.Time, cpuSamples map[string][]CPUSample) (r *run, processes []*process) {
-	r = &run{
-		scenario: &Scenario{Size: SizeFull}, marks: map[string]time.Time{markStart: total.Start},
-		monitor: &monitor{audits: checker.NewAuditCollector(""), samples: map[*process][]sample{}},
+// reportWrongReplies returns each wrong reply as a violation of durability.
+func reportWrongReplies(replies loadgen.ReplyCheck) (wrong checker.Report) {
+	if replies.WrongCount > 0 {
+		wrong.Verdicts[checker.Durability] = checker.Verdict{ViolationCount: replies.WrongCount, Examples: []checker.Violation{{
+			Description: "a read returned bytes that are no value of its key", Operations: []string{replies.FirstWrong},
+		}}}
 	}
-	for _, audit := range total.Audits {
-		at := time.UnixMilli(audit.NowUnixMillis)
-		r.monitor.audits.AddAudit(audit, at, at)
-		r.scenario.Fleet.OriginBudget = int(audit.Budget)
-	}
-	for _, node := range total.Nodes {
-		p := &process{Name: node.Name}
-		processes = append(processes, p)
-		samples := cpuSamples[node.Name]
-		if len(samples) == 0 || samples[0].At.After(total.Start) || samples[len(samples)-1].At.Before(end) {
-			continue // Samples that miss a part of the run would understate its CPU time.
-		}
-		for _, s := range samples {
-			r.monitor.samples[p] = append(r.monitor.samples[p], sample{at: s.At, pid: 1, metrics: localcluster.Metrics{cpuSeries: s.BusySeconds}})
-		}
-	}
-	return r, processes
+	return wrong
 }
 
-func (total *PartResult) listFinalChecks(plan *Plan) []TargetResult {
+// observeMachine omits samples that miss a part of filter's interval, because they would understate its CPU time.
+func observeMachine(nodeName string, samples []CPUSample, filter history.Filter) scoring.Process {
+	observed := scoring.Process{Name: nodeName}
+	if len(samples) == 0 || samples[0].At.After(filter.From) || samples[len(samples)-1].At.Before(filter.To) {
+		return observed
+	}
+	for _, s := range samples {
+		observed.Samples = append(observed.Samples, scoring.Sample{At: s.At, PID: 1, Metrics: map[string]float64{scoring.CPUSeries: s.BusySeconds}})
+	}
+	return observed
+}
+
+func (total *PartResult) listFinalChecks(plan *Plan) []scoring.TargetResult {
 	var counts history.Counts
 	for _, tally := range total.Tallies[len(plan.Windows):] {
 		counts = counts.Add(tally.GetScore().Counts)
 	}
 	seconds := float64(plan.Marks[markEnd])
 	plannedRate, offeredRate := plan.Load.ReadRate*total.LoadScale, float64(counts[history.Reads])/seconds
-	return []TargetResult{
+	return []scoring.TargetResult{
 		{
 			Target: "the planned load was offered", IsMet: offeredRate >= minOfferedShare*plannedRate,
 			Measured: fmt.Sprintf("reads/s: %.0f planned, %.0f offered, %.0f fresh; writes/s: %.0f planned, %.0f offered, %.0f acknowledged",
@@ -159,7 +157,7 @@ func (total *PartResult) listFinalChecks(plan *Plan) []TargetResult {
 	}
 }
 
-func (total *PartResult) buildTimeline(plan *Plan, r *run) *plot.Timeline {
+func (total *PartResult) buildTimeline(plan *Plan, audits *checker.AuditCollector) *plot.Timeline {
 	timeline := &plot.Timeline{Regions: history.New(total.Nodes).Regions()}
 	for _, mark := range slices.Sorted(maps.Keys(plan.Marks)) {
 		if mark != markStart && mark != markEnd {
@@ -171,6 +169,6 @@ func (total *PartResult) buildTimeline(plan *Plan, r *run) *plot.Timeline {
 	for _, tally := range total.Tallies[len(plan.Windows):] {
 		scores = append(scores, tally.GetScore())
 	}
-	report.AddSamples(timeline, scores, r.monitor.audits, total.Start, total.Start.Add(plan.getOffset(instant{mark: markEnd})))
+	report.AddSamples(timeline, scores, audits, total.Start, total.Start.Add(plan.getOffset(instant{mark: markEnd})))
 	return timeline
 }

@@ -24,9 +24,7 @@ import (
 )
 
 const (
-	partResultFormat = 1
-	// burstLeadTime is how long before a burst its connections open.
-	burstLeadTime = time.Second
+	partResultFormat = 2
 	// exchangeTimeout bounds the wait for the other generators after the load.
 	exchangeTimeout = 5 * time.Minute
 	// partReadBackKeys bounds the written keys that one generator reads back.
@@ -37,16 +35,18 @@ const (
 type PlanRun struct {
 	// Start is when the load starts, on each generator's wall clock.
 	Start time.Time `json:"start"`
-	// Nodes lists every cache node, and Generators every generator with the address of its exchange.
+	// Nodes lists every cache node and gateway, and Generators every generator with the address of its exchange.
 	Nodes      []history.Node  `json:"nodes"`
 	Generators []history.Node  `json:"generators"`
 	Dataset    dataset.Dataset `json:"dataset"`
 	// PreloadedItems is the number of items, from item 0, that the nodes hold.
 	PreloadedItems uint64   `json:"preloaded_items"`
 	StaleFamilies  []string `json:"stale_families"`
-	// LoadScale multiplies the plan's rates and its burst.
+	// LoadScale multiplies the plan's rates.
 	LoadScale float64 `json:"load_scale"`
 	Seed      uint64  `json:"seed"`
+	// Clients holds each region's application processes, which its generators divide.
+	Clients loadgen.ClientCounts `json:"clients"`
 }
 
 // PartOptions configure one generator's part of a Plan.
@@ -160,10 +160,11 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	p.burstKey = history.NewKey(0, p.PreloadedItems+uint64(p.Start.Unix())%max(uncachedCount, 1))
 	options := loadgen.Options{
 		Nodes: p.Nodes, Dataset: p.Dataset, DrawnItems: p.PreloadedItems, Seed: p.Seed, TLS: p.TLS, Token: p.Token,
-		Part: &loadgen.Part{
-			Index: p.Index, Count: len(p.Generators), Region: p.Generators[p.Index].Region,
-			Start: p.Start, Filters: filters, SampledKeys: []history.Key{p.burstKey},
-		},
+		Part: &loadgen.Part{Index: p.Index, Start: p.Start}, Clients: p.Clients,
+		Sample: &loadgen.Sample{Keys: []history.Key{p.burstKey}}, TallyFilters: filters,
+	}
+	for _, generator := range p.Generators {
+		options.Part.Regions = append(options.Part.Regions, generator.Region)
 	}
 	if p.Plan.ReadsUncachedItems {
 		options.DrawnItems = p.Dataset.Items
@@ -208,19 +209,15 @@ func (p *part) offerLoad(ctx context.Context) error {
 		return err
 	}
 	background.Go(func() { p.printProgress(ctx, start) })
-	var burst sync.WaitGroup
-	if count := int(float64(p.Plan.Burst.Count) * p.LoadScale); count > 0 {
-		at := start.Add(p.Plan.getOffset(p.Plan.Burst.At))
-		burst.Go(func() {
-			if clock.Sleep(ctx, time.Until(at)-burstLeadTime) == nil {
-				p.generator.BurstAt(ctx, p.burstKey, (count+p.Index)/len(p.Generators), at)
-			}
-		})
+	defer p.generator.Stop()
+	if burst := p.Plan.Burst; burst.Count > 0 {
+		at := start.Add(p.Plan.getOffset(burst.At))
+		if err := clock.Sleep(ctx, time.Until(at)); err != nil {
+			return err
+		}
+		p.generator.OfferClientBurst(p.burstKey, burst.Count, at)
 	}
-	err := clock.Sleep(ctx, time.Until(start.Add(p.Plan.GetDuration())))
-	p.generator.Stop()
-	burst.Wait()
-	return err
+	return clock.Sleep(ctx, time.Until(start.Add(p.Plan.GetDuration())))
 }
 
 // checkSample checks this generator's keys on all generators' operations, with the

@@ -16,7 +16,9 @@ func (r *run) buildPlotTimeline() *plot.Timeline {
 	for _, entry := range r.timeline.entries {
 		events = append(events, plot.Event{Seconds: entry.startedAt.Sub(start).Seconds(), Label: abbreviateStep(entry.description)})
 	}
-	return report.BuildTimeline(r.history, r.monitor.audits, start, r.marks[markEnd], events)
+	timeline := &plot.Timeline{Regions: r.history.Regions(), Events: events}
+	report.AddSamples(timeline, r.scoreRegions(), r.monitor.audits, start, r.marks[markEnd])
+	return timeline
 }
 
 // abbreviateStep replaces each run of several cache nodes of one region in a step's description by their count.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/scoring"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
@@ -19,7 +20,7 @@ func (r *run) createTables(ctx context.Context, serverURL string) (err error) {
 }
 
 // reportCommits states how many of the applied writes bypassed Lodestar.
-func (r *run) reportCommits() TargetResult {
+func (r *run) reportCommits() scoring.TargetResult {
 	var commitCount, writeCount int
 	for _, chunk := range r.history.GetChunks() {
 		for index := range chunk {
@@ -30,7 +31,7 @@ func (r *run) reportCommits() TargetResult {
 			}
 		}
 	}
-	return TargetResult{
+	return scoring.TargetResult{
 		Target: "most writes were plain SQL", Measured: fmt.Sprintf("%d of %d", commitCount, writeCount), IsMet: 2*commitCount > writeCount,
 	}
 }

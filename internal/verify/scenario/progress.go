@@ -41,20 +41,19 @@ func (r *run) printProgress(ctx context.Context, start time.Time) {
 			totals := r.history.GetTotals(region)
 			counts := totals.Sub(previous[index])
 			previous[index], all = totals, all.Add(counts)
-			fmt.Fprintf(&line, "%s fresh %s local %s | ", region, formatPercentage(counts, "fresh"), formatPercentage(counts, "local"))
+			fmt.Fprintf(&line, "%s fresh %s local %s | ", region, formatPercentage(counts, history.Fresh), formatPercentage(counts, history.Local))
 		}
 		// The newest audit is up to one sampling interval old.
 		auditedUntil := time.Now().Add(-2 * sampleInterval)
 		originReads := r.monitor.audits.CountReads(auditedUntil.Add(-time.Second), auditedUntil)
 		r.printer.printLine("%4.0fs  %swrites %s | origin %d of %d", time.Since(start).Seconds(), &line,
-			formatPercentage(all, "acknowledged"), originReads, r.scenario.Fleet.OriginBudget)
+			formatPercentage(all, history.Acknowledged), originReads, r.scenario.Fleet.OriginBudget)
 	}
 }
 
-func formatPercentage(counts history.Counts, outcomeName string) string {
-	share, err := outcomes[outcomeName].getShare(counts)
-	if err != nil {
+func formatPercentage(counts history.Counts, metric history.Metric) string {
+	if counts.GetOffered(metric) == 0 {
 		return "      -"
 	}
-	return fmt.Sprintf("%6.2f%%", share*100)
+	return fmt.Sprintf("%6.2f%%", counts.GetShare(metric)*100)
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/scoring"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
@@ -32,10 +34,17 @@ const (
 	primeBatchItems   = 256
 )
 
+const roleGateway pki.Role = "gateway"
+
+// servingRoles are the roles that clients connect to. Each is a node in the promises.
+var servingRoles = []pki.Role{pki.RoleCache, roleGateway}
+
 // RunOptions say how to run a scenario.
 type RunOptions struct {
 	// Executable is the absolute path of the lodestar binary.
 	Executable string
+	// FleetExecutable, unless it is empty, is another build for the fleet's processes.
+	FleetExecutable string
 	// Progress receives a line for each second and each step. It is required.
 	Progress io.Writer
 	// KeepsDirectory leaves the fleet's temporary directory, with its logs, in place.
@@ -59,6 +68,10 @@ type run struct {
 	history   *history.History
 	monitor   *monitor
 	timeline  timeline
+	quotas    quotaEnforcers
+	// peakRate and capacityNote are set by applyCapacityShare.
+	peakRate     float64
+	capacityNote string
 
 	marks map[string]time.Time
 	// resolvedNames maps each dynamic selector to its process.
@@ -70,13 +83,14 @@ type run struct {
 // Run executes a scenario on a new fleet in a temporary directory. An error
 // means that it could not be completed; the report says whether it passed. No
 // process outlives the call.
-func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report, err error) {
+func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scoring.Report, err error) {
 	if err := scenario.Check(); err != nil {
 		return nil, err
 	}
 	r := &run{
 		scenario: scenario, printer: &progressPrinter{output: options.Progress},
 		marks: map[string]time.Time{}, resolvedNames: map[string]string{},
+		quotas: quotaEnforcers{executable: options.Executable, byRole: scenario.getQuotas()},
 	}
 	if r.directory, err = os.MkdirTemp("", "lodestar-"); err != nil {
 		return nil, err
@@ -94,7 +108,9 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 		}
 		defer func() { err = errors.Join(err, r.tables.Close()) }()
 	}
-	r.fleet, err = localcluster.Start(ctx, localcluster.Options{Config: *config, Directory: r.directory, Executable: options.Executable})
+	r.fleet, err = localcluster.Start(ctx, localcluster.Options{
+		Config: *config, Directory: r.directory, Executable: cmp.Or(options.FleetExecutable, options.Executable), Environments: scenario.getEnvironments(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -114,9 +130,18 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *Report
 	}
 	r.monitor = startMonitor(ctx, r.fleet)
 	defer r.monitor.stopPolling()
+	defer r.liftQuotas()
+	if err := r.enforceQuotas(); err != nil {
+		return nil, err
+	}
+	if err := r.applyCapacityShare(ctx); err != nil {
+		return nil, err
+	}
 	switch stepError := r.runSteps(ctx); {
 	case stepError == nil:
-		return r.finishRun(ctx, r.listFinalChecks(), closeClients)
+		checks := r.listRecoveryCheck(ctx)
+		r.liftQuotas()
+		return r.finishRun(ctx, append(checks, r.listFinalChecks()...), closeClients)
 	case ctx.Err() != nil || errors.Is(stepError, errors.ErrUnsupported):
 		return nil, stepError
 	default:
@@ -133,6 +158,10 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 	options := loadgen.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
+		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(),
+	}
+	if r.scenario.IsSampled {
+		options.Sample = new(loadgen.Sample)
 	}
 	if r.tables != nil {
 		options.Database = r.tables
@@ -144,8 +173,8 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 		}
 		options.TLS, options.Token = operator.TLS, operator.Token
 	}
-	for _, node := range r.fleet.GetProcesses(pki.RoleCache) {
-		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr})
+	for _, node := range r.fleet.GetProcesses(servingRoles...) {
+		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == roleGateway})
 	}
 	if r.generator, err = loadgen.New(ctx, options); err != nil {
 		return err
@@ -216,8 +245,10 @@ func (r *run) waitUntil(ctx context.Context, check func() error) error {
 }
 
 func (r *run) runSteps(ctx context.Context) error {
-	start := time.Now()
-	r.marks[markStart] = start
+	if err := r.setMark(ctx, markStart); err != nil {
+		return err
+	}
+	start := r.marks[markStart]
 	if err := r.generator.SetMix(r.scenario.getMix(loadgen.Mix{})); err != nil {
 		return err
 	}
@@ -232,8 +263,7 @@ func (r *run) runSteps(ctx context.Context) error {
 			return fmt.Errorf("step %d (%s): %w", index+1, strings.TrimSpace(step.Do.name+" "+step.On), err)
 		}
 	}
-	r.marks[markEnd] = time.Now()
-	return nil
+	return r.setMark(ctx, markEnd)
 }
 
 func (r *run) runStep(ctx context.Context, step *Step) error {
@@ -247,7 +277,9 @@ func (r *run) runStep(ctx context.Context, step *Step) error {
 		return err
 	}
 	if step.Mark != "" {
-		r.marks[step.Mark] = time.Now()
+		if err := r.setMark(ctx, step.Mark); err != nil {
+			return err
+		}
 	}
 	if step.Do.name == "" {
 		return nil
@@ -274,10 +306,19 @@ type finalCheck struct {
 	perform     func(context.Context) error
 }
 
+// listRecoveryCheck performs that check at once, because it needs the load. The full size has targets for recovery instead.
+func (r *run) listRecoveryCheck(ctx context.Context) []finalCheck {
+	if len(r.scenario.RecoveryChecks) == 0 || r.scenario.Size != SizeSmall {
+		return nil
+	}
+	err := r.waitForRecovery(ctx)
+	return []finalCheck{{"every region serves its load again", func(context.Context) error { return err }}}
+}
+
 func (r *run) listFinalChecks() []finalCheck {
 	return slices.Concat(
 		[]finalCheck{{"every running process is ready", func(ctx context.Context) error { return r.fleet.WaitUntilReady(ctx, r.getRunning()) }}},
-		r.listClientChecks(r.getRunning(pki.RoleCache), r.monitor.fetchAudit),
+		r.listClientChecks(r.getRunning(servingRoles...), r.monitor.fetchAudit),
 		[]finalCheck{{"no process exited unexpectedly", func(context.Context) error { return r.fleet.CheckUnexpectedExits() }}},
 	)
 }
@@ -301,9 +342,12 @@ func (r *run) listClientChecks(nodes []*process, fetchAudit func(context.Context
 }
 
 // finishRun stops the load, performs checks, closes the clients and judges the history.
-func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients func() error) (*Report, error) {
+func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients func() error) (*scoring.Report, error) {
 	r.printer.printLine("Reading the written keys back and checking the history.")
-	report := &Report{Scenario: r.scenario.Name, Size: r.scenario.Size, OriginBudget: r.scenario.Fleet.OriginBudget}
+	report := &scoring.Report{
+		Scenario: r.scenario.Name, Size: string(r.scenario.Size), StartedAt: r.marks[markStart],
+		Capacity: r.capacityNote, OriginBudget: r.scenario.Fleet.OriginBudget,
+	}
 	r.generator.Stop()
 	for _, check := range checks {
 		ctx, cancel := withTimeout(ctx, finalCheckTimeout)
@@ -320,11 +364,11 @@ func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients f
 	return report, r.completeReport(ctx, report)
 }
 
-func newCheckResult(description string, err error) TargetResult {
+func newCheckResult(description string, err error) scoring.TargetResult {
 	if err != nil {
-		return TargetResult{Target: description, Measured: err.Error()}
+		return scoring.TargetResult{Target: description, Measured: err.Error()}
 	}
-	return TargetResult{Target: description, Measured: "yes", IsMet: true}
+	return scoring.TargetResult{Target: description, Measured: "yes", IsMet: true}
 }
 
 func (r *run) getRunning(roles ...pki.Role) []*process {
@@ -349,18 +393,18 @@ func (r *run) readKeysBack(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) completeReport(ctx context.Context, report *Report) error {
+func (r *run) completeReport(ctx context.Context, report *scoring.Report) error {
 	r.monitor.stopPolling()
 	if r.fleet != nil {
 		r.monitor.sampleFleet(ctx)
 	}
 	ctx, cancel := withTimeout(ctx, stepTimeout)
 	defer cancel()
-	for _, window := range r.scenario.getWindows() {
+	for index, window := range r.scenario.getWindows() {
 		if r.marks[markEnd].IsZero() {
 			break // A step failed, so the window's marks may not exist.
 		}
-		result, err := r.scoreWindow(ctx, &window)
+		result, err := r.scoreWindow(ctx, index, &window)
 		if err != nil {
 			return fmt.Errorf("window %q: %w", window.Name, err)
 		}
@@ -370,11 +414,10 @@ func (r *run) completeReport(ctx context.Context, report *Report) error {
 	checked := checker.Check(r.history, checker.Options{
 		Dataset: config.GetDataset(), StaleFamilies: config.GetStaleFamilies(), Audits: r.monitor.audits.GetAudits(),
 	})
+	checked.Merge(reportWrongReplies(r.generator.GetReplyCheck()))
 	r.timeline.annotateViolations(&checked, r.history.Start())
-	report.addVerdicts(checked)
+	report.Conclude(checked)
 	report.Timeline = r.buildPlotTimeline()
-	violatedCount, missedCount := report.countFailures()
-	report.IsPassed = violatedCount+missedCount == 0
 	return nil
 }
 

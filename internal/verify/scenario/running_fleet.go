@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // auditInterval bounds the origin reads that a crash hides from VerifyFleet, which
@@ -41,7 +42,7 @@ type FleetOptions struct {
 // injects faults, and judges the promises. The fleet must never have had a write,
 // because the checker needs all of them. An error means that the run could not be
 // completed; the report says whether it passed.
-func VerifyFleet(ctx context.Context, options FleetOptions) (*Report, error) {
+func VerifyFleet(ctx context.Context, options FleetOptions) (*scoring.Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // Size selects a scenario's scale.
@@ -37,6 +38,8 @@ const (
 	markFault = "fault"
 )
 
+const maxStepFactor = 1000
+
 // Scenario is a fleet, a load, a sequence of steps and the windows to score.
 type Scenario struct {
 	Name string `toml:"-"`
@@ -44,6 +47,8 @@ type Scenario struct {
 	// TimeScale multiplies each step's delay, and LoadScale each rate.
 	TimeScale float64 `toml:"-"`
 	LoadScale float64 `toml:"-"`
+	// Capacity, unless it is 0, replaces the measured capacity, in key reads per second.
+	Capacity float64 `toml:"-"`
 
 	Description string `toml:"description"`
 	// Extends names a built-in scenario that supplies every omitted key.
@@ -55,6 +60,17 @@ type Scenario struct {
 	PrimedShare float64 `toml:"primed_share"`
 	// ReadBackKeys bounds the written keys that are read back at the end; 0 means all.
 	ReadBackKeys int `toml:"read_back_keys"`
+	// Clients holds each region's application processes.
+	Clients loadgen.ClientCounts `toml:"clients"`
+	// IsSampled makes the history keep the operations of only some keys, as in a Plan.
+	IsSampled bool `toml:"sampled"`
+	// CapacityShare, unless it is 0, scales Load to that share of the fleet's capacity, which a full-size run measures first.
+	CapacityShare float64   `toml:"capacity_share"`
+	CPUQuota      CPUQuotas `toml:"cpu_quota"`
+	// RecoveryChecks must come to hold in every region after the last step, under load, within
+	// RecoveryTimeout. They apply at the small size.
+	RecoveryChecks  []scoring.Target `toml:"recovery_checks"`
+	RecoveryTimeout config.Duration  `toml:"recovery_timeout"`
 
 	Fleet localcluster.Config `toml:"fleet"`
 	Load  loadgen.Mix         `toml:"load"`
@@ -89,6 +105,9 @@ type Step struct {
 	ValueBytes int         `toml:"value_bytes"`
 	Routes     []routeText `toml:"routes"`
 	Load       loadgen.Mix `toml:"load"`
+	// Factor multiplies the load of Regions, or the CPU quota of the processes.
+	Factor  float64  `toml:"factor"`
+	Regions []string `toml:"regions"`
 	// Interval is the delay after each process of a rolling restart, or the length of a surge.
 	Interval config.Duration `toml:"interval"`
 }
@@ -101,6 +120,7 @@ type Window struct {
 
 	Regions      []string `toml:"regions"`
 	Classes      []string `toml:"classes"`
+	Clients      []string `toml:"clients"`
 	Families     []string `toml:"families"`
 	Keys         string   `toml:"keys"`
 	HottestItems uint64   `toml:"hottest_items"`
@@ -111,8 +131,8 @@ type Window struct {
 	// Counters are series whose growth is reported without a bound.
 	Counters []string `toml:"counters"`
 	// Targets apply at the full size only, and Checks at every size.
-	Targets []Target `toml:"targets"`
-	Checks  []Target `toml:"checks"`
+	Targets []scoring.Target `toml:"targets"`
+	Checks  []scoring.Target `toml:"checks"`
 }
 
 // The values of Window.Keys.
@@ -200,7 +220,7 @@ func (s *Scenario) hasMark(mark string) bool {
 // has an offset and no check, because its interval may not exist at that scale.
 func (s *Scenario) getWindows() []Window {
 	windows := slices.Clone(s.Windows)
-	if s.hasMark(markFault) {
+	if s.hasMark(markFault) && !s.IsSampled {
 		windows = append(windows, s.Recovered)
 	}
 	return slices.DeleteFunc(append(windows, s.Overall), func(window Window) bool {
@@ -220,7 +240,7 @@ func (s *Scenario) Check() error {
 		return fmt.Errorf("fleet: %w", err)
 	}
 	report("load", s.getMix(loadgen.Mix{}).Validate())
-	report("spare_nodes", checkMembers("region", s.SpareNodes, s.Fleet.GetRegionNames()))
+	report("spare_nodes", scoring.CheckMembers("region", s.SpareNodes, s.Fleet.GetRegionNames()))
 	require := func(isValid bool, name string, value any, expected string) {
 		if !isValid {
 			problems = append(problems, fmt.Errorf("%s is %v, expected %s", name, value, expected))
@@ -232,6 +252,10 @@ func (s *Scenario) Check() error {
 	require(s.LoadScale > 0, "load scale", s.LoadScale, "more than 0")
 	require(s.PrimedShare >= 0 && s.PrimedShare <= 1, "primed_share", s.PrimedShare, "0 to 1")
 	require(s.ReadBackKeys >= 0, "read_back_keys", s.ReadBackKeys, "at least 0")
+	require(s.CapacityShare == 0 || s.CapacityShare > 0 && s.Load.ReadRate > 0, "capacity_share", s.CapacityShare, "0, or more with a read_rate")
+	require(s.Capacity == 0 || s.Capacity > 0 && s.CapacityShare > 0, "capacity", s.Capacity, "0, or more with a capacity_share")
+	require(min(s.CPUQuota.Cache, s.CPUQuota.Gateway) >= 0 && max(s.CPUQuota.Cache, s.CPUQuota.Gateway) <= 1, "cpu_quota", s.CPUQuota, "shares of 0 to 1")
+	report("recovery_checks", scoring.CheckNeeds(s.RecoveryChecks, scoring.NeedsScore))
 	marks := []string{markStart, markEnd}
 	for index, step := range s.Steps {
 		report(fmt.Sprintf("step %d", index+1), s.checkStep(&step, marks))
@@ -254,6 +278,8 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 		return errors.New("after, interval, count or value_bytes is negative")
 	case step.Mark != "" && (!markPattern.MatchString(step.Mark) || slices.Contains(earlierMarks, step.Mark)):
 		return fmt.Errorf("mark is %q, expected an unused name of lower-case letters, digits and underscores", step.Mark)
+	case !(step.Factor >= 0 && step.Factor <= maxStepFactor):
+		return fmt.Errorf("factor is %v, expected above 0 and at most %d", step.Factor, maxStepFactor)
 	case extra != loadgen.Mix{}:
 		return errors.New("load may hold only rates")
 	}
@@ -263,6 +289,7 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 	}{
 		{"on", step.On != ""}, {"key", step.Key != nil}, {"routes", len(step.Routes) > 0}, {"load", step.Load != loadgen.Mix{}},
 		{"count", step.Count != 0}, {"value_bytes", step.ValueBytes != 0}, {"interval", step.Interval.Duration != 0},
+		{"factor", step.Factor != 0}, {"regions", len(step.Regions) > 0},
 	} {
 		isRequired := slices.Contains(strings.Fields(action.required), argument.name)
 		if isRequired && !argument.isGiven {
@@ -272,11 +299,11 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 			return fmt.Errorf("do = %q does not take %s", step.Do.name, argument.name)
 		}
 	}
-	var regions []string
+	regions := slices.Clone(step.Regions)
 	for _, route := range step.Routes {
 		regions = append(regions, route.from, route.to)
 	}
-	return errors.Join(step.Load.Validate(), s.checkSelectors(step.On), checkMembers("region", regions, s.Fleet.GetRegionNames()))
+	return errors.Join(step.Load.Validate(), s.checkSelectors(step.On), scoring.CheckMembers("region", regions, s.Fleet.GetRegionNames()))
 }
 
 func (s *Scenario) checkWindow(window *Window) error {
@@ -285,20 +312,17 @@ func (s *Scenario) checkWindow(window *Window) error {
 			return fmt.Errorf("from or to names the mark %q, expected start, end or the mark of a step", bound.mark)
 		}
 	}
-	return errors.Join(
-		checkMembers("region", window.Regions, s.Fleet.GetRegionNames()),
-		checkMembers("class", window.Classes, history.ClassNames[:]),
-		checkMembers("family", window.Families, dataset.Families[:]),
-		checkMembers("keys", strings.Fields(window.Keys), []string{keysHot, keysPreloaded, keysNotPreloaded}),
-		s.checkSelectors(window.On), s.checkSelectors(window.RepliedBy),
-	)
-}
-
-func checkMembers(name string, values, allowed []string) error {
-	for _, value := range values {
-		if !slices.Contains(allowed, value) {
-			return fmt.Errorf("%s is %q, expected one of %s", name, value, strings.Join(allowed, ", "))
+	if s.IsSampled {
+		if err := window.checkTallied(); err != nil {
+			return err
 		}
 	}
-	return nil
+	return errors.Join(
+		scoring.CheckMembers("client", window.Clients, history.ClientKindNames[:]),
+		scoring.CheckMembers("region", window.Regions, s.Fleet.GetRegionNames()),
+		scoring.CheckMembers("class", window.Classes, history.ClassNames[:]),
+		scoring.CheckMembers("family", window.Families, dataset.Families[:]),
+		scoring.CheckMembers("keys", strings.Fields(window.Keys), []string{keysHot, keysPreloaded, keysNotPreloaded}),
+		s.checkSelectors(window.On), s.checkSelectors(window.RepliedBy),
+	)
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
 // selectorSpare names the nodes of Scenario.SpareNodes.
@@ -29,12 +30,12 @@ var dynamicSelectors = map[string]struct {
 func splitSelectors(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 func (s *Scenario) checkSelectors(list string) error {
-	selectors := slices.Concat([]string{"cache", "log", "admission", "log-leader", "log-follower", "donor"},
+	selectors := slices.Concat([]string{"cache", "gateway", "log", "admission", "log-leader", "log-follower", "donor"},
 		s.Fleet.GetRegionNames(), s.Fleet.GetProcessNames(s.SpareNodes))
 	if len(s.SpareNodes) > 0 {
 		selectors = append(selectors, selectorSpare)
 	}
-	return checkMembers("process selector", splitSelectors(list), selectors)
+	return scoring.CheckMembers("process selector", splitSelectors(list), selectors)
 }
 
 // selectProcesses resolves a list of selectors. A role selects its processes, and

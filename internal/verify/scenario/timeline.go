@@ -35,7 +35,10 @@ func describeStep(step *Step, processes []*process) string {
 	for _, route := range step.Routes {
 		words = append(words, route.from+">"+route.to)
 	}
-	return strings.Join(words, " ")
+	if step.Factor != 0 {
+		words = append(words, fmt.Sprintf("x%v", step.Factor))
+	}
+	return strings.Join(append(words, step.Regions...), " ")
 }
 
 // addStep records a step that has been performed. fleet holds all processes.

@@ -8,87 +8,46 @@ import (
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/scoring"
 )
 
-// maxSendDelay is the delay past which the report blames the load generator for a read.
-const maxSendDelay = history.LateSendDelay
-
-// scoredWindow is a Window, resolved against a finished run.
-type scoredWindow struct {
-	*run
-	filter    history.Filter
-	processes []*process
-	score     history.Score
-}
-
-// reportedFigures are the measures that every window reports, where they exist.
-var reportedFigures = []struct {
-	name, heading string
-	unit          unit
-	measure       measureFunc
-}{
-	{"fresh", "fresh", unitShare, func(w *scoredWindow) (float64, error) { return w.measureShare(outcomes["fresh"]) }},
-	{"whole_pages", "whole pages", unitShare, (*scoredWindow).measureWholePages},
-	{"worst_second", "worst second", unitShare, func(w *scoredWindow) (float64, error) { return w.measureWorstSecond(history.Fresh) }},
-	{"local", "local", unitShare, func(w *scoredWindow) (float64, error) { return w.measureShare(outcomes["local"]) }},
-	{"p999_seconds", "p99.9", unitSeconds, (*scoredWindow).measureTailLatency},
-	{"acknowledged", "writes acknowledged", unitShare, func(w *scoredWindow) (float64, error) { return w.measureShare(outcomes["acknowledged"]) }},
-	{"origin_use", "origin use", unitShare, (*scoredWindow).measureOriginUse},
-}
-
-func (r *run) scoreWindow(ctx context.Context, window *Window) (WindowResult, error) {
+func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scoring.WindowResult, error) {
 	filter, err := r.buildFilter(ctx, window)
 	if err != nil {
-		return WindowResult{}, err
+		return scoring.WindowResult{}, err
+	}
+	if !filter.From.Before(filter.To) {
+		return scoring.WindowResult{}, fmt.Errorf("its length is %v, expected more than 0", filter.To.Sub(filter.From))
 	}
 	processes, err := r.selectProcesses(ctx, cmp.Or(window.On, string(pki.RoleCache)))
 	if err != nil {
-		return WindowResult{}, err
+		return scoring.WindowResult{}, err
 	}
-	scored := &scoredWindow{run: r, filter: filter, processes: processes, score: r.history.Score(filter)}
-	return scored.buildResult(window)
-}
-
-func (w *scoredWindow) buildResult(window *Window) (WindowResult, error) {
-	counts, start := w.score.Counts, w.marks[markStart]
-	result := WindowResult{
-		Name:        window.Name,
-		FromSeconds: w.filter.From.Sub(start).Seconds(), ToSeconds: w.filter.To.Sub(start).Seconds(),
-		Reads: counts[history.Reads], Writes: counts[history.Writes],
-		Late: counts[history.Late], Stale: counts[history.Stale], Refused: counts[history.Refused],
-		Failed:   counts[history.Failed] + counts[history.Unsent],
-		SentLate: w.score.SentLate,
-		Figures:  map[string]float64{},
+	fleet := &r.scenario.Fleet
+	scored := &scoring.Window{
+		Name: window.Name, Filter: filter, Score: r.scoreFilter(index, filter), History: r.history,
+		Start: r.marks[markStart], FaultAt: r.marks[markFault], PeakRate: r.peakRate,
+		OriginReads: r.monitor.audits.CountReads(filter.From, filter.To), OriginBudget: fleet.OriginBudget,
 	}
-	for _, figure := range reportedFigures {
-		if value, err := figure.measure(w); err == nil {
-			result.Figures[figure.name] = value
-		}
+	if len(window.Regions) > 0 {
+		scored.PeakRate *= float64(len(window.Regions)) / float64(fleet.Regions)
 	}
-	for _, series := range window.Counters {
-		increase, err := w.measureIncrease(series)
-		if err != nil {
-			return WindowResult{}, err
-		}
-		result.Counters = append(result.Counters, CounterResult{Series: series, Increase: increase})
+	for _, p := range processes {
+		observed := r.monitor.observeProcess(p)
+		observed.MemoryLimitBytes = int64(fleet.CacheMemory)
+		scored.Processes = append(scored.Processes, observed)
 	}
 	targets := window.Checks
-	if w.scenario.Size == SizeFull {
+	if r.scenario.Size == SizeFull {
 		targets = slices.Concat(window.Targets, targets)
 	}
-	for _, target := range targets {
-		result.Targets = append(result.Targets, target.evaluate(w))
-	}
-	return result, nil
+	return scored.BuildResult(targets, window.Counters)
 }
 
 func (r *run) buildFilter(ctx context.Context, window *Window) (history.Filter, error) {
 	filter := history.Filter{
-		From: r.marks[window.From.mark].Add(window.From.offset), To: r.marks[window.To.mark].Add(window.To.offset),
-		Regions: window.Regions, Classes: window.getClasses(), MatchKey: r.buildKeyMatcher(window),
-	}
-	if !filter.From.Before(filter.To) {
-		return filter, fmt.Errorf("its length is %v, expected more than 0", filter.To.Sub(filter.From))
+		From: r.resolveInstant(window.From), To: r.resolveInstant(window.To),
+		Regions: window.Regions, Classes: window.getClasses(), Clients: window.getClientKinds(), MatchKey: r.buildKeyMatcher(window),
 	}
 	nodes, err := r.selectProcesses(ctx, window.RepliedBy)
 	for _, node := range nodes {
@@ -104,7 +63,18 @@ func (w *Window) getClasses() (classes []history.Class) {
 	return classes
 }
 
+func (w *Window) getClientKinds() (kinds []history.ClientKind) {
+	for _, name := range w.Clients {
+		kinds = append(kinds, history.ClientKind(slices.Index(history.ClientKindNames[:], name)))
+	}
+	return kinds
+}
+
+// buildKeyMatcher returns nil if window selects all keys.
 func (r *run) buildKeyMatcher(window *Window) func(history.Key) bool {
+	if len(window.Families) == 0 && window.HottestItems == 0 && window.Keys == "" {
+		return nil
+	}
 	fleet := &r.scenario.Fleet
 	hottestItems := map[uint64]bool{}
 	for rank := range min(window.HottestItems, fleet.Items) {

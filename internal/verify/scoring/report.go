@@ -1,17 +1,24 @@
-package scenario
+package scoring
 
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/history"
 )
 
 // Report is the result of a run. It is also the JSON output of `lodestar verify`.
 type Report struct {
 	Scenario string `json:"scenario"`
-	Size     Size   `json:"size,omitempty"`
+	Size     string `json:"size,omitempty"`
+	// StartedAt is when the load started, and Version identifies the build that judged it.
+	StartedAt time.Time `json:"started_at"`
+	Version   string    `json:"version"`
+	// Capacity describes the measured capacity, if the load was derived from it.
+	Capacity string `json:"capacity,omitempty"`
 	// IsPassed is true if every promise holds and every target and check is met.
 	IsPassed bool           `json:"passed"`
 	Windows  []WindowResult `json:"windows"`
@@ -39,7 +46,7 @@ type WindowResult struct {
 	Stale   int64 `json:"stale"`
 	Refused int64 `json:"refused"`
 	Failed  int64 `json:"failed"`
-	// SentLate counts the reads that the load generator sent more than maxSendDelay
+	// SentLate counts the reads that the load generator sent more than history.LateSendDelay
 	// after their scheduled time. The delay still counts against them.
 	SentLate int64              `json:"sent_late"`
 	Figures  map[string]float64 `json:"figures"`
@@ -72,7 +79,8 @@ type PromiseResult struct {
 	Detail string `json:"detail"`
 }
 
-func (r *Report) addVerdicts(checked checker.Report) {
+// Conclude adds the verdicts on the promises, and sets IsPassed.
+func (r *Report) Conclude(checked checker.Report) {
 	r.PeakOriginReads, r.MaxStalenessSeconds = checked.PeakOriginReads, checked.MaxStaleness.Seconds()
 	for _, verdict := range checked.Verdicts {
 		r.Promises = append(r.Promises, PromiseResult{
@@ -80,6 +88,8 @@ func (r *Report) addVerdicts(checked checker.Report) {
 			CheckedCount: verdict.CheckedCount, ViolationCount: verdict.ViolationCount, Detail: verdict.String(),
 		})
 	}
+	violatedCount, missedCount := r.countFailures()
+	r.IsPassed = violatedCount+missedCount == 0
 }
 
 // countFailures returns the number of violated promises, and of missed targets and checks.
@@ -103,8 +113,10 @@ func (r *Report) countFailures() (violatedCount, missedCount int) {
 	return violatedCount, missedCount
 }
 
+// String starts with the verdict, and repeats it last, where a terminal shows it.
 func (r *Report) String() string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "\n%s\n%s\n", r.formatVerdict(), strings.TrimSpace(fmt.Sprintf("Run at %s with %s. %s", r.StartedAt.UTC().Format(time.RFC3339), r.Version, r.Capacity)))
 	writeTargets := func(results []TargetResult) {
 		for _, result := range results {
 			status := "MISSED"
@@ -119,13 +131,13 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "  %d reads (%d late, %d stale, %d refused, %d failed), %d writes\n",
 			window.Reads, window.Late, window.Stale, window.Refused, window.Failed, window.Writes)
 		if window.SentLate > 0 {
-			fmt.Fprintf(&text, "  the load generator sent %d reads more than %v late: it was short of CPU\n", window.SentLate, maxSendDelay)
+			fmt.Fprintf(&text, "  the load generator sent %d reads more than %v late: it was short of CPU\n", window.SentLate, history.LateSendDelay)
 		}
 		var figures []string
 		for _, figure := range reportedFigures {
 			if value, exists := window.Figures[figure.name]; exists {
 				figures = append(figures, figure.heading+" "+figure.unit.formatValue(value))
-			} else if figure.unit == unitSeconds && window.Reads > 0 {
+			} else if figure.name == "p999_seconds" && window.Reads > 0 {
 				figures = append(figures, figure.heading+" unbounded")
 			}
 		}
@@ -142,6 +154,11 @@ func (r *Report) String() string {
 	for _, promise := range r.Promises {
 		fmt.Fprintf(&text, "  %s\n", strings.ReplaceAll(promise.Detail, "\n", "\n  "))
 	}
+	fmt.Fprintf(&text, "\n%s\n", r.formatVerdict())
+	return text.String()
+}
+
+func (r *Report) formatVerdict() string {
 	verdict := "FAIL"
 	if r.IsPassed {
 		verdict = "PASS"
@@ -151,6 +168,5 @@ func (r *Report) String() string {
 	if r.Size != "" {
 		name += fmt.Sprintf(" (%s size)", r.Size)
 	}
-	fmt.Fprintf(&text, "\n%s %s: %d promises violated, %d targets missed\n", verdict, name, violatedCount, missedCount)
-	return text.String()
+	return fmt.Sprintf("%s %s: %d promises violated, %d targets missed", verdict, name, violatedCount, missedCount)
 }

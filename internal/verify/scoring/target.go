@@ -1,4 +1,4 @@
-package scenario
+package scoring
 
 import (
 	"fmt"
@@ -62,6 +62,7 @@ var targetPattern = regexp.MustCompile(`^\s*(\w+)(?:\((.*)\))?\s*(>=|<=|==|>|<)\
 type Target struct {
 	text       string
 	unit       unit
+	needs      Needs
 	measure    measureFunc
 	comparison string
 	bound      float64
@@ -81,7 +82,7 @@ func (t *Target) UnmarshalText(text []byte) (err error) {
 	if !exists {
 		return fmt.Errorf("measure is %q, expected one of %v or %v", name, slices.Sorted(maps.Keys(outcomes)), slices.Sorted(maps.Keys(measures)))
 	}
-	*t = Target{text: string(text), unit: definition.unit, comparison: parts[3]}
+	*t = Target{text: string(text), unit: definition.unit, needs: needsByMeasure[name], comparison: parts[3]}
 	if t.measure, err = definition.parse(argument); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -91,11 +92,53 @@ func (t *Target) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
-// evaluate measures the target. One that cannot be measured is missed.
-func (t *Target) evaluate(window *scoredWindow) TargetResult {
+// Evaluate measures the target. One that cannot be measured is missed.
+func (t *Target) Evaluate(window *Window) TargetResult {
 	value, err := t.measure(window)
 	if err != nil {
 		return TargetResult{Target: t.text, Measured: err.Error()}
 	}
 	return TargetResult{Target: t.text, Measured: t.unit.formatValue(value), Value: &value, IsMet: comparisons[t.comparison](value, t.bound)}
+}
+
+// Needs says which fields of a Window a measure uses. Each level includes those below it.
+type Needs int
+
+// The levels.
+const (
+	// NeedsScore is the counts and the origin's reads.
+	NeedsScore Needs = iota
+	// NeedsCPU is the CPUSeries of the processes.
+	NeedsCPU
+	// NeedsProcesses is all their metrics and logs.
+	NeedsProcesses
+	// NeedsHistory is every operation.
+	NeedsHistory
+)
+
+var needsByMeasure = map[string]Needs{
+	"max_cpu": NeedsCPU, "median_cpu": NeedsCPU, "cpu_over_median": NeedsCPU,
+	"increase": NeedsProcesses, "max": NeedsProcesses, "memory_use": NeedsProcesses, "log_lines": NeedsProcesses,
+	"decline": NeedsHistory, "longest_gap": NeedsHistory, "fresh_replies": NeedsHistory, "miss_use": NeedsHistory,
+}
+
+// CheckNeeds returns an error if one of targets needs more than is available.
+func CheckNeeds(targets []Target, available Needs) error {
+	usable := slices.DeleteFunc(slices.Sorted(maps.Keys(measures)), func(name string) bool { return needsByMeasure[name] > available })
+	for _, target := range targets {
+		if target.needs > available {
+			return CheckMembers("measure", targetPattern.FindStringSubmatch(target.text)[1:2], usable)
+		}
+	}
+	return nil
+}
+
+// CheckMembers returns an error that names the first of values that is not allowed.
+func CheckMembers(name string, values, allowed []string) error {
+	for _, value := range values {
+		if !slices.Contains(allowed, value) {
+			return fmt.Errorf("%s is %q, expected one of %s", name, value, strings.Join(allowed, ", "))
+		}
+	}
+	return nil
 }

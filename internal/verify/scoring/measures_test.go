@@ -1,17 +1,15 @@
-package scenario
+package scoring
 
 import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/localcluster"
 )
 
 // newRecordedWindow returns seconds 2 to 6 of a run with 1,000 reads per second,
 // whose fault at second 2 refuses every tenth read for one second.
-func newRecordedWindow() *scoredWindow {
+func newRecordedWindow() *Window {
 	recorded := history.New([]history.Node{{Name: "node", Region: "r0"}})
 	getTime := func(second int) time.Time { return recorded.Start().Add(time.Duration(second) * time.Second) }
 	for index := range 6000 {
@@ -25,30 +23,22 @@ func newRecordedWindow() *scoredWindow {
 		}
 		recorded.Append(operation)
 	}
-	newSample := func(second, pid int, value float64) sample {
-		return sample{getTime(second), pid, localcluster.Metrics{"events_total": value, "process_cpu_seconds_total": value}}
+	newSample := func(second, pid int, value float64) Sample {
+		return Sample{getTime(second), pid, map[string]float64{"events_total": value, CPUSeries: value}}
 	}
-	restarted, steady, idle := &process{Name: "restarted"}, &process{Name: "steady"}, &process{Name: "idle"}
-	audits := checker.NewAuditCollector("")
-	audits.AddAudit(checker.Audit{NowUnixMillis: 7000, ReadsPerMillisecond: [][2]int64{{1000, 7}, {3000, 40}}}, getTime(7), getTime(7))
-	window := &scoredWindow{
-		run: &run{
-			scenario: &Scenario{Fleet: localcluster.Config{OriginBudget: 100}},
-			history:  recorded,
-			marks:    map[string]time.Time{markStart: getTime(0), markFault: getTime(2)},
-			monitor: &monitor{
-				audits: audits,
-				samples: map[*process][]sample{
-					restarted: {newSample(0, 1, 5), newSample(1, 1, 50), newSample(3, 1, 52), newSample(5, 2, 4), newSample(6, 2, 4), newSample(7, 2, 99)},
-					steady:    {newSample(1, 3, 0), newSample(5, 3, 2)},
-					idle:      {newSample(1, 4, 0), newSample(5, 4, 1)},
-				},
-			},
+	window := &Window{
+		History: recorded, Start: getTime(0), FaultAt: getTime(2), OriginBudget: 100, OriginReads: 40, PeakRate: 2000,
+		Filter: history.Filter{From: getTime(2), To: getTime(6)},
+		Processes: []Process{
+			{Name: "restarted", Samples: []Sample{newSample(0, 1, 5), newSample(1, 1, 50), newSample(3, 1, 52), newSample(5, 2, 4), newSample(6, 2, 4), newSample(7, 2, 99)}},
+			{Name: "steady", Samples: []Sample{newSample(1, 3, 0), newSample(5, 3, 2)}},
+			{Name: "idle", Samples: []Sample{newSample(1, 4, 0), newSample(5, 4, 1)}, KernelSamples: []Sample{{getTime(3), 4, map[string]float64{MemorySeries: 110}}}},
 		},
-		filter:    history.Filter{From: getTime(2), To: getTime(6)},
-		processes: []*process{restarted, steady, idle},
 	}
-	window.score = recorded.Score(window.filter)
+	for index := range window.Processes {
+		window.Processes[index].MemoryLimitBytes = 100
+	}
+	window.Score = recorded.Score(window.Filter)
 	return window
 }
 
@@ -75,13 +65,16 @@ func TestTargetsMeasureTheRecord(t *testing.T) {
 		{"increase(events_total) == 9", "9", true},
 		{"increase(evnets_total) == 0", "restarted has no metric evnets_total", false},
 		{"max(events_total) < 53", "52", true},
+		{"goodput >= 90%", "48.7500%", false},
+		{"fresh_or_shed == 100%", "100.0000%", true},
+		{"memory_use <= 100%", "110.0000%", false},
 		{"cpu_over_median <= 2", "3", false},
 	} {
 		var target Target
 		if err := target.UnmarshalText([]byte(test.target)); err != nil {
 			t.Fatal(err)
 		}
-		if result := target.evaluate(window); result.Measured != test.expectedMeasured || result.IsMet != test.expectedMet {
+		if result := target.Evaluate(window); result.Measured != test.expectedMeasured || result.IsMet != test.expectedMet {
 			t.Errorf("%s: measured %q, met %v; expected %q, %v", test.target, result.Measured, result.IsMet, test.expectedMeasured, test.expectedMet)
 		}
 	}
