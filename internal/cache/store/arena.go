@@ -47,6 +47,8 @@ type arena struct {
 	firstFreePage    int32
 	freePageCount    int // includes the untouched pages
 	touchedPageCount int
+	// releasedPageCount pages were returned to the operating system for good.
+	releasedPageCount int
 
 	// A page of leaves is reused only after the reads that could store to it.
 	retiredPages  []int32
@@ -134,7 +136,7 @@ func (a *arena) getFreeLink(cell cellID) *uint16 {
 	return (*uint16)(address)
 }
 
-func (a *arena) addPage(id classID) {
+func (a *arena) takeFreePage() int {
 	if a.freePageCount == 0 {
 		panic("store: allocation without a free page")
 	}
@@ -146,7 +148,11 @@ func (a *arena) addPage(id classID) {
 	} else {
 		a.firstFreePage = a.pages[pageIndex].next
 	}
-	class := &a.classes[id]
+	return pageIndex
+}
+
+func (a *arena) addPage(id classID) {
+	pageIndex, class := a.takeFreePage(), &a.classes[id]
 	a.pages[pageIndex] = page{class: id}
 	a.cellSizes[pageIndex] = uint16(class.cellBytes)
 	class.freeCount += class.cellsPerPage

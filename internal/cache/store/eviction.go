@@ -10,12 +10,6 @@ import (
 const (
 	// sampleSize is the number of entries of which the least valuable is evicted.
 	sampleSize = 32
-	// Aging follows misses of lately evicted keys, which show that the working
-	// set has moved. Scans and bulk writes cause almost none.
-	agingPerRefetch = 48
-	agingPerMiss    = 1
-	// agingPerEntry is the aging credit that halves one entry's frequency.
-	agingPerEntry = 64
 	// maxSpeculativeBuckets bounds the search for an entry that was never read.
 	maxSpeculativeBuckets = 16
 	victimQueueSize       = 16
@@ -31,7 +25,9 @@ type policy struct {
 	queuedCount int
 
 	agingCredit int
-	hasHistory  bool
+	// agedReadCount is the part of Store.readCount that has caused aging.
+	agedReadCount uint64
+	hasHistory    bool
 }
 
 // sweep is a cursor that cycles through every bucket of the live tables. It
@@ -63,25 +59,30 @@ type victim struct {
 	leaf  *leaf
 	slot  slot
 	score int
+	// sampledCount is the number of entries that were considered.
+	sampledCount int
 }
 
-// considerBucket updates best with the entries of b and returns their number.
-func (s *Store) considerBucket(best *victim, l *leaf, b *bucket) (entryCount int) {
+// isFinal reports whether the sample is large enough, or has found a tombstone.
+func (v *victim) isFinal() bool {
+	return v.leaf != nil && (v.sampledCount >= sampleSize || v.score < frequencyNeverRead.getScore())
+}
+
+// considerBucket updates best with the entries of b.
+func (s *Store) considerBucket(best *victim, l *leaf, b *bucket) {
 	for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {
 		candidate := slot{b, slots.getFirst()}
-		state := candidate.getUsage()
-		score := 2*int(state.getFrequency()) + int(state/usageRecent)
+		score := candidate.getUsage().getScore()
 		if score < best.score && candidate.getCell() != s.pinned {
-			*best = victim{l, candidate, score}
+			best.leaf, best.slot, best.score = l, candidate, score
 		}
-		entryCount++
+		best.sampledCount++
 	}
-	return entryCount
 }
 
 func newVictim(isSpeculative bool) victim {
 	if isSpeculative {
-		return victim{score: 1} // only an entry that was never read scores less
+		return victim{score: frequencyNeverRead.getScore() + 1}
 	}
 	return victim{score: math.MaxInt}
 }
@@ -94,7 +95,7 @@ func (s *Store) evictEntry(isSpeculative bool) bool {
 	}
 	if isSpeculative {
 		best := newVictim(true)
-		for count := 0; count < maxSpeculativeBuckets && best.leaf == nil; count++ {
+		for count := 0; count < maxSpeculativeBuckets && !best.isFinal(); count++ {
 			l, b := s.advanceSweep(&s.policy.speculativeSweep)
 			s.considerBucket(&best, l, b)
 		}
@@ -125,9 +126,9 @@ func (s *Store) fillVictimQueue() {
 	var cells [victimQueueSize]memoryRange
 	for index := range s.policy.queue {
 		best := newVictim(false)
-		for sampledCount := 0; best.leaf == nil || sampledCount < sampleSize && best.score > 0; {
+		for !best.isFinal() {
 			l, b := s.advanceSweep(&s.policy.evictionSweep)
-			sampledCount += s.considerBucket(&best, l, b)
+			s.considerBucket(&best, l, b)
 			b.usages &^= recentFlags
 		}
 		partition := best.leaf.partition
@@ -168,20 +169,4 @@ func (s *Store) evictVictim(best victim) bool {
 	s.recordEviction(hash, best.slot.getUsage())
 	s.removeEntry(best.leaf, hash, best.slot, &view)
 	return true
-}
-
-// advanceAging spends credit on lowering frequencies.
-func (s *Store) advanceAging(credit int) {
-	if len(s.tables) == 0 {
-		return
-	}
-	for s.policy.agingCredit += credit; s.policy.agingCredit > 0; s.policy.agingCredit-- {
-		_, b := s.advanceSweep(&s.policy.agingSweep)
-		for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {
-			current := slot{b, slots.getFirst()}
-			state := current.getUsage()
-			current.setUsage(state&usageRecent | (state.getFrequency()+1)/2)
-			s.policy.agingCredit -= agingPerEntry
-		}
-	}
 }

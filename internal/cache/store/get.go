@@ -40,6 +40,8 @@ type probe struct {
 	sequence int64
 	// candidate is the first slot with the key's tag, if one was found.
 	candidate slot
+	// draw decides whether the read raises a logarithmic frequency.
+	draw uint32
 }
 
 // probeGroup holds the probes of up to largeGroupSize lookups.
@@ -87,14 +89,16 @@ func (s *Store) readLargeBatch(lookups []Lookup, buffer []byte) (count int, grow
 }
 
 func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (count int, grown []byte) {
+	lastReadIndex := s.readCount.Add(uint64(len(lookups)))
 	for count < len(lookups) {
 		group := lookups[count:min(count+len(state.probes), len(lookups))]
 		s.prefetchGroup(group, &state)
 		hasLongValue := false
 		for index := range group {
+			state.probes[index].draw = getDraw(lastReadIndex - uint64(count))
 			outcome := s.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
-				outcome = s.retryRead(&group[index], &buffer, count == 0)
+				outcome = s.retryRead(&group[index], state.probes[index].draw, &buffer, count == 0)
 			}
 			if outcome == readBufferTooSmall {
 				return count, buffer
@@ -266,7 +270,7 @@ func (s *Store) readEntry(lookup *Lookup, p *probe, cell memoryRange, buffer *[]
 	case end <= cap(*buffer):
 		*buffer = (*buffer)[:end]
 		lookup.Kind, lookup.Version, lookup.Value = view.kind, view.version, (*buffer)[start:end:end]
-		found.recordRead()
+		found.recordRead(p.draw)
 	case canGrow:
 		*buffer = make([]byte, 0, max(end, min(2*cap(*buffer), keyspace.MaxValueBytes)))
 		return readConflict
@@ -277,12 +281,12 @@ func (s *Store) readEntry(lookup *Lookup, p *probe, cell memoryRange, buffer *[]
 }
 
 // retryRead repeats readEntry until it has no conflict.
-func (s *Store) retryRead(lookup *Lookup, buffer *[]byte, canGrow bool) readOutcome {
+func (s *Store) retryRead(lookup *Lookup, draw uint32, buffer *[]byte, canGrow bool) readOutcome {
 	lock := &s.locks[getTag(lookup.Hash)]
 	var lastWrite int64
 	for conflictCount := 0; ; {
 		if sequence := lock.sequence.Load(); sequence&1 == 0 {
-			p := probe{sequence: sequence}
+			p := probe{sequence: sequence, draw: draw}
 			s.locateLeaf(lookup, &p)
 			if outcome := s.readEntry(lookup, &p, memoryRange{}, buffer, canGrow); outcome != readConflict {
 				if conflictCount >= maxConflictCount {

@@ -149,7 +149,7 @@ func checkAllocations(t testing.TB, s *Store) {
 			t.Fatalf("page %d has %d allocated cells, expected %d", pageIndex, allocatedCount, liveCount)
 		}
 	}
-	if freeCount := s.arena.freePageCount + len(s.arena.retiredPages); usedPageCount+freeCount != s.pageCount {
+	if freeCount := s.arena.freePageCount + len(s.arena.retiredPages) + s.arena.releasedPageCount; usedPageCount+freeCount != s.pageCount {
 		t.Fatalf("%d pages are used and %d are free, expected %d in total", usedPageCount, freeCount, s.pageCount)
 	}
 }

@@ -2,3 +2,5 @@ package store
 
 // adviseHugePages does nothing: macOS has no transparent huge pages.
 func adviseHugePages([]byte) {}
+
+func adviseSmallPages([]byte) {}

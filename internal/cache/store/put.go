@@ -50,18 +50,22 @@ func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry
 		panic(fmt.Sprintf("store: Put of key %q with invalid kind %d", entry.Key, entry.Kind))
 	}
 	s.readers.waitForStarvedReads()
+	s.ageByReads()
 	root := &s.partitions[partition]
 	if l := s.findLeaf(root, hash); l != nil {
 		var resident entryView
 		if found := s.findKey(l, hash, entry.Key, &resident); found.bucket != nil {
-			if mode == PutDemanded || mode == PutHot {
-				found.recordRead()
+			isUse := mode == PutDemanded || mode == PutHot
+			if isUse {
+				found.recordRead(getDraw(s.readCount.Add(1)))
 			}
 			previous = resident.version
 			if resident.version > entry.Version || resident.version == entry.Version && resident.kind != keyspace.KindInvalidated {
 				return PutSuperseded, previous
 			}
-			return s.replaceEntry(root, hash, found, &resident, entry), previous
+			isSpeculative := !isUse && found.getUsage().getFrequency() <= frequencyNeverRead
+			found.recordReplacement(resident.kind, entry.Kind)
+			return s.replaceEntry(root, hash, found, &resident, entry, isSpeculative), previous
 		}
 	}
 	if mode == PutUpdate || !isWithinLimits(entry) || s.readers.isClosed.Load() {
@@ -74,7 +78,7 @@ func isWithinLimits(entry *keyspace.Entry) bool {
 	return len(entry.Key) <= keyspace.MaxKeyBytes && len(entry.Value) <= keyspace.MaxValueBytes
 }
 
-func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot, resident *entryView, entry *keyspace.Entry) PutResult {
+func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot, resident *entryView, entry *keyspace.Entry, isSpeculative bool) PutResult {
 	if !isWithinLimits(entry) {
 		s.removeEntry(s.findLeaf(root, hash), hash, found, resident)
 		return PutSkipped
@@ -90,7 +94,7 @@ func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot
 		return PutStored
 	}
 
-	request := allocation{plan: plan, isSpeculative: found.getUsage().getFrequency() == frequencyNeverRead}
+	request := allocation{plan: plan, isSpeculative: isSpeculative}
 	s.pinned = found.getCell()
 	isReserved := s.reserveMemory(&request)
 	s.pinned = noCell
@@ -114,7 +118,7 @@ func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot
 }
 
 func (s *Store) createEntry(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
-	initial := s.getInitialUsage(hash, mode)
+	initial := s.getInitialUsage(hash, entry.Kind, mode)
 	request := allocation{plan: s.planEntry(entry), isSpeculative: mode == PutSpeculative}
 	l := s.prepareLeaf(partition, hash, &request)
 	result := PutSkipped

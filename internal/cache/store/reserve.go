@@ -63,7 +63,7 @@ func (s *Store) reserveMemory(request *allocation) bool {
 		if isLarge && request.evictionCount+request.moveCount >= maxLargeValueWork {
 			return isAvailable
 		}
-		if s.arena.collectRetiredPages() || s.compactPage(&request.moveCount) || s.freeDroppedBuckets(droppedBucketsPerPut) {
+		if s.reclaimMemory(&request.moveCount) {
 			continue
 		}
 		if request.isSpeculative && request.evictionCount >= evictionsBeforeReserve*(1+request.plan.chunkCount) {
@@ -74,4 +74,9 @@ func (s *Store) reserveMemory(request *allocation) bool {
 		}
 		request.evictionCount++
 	}
+}
+
+// reclaimMemory performs one step that frees memory without an eviction, and reports whether there was one.
+func (s *Store) reclaimMemory(moveCount *int) bool {
+	return s.arena.collectRetiredPages() || s.compactPage(moveCount) || s.freeDroppedBuckets(droppedBucketsPerPut)
 }

@@ -18,8 +18,8 @@ const (
 	maxEncodingOverhead = 1 + binary.MaxVarintLen64 + 2 + 3
 	// A hot scan returns at most 1/hotShareDivisor of a leaf's entries, or minHotCount
 	// if that is more. In a store that never evicts, every entry is eventually read.
-	hotShareDivisor = 16
-	minHotCount     = 16
+	hotShareDivisor = 32
+	minHotCount     = 8
 )
 
 // Scan appends to destination the wire.AppendEntry encodings of the entries of
@@ -52,7 +52,7 @@ func (s *Store) ScanByUsage(partition keyspace.Partition, cursor keyspace.Hash, 
 		if isHotOnly {
 			entries = selectMostFrequent(s.listSlots(l, frequencyReadOnce), max(int(l.entryCount)/hotShareDivisor, minHotCount))
 		} else {
-			entries = s.listSlots(l, frequencyNeverRead)
+			entries = s.listSlots(l, frequencyTombstone)
 		}
 		// A whole leaf needs no hashes, so a scan ends between leaves if it can.
 		isWhole := leafIndex > 0 || cursor <= getFirstHash(l.firstPosition)

@@ -1,6 +1,6 @@
 // Package store holds a cache node's entries outside the Go heap.
 //
-// One goroutine, the writer, calls Put, Scan, Drop and Close. Any goroutine may
+// One goroutine, the writer, calls Put, Scan, Drop, ReleasePage and Close. Any goroutine may
 // call GetBatch, Prefetch and GetStats. A key's hash must be keyspace.HashKey of
 // it and its partition must be PartitionCount.LocateKey of it: the store
 // recomputes both instead of storing them.
@@ -66,6 +66,9 @@ type Store struct {
 	readers readerRegistry
 	locks   [tagCount]sequenceLock
 	_       [cacheLineBytes]byte
+	// readCount counts lookups, with one addition per batch.
+	readCount atomic.Uint64
+	_         [cacheLineBytes]byte
 
 	// Written by the writer, and read by GetStats.
 	entryCount, liveBytes, residentBytes, evictionCount atomic.Int64
@@ -132,7 +135,7 @@ func (s *Store) GetStats() Stats {
 }
 
 func (s *Store) updateResidentBytes() {
-	size := s.fixedBytes + s.getResidentPageBytes(s.arena.touchedPageCount) + min(s.directoryBytes, s.directoryBudget)
+	size := s.fixedBytes + s.getResidentPageBytes(s.arena.touchedPageCount) - s.arena.releasedPageCount<<s.pageShift + min(s.directoryBytes, s.directoryBudget)
 	if s.policy.hasHistory {
 		size += len(s.history)
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // usage is an entry's read frequency, and a flag for a read since the eviction
-// sweep last passed it.
+// sweep last passed it. From frequencyLogarithmic on, each step of the frequency
+// stands for twice the reads.
 type usage uint8
 
 const (
@@ -15,11 +16,14 @@ const (
 	usageMask   usage = 1<<usageBits - 1
 	usageRecent usage = 1 << 4
 
-	frequencyNeverRead usage = 0
-	frequencyAged      usage = 1 // read, but not lately; aging stops here
-	frequencyReadOnce  usage = 2 // the lowest that Scan treats as hot
-	frequencyReadTwice usage = 3
-	maxFrequency             = usageRecent - 1
+	// An absent key is evicted before any value, until it is read twice between two sweeps.
+	frequencyTombstone   usage = 0
+	frequencyNeverRead   usage = 1
+	frequencyAged        usage = 2 // read, but not lately; aging stops here
+	frequencyReadOnce    usage = 3 // the lowest that Scan treats as hot
+	frequencyReadTwice   usage = 4
+	frequencyLogarithmic usage = 5
+	maxFrequency               = usageRecent - 1
 )
 
 func (u usage) getFrequency() usage { return u & maxFrequency }
@@ -32,14 +36,46 @@ func (s slot) setUsage(state usage) {
 	s.bucket.usages = s.bucket.usages&^(uint64(usageMask)<<s.getUsageShift()) | uint64(state)<<s.getUsageShift()
 }
 
-// recordRead stores nothing once the usage is saturated, so the cache line of a
-// hot key stays shared between cores. It gives up if the bucket's usages change
-// meanwhile: a plain store could revert another entry to never read.
-func (s slot) recordRead() {
+// getScore orders entries for eviction.
+func (u usage) getScore() int { return 2*int(u.getFrequency()) + int(u/usageRecent) }
+
+// addRead returns the usage after a read. draw is uniformly distributed.
+func (u usage) addRead(draw uint32) usage {
+	switch frequency := u.getFrequency(); {
+	case u == frequencyTombstone || frequency == maxFrequency:
+		return u | usageRecent
+	case frequency >= frequencyLogarithmic && draw>>((31-frequency+frequencyLogarithmic)&31) != 0:
+		return u | usageRecent
+	default:
+		return usageRecent | max(frequency+1, frequencyReadOnce)
+	}
+}
+
+// getDraw returns a pseudo-random number for the read with readIndex. It has no
+// other input, so a simulation is repeatable.
+func getDraw(readIndex uint64) uint32 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint32(readIndex * goldenRatio >> 32)
+}
+
+// recordRead rarely stores for a hot key, so its cache line stays shared between
+// cores. It gives up if the bucket's usages change meanwhile: a plain store could
+// revert another entry to never read.
+func (s slot) recordRead(draw uint32) {
 	usages, shift := s.bucket.usages, s.getUsageShift()
-	if state := usage(usages>>shift) & usageMask; state != usageMask {
-		raised := usageRecent | min(max(state.getFrequency()+1, frequencyReadOnce), maxFrequency)
+	state := usage(usages>>shift) & usageMask
+	if raised := state.addRead(draw); raised != state {
 		atomic.CompareAndSwapUint64(&s.bucket.usages, usages, usages^uint64(state^raised)<<shift)
+	}
+}
+
+// recordReplacement adjusts the usage of an entry that is deleted or created again.
+func (s slot) recordReplacement(oldKind, newKind keyspace.Kind) {
+	switch {
+	case newKind == keyspace.KindAbsent && oldKind != keyspace.KindAbsent:
+		s.setUsage(frequencyTombstone)
+	case newKind != keyspace.KindAbsent && s.getUsage().getFrequency() == frequencyTombstone:
+		s.setUsage(frequencyNeverRead)
 	}
 }
 
@@ -51,16 +87,20 @@ func (s *Store) locateHistory(hash keyspace.Hash) (*uint8, uint8) {
 
 func (s *Store) recordEviction(hash keyspace.Hash, state usage) {
 	addRelease(&s.evictionCount, 1)
-	if state.getFrequency() != frequencyNeverRead {
+	if state != frequencyNeverRead && state != frequencyTombstone {
 		element, fingerprint := s.locateHistory(hash)
 		*element, s.policy.hasHistory = fingerprint, true
 	}
 }
 
 // getInitialUsage returns the usage of a new entry, and advances aging.
-func (s *Store) getInitialUsage(hash keyspace.Hash, mode PutMode) usage {
+func (s *Store) getInitialUsage(hash keyspace.Hash, kind keyspace.Kind, mode PutMode) usage {
+	unread := frequencyNeverRead
+	if kind == keyspace.KindAbsent {
+		unread = frequencyTombstone
+	}
 	if mode == PutSpeculative {
-		return frequencyNeverRead
+		return unread
 	}
 	if s.policy.hasHistory {
 		if element, fingerprint := s.locateHistory(hash); *element == fingerprint {
@@ -69,5 +109,5 @@ func (s *Store) getInitialUsage(hash keyspace.Hash, mode PutMode) usage {
 		}
 		s.advanceAging(agingPerMiss)
 	}
-	return usageRecent | frequencyReadOnce
+	return unread.addRead(0)
 }

@@ -1,0 +1,19 @@
+package store
+
+import "testing"
+
+func TestReleasedPagesLowerTheLimitByAtMostAQuarter(t *testing.T) {
+	const limit, valueBytes = 128 << 20, 2000
+	s := newTestStore(t, limit, 4)
+	putRange(s, 0, limit/valueBytes, valueBytes, PutDemanded)
+	releasedBytes := 0
+	for size := s.ReleasePage(); size > 0; size = s.ReleasePage() {
+		releasedBytes += size
+	}
+	storedCount := putRange(s, limit, limit+1000, valueBytes, PutDemanded)
+	stats := s.GetStats()
+	if releasedBytes < limit/5 || releasedBytes > limit/4 || stats.ResidentBytes > int64(limit-releasedBytes) || stats.LiveBytes < limit*6/10 || storedCount != 1000 {
+		t.Fatalf("released %d of %d bytes, then stored %d entries with stats %+v; expected a quarter, 1000 and a full store", releasedBytes, limit, storedCount, stats)
+	}
+	checkAllocations(t, s)
+}
