@@ -1,119 +1,105 @@
 // Package existence implements the filter that proves that a key was never
 // written. A filter has no false negatives, however many keys it holds.
+//
+// A deleted key has a version, so it stays in the filter. A filter therefore
+// grows by layers, each of which takes the keys that follow once the previous is full.
 package existence
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 
 	"example.com/lodestar/internal/keyspace"
 )
 
-// MaxBytes bounds a filter's size, in memory and encoded.
+// MaxBytes bounds the first layer of a filter, in memory and encoded.
 const MaxBytes = 2 << 20
 
 const (
-	formatVersion = 1
-	headerBytes   = 8 // format version and block count, 32 bits each
+	// bitsPerKey gives the first layer 0.3% false positives.
 	bitsPerKey    = 13
-	wordsPerBlock = 8
-	blockBytes    = wordsPerBlock * 8
-	maxBlockCount = (MaxBytes - headerBytes) / blockBytes
-
-	// bitMixer is an odd multiplier that makes the bit positions depend on the
-	// whole hash, and not on the high bits that select the block.
-	bitMixer = 0x9e3779b97f4a7c15
+	maxBlockCount = (MaxBytes - wholeHeaderBytes) / blockBytes
+	// A layer takes no more keys once this percentage of its bits is set. That is
+	// 18 bits per key, and 0.05% false positives.
+	fullPercent = 36
+	// minGrowthBlockCount keeps a filter that starts almost empty from having many layers.
+	minGrowthBlockCount = 16
 )
 
-// block is one cache line. A key sets one bit in each word.
-type block [wordsPerBlock]atomic.Uint64
-
-// Filter is a blocked Bloom filter over key hashes, with about 0.3% false
-// positives at its planned key count. Its methods are safe for concurrent use.
-type Filter struct{ blocks []block }
+// Filter is a scalable Bloom filter over key hashes. Add and MayContain are safe
+// for concurrent use with any method. One goroutine calls Grow and Merge.
+type Filter struct {
+	layers atomic.Pointer[[]layer]
+	// setBitCount is that of the last layer.
+	setBitCount atomic.Int64
+	// mergedEnd is EndCursor once every part of the filter has arrived.
+	mergedEnd atomic.Uint32
+}
 
 // GetSizeBytes returns the memory that a filter needs for keyCount keys. If
 // the result is MaxBytes or more, New returns a smaller filter, which has more
 // false positives.
 func GetSizeBytes(keyCount int) int { return getBlockCount(keyCount) * blockBytes }
 
-func getBlockCount(keyCount int) int {
-	const blockBits = blockBytes * 8
-	return max(1, (keyCount*bitsPerKey+blockBits-1)/blockBits)
-}
+func getBlockCount(keyCount int) int { return max(1, (keyCount*bitsPerKey+blockBits-1)/blockBits) }
+
+// getGrowthBlockCount returns the size of the layer that follows layers of totalBlockCount.
+func getGrowthBlockCount(totalBlockCount int) int { return max(totalBlockCount/2, minGrowthBlockCount) }
 
 // New returns an empty filter that is planned for keyCount keys.
 func New(keyCount int) *Filter {
-	return &Filter{blocks: make([]block, min(getBlockCount(keyCount), maxBlockCount))}
+	f := newIncomplete(min(getBlockCount(keyCount), maxBlockCount))
+	f.mergedEnd.Store(uint32(EndCursor))
+	return f
 }
 
-// locateBits returns the block of hash and its bit positions, six bits each
-// from the most significant end.
-func (f *Filter) locateBits(hash keyspace.Hash) (*block, uint64) {
-	index, _ := bits.Mul64(uint64(hash), uint64(len(f.blocks)))
-	return &f.blocks[index], uint64(hash) * bitMixer
+func newIncomplete(blockCount int) *Filter {
+	f := new(Filter)
+	f.layers.Store(&[]layer{make(layer, blockCount)})
+	return f
 }
 
 // Add records that the key with hash exists.
 func (f *Filter) Add(hash keyspace.Hash) {
-	words, positions := f.locateBits(hash)
-	for index := range words {
-		// Most additions repeat a key; the load keeps the cache line shared.
-		if mask := uint64(1) << (positions >> 58); words[index].Load()&mask == 0 {
-			words[index].Or(mask)
-		}
-		positions <<= 6
+	layers := *f.layers.Load()
+	lastIndex := len(layers) - 1
+	if mayAnyContain(layers[:lastIndex], hash) {
+		return
+	}
+	if setCount := layers[lastIndex].addHash(hash); setCount > 0 {
+		f.setBitCount.Add(setCount)
 	}
 }
 
-// MayContain returns false only if no Add of hash returned before the call.
+// MayContain returns false only if the filter is complete, and no Add of hash returned before the call.
 func (f *Filter) MayContain(hash keyspace.Hash) bool {
-	words, positions := f.locateBits(hash)
-	for index := range words {
-		if words[index].Load()>>(positions>>58)&1 == 0 {
-			return false
-		}
-		positions <<= 6
-	}
-	return true
+	return !f.IsComplete() || mayAnyContain(*f.layers.Load(), hash)
+}
+
+func mayAnyContain(layers []layer, hash keyspace.Hash) bool {
+	return slices.ContainsFunc(layers, func(l layer) bool { return l.mayContain(hash) })
 }
 
 // GetBytes returns the memory that the filter occupies.
-func (f *Filter) GetBytes() int { return len(f.blocks) * blockBytes }
-
-// AppendBinary implements encoding.BinaryAppender. The encoding contains every
-// hash whose Add returned before the call. It has no checksum.
-func (f *Filter) AppendBinary(destination []byte) ([]byte, error) {
-	destination = slices.Grow(destination, headerBytes+f.GetBytes())
-	destination = binary.LittleEndian.AppendUint32(destination, formatVersion)
-	destination = binary.LittleEndian.AppendUint32(destination, uint32(len(f.blocks)))
-	for blockIndex := range f.blocks {
-		for wordIndex := range wordsPerBlock {
-			destination = binary.LittleEndian.AppendUint64(destination, f.blocks[blockIndex][wordIndex].Load())
-		}
+func (f *Filter) GetBytes() (size int) {
+	for _, l := range *f.layers.Load() {
+		size += len(l) * blockBytes
 	}
-	return destination, nil
+	return size
 }
 
-// Parse decodes the output of AppendBinary. The filter does not alias data.
-func Parse(data []byte) (*Filter, error) {
-	if len(data) < headerBytes {
-		return nil, fmt.Errorf("existence filter has %d bytes, expected at least %d", len(data), headerBytes)
+// GetGrowthBytes returns the memory that Grow would add, or 0 if the filter has room for more keys.
+func (f *Filter) GetGrowthBytes() int {
+	layers := *f.layers.Load()
+	if f.setBitCount.Load()*100 < int64(len(layers[len(layers)-1]))*blockBits*fullPercent {
+		return 0
 	}
-	if version := binary.LittleEndian.Uint32(data); version != formatVersion {
-		return nil, fmt.Errorf("existence filter has format version %d, expected %d", version, formatVersion)
-	}
-	blockCount, data := int(binary.LittleEndian.Uint32(data[4:])), data[headerBytes:]
-	if blockCount < 1 || blockCount > maxBlockCount || len(data) != blockCount*blockBytes {
-		return nil, fmt.Errorf("existence filter declares %d blocks and has %d bytes, expected 1 to %d blocks of %d bytes",
-			blockCount, len(data), maxBlockCount, blockBytes)
-	}
-	filter := &Filter{blocks: make([]block, blockCount)}
-	for index := range blockCount * wordsPerBlock {
-		filter.blocks[index/wordsPerBlock][index%wordsPerBlock].Store(binary.LittleEndian.Uint64(data[index*8:]))
-	}
-	return filter, nil
+	return getGrowthBlockCount(f.GetBytes()/blockBytes) * blockBytes
+}
+
+// Grow adds a layer.
+func (f *Filter) Grow() {
+	added := make(layer, getGrowthBlockCount(f.GetBytes()/blockBytes))
+	f.layers.Store(new(append(slices.Clip(*f.layers.Load()), added)))
+	f.setBitCount.Store(0)
 }

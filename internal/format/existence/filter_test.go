@@ -69,15 +69,16 @@ func TestBitPositionsAreStable(t *testing.T) {
 	filter := New(1)
 	filter.Add(1)
 	for index, expected := range [wordsPerBlock]int{39, 35, 29, 57, 46, 23, 61, 10} {
-		if word := filter.blocks[0][index].Load(); word != 1<<expected {
+		if word := (*filter.layers.Load())[0][0][index].Load(); word != 1<<expected {
 			t.Errorf("word %d is %x, expected bit %d", index, word, expected)
 		}
 	}
 }
 
 func FuzzParseAcceptsOnlyCanonicalEncodings(f *testing.F) {
-	valid := encodeFilter(f, New(100))
-	for _, data := range [][]byte{nil, valid, valid[:len(valid)-1], append([]byte{2}, valid[1:]...), {1, 0, 0, 0, 0, 0, 0, 0}} {
+	valid, grown := encodeFilter(f, New(100)), New(100)
+	grown.Grow()
+	for _, data := range [][]byte{nil, valid, encodeFilter(f, grown), valid[:len(valid)-1], append([]byte{2}, valid[1:]...), {1, 0, 0, 0, 0, 0, 0, 0}} {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
