@@ -1,18 +1,18 @@
 package mutation
 
 import (
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/lodestar/internal/verify/overlay"
 )
 
 var (
@@ -73,25 +73,9 @@ func TestCatchingTestsPassWithoutMutants(t *testing.T) {
 // their paths, and runs them. A build error fails t.
 func runTests(t *testing.T, packageDirectory string, sources map[string]string, arguments ...string) (string, error) {
 	t.Helper()
-	temporaryDirectory := t.TempDir()
-	replacements := map[string]string{}
-	for path, source := range sources {
-		copyPath := filepath.Join(temporaryDirectory, fmt.Sprintf("%d.go", len(replacements)))
-		requireNoError(t, os.WriteFile(copyPath, []byte(source), 0o600))
-		replacements[path] = copyPath
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	requireNoError(t, err)
-	overlayPath, binaryPath := filepath.Join(temporaryDirectory, "overlay.json"), filepath.Join(temporaryDirectory, "mutant.test")
-	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-
-	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath)
-	build.Dir = filepath.Join(internalDirectory, packageDirectory)
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("the mutant does not compile: %v\n%s", err, output)
-	}
-	run := exec.CommandContext(t.Context(), binaryPath, append(arguments, "-test.timeout=5m")...)
-	run.Dir = build.Dir
+	directory := filepath.Join(internalDirectory, packageDirectory)
+	run := exec.CommandContext(t.Context(), overlay.BuildTests(t, directory, sources), append(arguments, "-test.timeout=5m")...)
+	run.Dir = directory
 	output, err := run.CombinedOutput()
 	return string(output), err
 }

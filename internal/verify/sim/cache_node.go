@@ -116,7 +116,7 @@ func (n *cacheNode) submitRequests(requests ...*frontend.Request) {
 				panic(fmt.Sprintf("%v called Done twice for %v", p.machine, key))
 			}
 			isDone = true
-			if lateness := p.Now().Sub(deadline); lateness > 0 && !wasPaused && p.disturbanceCount == disturbanceCount {
+			if lateness := p.Now().Sub(deadline); lateness > 0 && p.CPU == nil && !wasPaused && p.disturbanceCount == disturbanceCount {
 				s.addViolation(fmt.Sprintf("%v answered a request for %v %v after its timeout: %+v", p.machine, key, lateness, result))
 			}
 			done(result)

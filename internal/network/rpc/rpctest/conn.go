@@ -22,6 +22,8 @@ type conn struct {
 	inboxBytes          int
 	isDeliveryScheduled bool
 	isFailed, isClosed  bool
+	// lastWritingTask identifies the latest task of the process's CPU that sent a frame.
+	lastWritingTask uint64
 }
 
 // frame is an encoded message in flight. Nil data is the end of the stream.
@@ -70,7 +72,8 @@ func (c *conn) transmit(data []byte) {
 		return
 	}
 	world := c.process.world
-	delay := world.GetDelay(c.process.address, c.peer.process.address)
+	c.process.CPU.chargeSend(c, len(data))
+	delay := c.process.CPU.GetTaskTime() + world.GetDelay(c.process.address, c.peer.process.address)
 	if world.GetSendDelay != nil {
 		delay += world.GetSendDelay(c.process.address, len(data))
 	}
@@ -92,6 +95,7 @@ func (c *conn) deliverFrames() {
 		c.scheduleDelivery(retransmitInterval)
 		return
 	}
+	c.process.CPU.ChargeSocketCall(0)
 	for len(c.inbox) > 0 && c.inbox[0].arriveAt <= world.elapsed {
 		data := c.inbox[0].data
 		c.inbox, c.inboxBytes = c.inbox[1:], c.inboxBytes-len(data)
@@ -99,6 +103,7 @@ func (c *conn) deliverFrames() {
 			c.fail()
 			return
 		}
+		c.process.CPU.chargeBytes(len(data))
 		message, _, err := wire.ParseFrame(data)
 		if err != nil {
 			panic(fmt.Sprintf("a sent message does not decode: %v", err))

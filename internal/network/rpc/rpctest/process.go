@@ -22,6 +22,8 @@ type Process struct {
 	// ClockDrift is the fraction by which the clock and the timers run fast, or
 	// slow if it is negative. Set it before the first turn.
 	ClockDrift float64
+	// CPU, if set, runs the turns that timers and messages start. Otherwise they take no time.
+	CPU *CPU
 
 	world     *World
 	address   rpc.Address
@@ -113,7 +115,7 @@ func (p *Process) After(delay time.Duration, callback func()) {
 	if p.ClockDrift != 0 && delay > 0 {
 		delay = time.Duration(float64(delay)/(1+p.ClockDrift)) + roundingMargin
 	}
-	p.world.addEvent(delay, event{process: p, run: callback, timerDelay: p.timerDelay})
+	p.world.addEvent(p.CPU.GetTaskTime()+delay, event{process: p, run: callback, timerDelay: p.timerDelay})
 }
 
 // Schedule runs callback as a turn after delay on the world's clock. Unlike
@@ -128,7 +130,11 @@ func (p *Process) runEvent(due event) {
 		p.world.addEvent(remaining, due)
 		return
 	}
-	p.Do(due.run)
+	if p.CPU == nil {
+		p.Do(due.run)
+		return
+	}
+	p.CPU.Enqueue(func() { p.Do(due.run) })
 }
 
 // Go implements rpc.Env.
