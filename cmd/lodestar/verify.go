@@ -24,6 +24,7 @@ type verifyCommand struct {
 	Size      scenario.Size `default:"full" enum:"small,full" help:"full applies the targets; small checks only promises and progress, and runs on 2 cores."`
 	JSON      bool          `name:"json" help:"Print the report as JSON, and progress to standard error."`
 	Keep      bool          `help:"Keep the fleet's temporary directory, with its logs."`
+	Misses    bool          `help:"Print each second's late, refused and failed operations, by client, node and reason."`
 	Profiling bool          `help:"Serve Go profiles under /debug/pprof/ in every process."`
 	Postgres  string        `env:"LODESTAR_VERIFY_POSTGRES" placeholder:"URL" help:"Use this PostgreSQL database as the origin, in a schema that the run creates and drops. Most writes are then plain SQL."`
 
@@ -100,7 +101,7 @@ func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenar
 		return err
 	}
 	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{
-		Executable: executable, FleetExecutable: c.FleetExecutable,
+		Executable: executable, FleetExecutable: c.FleetExecutable, ExplainsMisses: c.Misses,
 		Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady, PostgresURL: c.Postgres,
 	})
 	if ctx.Err() != nil {

@@ -27,17 +27,26 @@ type blockingAdapter interface {
 type call struct {
 	operations []history.Operation
 	adapter    adapter
-	// retryCount counts the refused calls that this one repeats, and retryAfter is its longest retry-after.
+	// retryCount counts the refused calls that this one repeats.
 	retryCount int
-	retryAfter time.Duration
+	failure
 	// resendCount counts the connections that have failed with this call.
 	resendCount int
 	// value is the value of a set.
 	value []byte
 	// isRecorded is true if the adapter has appended the operations to the history.
 	isRecorded bool
+	// isDeletedLater is true for a set of Mix.TurnoverRate.
+	isDeletedLater bool
 	// inFlight and epoch count this call until it finishes.
 	inFlight, epoch *atomic.Int64
+}
+
+// failure summarizes the error replies to a call.
+type failure struct {
+	// retryAfter is the longest retry-after, and reason the text of one error.
+	retryAfter time.Duration
+	reason     string
 }
 
 var callPool = sync.Pool{New: func() any { return &call{operations: make([]history.Operation, 0, keysPerPage)} }}
@@ -66,8 +75,14 @@ func (r *region) offerCall(c *call, inFlight *atomic.Int64) {
 func (r *region) finishCall(c *call) {
 	if !c.isRecorded {
 		r.history.Append(c.operations...)
+		if r.options.ExplainsMisses {
+			r.misses.addCall(c)
+		}
 		r.retryRefusals(c)
 		r.noteAcknowledgement(&c.operations[0])
+	}
+	if c.isDeletedLater {
+		r.scheduleDelete(c)
 	}
 	c.inFlight.Add(-1)
 	c.epoch.Add(-1)
@@ -101,8 +116,8 @@ func (r *region) retryRefusals(c *call) {
 	}
 	if len(retry.operations) == 0 {
 		callPool.Put(retry)
-	} else if !r.waitingRetries.add(dueAt, retry) {
-		r.recordUnsent(retry.operations)
+	} else {
+		r.offerLater(retry)
 	}
 }
 

@@ -59,6 +59,8 @@ type Options struct {
 	// MaxInFlight bounds the unfinished calls of one kind from one region. Further
 	// calls are recorded as unsent. The default is 65,536.
 	MaxInFlight int
+	// ExplainsMisses enables TakeMisses, which costs CPU time for each miss.
+	ExplainsMisses bool
 	// Database, if set, takes most writes instead of the fleet.
 	Database Database
 	// Connect creates a region's client. The default is client.New.
@@ -82,6 +84,7 @@ type Generator struct {
 	regions []*region
 	mix     atomic.Pointer[activeMix]
 	replies replyChecker
+	misses  missLog
 	workers openloop.Workers[*call]
 
 	nodesByAddress map[string]history.NodeID

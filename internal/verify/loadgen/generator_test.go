@@ -285,3 +285,24 @@ func BenchmarkPeakLoad(b *testing.B) {
 	b.ReportMetric(score.P999.Seconds()*1000, "p99.9-ms")
 	b.ReportMetric(score.MaxSendDelay.Seconds()*1000, "max-send-delay-ms")
 }
+
+func TestTurnoverDeletesEachNewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGenerator(t, testOptions, &fakeFleet{})
+		offerLoad(t, g, Mix{TurnoverRate: 1000}, time.Second)
+		offerLoad(t, g, Mix{}, 2*time.Second)
+		g.Stop()
+		sentAt := map[history.Key][history.KindDelete + 1]time.Duration{}
+		g.History().Visit(history.Filter{Classes: []history.Class{history.ClassChurn}}, func(o *history.Operation) {
+			times := sentAt[o.Key]
+			times[o.Kind] = o.Sent
+			sentAt[o.Key] = times
+		})
+		expectNear(t, "key count", int64(len(sentAt)), 1000)
+		for key, times := range sentAt {
+			if lifetime := times[history.KindDelete] - times[history.KindSet]; lifetime.Round(10*time.Millisecond) != time.Second {
+				t.Fatalf("%v was deleted %v after its set, expected 1s", key, lifetime)
+			}
+		}
+	})
+}

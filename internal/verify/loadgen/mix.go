@@ -50,6 +50,9 @@ type Mix struct {
 	ChurnReadRate  float64 `toml:"churn_read_rate"`
 	ChurnWriteRate float64 `toml:"churn_write_rate"`
 
+	// TurnoverRate counts sets of keys that were never used. Each is deleted a second after its set ends.
+	TurnoverRate float64 `toml:"turnover_rate"`
+
 	// RESPRate counts commands in pipelines that are aimed at random nodes,
 	// and mix plain, STRICT and MINVERSION reads with 1 write in 8.
 	RESPRate float64 `toml:"resp_rate"`
@@ -77,6 +80,7 @@ func (m Mix) Validate() error {
 		{"crawler_rate", m.CrawlerRate, maxRate},
 		{"churn_read_rate", m.ChurnReadRate, maxRate},
 		{"churn_write_rate", m.ChurnWriteRate, maxRate},
+		{"turnover_rate", m.TurnoverRate, maxRate},
 		{"resp_rate", m.RESPRate, maxRate},
 		{"max_retries", float64(m.MaxRetries), maxRetryCount},
 	} {

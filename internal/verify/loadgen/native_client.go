@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/keyspace"
@@ -51,16 +50,15 @@ func (n *nativeClient) startCall(c *call) { n.workers.Start(c) }
 func (n *nativeClient) performCall(c *call) {
 	if c.operations[0].Kind.IsWrite() {
 		n.prepareValue(c)
-		c.retryAfter = n.performWrite(&c.operations[0], c.value)
+		c.failure = n.performWrite(&c.operations[0], c.value)
 	} else {
-		c.retryAfter = n.performReads(context.Background(), c.operations)
+		c.failure = n.performReads(context.Background(), c.operations)
 	}
 	n.finishCall(c)
 }
 
 // performReads reads the keys of operations, which are of one Kind, in one MGet.
-// It returns the longest retry-after.
-func (n *nativeClient) performReads(ctx context.Context, operations []history.Operation) (retryAfter time.Duration) {
+func (n *nativeClient) performReads(ctx context.Context, operations []history.Operation) (failed failure) {
 	keys := formatKeys(operations)
 	option := client.AllowStale()
 	if operations[0].Kind == history.KindStrictGet {
@@ -84,7 +82,7 @@ func (n *nativeClient) performReads(ctx context.Context, operations []history.Op
 			operation.Received = max(result.ReceivedAt.Sub(n.history.Start()), sent)
 		}
 		if result.Err != nil {
-			retryAfter = max(retryAfter, n.applyError(operation, result.Err))
+			n.applyError(operation, result.Err, &failed)
 			continue
 		}
 		n.applyVersion(operation, result.Node, result.Version)
@@ -98,7 +96,7 @@ func (n *nativeClient) performReads(ctx context.Context, operations []history.Op
 		checkedCount += n.checkReply(operation, result.Value)
 	}
 	n.replies.checkedCount.Add(checkedCount)
-	return retryAfter
+	return failed
 }
 
 // formatKeys returns the text of each operation's key. The texts share one allocation.
@@ -115,8 +113,8 @@ func formatKeys(operations []history.Operation) []string {
 	return keys
 }
 
-// performWrite sends one write, and returns its retry-after.
-func (n *nativeClient) performWrite(operation *history.Operation, value []byte) (retryAfter time.Duration) {
+// performWrite sends one write.
+func (n *nativeClient) performWrite(operation *history.Operation, value []byte) (failed failure) {
 	var result client.WriteResult
 	var err error
 	operation.Sent = n.history.Now()
@@ -129,9 +127,9 @@ func (n *nativeClient) performWrite(operation *history.Operation, value []byte) 
 	if err == nil {
 		n.applyVersion(operation, result.Node, result.Version)
 	} else {
-		retryAfter = n.applyError(operation, err)
+		n.applyError(operation, err, &failed)
 	}
-	return retryAfter
+	return failed
 }
 
 // findNode accepts the NAME@ADDRESS by which a gateway identifies itself to a Go client.
@@ -147,13 +145,13 @@ func (g *Generator) applyVersion(operation *history.Operation, nodeName string, 
 	}
 }
 
-// applyError records a client's error in operation, and returns its retry-after.
-func (g *Generator) applyError(operation *history.Operation, err error) time.Duration {
+// applyError records a client's error in operation and failed.
+func (g *Generator) applyError(operation *history.Operation, err error, failed *failure) {
 	if unknown, ok := errors.AsType[*client.UnknownWriteError](err); ok {
 		operation.Outcome, operation.Node = history.OutcomeUnknown, g.findNode(unknown.Node)
 	} else if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		operation.Outcome, operation.Node = history.OutcomeRefused, g.findNode(refused.Node)
-		return refused.RetryAfter
+		failed.retryAfter, failed.reason = max(failed.retryAfter, refused.RetryAfter), refused.Reason
 	} else if invalid, ok := errors.AsType[*client.InvalidError](err); ok {
 		operation.Outcome, operation.Node = history.OutcomeInvalid, g.findNode(invalid.Node)
 	} else if operation.Kind.IsWrite() {
@@ -162,5 +160,7 @@ func (g *Generator) applyError(operation *history.Operation, err error) time.Dur
 	} else {
 		operation.Outcome = history.OutcomeUnknown
 	}
-	return 0
+	if failed.reason == "" {
+		failed.reason = err.Error()
+	}
 }

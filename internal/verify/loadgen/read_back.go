@@ -83,7 +83,7 @@ func (g *Generator) readBatchBack(ctx context.Context, regionIndex int, keys []h
 		for index, key := range keys {
 			operations[index] = r.newOperation(history.ClassReadBack, history.KindStrictGet, key, now)
 		}
-		retryAfter := r.crawler.performReads(ctx, operations)
+		retryAfter := r.crawler.performReads(ctx, operations).retryAfter
 		g.history.Append(operations...)
 		keys = keys[:0]
 		for index := range operations {

@@ -96,10 +96,10 @@ func (c *call) appendCommands(destination []byte, connection *respConnection) []
 }
 
 func (c *call) readReplies(reader *replyReader, connection *respConnection) error {
-	reader.retryAfter = 0
+	reader.failure = failure{}
+	defer func() { c.failure = reader.failure }()
 	if c.isPage() {
 		if hasElements, err := reader.readPageHeader(c.operations); err != nil || !hasElements {
-			c.retryAfter = reader.retryAfter
 			return err
 		}
 	}
@@ -112,7 +112,6 @@ func (c *call) readReplies(reader *replyReader, connection *respConnection) erro
 		checkedCount += connection.checkReply(&c.operations[index], value)
 	}
 	connection.replies.checkedCount.Add(checkedCount)
-	c.retryAfter = reader.retryAfter
 	return nil
 }
 

@@ -76,8 +76,8 @@ func appendHeader(destination []byte, prefix byte, size int) []byte {
 
 type replyReader struct {
 	*bufio.Reader
-	// retryAfter is the longest retry-after since it was last reset.
-	retryAfter time.Duration
+	// failure covers the replies since it was last reset.
+	failure
 	// bulk holds the last bulk string, and value the last value.
 	bulk, value []byte
 }
@@ -174,14 +174,17 @@ func (r *replyReader) applyErrorReply(operation *history.Operation, text []byte)
 	code, rest, _ := bytes.Cut(text, []byte(" "))
 	switch string(code) {
 	case "RETRYAFTER":
-		digits, _, _ := bytes.Cut(rest, []byte(" "))
+		digits, reason, _ := bytes.Cut(rest, []byte(" "))
+		if r.reason == "" {
+			r.reason = string(reason)
+		}
 		milliseconds, err := element{text: digits}.parseNumber(0)
 		operation.Outcome, r.retryAfter = history.OutcomeRefused, max(r.retryAfter, time.Duration(milliseconds)*time.Millisecond)
 		return err
 	case "UNKNOWN":
-		operation.Outcome = history.OutcomeUnknown
+		operation.Outcome, r.reason = history.OutcomeUnknown, string(rest)
 	case "ERR":
-		operation.Outcome = history.OutcomeInvalid
+		operation.Outcome, r.reason = history.OutcomeInvalid, string(rest)
 	default:
 		return fmt.Errorf("%w: error %.200q, expected RETRYAFTER, UNKNOWN or ERR", errMalformedReply, text)
 	}

@@ -21,6 +21,13 @@ import (
 // startRESPNode returns a generator whose only node answers each command with
 // reply(arguments). An empty reply closes the connection.
 func startRESPNode(t *testing.T, reply func(arguments []string) string) *Generator {
+	options := testOptions
+	options.Timeout = time.Minute
+	options.Nodes = []history.Node{{Name: "node", Region: "r0", Addr: listenForCommands(t, reply)}}
+	return startGenerator(t, options, &fakeFleet{})
+}
+
+func listenForCommands(t *testing.T, reply func(arguments []string) string) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,10 +42,7 @@ func startRESPNode(t *testing.T, reply func(arguments []string) string) *Generat
 		_ = listener.Close()
 		server.Wait()
 	})
-	options := testOptions
-	options.Timeout = time.Minute
-	options.Nodes = []history.Node{{Name: "node", Region: "r0", Addr: listener.Addr().String()}}
-	return startGenerator(t, options, &fakeFleet{})
+	return listener.Addr().String()
 }
 
 func serveCommands(conn net.Conn, reply func([]string) string) {

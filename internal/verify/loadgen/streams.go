@@ -25,6 +25,14 @@ const (
 	churnWindowKeys = 128
 	// Crawled items are above every base item and churn item.
 	firstCrawledItem = 2 * dataset.MaxItems
+	// Turnover items are above those, and so many that none is drawn twice.
+	firstTurnoverItem = 2 * firstCrawledItem
+	turnoverItemCount = 1 << 56
+	turnoverLifetime  = time.Second
+
+	// streamsPerGroup streams have consecutive random sequences. It is fixed, so
+	// that a further kind of stream changes no seed's keys.
+	streamsPerGroup = 8
 )
 
 // streamKinds lists the Poisson processes of a Mix. getRate returns the calls per second for the whole fleet.
@@ -40,6 +48,7 @@ var streamKinds = [...]struct {
 	{(*scheduler).drawChurnRead, func(m *activeMix) float64 { return m.ChurnReadRate }},
 	{(*scheduler).drawChurnWrite, func(m *activeMix) float64 { return m.ChurnWriteRate }},
 	{(*scheduler).drawPipeline, func(m *activeMix) float64 { return m.RESPRate / pipelineLength }},
+	{(*scheduler).drawTurnover, func(m *activeMix) float64 { return m.TurnoverRate }},
 }
 
 // scheduler offers an equal share of one region's load, each call through a random client.
@@ -59,7 +68,7 @@ func (r *region) startSchedulers() {
 			// A later run draws other keys, so that the keys that no cache holds are new.
 			sequence = uint64(part.Start.Unix())*MaxPartCount + uint64(part.Index)
 		}
-		sequence = sequence*uint64(len(streamKinds)) + uint64(index)<<48
+		sequence = sequence*streamsPerGroup + uint64(index)<<48
 		s := &scheduler{region: r, clientRandom: rand.New(rand.NewPCG(^r.options.Seed, sequence))}
 		streams := s.newStreams(sequence, r.getLoadShare()/float64(schedulerCount))
 		r.calls.Go(func() { openloop.Run(r.loadContext, r.history.Start(), streams, r.offerDueRetries) })
@@ -69,7 +78,7 @@ func (r *region) startSchedulers() {
 func (s *scheduler) newStreams(firstSequence uint64, loadShare float64) (streams []*openloop.Stream) {
 	for index, kind := range streamKinds {
 		streams = append(streams, &openloop.Stream{
-			Random: rand.New(rand.NewPCG(s.options.Seed, firstSequence+uint64(index))),
+			Random: rand.New(rand.NewPCG(s.options.Seed, firstSequence+uint64(index%streamsPerGroup)+uint64(index/streamsPerGroup)<<60)),
 			GetRate: func() float64 {
 				s.tickMix = s.mix.Load()
 				return kind.getRate(s.tickMix) * loadShare * math.Float64frombits(s.loadFactorBits.Load())
@@ -151,4 +160,25 @@ func (s *scheduler) drawChurnWrite(random *rand.Rand, scheduled time.Duration) *
 	}
 	key := s.getChurnKey(scheduled, churnWindowKeys/2+random.IntN(churnWindowKeys/4))
 	return s.newSingleCall(history.ClassChurn, kind, key, scheduled)
+}
+
+func (s *scheduler) drawTurnover(random *rand.Rand, scheduled time.Duration) *call {
+	key := history.NewKey(random.IntN(familyCount), firstTurnoverItem+random.Uint64N(turnoverItemCount))
+	c := s.drawClient().newCall(s.newOperation(history.ClassChurn, history.KindSet, key, scheduled), 1)
+	c.isDeletedLater = true
+	return c
+}
+
+// scheduleDelete offers a delete of the key of set, which has ended, after turnoverLifetime.
+func (r *region) scheduleDelete(set *call) {
+	dueAt := r.history.Now() + turnoverLifetime
+	operation := r.newOperation(history.ClassChurn, history.KindDelete, set.operations[0].Key, dueAt)
+	r.offerLater(application{set.adapter, set.operations[0].Client}.newCall(operation, 1))
+}
+
+// offerLater offers c at its scheduled time.
+func (r *region) offerLater(c *call) {
+	if !r.waitingRetries.add(c.operations[0].Scheduled, c) {
+		r.recordUnsent(c.operations)
+	}
 }

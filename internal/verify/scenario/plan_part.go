@@ -161,7 +161,7 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	options := loadgen.Options{
 		Nodes: p.Nodes, Dataset: p.Dataset, DrawnItems: p.PreloadedItems, Seed: p.Seed, TLS: p.TLS, Token: p.Token,
 		Part: &loadgen.Part{Index: p.Index, Start: p.Start}, Clients: p.Clients,
-		Sample: &loadgen.Sample{Keys: []history.Key{p.burstKey}}, TallyFilters: filters,
+		Sample: &loadgen.Sample{Keys: []history.Key{p.burstKey}}, TallyFilters: filters, ExplainsMisses: true,
 	}
 	for _, generator := range p.Generators {
 		options.Part.Regions = append(options.Part.Regions, generator.Region)

@@ -11,6 +11,9 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
+// maxMissLines bounds the causes of misses that follow a second's line.
+const maxMissLines = 8
+
 // progressPrinter writes whole lines for concurrent callers.
 type progressPrinter struct {
 	mutex  sync.Mutex
@@ -48,6 +51,10 @@ func (r *run) printProgress(ctx context.Context, start time.Time) {
 		originReads := r.monitor.audits.CountReads(auditedUntil.Add(-time.Second), auditedUntil)
 		r.printer.printLine("%4.0fs  %swrites %s | origin %d of %d", time.Since(start).Seconds(), &line,
 			formatPercentage(all, history.Acknowledged), originReads, r.scenario.Fleet.OriginBudget)
+		misses := r.generator.TakeMisses()
+		for _, cause := range misses[:min(len(misses), maxMissLines)] {
+			r.printer.printLine("       %s", cause)
+		}
 	}
 }
 

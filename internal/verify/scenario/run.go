@@ -47,6 +47,8 @@ type RunOptions struct {
 	FleetExecutable string
 	// Progress receives a line for each second and each step. It is required.
 	Progress io.Writer
+	// ExplainsMisses adds the causes of each second's misses to Progress.
+	ExplainsMisses bool
 	// KeepsDirectory leaves the fleet's temporary directory, with its logs, in place.
 	KeepsDirectory bool
 	// PostgresURL, unless empty, names a database in which the run creates, and then drops, the origin's tables.
@@ -120,7 +122,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 			return nil, err
 		}
 	}
-	if err := r.connectClients(ctx); err != nil {
+	if err := r.connectClients(ctx, options.ExplainsMisses); err != nil {
 		return nil, err
 	}
 	closeClients := sync.OnceValue(r.generator.Close)
@@ -149,7 +151,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	}
 }
 
-func (r *run) connectClients(ctx context.Context) (err error) {
+func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err error) {
 	for _, region := range r.scenario.SpareNodes {
 		if _, err := r.fleet.AddCacheNode(region); err != nil {
 			return err
@@ -158,7 +160,7 @@ func (r *run) connectClients(ctx context.Context) (err error) {
 	options := loadgen.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
-		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(),
+		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(), ExplainsMisses: explainsMisses,
 	}
 	if r.scenario.IsSampled {
 		options.Sample = new(loadgen.Sample)

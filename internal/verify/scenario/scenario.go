@@ -198,7 +198,7 @@ func (s *Scenario) scaleDuration(duration config.Duration) time.Duration {
 
 func getRates(mix *loadgen.Mix) []*float64 {
 	return []*float64{
-		&mix.ReadRate, &mix.WriteRate, &mix.HotWriteRate, &mix.CrawlerRate, &mix.ChurnReadRate, &mix.ChurnWriteRate, &mix.RESPRate,
+		&mix.ReadRate, &mix.WriteRate, &mix.HotWriteRate, &mix.CrawlerRate, &mix.ChurnReadRate, &mix.ChurnWriteRate, &mix.RESPRate, &mix.TurnoverRate,
 	}
 }
 

@@ -70,9 +70,10 @@ var measures = map[string]struct {
 	"goodput":       {unitShare, bindNothing((*Window).measureGoodput)},
 	"fresh_replies": {unitNumber, bindNothing((*Window).countFreshReplies)},
 
-	"origin_reads": {unitNumber, bindNothing((*Window).measureOriginReads)},
-	"origin_use":   {unitShare, bindNothing((*Window).measureOriginUse)},
-	"miss_use":     {unitShare, bindNothing((*Window).measureMissUse)},
+	"origin_reads":         {unitNumber, bindNothing((*Window).measureOriginReads)},
+	"origin_use":           {unitShare, bindNothing((*Window).measureOriginUse)},
+	"origin_reads_per_key": {unitNumber, bindNothing((*Window).measureOriginReadsPerKey)},
+	"miss_use":             {unitShare, bindNothing((*Window).measureMissUse)},
 
 	"increase":        {unitNumber, bindSeries((*Window).measureIncrease)},
 	"max":             {unitNumber, bindSeries((*Window).measureMax)},
@@ -222,6 +223,17 @@ func (w *Window) countReads(matches func(*history.Operation) bool) (readCount in
 
 func (w *Window) measureOriginReads() (float64, error) {
 	return float64(w.OriginReads), nil
+}
+
+func (w *Window) measureOriginReadsPerKey() (float64, error) {
+	keys := map[history.Key]struct{}{}
+	w.History.Visit(w.Filter, func(operation *history.Operation) {
+		if !operation.Kind.IsWrite() {
+			keys[operation.Key] = struct{}{}
+		}
+	})
+	_, err := w.measureShare(outcome{history.Fresh})
+	return float64(w.OriginReads) / float64(len(keys)), err
 }
 
 // getBudget returns the origin reads that the budget allows in the window.

@@ -61,6 +61,7 @@ func TestTargetsMeasureTheRecord(t *testing.T) {
 		{"fresh_replies == 0", "3900", false},
 		{"origin_reads == 40", "40", true},
 		{"origin_use < 10%", "10.0000%", false},
+		{"origin_reads_per_key <= 1", "2", false},
 		{"miss_use >= 90%", "5.0000%", false},
 		{"increase(events_total) == 9", "9", true},
 		{"increase(evnets_total) == 0", "restarted has no metric evnets_total", false},

@@ -120,6 +120,7 @@ var needsByMeasure = map[string]Needs{
 	"max_cpu": NeedsCPU, "median_cpu": NeedsCPU, "cpu_over_median": NeedsCPU,
 	"increase": NeedsProcesses, "max": NeedsProcesses, "memory_use": NeedsProcesses, "log_lines": NeedsProcesses,
 	"decline": NeedsHistory, "longest_gap": NeedsHistory, "fresh_replies": NeedsHistory, "miss_use": NeedsHistory,
+	"origin_reads_per_key": NeedsHistory,
 }
 
 // CheckNeeds returns an error if one of targets needs more than is available.

@@ -1,0 +1,84 @@
+package loadgen
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/lodestar/internal/verify/history"
+)
+
+// maxMissCauses bounds the causes between two calls of TakeMisses. Further ones lose their reason.
+const maxMissCauses = 1024
+
+// missCause groups the reads that were not fresh, and the writes that were not acknowledged.
+type missCause struct {
+	region  history.RegionID
+	client  history.ClientKind
+	class   history.Class
+	kind    history.Kind
+	outcome history.Outcome
+	node    history.NodeID
+	reason  string
+}
+
+type missTally struct {
+	count                    int
+	maxLatency, maxSendDelay time.Duration
+}
+
+type missLog struct {
+	mutex   sync.Mutex
+	tallies map[missCause]missTally
+}
+
+func (l *missLog) addCall(c *call) {
+	if !slices.ContainsFunc(c.operations, isMiss) {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.tallies == nil {
+		l.tallies = map[missCause]missTally{}
+	}
+	for _, o := range c.operations {
+		if !isMiss(o) {
+			continue
+		}
+		cause := missCause{o.Region, o.Client, o.Class, o.Kind, o.Outcome, o.Node, ""}
+		if !o.HasVersion() && len(l.tallies) < maxMissCauses {
+			cause.reason = c.reason
+		}
+		tally := l.tallies[cause]
+		l.tallies[cause] = missTally{tally.count + 1, max(tally.maxLatency, o.Latency()), max(tally.maxSendDelay, o.Sent-o.Scheduled)}
+	}
+}
+
+func isMiss(o history.Operation) bool {
+	return o.Outcome != history.OutcomeOK || !o.Kind.IsWrite() && o.Latency() > history.FreshLatency
+}
+
+// TakeMisses describes the operations that have missed since its last call, one
+// line for each cause, the most frequent first. It requires Options.ExplainsMisses.
+func (g *Generator) TakeMisses() (lines []string) {
+	g.misses.mutex.Lock()
+	tallies := g.misses.tallies
+	g.misses.tallies = nil
+	g.misses.mutex.Unlock()
+	for _, cause := range slices.SortedFunc(maps.Keys(tallies), func(a, b missCause) int { return tallies[b].count - tallies[a].count }) {
+		tally, outcome, nodeName := tallies[cause], cause.outcome.String(), "no node"
+		if cause.outcome == history.OutcomeOK {
+			outcome = "late"
+		}
+		if cause.node != history.NoNode {
+			nodeName = g.getNode(cause.node).Name
+		}
+		lines = append(lines, strings.TrimSpace(fmt.Sprintf("%d %s: %v %v, %v client in %s, %s; at most %v, of which %v before the last send. %s",
+			tally.count, outcome, cause.class, cause.kind, cause.client, g.history.Regions()[cause.region], nodeName,
+			tally.maxLatency.Round(time.Millisecond), tally.maxSendDelay.Round(time.Millisecond), cause.reason)))
+	}
+	return lines
+}
