@@ -3,7 +3,7 @@
 # directory that prepare.sh wrote. docs/scale-test.md describes the steps.
 set -euo pipefail
 if (($# < 4)); then
-	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR] | fetch PATH | stop" >&2
+	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR [CLIENTS]] | fetch PATH | stop" >&2
 	exit 2
 fi
 host=$1 data_directory=$2 output_directory=$3 step=$4
@@ -21,10 +21,15 @@ select_processes() { awk -v host="$host" "$1" "$fleet_directory/processes"; }
 list_servers() { select_processes '$4 == host && $2 != "load"'; }
 format_addresses() { select_processes "\$2 == \"$1\" { print \$1 \"=\" \$3 \"@\" \$4 \":\" \$5 }" | paste -sd,; }
 
-# list_selected_nodes SELECTOR prints this host's cache nodes among all, REGION, or REGION:N, a region's first N.
-list_selected_nodes() {
-	awk -v host="$host" -v selector="$1" 'BEGIN { split(selector, parts, ":") }
-		$2 == "cache" && (selector == "all" || $3 == parts[1]) && (parts[2] == "" || ++count <= parts[2]) && $4 == host' "$fleet_directory/processes"
+# list_selected_processes SELECTORS prints this host's processes that match one of the comma-separated selectors:
+# all cache nodes, those of REGION, or those of ROLE-REGION. A suffix :N selects the first N.
+list_selected_processes() {
+	local selector
+	for selector in ${1//,/ }; do
+		awk -v host="$host" -v selector="$selector" 'BEGIN { split(selector, parts, ":") }
+			($2 == "cache" && (selector == "all" || $3 == parts[1]) || $2 "-" $3 == parts[1]) && (parts[2] == "" || ++count <= parts[2]) && $4 == host
+		' "$fleet_directory/processes"
+	done
 }
 
 sleep_until() {
@@ -58,6 +63,7 @@ start_process() {
 	local flags=(--config "$config" --data-dir "$data_directory/$1")
 	case $2 in
 	cache) flags+=(--name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
+	gateway) flags=(--config "$config" --name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1))) ;;
 	log | admission) flags+=(--name "$1") ;;
 	esac
 	start_in_background "$1" "$lodestar" "$2" "${flags[@]}"
@@ -65,6 +71,14 @@ start_process() {
 
 pause_process() { send_signal STOP "$1"; }
 resume_process() { send_signal CONT "$1"; }
+
+# slow_process takes half of the host's CPU time from its processes until the plan's end, with a busy loop on each core.
+slow_process() {
+	local core end_time=$((start_time + $(list_plan_events | awk '$2 == "end" { print $1 }')))
+	for ((core = 0; core < $(getconf _NPROCESSORS_ONLN); core++)); do
+		timeout $((end_time - EPOCHSECONDS)) taskset -c "$core" bash -c 'while :; do :; done' &>/dev/null </dev/null &
+	done
+}
 
 # kill_process returns once every thread has ended and the port is closed, which can be later.
 kill_process() {
@@ -95,7 +109,7 @@ install_process() {
 
 fetch_path() {
 	local port=$5
-	if [[ $2 == cache ]]; then port=$((port + 1)); fi
+	if [[ $2 == cache || $2 == gateway ]]; then port=$((port + 1)); fi
 	curl --silent --show-error --fail-with-body --max-time 60 --cacert "$fleet_directory/secrets/operator/ca.pem" --connect-to "::$4:$port" \
 		--header @<(printf 'Authorization: Bearer %s\n' "$(<"$fleet_directory/secrets/operator/token")") "https://localhost$url_path"
 }
@@ -126,7 +140,7 @@ list_plan_events() {
 	tr -d '\r"' <"$plan" | awk '
 		/^\[/ { table = $1 }
 		table == "[marks]" && $2 == "=" { seconds[$1] = $3 }
-		table == "[faults]" && $2 == "=" && $3 ~ /^(wipe|start|pause|resume)$/ { print seconds[$1], $3, $4 }
+		table == "[faults]" && $2 == "=" && $3 ~ /^(wipe|start|pause|resume|slow)$/ { print seconds[$1], $3, $4 }
 		END { print seconds["end"], "end", "none" }' | sort -n
 }
 
@@ -135,7 +149,7 @@ inject_faults() {
 	local seconds action selector
 	while read -r seconds action selector; do
 		sleep_until $((start_time + seconds))
-		list_selected_nodes "$selector" | visit_processes "${action}_process"
+		list_selected_processes "$selector" | visit_processes "${action}_process"
 	done < <(list_plan_events)
 }
 
@@ -145,6 +159,7 @@ start_load() {
 	"$lodestar" verify-load --config "$config" --plan "$plan" --start "$start_time" --name "$1" --output "$name.json.gz" \
 		--nodes "$(format_addresses cache)" --generators "$(format_addresses load)" --preloaded-items "$preloaded_items" \
 		--load-scale "$(select_processes "\$2 == \"cache\" { count++ } END { print count * $load_factor / $reference_node_count }")" \
+		--gateways "$(format_addresses gateway)" --clients "$clients" \
 		--certificate "$fleet_directory/secrets/cache/server.pem" >"$name.log" </dev/null &
 	load_pids+=($!)
 }
@@ -163,7 +178,7 @@ wait)
 	visit_processes wait_for_readiness < <(list_servers)
 	;;
 run)
-	plan=$fleet_directory/plans/$1.toml start_time=$2 load_factor=${3:-1} load_pids=()
+	plan=$fleet_directory/plans/$1.toml start_time=$2 load_factor=${3:-1} clients=${4:-native=1} load_pids=()
 	if [[ ! -f $plan ]] || ((start_time <= EPOCHSECONDS)); then
 		echo "plan is $plan and start time is $start_time, expected a file and a time after $EPOCHSECONDS" >&2
 		exit 1

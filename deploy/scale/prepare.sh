@@ -17,13 +17,14 @@ cp "$executable" "$fleet_directory/lodestar"
 tr -d '\r' <"$inventory" | awk '
 	{ sub(/#.*/, "") }
 	NF == 0 { next }
-	NF < 3 || NF > 4 || $1 !~ /^(origin|log|admission|cache|load)$/ || NF == 4 && ($1 !~ /^(cache|load)$/ || $4 !~ /^[1-9][0-9]*$/) {
-		printf "inventory line %d is \"%s\", expected ROLE REGION HOST, and optionally a count for cache or load\n", NR, $0 >"/dev/stderr"
+	NF < 3 || NF > 4 || $1 !~ /^(origin|log|admission|cache|gateway|load)$/ || NF == 4 && ($1 !~ /^(cache|gateway|load)$/ || $4 !~ /^[1-9][0-9]*$/) {
+		printf "inventory line %d is \"%s\", expected ROLE REGION HOST, and optionally a count for cache, gateway or load\n", NR, $0 >"/dev/stderr"
 		exit 1
 	}
 	{
 		for (copy = 0; copy < (NF == 4 ? $4 : 1); copy++) {
 			if ($1 == "cache") print "cache-" $2 "-" counts[$1 $2]++, $1, $2, $3, 8000 + 3 * ports[$1 $3]++
+			else if ($1 == "gateway") print "gateway-" $2 "-" counts[$1 $2]++, $1, $2, $3, 7800 + 2 * ports[$1 $3]++
 			else if ($1 == "load") print "load-" counts[$1]++, $1, $2, $3, 7500 + ports[$1 $3]++
 			else print $1 ($1 == "origin" ? "" : "-" counts[$1]++), $1, $2, $3, ($1 == "origin" ? 7411 : $1 == "log" ? 7421 : 7431)
 		}
