@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,9 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const (
@@ -28,43 +31,26 @@ const (
 	// The last acknowledged value of one in sampleDivisor keys is kept for a read-back.
 	sampleDivisor  = 256
 	valuePoolBytes = 1 << 20
-
-	latencyResolution  = 100 * time.Microsecond
-	latencyBucketCount = int(replyTimeout / latencyResolution)
 )
 
 // writeResult describes the writes of one run. Latency counts from the scheduled send time.
 type writeResult struct {
 	acknowledgedCount, refusedCount uint64
-	latencyCounts                   []uint64
+	latencies                       history.Histogram
 	// last is the highest offset that was acknowledged.
 	last keyspace.Offset
-}
-
-func newWriteResult() *writeResult {
-	return &writeResult{latencyCounts: make([]uint64, latencyBucketCount)}
-}
-
-// getLatency returns an upper bound on a quantile, from 0 to 1, of the acknowledged writes.
-func (r *writeResult) getLatency(quantile float64) time.Duration {
-	bucket, remaining := 0, quantile*float64(r.acknowledgedCount)
-	for ; remaining > 0; bucket++ {
-		remaining -= float64(r.latencyCounts[bucket])
-	}
-	return time.Duration(bucket) * latencyResolution
 }
 
 // writeLoad sends writes to the origin open loop, as the cache nodes of a fleet would.
 type writeLoad struct{ workers []*writeWorker }
 
 type writeWorker struct {
-	loop     *rpc.Loop
-	links    []*rpc.Link
-	base     dataset.Dataset
-	drawKey  func(*rand.Rand) uint64
-	random   *rand.Rand
-	values   []byte
-	interval float64 // between writes, in nanoseconds
+	loop    *rpc.Loop
+	links   []*rpc.Link
+	base    dataset.Dataset
+	drawKey func(*rand.Rand) uint64
+	random  *rand.Rand
+	values  []byte
 
 	startedAt clock.Instant
 	write     wire.Write
@@ -118,13 +104,11 @@ func (l *writeLoad) sendWrites(ctx context.Context, rate int, duration time.Dura
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	total := newWriteResult()
+	total := new(writeResult)
 	for _, w := range l.workers {
 		total.acknowledgedCount += w.result.acknowledgedCount
 		total.refusedCount += w.result.refusedCount
-		for bucket, count := range w.result.latencyCounts {
-			total.latencyCounts[bucket] += count
-		}
+		total.latencies.Merge(&w.result.latencies)
 		if w.result.last.Index > total.last.Index {
 			total.last = w.result.last
 		}
@@ -145,26 +129,27 @@ func (l *writeLoad) getSample() sample {
 	return expected
 }
 
-func (w *writeWorker) getSendTime(id uint64) clock.Instant {
-	return w.startedAt.Add(time.Duration(float64(id) * w.interval))
-}
+// getSendTime uses that a write's ID is its scheduled time, in nanoseconds from the start.
+func (w *writeWorker) getSendTime(id uint64) clock.Instant { return w.startedAt.Add(time.Duration(id)) }
 
 func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration time.Duration) error {
-	w.loop.Do(func() {
-		w.startedAt, w.interval, w.write.ID, w.result = w.loop.Now(), float64(time.Second)/rate, 0, newWriteResult()
-	})
-	writeCount := uint64(rate * duration.Seconds())
-	for w.write.ID < writeCount {
-		if err := ctx.Err(); err != nil {
-			return err
+	w.loop.Do(func() { w.startedAt, w.write.ID, w.result = w.loop.Now(), 0, new(writeResult) })
+	var writeCount uint64
+	var dueTimes []time.Duration
+	stream := schedule.NewStream(rate, func(scheduled time.Duration) { dueTimes = append(dueTimes, scheduled) })
+	loadContext, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	schedule.Run(loadContext, time.Now(), []*schedule.Stream{stream}, func(time.Duration) {
+		for turn := range slices.Chunk(dueTimes, maxWritesPerTurn) {
+			w.loop.Do(func() {
+				for _, scheduled := range turn {
+					w.write.ID = max(w.write.ID+1, uint64(scheduled))
+					w.sendWrite()
+				}
+			})
 		}
-		w.loop.Do(func() {
-			for endID := min(w.write.ID+maxWritesPerTurn, writeCount); w.write.ID < endID && w.getSendTime(w.write.ID) <= w.loop.Now(); w.write.ID++ {
-				w.sendWrite()
-			}
-		})
-		time.Sleep(500 * time.Microsecond)
-	}
+		writeCount, dueTimes = writeCount+uint64(len(dueTimes)), dueTimes[:0]
+	})
 	return waitInLoop(ctx, w.loop, func() error {
 		if replyCount := w.result.acknowledgedCount + w.result.refusedCount; replyCount != writeCount {
 			return fmt.Errorf("%d writes have a reply, expected %d", replyCount, writeCount)
@@ -196,7 +181,7 @@ func (w *writeWorker) handleReply(message wire.Message) {
 		return
 	}
 	w.result.acknowledgedCount++
-	w.result.latencyCounts[min(int(w.loop.Now().Sub(w.getSendTime(reply.ID))/latencyResolution), latencyBucketCount-1)]++
+	w.result.latencies.Add(w.loop.Now().Sub(w.getSendTime(reply.ID)))
 	if reply.WrittenAt.Index > w.result.last.Index {
 		w.result.last = reply.WrittenAt
 	}

@@ -64,10 +64,10 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 				{Name: "Origin's disk writes, MB/s", Value: originUsage.getWriteRate()},
 				{Name: "Log leader, cores", Value: leaderUsage.getCoreCount()},
 				{Name: "Refused", Value: float64(result.refusedCount)},
-				{Name: "p50, ms", Value: getMilliseconds(result.getLatency(0.5))},
-				{Name: "p99, ms", Value: getMilliseconds(result.getLatency(0.99))},
-				{Name: "p99.9, ms", Value: getMilliseconds(result.getLatency(0.999))},
-				{Name: "Maximum, ms", Value: getMilliseconds(result.getLatency(1))},
+				{Name: "p50, ms", Value: getMilliseconds(result.latencies.GetQuantile(500))},
+				{Name: "p99, ms", Value: getMilliseconds(result.latencies.GetQuantile(990))},
+				{Name: "p99.9, ms", Value: getMilliseconds(result.latencies.GetQuantile(999))},
+				{Name: "Maximum, ms", Value: getMilliseconds(result.latencies.GetQuantile(1000))},
 			}, region.waitUntilThrough(ctx, result.last.Index, result.acknowledgedCount)
 		}))
 	}

@@ -6,28 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/verify/loadgen"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const (
 	maxItemCount    = 300_000
 	connectionCount = 50
-	zipfExponent    = 1.01
 )
 
 // target is a one-core node and a client of it.
 type target struct {
-	name   string
-	server *harness.Server
-	client *redis.Client
-	data   dataset.Dataset
+	name     string
+	server   *harness.Server
+	client   *redis.Client
+	data     dataset.Dataset
+	drawItem func(*rand.Rand) uint64
 }
 
 func compareClientReads(ctx context.Context, env *harness.Env) error {
@@ -58,6 +58,7 @@ func startTarget(ctx context.Context, env *harness.Env, name string, isSecure bo
 		return nil, err
 	}
 	t := &target{name: name, server: fleet.GetServer("cache-r0-0"), data: config.GetDataset()}
+	t.drawItem = loadgen.NewZipfSampler(config.Items, harness.ZipfExponent, rand.Uint64())
 	var tlsConfig *tls.Config
 	var token string
 	if isSecure {
@@ -74,36 +75,25 @@ func startTarget(ctx context.Context, env *harness.Env, name string, isSecure bo
 
 func (t *target) newContender(keyCount int, duration time.Duration) harness.Contender {
 	return harness.Contender{Name: t.name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
-		var requestCount atomic.Int64
-		var readers errgroup.Group
-		cpuTimeBefore, deadline := t.server.GetCPUTime(), time.Now().Add(duration)
-		for range connectionCount {
-			readers.Go(func() error {
-				items := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), zipfExponent, 1, t.data.Items-1)
-				for ; time.Now().Before(deadline); requestCount.Add(1) {
-					if err := t.readPage(ctx, items, keyCount); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		}
-		err := readers.Wait()
+		cpuTimeBefore := t.server.GetCPUTime()
+		requestCount, err := schedule.MeasureClosedLoop(ctx, connectionCount, duration, func(_ int, random *rand.Rand) error {
+			return t.readPage(ctx, random, keyCount)
+		})
 		microseconds := float64((t.server.GetCPUTime() - cpuTimeBefore).Microseconds())
 		return []harness.Figure{
-			{Name: "k requests/s", Value: float64(requestCount.Load()) / 1e3 / duration.Seconds()},
-			{Name: "node CPU µs/request", Value: microseconds / float64(requestCount.Load())},
+			{Name: "k requests/s", Value: float64(requestCount) / 1e3 / duration.Seconds()},
+			{Name: "node CPU µs/request", Value: microseconds / float64(requestCount)},
 		}, err
 	}}
 }
 
-func (t *target) readPage(ctx context.Context, items *rand.Zipf, keyCount int) error {
+func (t *target) readPage(ctx context.Context, random *rand.Rand, keyCount int) error {
 	keys := make([]string, keyCount)
 	var item uint64
 	for index := range keys {
 		familyIndex := index % len(dataset.Families)
 		if familyIndex == 0 {
-			item = items.Uint64()
+			item = t.drawItem(random)
 		}
 		keys[index] = string(dataset.AppendKey(nil, familyIndex, item))
 	}

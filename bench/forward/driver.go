@@ -5,18 +5,18 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const replyTimeout = 10 * time.Second
@@ -64,8 +64,9 @@ func (d *driver) appendKey(destination []byte, key uint64) []byte {
 
 // offerReads sends one socket write per page, open loop, and checks every value.
 func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration) (result runResult, err error) {
-	interval := time.Second * time.Duration(keysPerPage) / time.Duration(rate)
-	keys := make([]uint64, uint64(duration/interval+1)*keysPerPage)
+	var pageTimes []time.Duration
+	schedule.NewStream(float64(rate)/float64(keysPerPage), func(scheduled time.Duration) { pageTimes = append(pageTimes, scheduled) }).OfferDueCalls(duration)
+	keys := make([]uint64, uint64(len(pageTimes))*keysPerPage)
 	var key []byte
 	for index := 0; index < len(keys); d.nextKey++ {
 		if key = d.appendKey(key[:0], d.nextKey); d.selectsKey(key) {
@@ -77,7 +78,7 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 	if err := d.conn.SetDeadline(startedAt.Add(duration + replyTimeout)); err != nil {
 		return result, err
 	}
-	getScheduledTime := func(id uint64) time.Time { return startedAt.Add(time.Duration(id/keysPerPage) * interval) }
+	getScheduledTime := func(id uint64) time.Time { return startedAt.Add(pageTimes[id/keysPerPage]) }
 	var sender errgroup.Group
 	sender.Go(func() (err error) {
 		var page []byte
@@ -94,10 +95,10 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 		return err
 	})
 
-	latencies := make([]time.Duration, 0, len(keys))
+	var latencies history.Histogram
 	var reply native.Reply
 	var value []byte
-	for len(latencies) < len(keys) {
+	for range keys {
 		reply = native.Reply{}
 		if err := d.frames.ReadMessage(native.TypeReply, &reply); err != nil {
 			return result, err
@@ -105,10 +106,11 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 		if reply.ID >= uint64(len(keys)) {
 			return result, fmt.Errorf("%w: reply ID is %d, expected below %d", wire.ErrMalformed, reply.ID, len(keys))
 		}
-		latencies = append(latencies, time.Since(getScheduledTime(reply.ID)))
 		if reply.Status == frontend.StatusRefused {
+			latencies.Add(replyTimeout) // A quick refusal must not improve the quantile.
 			continue
 		}
+		latencies.Add(time.Since(getScheduledTime(reply.ID)))
 		key = d.appendKey(key[:0], keys[reply.ID])
 		if value, _ = d.data.AppendValue(value[:0], key); reply.IsStale || !bytes.Equal(reply.Value, value) {
 			return result, fmt.Errorf("reply for %s is %+v, expected its base value", key, reply)
@@ -118,8 +120,7 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 		}
 	}
 	result.elapsed = time.Since(startedAt)
-	slices.Sort(latencies)
-	result.p99 = harness.GetQuantile(latencies, 0.99)
+	result.p99 = latencies.GetQuantile(990)
 	return result, sender.Wait()
 }
 

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"time"
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/internal/origin/dataset"
-	sampling "example.com/lodestar/internal/verify/loadgen"
+	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
@@ -37,7 +35,7 @@ func (c *call) checkValue(index int, isExpected bool, err error) error {
 }
 
 func drawCalls(data dataset.Dataset, keysPerCall int) []call {
-	drawItem, random := sampling.NewZipfSampler(data.Items, harness.ZipfExponent, rand.Uint64()), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	drawItem, random := loadgen.NewZipfSampler(data.Items, harness.ZipfExponent, rand.Uint64()), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	calls := make([]call, drawnKeyCount/keysPerCall)
 	var item uint64
 	for index := range drawnKeyCount {
@@ -49,27 +47,4 @@ func drawCalls(data dataset.Dataset, keysPerCall int) []call {
 		c.keys, c.values = append(c.keys, string(key)), append(c.values, string(value))
 	}
 	return calls
-}
-
-// offerCalls starts a goroutine for each call at its scheduled time, as an HTTP
-// server would, and returns each call's latency from that time.
-func (w workload) offerCalls(ctx context.Context, calls []call, read readFunc, duration time.Duration) ([]time.Duration, error) {
-	callContext, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	interval := time.Second * time.Duration(w.keysPerCall) / time.Duration(w.keyRate)
-	latencies := make([]time.Duration, duration/interval+1)
-	var callers sync.WaitGroup
-	startedAt := time.Now()
-	for index := range latencies {
-		scheduledAt := startedAt.Add(time.Duration(index) * interval)
-		time.Sleep(time.Until(scheduledAt))
-		callers.Go(func() {
-			if err := read(callContext, &calls[index%len(calls)]); err != nil {
-				fail(err)
-			}
-			latencies[index] = time.Since(scheduledAt)
-		})
-	}
-	callers.Wait()
-	return latencies, context.Cause(callContext)
 }

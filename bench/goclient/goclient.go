@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
@@ -72,13 +73,14 @@ func compareClients(ctx context.Context, env *harness.Env, nodeCount int) error 
 		newContender := func(name string, read readFunc) harness.Contender {
 			return harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
 				before := harness.GetCPUTime(os.Getpid())
-				latencies, err := w.offerCalls(ctx, calls, read, env.Duration)
+				result, err := schedule.MeasureOpenLoop(ctx, float64(w.keyRate/w.keysPerCall), env.Duration, func(callIndex int64) error {
+					return read(ctx, &calls[callIndex%int64(len(calls))])
+				})
 				cpuTime := harness.GetCPUTime(os.Getpid()) - before
-				slices.Sort(latencies)
 				return []harness.Figure{
-					{Name: "CPU per key, ns", Value: float64(cpuTime) / float64(len(latencies)*w.keysPerCall)},
-					{Name: "p50, ms", Value: harness.GetQuantile(latencies, 0.5).Seconds() * 1000},
-					{Name: "p99, ms", Value: harness.GetQuantile(latencies, 0.99).Seconds() * 1000},
+					{Name: "CPU per key, ns", Value: float64(cpuTime) / float64(result.CallCount*int64(w.keysPerCall))},
+					{Name: "p50, ms", Value: result.Latencies.GetQuantile(500).Seconds() * 1000},
+					{Name: "p99, ms", Value: result.Latencies.GetQuantile(990).Seconds() * 1000},
 				}, err
 			}}
 		}

@@ -11,12 +11,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const (
@@ -40,36 +38,32 @@ type traffic struct {
 
 // run returns the number of reads, all of which had the expected reply unless there is an error.
 func (t *traffic) run(ctx context.Context, connectionCount int, duration time.Duration) (int64, error) {
-	var readCount atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	deadline := time.Now().Add(duration)
-	repeat := func(exchange func(*connection) error) {
-		group.Go(func() error {
-			socket, err := new(net.Dialer).DialContext(ctx, "tcp", t.address)
-			if err != nil {
-				return err
-			}
-			defer socket.Close()
-			c := &connection{socket: socket, reader: bufio.NewReaderSize(socket, 16<<10), random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-			for err = socket.SetDeadline(deadline.Add(replyTimeout)); err == nil && ctx.Err() == nil && time.Now().Before(deadline); {
-				err = exchange(c)
-			}
-			return err
-		})
+	// The last connection is the writer's.
+	var connections []*connection
+	for range connectionCount + 1 {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", t.address)
+		if err != nil {
+			return 0, err
+		}
+		defer socket.Close()
+		if err := socket.SetDeadline(time.Now().Add(duration + replyTimeout)); err != nil {
+			return 0, err
+		}
+		connections = append(connections, &connection{socket: socket, reader: bufio.NewReaderSize(socket, 16<<10)})
 	}
-	for range connectionCount {
-		repeat(func(c *connection) error {
-			readCount.Add(1)
+	var writeCount int64
+	callCount, err := schedule.MeasureClosedLoop(ctx, len(connections), duration, func(index int, random *rand.Rand) error {
+		c := connections[index]
+		c.random = random
+		if index < connectionCount {
 			return t.readKeys(c)
-		})
-	}
-	repeat(func(c *connection) error {
+		}
+		writeCount++
 		time.Sleep(writeInterval)
-		_, err := c.exchange(fmt.Appendf(nil, "PUT /v1/keys/cart:%d HTTP/1.1\r\nHost: node\r\nContent-Length: 5\r\n\r\nvalue", c.random.Uint32()))
+		_, err := c.exchange(fmt.Appendf(nil, "PUT /v1/keys/cart:%d HTTP/1.1\r\nHost: node\r\nContent-Length: 5\r\n\r\nvalue", random.Uint32()))
 		return err
 	})
-	err := group.Wait()
-	return readCount.Load(), err
+	return callCount - writeCount, err
 }
 
 func (t *traffic) readKeys(c *connection) error {

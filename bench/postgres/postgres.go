@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
@@ -173,31 +174,9 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 	}}
 }
 
-// repeatConcurrently calls each of count functions from newWriter until the load's duration has passed.
-func repeatConcurrently(ctx context.Context, count int, newWriter func(index int) (func() (int64, error), error)) (int64, error) {
-	var total atomic.Int64
-	var group errgroup.Group
-	deadline := time.Now().Add(flags.Duration)
-	for index := range count {
-		group.Go(func() error {
-			write, err := newWriter(index)
-			for err == nil && time.Now().Before(deadline) && ctx.Err() == nil {
-				var rowCount int64
-				rowCount, err = write()
-				total.Add(rowCount)
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return total.Load(), err
-}
-
 func (b *testbed) writeThroughFleet(ctx context.Context) (int64, error) {
-	return repeatConcurrently(ctx, 512, func(int) (func() (int64, error), error) {
-		return func() (int64, error) {
-			_, err := b.client.Set(ctx, fmt.Sprintf("price:{%d}", rand.Uint64N(flags.Items)), fmt.Appendf(nil, "%032x", rand.Uint64()))
-			return 1, err
-		}, nil
+	return schedule.MeasureClosedLoop(ctx, 512, flags.Duration, func(_ int, random *rand.Rand) error {
+		_, err := b.client.Set(ctx, fmt.Sprintf("price:{%d}", random.Uint64N(flags.Items)), fmt.Appendf(nil, "%032x", random.Uint64()))
+		return err
 	})
 }

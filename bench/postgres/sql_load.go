@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"time"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 // updateFormat gives the rows of a range new values of 32 bytes.
@@ -20,31 +22,33 @@ const (
 	largeValueBytes = 32 << 10
 )
 
-// newSQLLoad commits runs of adjacent rows. With a rate, in rows per second, each
-// connection follows a fixed schedule. Without, it commits as fast as it can.
+// newSQLLoad commits runs of adjacent rows through a pool of connections: rate rows
+// per second, or as many as it can if rate is 0.
 func (b *testbed) newSQLLoad(connectionCount, rowsPerTransaction, rate int) load {
-	return func(ctx context.Context) (int64, error) {
-		conns := make([]*pgconn.PgConn, connectionCount)
-		defer func() {
-			for _, conn := range conns {
-				if conn != nil {
-					_ = conn.Close(ctx) // Its commits have returned.
-				}
+	return func(ctx context.Context) (_ int64, err error) {
+		pool := make(chan *pgconn.PgConn, connectionCount)
+		for range connectionCount {
+			conn, err := b.connectWriter(ctx)
+			if err != nil {
+				return 0, err
 			}
-		}()
-		return repeatConcurrently(ctx, connectionCount, func(index int) (_ func() (int64, error), err error) {
-			if conns[index], err = b.connectWriter(ctx); err != nil {
-				return nil, err
-			}
-			dueAt := time.Now()
-			return func() (int64, error) {
-				if rate > 0 {
-					time.Sleep(time.Until(dueAt))
-					dueAt = dueAt.Add(time.Duration(connectionCount*rowsPerTransaction) * time.Second / time.Duration(rate))
-				}
-				return updateRows(ctx, conns[index], rand.Uint64N(flags.Items), uint64(rowsPerTransaction))
-			}, nil
-		})
+			defer conn.Close(ctx)
+			pool <- conn
+		}
+		var total atomic.Int64
+		commit := func() error {
+			conn := <-pool
+			rowCount, err := updateRows(ctx, conn, rand.Uint64N(flags.Items), uint64(rowsPerTransaction))
+			pool <- conn
+			total.Add(rowCount)
+			return err
+		}
+		if rate > 0 {
+			_, err = schedule.MeasureOpenLoop(ctx, float64(rate)/float64(rowsPerTransaction), flags.Duration, func(int64) error { return commit() })
+		} else {
+			_, err = schedule.MeasureClosedLoop(ctx, connectionCount, flags.Duration, func(int, *rand.Rand) error { return commit() })
+		}
+		return total.Load(), err
 	}
 }
 

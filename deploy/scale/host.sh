@@ -3,7 +3,7 @@
 # directory that prepare.sh wrote. docs/scale-test.md describes the steps.
 set -euo pipefail
 if (($# < 4)); then
-	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR [CLIENTS]] | fetch PATH | stop" >&2
+	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR [CLIENTS]] | inject ACTION SELECTORS | fetch PATH | stop" >&2
 	exit 2
 fi
 host=$1 data_directory=$2 output_directory=$3 step=$4
@@ -190,6 +190,9 @@ run)
 	for pid in "${load_pids[@]}"; do wait "$pid" || exit_code=$?; done
 	exit $exit_code
 	;;
+inject)
+	list_selected_processes "$2" | visit_processes "$1_process"
+	;;
 fetch)
 	url_path=$1
 	visit_processes fetch_path < <(list_servers)
@@ -202,7 +205,7 @@ sample-cpu)
 	sample_cpu
 	;;
 *)
-	echo "step is $step, expected install, start, wait, run, fetch or stop" >&2
+	echo "step is $step, expected install, start, wait, run, inject, fetch or stop" >&2
 	exit 2
 	;;
 esac

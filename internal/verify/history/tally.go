@@ -15,8 +15,8 @@ type Tally struct {
 	WholePages    int64         `json:"whole_pages"`
 	SentLate      int64         `json:"sent_late"`
 	MaxSendDelay  time.Duration `json:"max_send_delay_ns"`
-	Latencies     histogram     `json:"latencies"`
-	PageLatencies histogram     `json:"page_latencies"`
+	Latencies     Histogram     `json:"latencies"`
+	PageLatencies Histogram     `json:"page_latencies"`
 	// Steps holds the counts of each slideStep from Filter.From.
 	Steps []Counts `json:"steps"`
 }
@@ -25,8 +25,8 @@ type Tally struct {
 func (t *Tally) Merge(other *Tally) {
 	t.Pages, t.WholePages, t.SentLate = t.Pages+other.Pages, t.WholePages+other.WholePages, t.SentLate+other.SentLate
 	t.MaxSendDelay = max(t.MaxSendDelay, other.MaxSendDelay)
-	t.Latencies.merge(&other.Latencies)
-	t.PageLatencies.merge(&other.PageLatencies)
+	t.Latencies.Merge(&other.Latencies)
+	t.PageLatencies.Merge(&other.PageLatencies)
 	t.growSteps(len(other.Steps))
 	for step, counts := range other.Steps {
 		t.Steps[step] = t.Steps[step].Add(counts)
@@ -37,8 +37,8 @@ func (t *Tally) Merge(other *Tally) {
 func (t *Tally) GetScore() Score {
 	score := Score{
 		Pages: t.Pages, WholePages: t.WholePages, SentLate: t.SentLate, MaxSendDelay: t.MaxSendDelay, steps: t.Steps,
-		P50: t.Latencies.getQuantile(500), P99: t.Latencies.getQuantile(990), P999: t.Latencies.getQuantile(999),
-		PageP50: t.PageLatencies.getQuantile(500), PageP99: t.PageLatencies.getQuantile(990),
+		P50: t.Latencies.GetQuantile(500), P99: t.Latencies.GetQuantile(990), P999: t.Latencies.GetQuantile(999),
+		PageP50: t.PageLatencies.GetQuantile(500), PageP99: t.PageLatencies.GetQuantile(990),
 	}
 	for _, counts := range t.Steps {
 		score.Counts = score.Counts.Add(counts)
@@ -91,7 +91,7 @@ func (t *Tally) addOperations(h *History, selector *selector, operations []Opera
 		if operation.Outcome == OutcomeUnsent || operation.Outcome == OutcomeUnknown {
 			latency = Unbounded
 		}
-		t.Latencies.add(latency)
+		t.Latencies.Add(latency)
 		if operation.PageIndex != 0 {
 			page = pageTally{isSelected: true, hasMiss: page.hasMiss || !isFresh(operation), latency: max(page.latency, latency)}
 		}
@@ -107,6 +107,6 @@ func (t *Tally) finishPage(page *pageTally) {
 	if !page.hasMiss {
 		t.WholePages++
 	}
-	t.PageLatencies.add(page.latency)
+	t.PageLatencies.Add(page.latency)
 	*page = pageTally{}
 }

@@ -19,7 +19,7 @@ import (
 	"example.com/lodestar/internal/network/netem"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/loadgen/openloop"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const (
@@ -85,7 +85,7 @@ type Generator struct {
 	mix     atomic.Pointer[activeMix]
 	replies replyChecker
 	misses  missLog
-	workers openloop.Workers[*call]
+	workers schedule.Workers[*call]
 
 	nodesByAddress map[string]history.NodeID
 

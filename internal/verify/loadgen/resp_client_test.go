@@ -159,7 +159,7 @@ func TestGeneratorsOfARegionDivideItsClients(t *testing.T) {
 	if err := clients.UnmarshalText([]byte("native=4, cluster=3")); err != nil {
 		t.Fatal(err)
 	}
-	if kinds := fmt.Sprint(clients.listKinds(0, 2), clients.listKinds(1, 2)); kinds != "[native native cluster cluster] [native native cluster]" {
+	if kinds := fmt.Sprintf("%v %v", clients.listKinds(0, 2), clients.listKinds(1, 2)); kinds != "[native native cluster cluster] [native native cluster]" {
 		t.Errorf("the two generators have %s", kinds)
 	}
 	for _, text := range []string{"", "none=1", "native=0", "redis=3"} {

@@ -7,11 +7,11 @@ import (
 
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/loadgen/openloop"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 const (
-	tickInterval = openloop.TickInterval
+	tickInterval = schedule.TickInterval
 	// clientsPerScheduler bounds the clients whose socket writes one goroutine performs.
 	clientsPerScheduler = 256
 
@@ -56,7 +56,7 @@ type scheduler struct {
 	*region
 	// clientRandom is apart from the streams' sources, so that the keys do not depend on the clients.
 	clientRandom *rand.Rand
-	// tickMix is the mix of the current tick.
+	// tickMix is the mix that gave the current call its rate.
 	tickMix *activeMix
 }
 
@@ -71,19 +71,21 @@ func (r *region) startSchedulers() {
 		sequence = sequence*streamsPerGroup + uint64(index)<<48
 		s := &scheduler{region: r, clientRandom: rand.New(rand.NewPCG(^r.options.Seed, sequence))}
 		streams := s.newStreams(sequence, r.getLoadShare()/float64(schedulerCount))
-		r.calls.Go(func() { openloop.Run(r.loadContext, r.history.Start(), streams, r.offerDueRetries) })
+		r.calls.Go(func() { schedule.Run(r.loadContext, r.history.Start(), streams, r.offerDueRetries) })
 	}
 }
 
-func (s *scheduler) newStreams(firstSequence uint64, loadShare float64) (streams []*openloop.Stream) {
+func (s *scheduler) newStreams(firstSequence uint64, loadShare float64) (streams []*schedule.Stream) {
 	for index, kind := range streamKinds {
-		streams = append(streams, &openloop.Stream{
+		var mix *activeMix
+		streams = append(streams, &schedule.Stream{
 			Random: rand.New(rand.NewPCG(s.options.Seed, firstSequence+uint64(index%streamsPerGroup)+uint64(index/streamsPerGroup)<<60)),
 			GetRate: func() float64 {
-				s.tickMix = s.mix.Load()
-				return kind.getRate(s.tickMix) * loadShare * math.Float64frombits(s.loadFactorBits.Load())
+				mix = s.mix.Load()
+				return kind.getRate(mix) * loadShare * math.Float64frombits(s.loadFactorBits.Load())
 			},
 			Offer: func(random *rand.Rand, scheduled time.Duration) {
+				s.tickMix = mix
 				s.offerCall(kind.drawCall(s, random, scheduled), &s.inFlightByStream[index])
 			},
 		})

@@ -1,4 +1,4 @@
-package openloop
+package schedule
 
 import "sync"
 
