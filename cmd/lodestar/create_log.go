@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 
@@ -15,13 +16,13 @@ type createLogCommand struct {
 	Output           string `placeholder:"DIR" help:"Directory in which to create log-0, log-1 and so on. The default is data beside the config file."`
 }
 
-func (c *createLogCommand) Run() error {
+func (c *createLogCommand) Run(ctx context.Context) error {
 	fleet, err := c.LoadFleet()
 	if err != nil {
 		return err
 	}
 	output := cmp.Or(c.Output, fleet.GetDataRoot())
-	start, err := provision.CreateLog(fleet, cmp.Or(c.OriginDir, filepath.Join(fleet.GetDataRoot(), fleet.GetOrigin().Name)), output)
+	start, err := provision.CreateLog(ctx, fleet, cmp.Or(c.OriginDir, filepath.Join(fleet.GetDataRoot(), fleet.GetOrigin().Name)), output)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,21 +20,30 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-// CreateLog binds the stopped origin to a new log that starts after its last
-// commit (I8), writes a data directory for each replica under dataRoot, and returns
+// CreateLog replaces a lost log. It binds the stopped origin to a new log that starts after
+// its last commit (I8), writes a data directory for each replica under dataRoot, and returns
 // that offset. The origin is unchanged unless each of those is empty or absent.
-func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
-	replicas := fleet.ListServers(pki.RoleLog)
-	for _, replica := range replicas {
+func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
+	for _, replica := range fleet.ListServers(pki.RoleLog) {
 		if err := checkEmpty(filepath.Join(dataRoot, replica.Name)); err != nil {
 			return keyspace.Offset{}, err
 		}
 	}
+	if database := fleet.Origin.Postgres; database != nil {
+		if err := renumberOrigin(ctx, database, originDirectory, time.Now()); err != nil {
+			return keyspace.Offset{}, err
+		}
+	}
+	return bindNewLog(fleet, originDirectory, dataRoot)
+}
+
+func bindNewLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
 	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil)
-	lastCommit, err := bindOrigin(originDirectory, logID)
+	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
 	}
+	replicas := fleet.ListServers(pki.RoleLog)
 	for _, replica := range replicas {
 		directory := filepath.Join(dataRoot, replica.Name)
 		if err := changelog.Create(vfs.Default, directory, changelog.CreateOptions{
@@ -45,22 +55,21 @@ func CreateLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.
 	return keyspace.Offset{LogID: logID, Index: lastCommit}, nil
 }
 
-// bindOrigin returns the index after which the log must start. The directory of a
-// PostgreSQL origin holds only versions, and without the old log nothing shows whether
-// it is an old copy. It therefore restarts with a gap, above every earlier version.
-func bindOrigin(directory string, logID keyspace.LogID) (keyspace.Index, error) {
-	if logID.NeedsProgress() {
-		// No origin has assigned one version per microsecond since 1970.
-		start := keyspace.Index(time.Now().UnixMicro())
-		err := rowstore.Renumber(vfs.Default, directory, start)
-		if errors.Is(err, rowstore.ErrNoDatabase) {
-			err = postgres.Create(vfs.Default, directory, start)
-		}
-		if err != nil {
-			return 0, err
-		}
+// renumberOrigin makes a PostgreSQL origin restart with a gap, above every earlier version. Its directory
+// holds only versions, and may be lost. Without the old log nothing shows whether it is an old copy.
+func renumberOrigin(ctx context.Context, database *config.Postgres, directory string, now time.Time) error {
+	start, err := reserveVersions(ctx, database, now)
+	if err != nil {
+		return fmt.Errorf("reserve the new log's versions in PostgreSQL, which must accept commits: %w", err)
 	}
-	return rowstore.BindLog(vfs.Default, directory, logID)
+	err = rowstore.Renumber(vfs.Default, directory, start)
+	if errors.Is(err, rowstore.ErrNoDatabase) {
+		err = postgres.Create(vfs.Default, directory, start)
+	}
+	if err != nil {
+		return fmt.Errorf("renumber the origin in %s, which must be stopped: %w", directory, err)
+	}
+	return nil
 }
 
 func checkEmpty(directory string) error {

@@ -7,40 +7,91 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/postgres"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runSQL(t *testing.T, database *config.Postgres, statements string) {
+	conn, err := postgres.Connect(t.Context(), database)
+	requireNoError(t, err)
+	defer conn.Close(t.Context())
+	requireNoError(t, conn.Exec(t.Context(), statements).Close())
+}
+
+// startDatabase returns the settings of a role without privileges. It and another role each own an unrelated large object.
+func startDatabase(t *testing.T) *config.Postgres {
+	server := postgrestest.StartForTest(t)
+	runSQL(t, &config.Postgres{URL: server.GetURL()}, "CREATE ROLE shop LOGIN; SELECT lo_create(0)")
+	database := &config.Postgres{URL: server.GetURLFor("shop")}
+	runSQL(t, database, `SELECT lo_from_bytea(0, '\xff00')`)
+	return database
+}
+
+func replaceLog(t *testing.T, database *config.Postgres, directory string, now time.Time) keyspace.Index {
+	requireNoError(t, renumberOrigin(t.Context(), database, directory, now))
+	start, err := rowstore.BindLog(vfs.Default, directory, keyspace.NewLogID(2, true))
+	requireNoError(t, err)
+	return start
+}
+
 // The directory may be an old copy, whose last commit is below versions that clients have seen.
 func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
-	requireNoError := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	directory := t.TempDir()
+	database, directory := startDatabase(t), t.TempDir()
 	openStore := func() *rowstore.Store {
 		store, err := rowstore.Open(vfs.Default, directory, "PostgreSQL", rowstore.Options{Logger: slog.Default()})
-		requireNoError(err)
+		requireNoError(t, err)
 		return store
 	}
-	requireNoError(postgres.Create(vfs.Default, directory, 0))
-	if start, err := bindOrigin(directory, keyspace.NewLogID(1, true)); err != nil || start != 0 {
+	requireNoError(t, postgres.Create(vfs.Default, directory, 0))
+	if start, err := rowstore.BindLog(vfs.Default, directory, keyspace.NewLogID(1, true)); err != nil || start != 0 {
 		t.Fatalf("the first log starts after %d (%v), expected 0", start, err)
 	}
 	store := openStore()
 	_, err := store.Commit(nil, rowstore.CommitOptions{State: []byte("position")})
-	requireNoError(err)
-	requireNoError(store.Close())
+	requireNoError(t, err)
+	requireNoError(t, store.Close())
 
-	minimum := keyspace.Index(time.Now().Add(-time.Hour).UnixMicro())
-	if start, err := bindOrigin(directory, keyspace.NewLogID(2, true)); err != nil || start < minimum {
-		t.Fatalf("the second log starts after %d (%v), expected at least %d", start, err, minimum)
+	minimum := keyspace.Index(time.Now().UnixMicro())
+	if start := replaceLog(t, database, directory, time.Now()); start < minimum {
+		t.Fatalf("the second log starts after %d, expected at least %d", start, minimum)
 	}
 	store = openStore()
 	defer store.Close()
 	if state, err := store.LoadState(); err != nil || state != nil {
 		t.Fatalf("state is %q (%v), expected none, so that the origin starts with a gap", state, err)
+	}
+}
+
+func TestVersionsRiseAfterEachLostOriginDisk(t *testing.T) {
+	database, now := startDatabase(t), time.Now()
+	// The first release numbered from the clock, and left no record.
+	previous := keyspace.Index(now.UnixMicro())
+	for _, clock := range []time.Time{now.Add(-5 * time.Minute), now.AddDate(30, 0, 0), now, time.Unix(0, 0)} {
+		start := replaceLog(t, database, t.TempDir(), clock)
+		if start < previous+maxVersionsPerLog {
+			t.Fatalf("with the clock at %v the log starts after %d, expected at least %d", clock, start, previous+maxVersionsPerLog)
+		}
+		previous = start
+	}
+}
+
+func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
+	database, now := startDatabase(t), time.Now()
+	replaceLog(t, database, t.TempDir(), now)
+	erased := replaceLog(t, database, t.TempDir(), now.Add(-time.Minute))
+	runSQL(t, database, "SELECT lo_unlink(max(oid)) FROM pg_largeobject_metadata")
+	minimum := erased + keyspace.Index(time.Hour.Microseconds())
+	if start := replaceLog(t, database, t.TempDir(), now.Add(time.Hour)); start < minimum {
+		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
 	}
 }

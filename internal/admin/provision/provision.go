@@ -54,5 +54,5 @@ func CreateData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("create the origin: %w", err)
 	}
-	return CreateLog(fleet, originDirectory, dataRoot)
+	return bindNewLog(fleet, originDirectory, dataRoot)
 }
