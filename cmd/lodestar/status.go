@@ -10,7 +10,11 @@ import (
 
 	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/clock"
 )
+
+// trafficInterval is the time over which the headline counts reads and writes.
+const trafficInterval = 500 * time.Millisecond
 
 type statusCommand struct {
 	fleetFlags `embed:""`
@@ -41,6 +45,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return errors.Join(waitError, printJSON(fleet))
 	}
-	operate.WriteStatus(os.Stdout, fleet, c.Nodes)
+	if err := clock.Sleep(ctx, trafficInterval-max(time.Since(time.UnixMilli(fleet.CollectedUnixMS)), 0)); err != nil {
+		return err
+	}
+	latest := status.Collect(ctx, operator.Client)
+	operate.WriteHeadline(os.Stdout, status.BuildHeadline(latest, status.CountTraffic(fleet, latest)))
+	operate.WriteStatus(os.Stdout, latest, c.Nodes)
 	return waitError
 }

@@ -73,7 +73,7 @@ func findNode(placement *status.Placement, name string) (status.Member, error) {
 }
 
 func describeState(process *status.Process) string {
-	text := fmt.Sprintf("%s is %s", process.Name, formatState(process.State))
+	text := fmt.Sprintf("%s is %s", process.Name, process.State.FormatName())
 	if process.Reason != "" {
 		text += ": " + process.Reason
 	}

@@ -19,9 +19,6 @@ import (
 // maxUnreadyRows keeps the summary on one screen when a whole region is down.
 const maxUnreadyRows = 10
 
-// statesBySeverity orders the states, worst first.
-var statesBySeverity = []status.State{status.StateUnreachable, status.StateNotReady, status.StateDraining, status.StateWarming, status.StateReady}
-
 // writeTable writes aligned rows. Control characters in a cell become spaces.
 func writeTable(output io.Writer, rows [][]string) {
 	var text strings.Builder
@@ -38,20 +35,27 @@ func writeTable(output io.Writer, rows [][]string) {
 	}
 }
 
+// WriteHeadline writes what clients get on one line, each cause on another, and an empty line.
+func WriteHeadline(output io.Writer, headline *status.Headline) {
+	label := map[status.Health]string{status.HealthGood: "OK", status.HealthImpaired: "IMPAIRED", status.HealthFailing: "FAILING"}[headline.Health]
+	rows := [][]string{{label, strings.Join(headline.Outcomes, " ")}}
+	for _, cause := range headline.Causes {
+		rows = append(rows, []string{"", cause})
+	}
+	writeTable(output, append(rows, nil))
+}
+
 // WriteStatus writes the regions, the other roles, and either every cache node or
 // the first of those that are not ready.
 func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
-	rows := [][]string{{"REGION", "NODES", "PROOF AGE", "LOG LAG", "WARM", "ENTRIES", "MEMORY"}}
+	rows := [][]string{{"REGION", "NODES", "PROOF AGE", "LOG LAG", "LOADED", "ENTRIES", "MEMORY", "WARM"}}
 	for _, region := range fleet.Regions {
-		var counts []string
-		for _, state := range slices.Backward(statesBySeverity) {
-			if count := region.NodeStates[state]; count > 0 {
-				counts = append(counts, fmt.Sprint(count, " ", formatState(state)))
-			}
-		}
-		row := []string{region.Name, strings.Join(counts, ", "), "-", "-", "-", "-", "-"}
+		row := []string{region.Name, status.FormatStateCounts(region.NodeStates), "-", "-", "-", "-", "-", "-"}
 		if region.NodeStates[status.StateUnreachable] < region.NodeCount {
-			copy(row[2:], formatFigures(region.MaxProofAgeSeconds, region.MaxLogLagRecords, region.WarmFraction, region.MaxWarmRemainingSeconds, region.EntryCount, region.StoreBytes))
+			copy(row[2:], formatFigures(region.MaxProofAgeSeconds, region.MaxLogLagRecords, region.LoadedFraction, region.MaxWarmRemainingSeconds, region.EntryCount, region.StoreBytes))
+		}
+		if fleet.GetKeyCount() > 0 {
+			row[7] = formatWarmUp(region.WarmFraction, nil)
 		}
 		rows = append(rows, row)
 	}
@@ -63,11 +67,11 @@ func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
 	rows = [][]string{{}, {"PROCESS", "REGION", "STATE", "DETAIL"}}
 	for _, process := range fleet.Processes {
 		if process.Role != pki.RoleCache {
-			rows = append(rows, []string{process.Name, process.Region, formatState(process.State), describeServer(&process)})
+			rows = append(rows, []string{process.Name, process.Region, process.State.FormatName(), describeServer(&process)})
 		}
 	}
 	writeTable(output, rows)
-	writeNodes(output, fleet.GetProcesses(pki.RoleCache), listsAllNodes)
+	writeNodes(output, append(fleet.GetProcesses(pki.RoleCache), fleet.ListLostNodes()...), listsAllNodes)
 }
 
 func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
@@ -75,16 +79,16 @@ func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
 	if !listsAllNodes {
 		nodes = slices.DeleteFunc(nodes, func(node status.Process) bool { return node.State == status.StateReady })
 		slices.SortStableFunc(nodes, func(a, b status.Process) int {
-			return slices.Index(statesBySeverity, a.State) - slices.Index(statesBySeverity, b.State)
+			return slices.Index(status.StatesBySeverity, b.State) - slices.Index(status.StatesBySeverity, a.State)
 		})
 		omittedCount = max(len(nodes)-maxUnreadyRows, 0)
 	}
 	if len(nodes) == 0 {
 		return
 	}
-	rows := [][]string{{}, {"NODE", "REGION", "STATE", "PARTITIONS", "PROOF AGE", "LOG LAG", "WARM", "ENTRIES", "MEMORY", "DETAIL"}}
+	rows := [][]string{{}, {"NODE", "REGION", "STATE", "PARTITIONS", "PROOF AGE", "LOG LAG", "LOADED", "ENTRIES", "MEMORY", "DETAIL"}}
 	for _, node := range nodes[:len(nodes)-omittedCount] {
-		row := []string{node.Name, node.Region, formatState(node.State), "-", "-", "-", "-", "-", "-", node.Reason}
+		row := []string{node.Name, node.Region, node.State.FormatName(), "-", "-", "-", "-", "-", "-", node.Reason}
 		if c := node.Cache; c != nil {
 			row[3] = fmt.Sprint(c.OwnedPartitions)
 			copy(row[4:], formatFigures(c.ProofAgeSeconds, c.LogLagRecords, c.WarmFraction, c.WarmRemainingSeconds, c.EntryCount, c.StoreBytes))
@@ -114,6 +118,8 @@ func describeServer(process *status.Process) string {
 	switch {
 	case process.Origin != nil:
 		details = append(details, DescribeBudget(process.Origin))
+	case process.Gateway != nil:
+		details = append(details, "RESP at "+process.Gateway.RESPAddr)
 	case process.Admission != nil:
 		details = append(details, fmt.Sprintf("%s permits, %s keys queued", formatCount(process.Admission.Permits), formatCount(process.Admission.QueuedKeys)))
 	case process.Log != nil:
@@ -142,8 +148,6 @@ func DescribeBudget(origin *status.Origin) string {
 	return text + fmt.Sprintf(", %s used in the last second (%d%%), %s rejected",
 		formatCount(origin.ReadsLastSecond), 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), formatCount(origin.RejectedTotal))
 }
-
-func formatState(state status.State) string { return strings.ReplaceAll(string(state), "_", " ") }
 
 func formatCount[Count int | int64 | uint64](count Count) string { return humanize.Comma(int64(count)) }
 

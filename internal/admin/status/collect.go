@@ -48,10 +48,16 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 		processes = append(processes, process)
 	}
 	for index := range processes {
+		process := &processes[index]
 		// A map names an unreachable seed that was given by its address alone.
-		if process := &processes[index]; process.State == StateUnreachable && members[process.HTTPAddr].Name != "" {
+		if process.State == StateUnreachable && members[process.HTTPAddr].Name != "" {
 			process.Member = members[process.HTTPAddr]
 		}
+		if process.Role == pki.RoleCache {
+			process.AssignedPartitions = latest.OwnedPartitions[process.Name]
+		}
 	}
-	return NewFleet(collectedAt, processes)
+	fleet := NewFleet(collectedAt, processes)
+	fleet.LostNodes = latest.Lost
+	return fleet
 }

@@ -16,6 +16,8 @@ type Fleet struct {
 	Regions []Region `json:"regions"`
 	// Processes is ordered by role, region and name.
 	Processes []Process `json:"processes"`
+	// LostNodes is Placement.Lost. Processes and Regions omit them.
+	LostNodes []Member `json:"lost_nodes,omitempty"`
 }
 
 // Region summarizes the cache nodes of one region.
@@ -23,10 +25,14 @@ type Region struct {
 	Name       string        `json:"name"`
 	NodeCount  int           `json:"node_count"`
 	NodeStates map[State]int `json:"node_states"`
+	// LoadedFraction is the part of all partitions that reachable nodes have taken over, from their disks or from other regions.
+	// It reaches 1 even if those had no entries.
+	LoadedFraction float64 `json:"loaded_fraction"`
+	// WarmFraction estimates the part of the whole key space that reachable nodes hold. Without Origin.KeyCount it is LoadedFraction.
+	WarmFraction float64 `json:"warm_fraction"`
 	// The other fields cover the reachable nodes. A maximum is nil if no node has the value.
 	MaxProofAgeSeconds      *float64 `json:"max_proof_age_seconds"`
 	MaxLogLagRecords        uint64   `json:"max_log_lag_records"`
-	WarmFraction            float64  `json:"warm_fraction"`
 	MaxWarmRemainingSeconds *float64 `json:"max_warm_remaining_seconds,omitempty"`
 	EntryCount              uint64   `json:"entry_count"`
 	StoreBytes              uint64   `json:"store_bytes"`
@@ -49,27 +55,33 @@ func NewFleet(collectedAt time.Time, processes []Process) *Fleet {
 		for count < len(nodes) && nodes[count].Region == nodes[0].Region {
 			count++
 		}
-		fleet.Regions, nodes = append(fleet.Regions, summarizeRegion(nodes[:count])), nodes[count:]
+		fleet.Regions, nodes = append(fleet.Regions, summarizeRegion(nodes[:count], fleet.GetKeyCount())), nodes[count:]
 	}
 	return fleet
 }
 
-func summarizeRegion(nodes []Process) Region {
+func summarizeRegion(nodes []Process, keyCount uint64) Region {
 	region := Region{Name: nodes[0].Region, NodeCount: len(nodes), NodeStates: map[State]int{}}
-	var warmPartitions, followedPartitions float64
+	var loadedPartitions, partitionCount float64
 	for _, node := range nodes {
 		region.NodeStates[node.State]++
+		nodePartitionCount := node.AssignedPartitions
 		if c := node.Cache; c != nil {
 			region.MaxProofAgeSeconds = findMaximum(region.MaxProofAgeSeconds, c.ProofAgeSeconds)
 			region.MaxWarmRemainingSeconds = findMaximum(region.MaxWarmRemainingSeconds, c.WarmRemainingSeconds)
 			region.MaxLogLagRecords = max(region.MaxLogLagRecords, c.LogLagRecords)
 			region.EntryCount += c.EntryCount
 			region.StoreBytes += c.StoreBytes
-			warmPartitions += c.WarmFraction * float64(c.FollowedPartitions)
-			followedPartitions += float64(c.FollowedPartitions)
+			loadedPartitions += c.WarmFraction * float64(c.FollowedPartitions)
+			nodePartitionCount = max(nodePartitionCount, c.FollowedPartitions)
 		}
+		partitionCount += float64(nodePartitionCount)
 	}
-	region.WarmFraction = warmPartitions / max(followedPartitions, 1)
+	region.LoadedFraction = loadedPartitions / max(partitionCount, 1)
+	region.WarmFraction = region.LoadedFraction
+	if keyCount > 0 {
+		region.WarmFraction = min(region.LoadedFraction, float64(region.EntryCount)/float64(keyCount))
+	}
 	return region
 }
 
@@ -85,6 +97,14 @@ func (f *Fleet) GetProcesses(role pki.Role) []Process {
 	return slices.DeleteFunc(slices.Clone(f.Processes), func(process Process) bool { return process.Role != role })
 }
 
+// GetKeyCount returns the origin's estimate of its keys, or 0 without one.
+func (f *Fleet) GetKeyCount() uint64 {
+	if origin := f.GetOrigin(); origin != nil {
+		return origin.KeyCount
+	}
+	return 0
+}
+
 // GetOrigin returns the origin's section, or nil if the origin is unreachable.
 func (f *Fleet) GetOrigin() *Origin {
 	for _, process := range f.Processes {
@@ -95,23 +115,10 @@ func (f *Fleet) GetOrigin() *Origin {
 	return nil
 }
 
-// CountReadsSince returns, by region name, the client reads between previous and
-// f. It omits a node that either lacks, unless the node has started in between.
-func (f *Fleet) CountReadsSince(previous *Fleet) map[string]Reads {
-	earlierNodes := map[string]Process{}
-	for _, node := range previous.GetProcesses(pki.RoleCache) {
-		earlierNodes[node.Name] = node
+// ListLostNodes returns LostNodes as unreachable processes.
+func (f *Fleet) ListLostNodes() (nodes []Process) {
+	for _, member := range f.LostNodes {
+		nodes = append(nodes, Process{Member: member, State: StateUnreachable, Reason: "it failed and its partitions have moved: restart it, or run lodestar remove-node"})
 	}
-	elapsed := time.Duration(f.CollectedUnixMS-previous.CollectedUnixMS) * time.Millisecond
-	counts := map[string]Reads{}
-	for _, node := range f.Processes {
-		switch earlier := earlierNodes[node.Name]; {
-		case node.Cache == nil:
-		case earlier.Cache != nil && earlier.StartedUnixMS == node.StartedUnixMS:
-			counts[node.Region] = counts[node.Region].Add(node.Cache.Reads.Subtract(earlier.Cache.Reads))
-		case earlier.Cache != nil || node.UptimeSeconds <= elapsed.Seconds():
-			counts[node.Region] = counts[node.Region].Add(node.Cache.Reads)
-		}
-	}
-	return counts
+	return nodes
 }

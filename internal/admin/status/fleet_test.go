@@ -8,7 +8,7 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-func TestCountReadsSinceSurvivesRestartsAndGaps(t *testing.T) {
+func TestCountTrafficSurvivesRestartsAndGaps(t *testing.T) {
 	newNode := func(name string, startedUnixMS int64, uptimeSeconds float64, localCount uint64) Process {
 		return Process{
 			Member: Member{Name: name, Role: pki.RoleCache, Region: name}, StartedUnixMS: startedUnixMS, UptimeSeconds: uptimeSeconds,
@@ -19,7 +19,7 @@ func TestCountReadsSinceSurvivesRestartsAndGaps(t *testing.T) {
 	current := NewFleet(time.UnixMilli(11_000), []Process{
 		newNode("steady", 1, 10, 130), newNode("restarted", 10_500, 0.5, 7), newNode("joined", 10_500, 0.5, 5), newNode("returned", 1, 10, 900),
 	})
-	if counts, expected := current.CountReadsSince(previous), map[string]Reads{"steady": {Local: 30}, "restarted": {Local: 7}, "joined": {Local: 5}}; !maps.Equal(counts, expected) {
+	if counts, expected := CountTraffic(previous, current).Regions, map[string]Outcomes{"steady": {Reads: Reads{Local: 30}}, "restarted": {Reads: Reads{Local: 7}}, "joined": {Reads: Reads{Local: 5}}}; !maps.Equal(counts, expected) {
 		t.Fatalf("counts = %v, expected %v", counts, expected)
 	}
 }

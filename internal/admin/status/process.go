@@ -55,6 +55,8 @@ type Process struct {
 	Admission *Admission `json:"admission,omitempty"`
 	Origin    *Origin    `json:"origin,omitempty"`
 
+	// AssignedPartitions is the number that the latest map gives a cache node, reachable or not. Collect sets it.
+	AssignedPartitions int `json:"assigned_partitions,omitempty"`
 	// Placement is set by a cache node or a log replica that is asked for it.
 	Placement *Placement `json:"placement,omitempty"`
 }
@@ -83,6 +85,8 @@ type Placement struct {
 	Nodes []Member `json:"nodes"`
 	// OwnedPartitions counts by node name.
 	OwnedPartitions map[string]int `json:"owned_partitions"`
+	// Lost lists the nodes that left the map by failing, until they return or an operator removes them.
+	Lost []Member `json:"lost,omitempty"`
 }
 
 // Cache is the status of a cache node.
@@ -104,6 +108,8 @@ type Cache struct {
 	StoreBytes           uint64   `json:"store_bytes"`
 	Reads                Reads    `json:"reads_total"`
 	Writes               Writes   `json:"writes_total"`
+	// RefusalsByCode counts refused client reads and writes by the name of the refusal's code.
+	RefusalsByCode map[string]uint64 `json:"refusals_total,omitempty"`
 }
 
 // Gateway is the status of a gateway. It counts the outcomes that its own clients got.
@@ -111,39 +117,6 @@ type Gateway struct {
 	RESPAddr string `json:"resp_addr"`
 	Reads    Reads  `json:"reads_total"`
 	Writes   Writes `json:"writes_total"`
-}
-
-// Writes counts client writes by outcome. It omits invalid ones, which are the client's errors.
-type Writes struct {
-	Acknowledged uint64 `json:"acknowledged"`
-	Refused      uint64 `json:"refused"`
-	Unknown      uint64 `json:"unknown"`
-}
-
-// Reads counts client key reads by outcome. Local, Peer and Origin are the
-// sources of fresh answers.
-type Reads struct {
-	Local   uint64 `json:"local"`
-	Peer    uint64 `json:"peer"`
-	Origin  uint64 `json:"origin"`
-	Stale   uint64 `json:"stale"`
-	Refused uint64 `json:"refused"`
-}
-
-// CountFresh returns the number of fresh answers.
-func (r Reads) CountFresh() uint64 { return r.Local + r.Peer + r.Origin }
-
-// CountAll returns the number of reads.
-func (r Reads) CountAll() uint64 { return r.CountFresh() + r.Stale + r.Refused }
-
-// Add returns the sum of r and other.
-func (r Reads) Add(other Reads) Reads {
-	return Reads{r.Local + other.Local, r.Peer + other.Peer, r.Origin + other.Origin, r.Stale + other.Stale, r.Refused + other.Refused}
-}
-
-// Subtract returns the reads since earlier, which the same run of a node reported.
-func (r Reads) Subtract(earlier Reads) Reads {
-	return Reads{r.Local - earlier.Local, r.Peer - earlier.Peer, r.Origin - earlier.Origin, r.Stale - earlier.Stale, r.Refused - earlier.Refused}
 }
 
 // Log is the status of a log replica.
@@ -188,9 +161,14 @@ type Origin struct {
 	RejectedTotal    int64  `json:"rejected_total"`
 	CommittedIndex   uint64 `json:"committed_index"`
 	SequencedIndex   uint64 `json:"sequenced_index"`
+	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
+	KeyCount uint64 `json:"key_count,omitempty"`
 	// Export is nil unless one is in progress.
 	Export *Export `json:"export,omitempty"`
 }
+
+// IsBudgetNearlyExhausted reports whether the last second used 90% of the budget.
+func (o *Origin) IsBudgetNearlyExhausted() bool { return o.ReadsLastSecond*10 >= int64(o.Budget)*9 }
 
 // Export is the progress of an export.
 type Export struct {

@@ -83,6 +83,17 @@ func (b browser) checkLayout(name string) {
 	}
 }
 
+// checkNarrowLayout expects the problems on the first screen, unbroken names, whole plots, and a tapped tile's details in view.
+func (b browser) checkNarrowLayout() {
+	b.t.Helper()
+	b.waitUntilEqual(`document.querySelector("#problems").getBoundingClientRect().bottom + scrollY < innerHeight`, true)
+	b.waitUntilEqual(`[...document.querySelectorAll("#problems a")].every(link => link.getBoundingClientRect().height < 20)`, true)
+	b.waitUntilEqual(`(box => box.width > 300 && box.right <= innerWidth)(document.querySelector(".narrow svg").getBoundingClientRect())`, true)
+	b.runActions(chromedp.Click(chromedp.CSS(".tile.ready")))
+	b.waitUntilEqual(`document.querySelector("#selected h2 span").innerText`, "✓ eu-central-0")
+	b.waitUntilEqual(`(box => box.top > -1 && box.bottom <= innerHeight)(document.querySelector("#selected").getBoundingClientRect())`, true)
+}
+
 // openPage shows fleet, behind a password as on a secured fleet.
 func (b browser) openPage(fleet *mockFleet) (*server, *httptest.Server) {
 	s := newServer(fleet.advanceSecond())
@@ -119,7 +130,7 @@ func TestPageFollowsARegionRestart(t *testing.T) {
 			stopProcess(&fleet.processes[len(fleet.processes)-1])
 			s.recordSeconds(fleet, 1)
 			b.expectCount(".tile.warming", nodeCount/3)
-			b.expectCount("svg .event", 3)
+			b.expectCount(".wide .event", 3)
 			b.waitUntilEqual(`document.querySelectorAll(".series")[4].getBBox().height > 80`, true)
 			// Every node is on the first screen.
 			b.waitUntilEqual(`document.querySelector("#regions").getBoundingClientRect().bottom < innerHeight`, true)
@@ -129,6 +140,7 @@ func TestPageFollowsARegionRestart(t *testing.T) {
 			b.checkLayout(fmt.Sprint(nodeCount))
 			b.runActions(chromedp.EmulateViewport(390, 800))
 			b.checkLayout(fmt.Sprint(nodeCount, "-narrow"))
+			b.checkNarrowLayout()
 
 			b.waitUntilEqual(`document.querySelector("#failure").hidden`, true)
 			httpServer.Close()

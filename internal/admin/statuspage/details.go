@@ -22,12 +22,17 @@ func listProcessFigures(process *status.Process) (figures []figure) {
 	switch {
 	case process.Cache != nil:
 		c := process.Cache
-		figures = append(figures, newProofFigure(c.ProofAgeSeconds), newWarmFigure(c.WarmFraction, c.WarmRemainingSeconds))
+		figures = append(figures, newProofFigure(c.ProofAgeSeconds), newLoadedFigure(c.WarmFraction, c.WarmRemainingSeconds))
 		addFigure("Log lag", formatCount(c.LogLagRecords)+" records")
 		addFigure("Partitions", formatCount(c.OwnedPartitions))
 		addFigure("Entries", formatCount(c.EntryCount))
 		addFigure("Store", humanize.IBytes(c.StoreBytes))
 		addFigure("Refused reads", formatCount(c.Reads.Refused))
+		addFigure("Refused writes", formatCount(c.Writes.Refused))
+	case process.Gateway != nil:
+		addFigure("Reads", formatCount(process.Gateway.Reads.CountAll()))
+		addFigure("Refused reads", formatCount(process.Gateway.Reads.Refused))
+		addFigure("Refused writes", formatCount(process.Gateway.Writes.Refused))
 	case process.Log != nil:
 		addFigure("Term", formatCount(process.Log.Term))
 		addFigure("Head", formatCount(process.Log.Head))

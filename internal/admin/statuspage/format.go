@@ -12,16 +12,11 @@ const noValue = "–"
 
 func formatCount[Count int | int64 | uint64](count Count) string { return humanize.Comma(int64(count)) }
 
-// formatShare rounds down, so that only a share without any exception reads 100%.
-func formatShare(part, total int64) string {
-	switch {
-	case total <= 0:
+func formatRate(count uint64, duration time.Duration) string {
+	if duration <= 0 {
 		return noValue
-	case part == total:
-		return "100%"
-	default:
-		return fmt.Sprintf("%.2f%%", float64(part*10_000/total)/100)
 	}
+	return formatCount(int64(math.Ceil(float64(count) / duration.Seconds())))
 }
 
 func formatPercent(fraction float64) string { return fmt.Sprintf("%.0f%%", math.Floor(fraction*100)) }

@@ -18,6 +18,7 @@ import (
 type mockFleet struct {
 	now       time.Time
 	processes []status.Process
+	lostNodes []status.Member
 
 	mutex         sync.Mutex // guards requestCounts
 	requestCounts map[string]int
@@ -32,7 +33,7 @@ func newMockFleet(nodeCount int, regions ...string) *mockFleet {
 		m.processes = append(m.processes, process)
 		return &m.processes[len(m.processes)-1]
 	}
-	addProcess(pki.RoleOrigin, "origin", regions[0]).Origin = &status.Origin{Budget: 40_000}
+	addProcess(pki.RoleOrigin, "origin", regions[0]).Origin = &status.Origin{Budget: 40_000, KeyCount: uint64(nodeCount / len(regions) * mockEntryCount)}
 	for index := range 2 {
 		addProcess(pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]).Admission = &status.Admission{Permits: 20_000}
 	}
@@ -46,8 +47,10 @@ func newMockFleet(nodeCount int, regions ...string) *mockFleet {
 	return m
 }
 
+const mockEntryCount = 1000
+
 func newMockCache() *status.Cache {
-	return &status.Cache{ProofAgeSeconds: new(0.12), FollowedPartitions: 30, OwnedPartitions: 30, WarmFraction: 1}
+	return &status.Cache{ProofAgeSeconds: new(0.12), FollowedPartitions: 30, OwnedPartitions: 30, WarmFraction: 1, EntryCount: mockEntryCount}
 }
 
 // changeProcesses applies change to the processes of role in region, or in every region if that is empty.
@@ -78,6 +81,7 @@ func (m *mockFleet) advanceSecond() *status.Fleet {
 			m.processes[index].UptimeSeconds++
 			localCount := uint64(15_000 * c.WarmFraction)
 			c.Reads = c.Reads.Add(status.Reads{Local: localCount, Peer: 15_000 - localCount})
+			c.Writes.Acknowledged += 200
 			processes[index].Cache = new(*c)
 		}
 	}
@@ -103,8 +107,11 @@ func (m *mockFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errors.New(process.Reason)
 	}
 	if process.Role == pki.RoleLog {
-		process.Placement = &status.Placement{Epoch: 1}
-		m.changeProcesses(pki.RoleCache, "", func(node *status.Process) { process.Placement.Nodes = append(process.Placement.Nodes, node.Member) })
+		process.Placement = &status.Placement{Epoch: 1, Lost: m.lostNodes, OwnedPartitions: map[string]int{}}
+		m.changeProcesses(pki.RoleCache, "", func(node *status.Process) {
+			process.Placement.Nodes = append(process.Placement.Nodes, node.Member)
+			process.Placement.OwnedPartitions[node.Name] = 30
+		})
 	}
 	recorder := httptest.NewRecorder()
 	status.WriteJSON(recorder, process)

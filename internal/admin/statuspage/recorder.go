@@ -13,6 +13,8 @@ import (
 
 const (
 	pollInterval = time.Second
+	// recentPollCount is the number of intervals that the headline and the figures cover.
+	recentPollCount = 3
 	// historyLength is how far back the plots reach, and minPlotLength how much they show at first.
 	historyLength = 5 * time.Minute
 	minPlotLength = 30 * time.Second
@@ -21,9 +23,11 @@ const (
 // recording is the latest status of the fleet and its recent history. It is
 // immutable. Its samples and events hold Unix seconds.
 type recording struct {
-	fleet   *status.Fleet
-	samples []plot.Sample
-	events  []plot.Event
+	fleet *status.Fleet
+	// earlierFleets holds the statuses before fleet, oldest first.
+	earlierFleets []*status.Fleet
+	samples       []plot.Sample
+	events        []plot.Event
 }
 
 // collectFleet is status.Collect, except that it asks the cache nodes of previous
@@ -47,7 +51,8 @@ func getUnixSeconds(fleet *status.Fleet) float64 { return float64(fleet.Collecte
 func (r *recording) extend(fleet *status.Fleet) *recording {
 	now := getUnixSeconds(fleet)
 	sample := plot.Sample{Seconds: now, DurationSeconds: max(now-getUnixSeconds(r.fleet), 0), Regions: map[string]plot.ReadCounts{}}
-	for region, reads := range fleet.CountReadsSince(r.fleet) {
+	for region, outcomes := range status.CountTraffic(r.fleet, fleet).Regions {
+		reads := outcomes.Reads
 		sample.Regions[region] = plot.ReadCounts{Total: int64(reads.CountAll()), Fresh: int64(reads.CountFresh()), Local: int64(reads.Local)}
 	}
 	if origin := fleet.GetOrigin(); origin != nil {
@@ -56,9 +61,10 @@ func (r *recording) extend(fleet *status.Fleet) *recording {
 	// The upper bound discards the history that a backward step of the clock leaves in the future.
 	isExpired := func(seconds float64) bool { return seconds < now-historyLength.Seconds() || seconds >= now }
 	return &recording{
-		fleet:   fleet,
-		samples: append(slices.DeleteFunc(slices.Clone(r.samples), func(s plot.Sample) bool { return isExpired(s.Seconds) }), sample),
-		events:  append(slices.DeleteFunc(slices.Clone(r.events), func(e plot.Event) bool { return isExpired(e.Seconds) }), findEvents(r.fleet, fleet)...),
+		fleet:         fleet,
+		earlierFleets: append(slices.Clone(r.earlierFleets[max(len(r.earlierFleets)+1-recentPollCount, 0):]), r.fleet),
+		samples:       append(slices.DeleteFunc(slices.Clone(r.samples), func(s plot.Sample) bool { return isExpired(s.Seconds) }), sample),
+		events:        append(slices.DeleteFunc(slices.Clone(r.events), func(e plot.Event) bool { return isExpired(e.Seconds) }), findEvents(r.fleet, fleet)...),
 	}
 }
 
@@ -122,15 +128,7 @@ func (r *recording) buildTimeline() *plot.Timeline {
 	return timeline
 }
 
-// countRecentReads returns the reads of the last seconds by region, and the length of that interval.
-func (r *recording) countRecentReads() (counts map[string]plot.ReadCounts, seconds float64) {
-	const sampleCount = 3
-	counts = map[string]plot.ReadCounts{}
-	for _, sample := range r.samples[max(len(r.samples)-sampleCount, 0):] {
-		seconds += sample.DurationSeconds
-		for region, reads := range sample.Regions {
-			counts[region] = counts[region].Add(reads)
-		}
-	}
-	return counts, seconds
+// countRecentTraffic returns the traffic of the last recentPollCount polls.
+func (r *recording) countRecentTraffic() *status.Traffic {
+	return status.CountTraffic(append(slices.Clone(r.earlierFleets), r.fleet)...)
 }

@@ -111,7 +111,7 @@ func (s *server) serveTargets(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	groups := []targetGroup{{[]string{request.Host}, map[string]string{"role": "status-page"}}}
-	for _, process := range fleet.Processes {
+	for _, process := range append(fleet.ListLostNodes(), fleet.Processes...) {
 		labels := map[string]string{"instance": process.Name, "role": string(process.Role), "region": process.Region}
 		groups = append(groups, targetGroup{[]string{process.HTTPAddr}, labels})
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,23 +100,112 @@ func TestTargetsOutliveTheLogReplicas(t *testing.T) {
 	}
 }
 
-func TestHeadlineReportsTheWorstCondition(t *testing.T) {
-	fleet := newMockFleet(2, "r0", "r1")
-	expectHeadline := func(expected string, expectedState status.State) {
-		t.Helper()
-		if headline, style := describeFleet(fleet.advanceSecond()); headline != expected || style.State != expectedState {
-			t.Errorf("headline is %q (%s), expected %q (%s)", headline, style.State, expected, expectedState)
+func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
+	const allSucceed = "Reads: 100% fresh. Writes: 100% acknowledged. "
+	// The processes are the origin, 2 admission servers, 2 log replicas, and the nodes r0-0 and r1-0.
+	tests := []struct {
+		change         func(m *mockFleet)
+		expectedHealth status.Health
+		expected       string
+	}{
+		{func(*mockFleet) {}, status.HealthGood, allSucceed + "All 7 processes are ready."},
+		{func(m *mockFleet) { m.startEmptyNode(&m.processes[6]) }, status.HealthImpaired, allSucceed + "7 processes: 6 ready, 1 warming."},
+		{
+			func(m *mockFleet) { m.processes[0].Origin = &status.Origin{Budget: 100, RejectedTotal: 1200} },
+			status.HealthFailing, allSucceed + "Budget violated: the origin has rejected 1,200 reads. All 7 processes are ready.",
+		},
+		{
+			func(m *mockFleet) { m.processes[6].Cache.Writes.Refused = 200 },
+			status.HealthFailing, "Reads: 100% fresh. Writes: 66.66% acknowledged, 33.33% refused. Requests fail in r1. All 7 processes are ready.",
+		},
+		{
+			func(m *mockFleet) {
+				m.processes[0].Origin = &status.Origin{Budget: 100, ReadsLastSecond: 98}
+				m.changeProcesses(pki.RoleCache, "", func(node *status.Process) {
+					node.Cache.Reads.Stale, node.Cache.Reads.Refused = 5000, 30_000
+					node.Cache.RefusalsByCode = map[string]uint64{"busy": 1, "over_budget": 29_999}
+				})
+			},
+			status.HealthFailing, "Reads: 30.00% fresh, 10.00% stale, 60.00% refused. Writes: 100% acknowledged. " +
+				"Misses use 98% of the origin's budget. The most frequent refusal is over_budget. All 7 processes are ready.",
+		},
+		{
+			func(m *mockFleet) {
+				m.processes[0].State, m.processes[0].Reason = status.StateNotReady, "the database is down"
+				m.changeProcesses(pki.RoleCache, "", stopProcess)
+			},
+			status.HealthFailing, "Reads: none. Writes: none. No cache node is ready. origin is not ready: the database is down. " +
+				"r0-0 is unreachable: connection refused. 7 processes: 4 ready, 1 not ready, 2 unreachable.",
+		},
+		{
+			func(m *mockFleet) {
+				gateway := status.NewProcess("gateway", nil, false)
+				gateway.StartedUnixMS, gateway.Gateway = 1, &status.Gateway{Reads: status.Reads{Local: 3, Refused: 1}}
+				m.processes = append(m.processes, gateway)
+			},
+			status.HealthFailing, "Reads at gateways: 75.00% fresh, 25.00% refused. Writes at gateways: none. " +
+				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. All 8 processes are ready.",
+		},
+	}
+	for _, test := range tests {
+		fleet := newMockFleet(2, "r0", "r1")
+		s := newServer(fleet.advanceSecond())
+		test.change(fleet)
+		headline := buildView(s.recordSeconds(fleet, 1), "").Headline
+		if text := strings.Join(append(headline.Outcomes, headline.Causes...), " "); text != test.expected || headline.Health != test.expectedHealth {
+			t.Errorf("headline is %q with health %d, expected %q with %d", text, headline.Health, test.expected, test.expectedHealth)
 		}
 	}
-	expectHeadline("All 7 processes are ready", status.StateReady)
-	fleet.changeProcesses(pki.RoleCache, "r1", fleet.startEmptyNode)
-	expectHeadline("7 processes: 6 ready, 1 warming", status.StateWarming)
-	fleet.processes[0].Origin.RejectedTotal = 1200
-	expectHeadline("Budget violated: the origin has rejected 1,200 reads", status.StateUnreachable)
+}
+
+func TestHeadlineForgetsPastRefusals(t *testing.T) {
+	fleet := newMockFleet(2, "r0", "r1")
+	s := newServer(fleet.advanceSecond())
+	fleet.processes[6].Cache.Reads.Refused = 1000
+	during := buildView(s.recordSeconds(fleet, recentPollCount), "").Headline
+	if after := buildView(s.recordSeconds(fleet, 1), "").Headline; during.Health != status.HealthFailing || after.Health != status.HealthGood {
+		t.Fatalf("headlines are %v and then %v, expected a failing and then a good one", during, after)
+	}
+}
+
+func TestWarmCountsTheWholeKeySpace(t *testing.T) {
+	fleet := newMockFleet(8, "r0", "r1")
+	fleet.changeProcesses(pki.RoleCache, "r0", func(node *status.Process) { node.Cache.EntryCount = mockEntryCount / 50 })
+	fleet.changeProcesses(pki.RoleCache, "r1", func(node *status.Process) {
+		if node.Name != "r1-0" {
+			stopProcess(node)
+		}
+	})
+	expectFigures := func(expected string) {
+		t.Helper()
+		var texts []string
+		for _, region := range buildView(&recording{fleet: collectFleet(t.Context(), fleet.newClient(), nil)}, "").Regions {
+			last := region.Figures[len(region.Figures)-1]
+			texts = append(texts, last.Name, last.Value)
+		}
+		if text := strings.Join(texts, " "); text != expected {
+			t.Errorf("the regions show %q, expected %q", text, expected)
+		}
+	}
+	expectFigures("Warm 2% Warm 25%")
+	fleet.changeProcesses(pki.RoleOrigin, "", stopProcess)
+	expectFigures("Loaded 100% Loaded 25%")
+}
+
+func TestLostNodeStaysVisible(t *testing.T) {
+	fleet := newMockFleet(2, "r0", "r1")
+	fleet.lostNodes = []status.Member{{Name: "r1-7", Role: pki.RoleCache, Region: "r1", HTTPAddr: "lost.invalid:7401"}}
+	s := newServer(collectFleet(t.Context(), fleet.newClient(), nil))
+	if v := buildView(s.latest.Load(), ""); v.Headline.Health != status.HealthImpaired || len(v.Problems) != 1 || v.Problems[0].Names[0] != "r1-7" {
+		t.Errorf("headline is %v and problems are %v, expected an impaired fleet that has lost r1-7", v.Headline, v.Problems)
+	}
+	if targets := fetchPath(s, "/v1/targets").Body.String(); !strings.Contains(targets, "lost.invalid:7401") {
+		t.Errorf("targets are %s, expected the lost node among them", targets)
+	}
 }
 
 func TestShareNeverRoundsUpToTheTarget(t *testing.T) {
-	if text := formatShare(999_899, 1_000_000) + " " + formatShare(9_999_999, 10_000_000); text != "99.98% 99.99%" {
+	if text := status.FormatShare(999_899, 1_000_000) + " " + status.FormatShare(9_999_999, 10_000_000); text != "99.98% 99.99%" {
 		t.Fatalf("shares are %s, expected 99.98%% 99.99%%", text)
 	}
 }

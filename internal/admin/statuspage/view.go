@@ -5,7 +5,6 @@ import (
 	"html/template"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
@@ -19,7 +18,6 @@ const (
 	maxNamedNodes = 12
 	// maxListedNames bounds the names in one row of the table of problems.
 	maxListedNames = 3
-	freshTarget    = 0.9999
 )
 
 // stateStyle shows a state by a symbol and a name, as well as by the color of its class.
@@ -36,6 +34,13 @@ var stateStyles = []stateStyle{
 	{status.StateUnreachable, "✕", "unreachable"},
 }
 
+// healthStyles reuse the colors of states.
+var healthStyles = map[status.Health]stateStyle{
+	status.HealthGood:     {status.StateReady, "✓", "OK"},
+	status.HealthImpaired: {status.StateWarming, "!", "impaired"},
+	status.HealthFailing:  {status.StateUnreachable, "✕", "failing"},
+}
+
 func getStateStyle(state status.State) stateStyle {
 	if index := slices.IndexFunc(stateStyles, func(style stateStyle) bool { return style.State == state }); index >= 0 {
 		return stateStyles[index]
@@ -45,15 +50,16 @@ func getStateStyle(state status.State) stateStyle {
 
 // view is the input of page.html.tmpl.
 type view struct {
-	Headline, CollectedAt string
-	HeadlineStyle         stateStyle
-	Figures               []figure
-	Legend                []stateStyle
-	Regions               []regionView
-	Selected              *tile
-	SelectedFigures       []figure
-	Problems              []problem
-	Plots                 template.HTML
+	CollectedAt            string
+	Headline               *status.Headline
+	HeadlineStyle          stateStyle
+	Figures                []figure
+	Legend                 []stateStyle
+	Regions                []regionView
+	Selected               *tile
+	SelectedFigures        []figure
+	Problems               []problem
+	WidePlots, NarrowPlots template.HTML
 }
 
 type figure struct {
@@ -83,18 +89,17 @@ type problem struct {
 }
 
 func buildView(r *recording, selectedName string) *view {
-	fleet := r.fleet
+	fleet, traffic, timeline := r.fleet, r.countRecentTraffic(), r.buildTimeline()
 	v := &view{
 		CollectedAt: time.UnixMilli(fleet.CollectedUnixMS).UTC().Format("15:04:05 UTC"),
-		Legend:      stateStyles, Plots: plot.RenderSVG(r.buildTimeline()),
+		Legend:      stateStyles, WidePlots: plot.RenderSVG(timeline), NarrowPlots: plot.RenderNarrowSVG(timeline),
+		Headline: status.BuildHeadline(fleet, traffic), Figures: listFleetFigures(fleet, traffic),
 	}
-	counts, seconds := r.countRecentReads()
-	v.Figures = listFleetFigures(fleet, counts, seconds)
-	v.Headline, v.HeadlineStyle = describeFleet(fleet)
+	v.HeadlineStyle = healthStyles[v.Headline.Health]
 
 	regions := map[string]*regionView{}
 	for _, region := range fleet.Regions {
-		regions[region.Name] = newRegionView(region, counts[region.Name], seconds)
+		regions[region.Name] = newRegionView(region, traffic, fleet.GetKeyCount() > 0)
 	}
 	for _, process := range fleet.Processes {
 		if regions[process.Region] == nil {
@@ -113,51 +118,18 @@ func buildView(r *recording, selectedName string) *view {
 			v.addProblem(&process)
 		}
 	}
+	for _, node := range fleet.ListLostNodes() {
+		v.addProblem(&node)
+	}
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		v.Regions = append(v.Regions, *regions[name])
 	}
 	return v
 }
 
-func describeFleet(fleet *status.Fleet) (string, stateStyle) {
-	if origin := fleet.GetOrigin(); origin != nil && origin.RejectedTotal > 0 {
-		return fmt.Sprintf("Budget violated: the origin has rejected %s reads", formatCount(origin.RejectedTotal)), getStateStyle(status.StateUnreachable)
-	}
-	stateCounts := map[status.State]int{}
-	for _, process := range fleet.Processes {
-		stateCounts[process.State]++
-	}
-	worst := stateStyles[0]
-	for _, style := range stateStyles {
-		if stateCounts[style.State] > 0 {
-			worst = style
-		}
-	}
-	switch {
-	case worst.State == status.StateReady && len(fleet.Regions) == 0:
-		return "No cache node has joined", getStateStyle(status.StateNotReady)
-	case stateCounts[status.StateReady] == len(fleet.Processes):
-		return fmt.Sprintf("All %d processes are ready", len(fleet.Processes)), worst
-	default:
-		return fmt.Sprintf("%d processes: %s", len(fleet.Processes), formatStateCounts(stateCounts)), worst
-	}
-}
-
-func formatStateCounts(counts map[status.State]int) string {
-	var parts []string
-	for _, style := range stateStyles {
-		if count := counts[style.State]; count > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", count, style.Name))
-		}
-	}
-	return strings.Join(parts, ", ")
-}
-
-func listFleetFigures(fleet *status.Fleet, regionCounts map[string]plot.ReadCounts, seconds float64) []figure {
-	var counts plot.ReadCounts
+func listFleetFigures(fleet *status.Fleet, traffic *status.Traffic) []figure {
 	var oldestProof *float64
 	for _, region := range fleet.Regions {
-		counts = counts.Add(regionCounts[region.Name])
 		if age := region.MaxProofAgeSeconds; age != nil && (oldestProof == nil || *age > *oldestProof) {
 			oldestProof = age
 		}
@@ -165,48 +137,50 @@ func listFleetFigures(fleet *status.Fleet, regionCounts map[string]plot.ReadCoun
 	originReads := figure{Name: "Origin reads/s", Value: noValue, Note: "origin unreachable", IsAlarming: true}
 	if origin := fleet.GetOrigin(); origin != nil {
 		originReads.Value, originReads.Note = formatCount(origin.ReadsLastSecond), "budget "+formatCount(origin.Budget)
-		originReads.IsAlarming = origin.ReadsLastSecond*10 >= int64(origin.Budget)*9
+		originReads.IsAlarming = origin.IsBudgetNearlyExhausted()
 	}
-	figures := listReadFigures(counts, seconds)
-	figures[0].Note, figures[1].Note, figures[2].Note = "target 99.99%", "from a node's own memory", "at reachable nodes"
 	proof := newProofFigure(oldestProof)
 	proof.Name, proof.Note = "Oldest proof", fmt.Sprintf("fresh below %g s", freshness.Bound.Seconds())
-	return append(figures, originReads, proof)
+	reads := traffic.Nodes.Reads
+	return []figure{
+		{Name: "Reads/s", Value: formatRate(reads.CountAll(), traffic.Duration), Note: status.FormatShare(reads.Local, reads.CountAll()) + " local"},
+		{Name: "Writes/s", Value: formatRate(traffic.Nodes.Writes.CountAll(), traffic.Duration), Note: "through Lodestar"},
+		originReads, proof,
+	}
 }
 
-func listReadFigures(counts plot.ReadCounts, seconds float64) []figure {
-	rate := noValue
-	if seconds > 0 {
-		rate = formatCount(int64(float64(counts.Total) / seconds))
-	}
-	return []figure{
-		{Name: "Fresh", Value: formatShare(counts.Fresh, counts.Total), IsAlarming: float64(counts.Fresh) < freshTarget*float64(counts.Total)},
-		{Name: "Local", Value: formatShare(counts.Local, counts.Total)},
-		{Name: "Reads/s", Value: rate},
-	}
+func newSuccessFigure(name string, succeeded, total uint64) figure {
+	return figure{Name: name, Value: status.FormatShare(succeeded, total), IsAlarming: status.IsBelowTarget(succeeded, total)}
 }
 
 func newProofFigure(ageSeconds *float64) figure {
 	return figure{Name: "Proof age", Value: formatSeconds(ageSeconds), IsAlarming: ageSeconds != nil && *ageSeconds >= freshness.Bound.Seconds()}
 }
 
-func newRegionView(region status.Region, counts plot.ReadCounts, seconds float64) *regionView {
-	warmth := newWarmFigure(region.WarmFraction, region.MaxWarmRemainingSeconds)
-	if region.NodeStates[status.StateUnreachable] == region.NodeCount {
-		warmth.Value = noValue
+func newRegionView(region status.Region, traffic *status.Traffic, isKeyCountKnown bool) *regionView {
+	reads, writes := traffic.Regions[region.Name].Reads, traffic.Regions[region.Name].Writes
+	warmth := newLoadedFigure(region.WarmFraction, region.MaxWarmRemainingSeconds)
+	if isKeyCountKnown {
+		warmth.Name = "Warm"
 	}
 	return &regionView{
-		Name: region.Name, StateCounts: formatStateCounts(region.NodeStates), IsCompact: region.NodeCount > maxNamedNodes,
-		Figures: append(listReadFigures(counts, seconds), newProofFigure(region.MaxProofAgeSeconds), warmth),
+		Name: region.Name, StateCounts: status.FormatStateCounts(region.NodeStates), IsCompact: region.NodeCount > maxNamedNodes,
+		Figures: []figure{
+			{Name: "Reads/s", Value: formatRate(reads.CountAll(), traffic.Duration)},
+			newSuccessFigure("Fresh", reads.CountFresh(), reads.CountAll()),
+			{Name: "Local", Value: status.FormatShare(reads.Local, reads.CountAll())},
+			newSuccessFigure("Writes OK", writes.Acknowledged, writes.CountAll()),
+			newProofFigure(region.MaxProofAgeSeconds), warmth,
+		},
 	}
 }
 
-func newWarmFigure(fraction float64, remainingSeconds *float64) figure {
-	warmth := figure{Name: "Warm", Value: formatPercent(fraction)}
+func newLoadedFigure(fraction float64, remainingSeconds *float64) figure {
+	loaded := figure{Name: "Loaded", Value: formatPercent(fraction)}
 	if remainingSeconds != nil {
-		warmth.Note = formatDuration(*remainingSeconds) + " left"
+		loaded.Note = formatDuration(*remainingSeconds) + " left"
 	}
-	return warmth
+	return loaded
 }
 
 func newTile(process *status.Process, selectedName string) tile {

@@ -29,6 +29,8 @@ type Options struct {
 	InlineLimit int
 	// StartedAt is the wall-clock time from which the audit counts.
 	StartedAt time.Time
+	// CountKeys, unless nil, supplies status.Origin.KeyCount. It is called in turns, so it must not block.
+	CountKeys func() uint64
 }
 
 // ExportFunc writes an export of the running origin, and returns its offset.
@@ -39,10 +41,11 @@ type Host struct {
 	*origin.Server
 	Audit *Audit
 
-	env    rpc.Env
-	fs     vfs.FS
-	store  *rowstore.Store
-	export ExportFunc
+	env       rpc.Env
+	fs        vfs.FS
+	store     *rowstore.Store
+	export    ExportFunc
+	countKeys func() uint64
 	// exportMutex is held during an export, and forever after Close.
 	exportMutex sync.Mutex
 	// exportProgress is nil unless an export is in progress.
@@ -52,7 +55,7 @@ type Host struct {
 // Start starts the server of backend, whose rows are in store. It is called
 // outside the turns, and it closes store if it fails.
 func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
-	h := &Host{env: env, fs: options.FS, store: store, export: export}
+	h := &Host{env: env, fs: options.FS, store: store, export: export, countKeys: options.CountKeys}
 	env.Do(func() {
 		h.Audit = NewAudit(options.Budget, env.Now(), options.StartedAt)
 		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0
@@ -77,6 +80,9 @@ func (h *Host) GetStatus(needsPlacement bool) status.Process {
 	report := h.Audit.GetReport(h.Audit.getUnixMS(h.env.Now()) - windowMilliseconds + 1)
 	process.Origin.ReadsTotal, process.Origin.RejectedTotal = report.ReadsTotal, report.RejectedTotal
 	process.Origin.Export = h.exportProgress.Load()
+	if h.countKeys != nil {
+		process.Origin.KeyCount = h.countKeys()
+	}
 	for _, count := range report.ReadsPerMS {
 		process.Origin.ReadsLastSecond += count[1]
 	}

@@ -24,6 +24,7 @@ func Start(env rpc.Env, options host.Options) (*Origin, error) {
 		return nil, err
 	}
 	o := &Origin{fs: options.FS, database: database}
+	options.CountKeys = database.dataset.CountKeys
 	if o.Host, err = host.Start(env, options, database.Store, database, o.exportRunning); err != nil {
 		return nil, err
 	}

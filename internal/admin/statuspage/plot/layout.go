@@ -11,14 +11,17 @@ import (
 
 // Dimensions, in SVG user units.
 const (
-	figureWidth  = 1200
-	plotLeft     = 80
-	plotRight    = figureWidth - 24
-	panelHeight  = 90
-	titleHeight  = 38
-	axisHeight   = 26
-	legendHeight = 22
-	eventHeight  = 16
+	wideWidth   = 1200
+	narrowWidth = 400
+	plotLeft    = 80
+	rightMargin = 24
+	// minTickSpacing is that of the time axis.
+	minTickSpacing = 70
+	panelHeight    = 90
+	titleHeight    = 38
+	axisHeight     = 26
+	legendHeight   = 22
+	eventHeight    = 16
 	// characterWidth is an upper estimate for the labels' font.
 	characterWidth = 7
 )
@@ -84,8 +87,8 @@ type marker struct {
 	Label, Description string
 }
 
-func layOutFigure(timeline *Timeline) *figure {
-	f := &figure{Width: figureWidth, Left: plotLeft, Right: plotRight, toSeconds: 1}
+func layOutFigure(width float64, timeline *Timeline) *figure {
+	f := &figure{Width: width, Left: plotLeft, Right: width - rightMargin, toSeconds: 1}
 	if samples := timeline.Samples; len(samples) > 0 {
 		f.toSeconds = math.Ceil(samples[len(samples)-1].Seconds)
 		f.fromSeconds = min(math.Floor(samples[0].Seconds), f.toSeconds-1)
@@ -94,7 +97,7 @@ func layOutFigure(timeline *Timeline) *figure {
 	f.layOutMarkers(timeline.Events)
 	f.addSharePanel(timeline, "Fresh share", "logarithmic scale",
 		[]float64{0, 0.9, 0.99, 0.999, 0.9999, 1}, scaleToNines, func(c ReadCounts) int64 { return c.Fresh })
-	f.addSharePanel(timeline, "Local share", "answered from a node's own memory",
+	f.addSharePanel(timeline, "Local share", "from a node's own memory",
 		[]float64{0, 0.25, 0.5, 0.75, 1}, func(share float64) float64 { return share }, func(c ReadCounts) int64 { return c.Local })
 	f.addOriginPanel(timeline)
 	f.addLoadPanel(timeline)
@@ -103,7 +106,7 @@ func layOutFigure(timeline *Timeline) *figure {
 }
 
 func (f *figure) getX(seconds float64) float64 {
-	return roundCoordinate(plotLeft + (seconds-f.fromSeconds)/(f.toSeconds-f.fromSeconds)*(plotRight-plotLeft))
+	return roundCoordinate(plotLeft + (seconds-f.fromSeconds)/(f.toSeconds-f.fromSeconds)*(f.Right-plotLeft))
 }
 
 // getY converts a fraction of the panel's height.
@@ -136,7 +139,7 @@ func (f *figure) layOutLegend(regions []string) {
 	f.Bottom = legendHeight
 	for index, region := range regions {
 		label, width := shortenLabel(region)
-		if x+sampleWidth+width > figureWidth {
+		if x+sampleWidth+width > f.Width {
 			x, f.Bottom = plotLeft, f.Bottom+legendHeight
 		}
 		f.Legend = append(f.Legend, legendEntry{x, f.Bottom - legendHeight/2, label, regionStyles[index%len(regionStyles)]})
@@ -155,7 +158,7 @@ func (f *figure) layOutMarkers(events []Event) {
 		}
 		label, width := shortenLabel(event.Label)
 		m := marker{X: f.getX(event.Seconds), Y: f.Bottom + maxEventRows*eventHeight, Description: event.Label}
-		m.LabelX = min(m.X+padding, figureWidth-width)
+		m.LabelX = min(m.X+padding, f.Width-width)
 		for row := range rowEnds {
 			if rowEnds[row] < m.LabelX-padding {
 				m.Label, m.Y = label, f.Bottom+float64(row*eventHeight)
@@ -209,7 +212,7 @@ func (f *figure) addOriginPanel(timeline *Timeline) {
 	for _, sample := range timeline.Samples {
 		peakReads, peakBudget = max(peakReads, sample.OriginReads), max(peakBudget, sample.OriginBudget)
 	}
-	p := f.addPanel("Origin reads per second", "peak "+humanize.Comma(peakReads)+"; the dashed line is the budget")
+	p := f.addPanel("Origin reads/s", "peak "+humanize.Comma(peakReads)+"; budget dashed")
 	top := p.addCountTicks(float64(max(peakReads, peakBudget)))
 	addLine := func(name string, style stroke, getValue func(*Sample) int64) {
 		p.Lines = append(p.Lines, line{name, f.buildPath(p, timeline.Samples, func(sample *Sample) (float64, bool) {
@@ -231,7 +234,7 @@ func (f *figure) addLoadPanel(timeline *Timeline) {
 			peakRate = max(peakRate, getRate(&timeline.Samples[index], region))
 		}
 	}
-	p := f.addPanel("Client reads per second", "")
+	p := f.addPanel("Client reads/s", "")
 	top := p.addCountTicks(peakRate)
 	for index, region := range timeline.Regions {
 		path := f.buildPath(p, timeline.Samples, func(sample *Sample) (float64, bool) { return getRate(sample, region) / top, sample.Regions != nil })
@@ -251,7 +254,7 @@ func (p *panel) addCountTicks(peak float64) float64 {
 
 // layOutTimeAxis labels the end "now" if the timeline counts up to 0.
 func (f *figure) layOutTimeAxis() {
-	step := findTickStep(f.toSeconds-f.fromSeconds, 12)
+	step := findTickStep(f.toSeconds-f.fromSeconds, min((f.Right-f.Left)/minTickSpacing, 12))
 	for index := int(math.Ceil(f.fromSeconds / step)); float64(index)*step <= f.toSeconds; index++ {
 		seconds := float64(index) * step
 		label := fmt.Sprintf("%.0f s", seconds)

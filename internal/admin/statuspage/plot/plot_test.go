@@ -12,7 +12,7 @@ func TestLinesFollowTheSamples(t *testing.T) {
 	newSample := func(seconds float64, counts ReadCounts, originReads, budget int64) Sample {
 		return Sample{Seconds: seconds, Regions: map[string]ReadCounts{"r0": counts}, OriginReads: originReads, OriginBudget: budget}
 	}
-	f := layOutFigure(&Timeline{Regions: []string{"r0"}, Samples: []Sample{
+	f := layOutFigure(wideWidth, &Timeline{Regions: []string{"r0"}, Samples: []Sample{
 		newSample(0, ReadCounts{1000, 1000, 1000}, 0, 400),
 		newSample(1, ReadCounts{1000, 990, 500}, 200, 400),
 		newSample(2, ReadCounts{}, 0, 0),
@@ -35,7 +35,7 @@ func TestLinesFollowTheSamples(t *testing.T) {
 }
 
 func TestClientReadsAreARate(t *testing.T) {
-	p := layOutFigure(&Timeline{Regions: []string{"r0"}, Samples: []Sample{
+	p := layOutFigure(wideWidth, &Timeline{Regions: []string{"r0"}, Samples: []Sample{
 		{Seconds: 0, DurationSeconds: 2, Regions: map[string]ReadCounts{"r0": {Total: 800}}},
 		{Seconds: 1, Regions: map[string]ReadCounts{}},
 	}}).Panels[3]
@@ -56,15 +56,15 @@ func TestEventLabelsNeitherOverlapNorLeaveTheFigure(t *testing.T) {
 	for index := range 122 {
 		timeline.Events = append(timeline.Events, Event{float64(index) / 2, strings.Repeat("kill ", 1+index%20)})
 	}
-	markers := layOutFigure(timeline).Markers
+	markers := layOutFigure(wideWidth, timeline).Markers
 	if len(markers) != 121 {
 		t.Fatalf("%d markers, expected the 121 events within the samples", len(markers))
 	}
 	rowEnds := map[float64]float64{}
 	for _, m := range slices.DeleteFunc(markers, func(m marker) bool { return m.Label == "" }) {
 		_, width := shortenLabel(m.Label)
-		if m.LabelX < rowEnds[m.Y] || m.LabelX+width > figureWidth {
-			t.Errorf("label of %+v starts before %v or ends after %d", m, rowEnds[m.Y], figureWidth)
+		if m.LabelX < rowEnds[m.Y] || m.LabelX+width > wideWidth {
+			t.Errorf("label of %+v starts before %v or ends after %d", m, rowEnds[m.Y], wideWidth)
 		}
 		rowEnds[m.Y] = m.LabelX + width
 	}

@@ -1,0 +1,180 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+)
+
+// successTarget is the share of reads fresh, and of writes acknowledged, below which clients are failing.
+const successTarget = 0.9999
+
+// Health is a fleet's condition, from best to worst.
+type Health int
+
+// The conditions.
+const (
+	HealthGood Health = iota
+	// HealthImpaired means that the target is met, although a process or a region has a fault.
+	HealthImpaired
+	// HealthFailing means that the target is missed, that no cache node can serve, or that the budget was violated.
+	HealthFailing
+)
+
+// Headline says what clients get now, and why.
+type Headline struct {
+	Health Health
+	// Outcomes has a sentence for reads and one for writes: first at the gateways, if they have traffic, and then at the cache nodes.
+	Outcomes []string
+	// Causes starts with the faults that others can follow from.
+	Causes []string
+}
+
+// StatesBySeverity orders the states, best first.
+var StatesBySeverity = []State{StateReady, StateWarming, StateDraining, StateNotReady, StateUnreachable}
+
+// FormatName returns the state as words.
+func (s State) FormatName() string { return strings.ReplaceAll(string(s), "_", " ") }
+
+// FormatStateCounts returns text such as "2 ready, 1 warming".
+func FormatStateCounts(counts map[State]int) string {
+	var parts []string
+	for _, state := range StatesBySeverity {
+		if counts[state] > 0 {
+			parts = append(parts, fmt.Sprint(counts[state], " ", state.FormatName()))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// FormatShare rounds down, and prints 0% and 100% only if they are exact.
+func FormatShare(part, total uint64) string {
+	switch {
+	case total == 0:
+		return "–"
+	case part == 0:
+		return "0%"
+	case part == total:
+		return "100%"
+	case part*10_000 < total:
+		return "<0.01%"
+	default:
+		return fmt.Sprintf("%.2f%%", float64(part*10_000/total)/100)
+	}
+}
+
+// IsBelowTarget reports whether too few of total operations succeeded.
+func IsBelowTarget(succeeded, total uint64) bool {
+	return float64(succeeded) < successTarget*float64(total)
+}
+
+// BuildHeadline describes fleet and its recent traffic.
+func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
+	h := new(Headline)
+	if traffic.Gateways == (Outcomes{}) {
+		h.addOutcomes("", traffic.Nodes)
+	} else {
+		h.addOutcomes(" at gateways", traffic.Gateways)
+		h.addOutcomes(" at cache nodes", traffic.Nodes)
+	}
+	h.addOriginCauses(fleet.GetOrigin())
+	h.addRefusalCause(traffic.Refusals)
+	h.addRegionCauses(fleet.Regions, traffic)
+	if lost := fleet.LostNodes; len(lost) > 0 {
+		h.addCause(HealthImpaired, "The fleet has lost %s, such as %s.", english.Plural(len(lost), "cache node", ""), lost[0].Name)
+	}
+	h.addProcessCauses(fleet.Processes)
+	return h
+}
+
+func (h *Headline) addOutcomes(location string, o Outcomes) {
+	r, w := o.Reads, o.Writes
+	h.addOutcome("Reads"+location, r.CountAll(), []string{"fresh", "stale", "refused"}, r.CountFresh(), r.Stale, r.Refused)
+	h.addOutcome("Writes"+location, w.CountAll(), []string{"acknowledged", "refused", "unknown"}, w.Acknowledged, w.Refused, w.Unknown)
+}
+
+// addOutcome describes the first of counts, which is the successes, and each other that is not 0.
+func (h *Headline) addOutcome(subject string, total uint64, names []string, counts ...uint64) {
+	var parts []string
+	for index, count := range counts {
+		if count > 0 || index == 0 && total > 0 {
+			parts = append(parts, FormatShare(count, total)+" "+names[index])
+		}
+	}
+	h.Outcomes = append(h.Outcomes, subject+": "+cmp.Or(strings.Join(parts, ", "), "none")+".")
+	if IsBelowTarget(counts[0], total) {
+		h.Health = HealthFailing
+	}
+}
+
+func (h *Headline) addCause(health Health, format string, arguments ...any) {
+	h.Health = max(h.Health, health)
+	h.Causes = append(h.Causes, fmt.Sprintf(format, arguments...))
+}
+
+func (h *Headline) addOriginCauses(origin *Origin) {
+	if origin == nil {
+		return
+	}
+	if origin.RejectedTotal > 0 {
+		h.addCause(HealthFailing, "Budget violated: the origin has rejected %s reads.", humanize.Comma(origin.RejectedTotal))
+	}
+	if origin.IsBudgetNearlyExhausted() {
+		h.addCause(HealthImpaired, "Misses use %d%% of the origin's budget.", 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)))
+	}
+}
+
+func (h *Headline) addRefusalCause(refusals map[string]uint64) {
+	var commonest string
+	for _, code := range slices.Sorted(maps.Keys(refusals)) {
+		if refusals[code] > refusals[commonest] {
+			commonest = code
+		}
+	}
+	if commonest != "" {
+		h.addCause(HealthGood, "The most frequent refusal is %s.", commonest)
+	}
+}
+
+func (h *Headline) addRegionCauses(regions []Region, traffic *Traffic) {
+	servingCount := 0
+	var failing []string
+	for _, region := range regions {
+		servingCount += region.NodeCount - region.NodeStates[StateNotReady] - region.NodeStates[StateUnreachable]
+		o := traffic.Regions[region.Name]
+		if IsBelowTarget(o.Reads.CountFresh(), o.Reads.CountAll()) || IsBelowTarget(o.Writes.Acknowledged, o.Writes.CountAll()) {
+			failing = append(failing, region.Name)
+		}
+	}
+	switch {
+	case len(regions) == 0:
+		h.addCause(HealthFailing, "No cache node is known.")
+	case servingCount == 0:
+		h.addCause(HealthFailing, "No cache node is ready.")
+	case len(failing) > 0 && len(failing) < len(regions):
+		h.addCause(HealthFailing, "Requests fail in %s.", strings.Join(failing, ", "))
+	}
+}
+
+// addProcessCauses counts the states, after the reason of the first faulty process of each role.
+func (h *Headline) addProcessCauses(processes []Process) {
+	stateCounts := map[State]int{}
+	var described Process
+	for _, process := range processes {
+		stateCounts[process.State]++
+		if process.Reason != "" && process.Role != described.Role {
+			described = process
+			h.addCause(HealthImpaired, "%s is %s: %s.", process.Name, process.State.FormatName(), process.Reason)
+		}
+	}
+	if stateCounts[StateReady] == len(processes) {
+		h.addCause(HealthGood, "All %d processes are ready.", len(processes))
+	} else {
+		h.addCause(HealthImpaired, "%d processes: %s.", len(processes), FormatStateCounts(stateCounts))
+	}
+}
