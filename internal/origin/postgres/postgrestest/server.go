@@ -75,14 +75,36 @@ func (i Installation) StartServer(settings ...string) (*Server, error) {
 	return s, s.configureAndStart(err, append([]string{"wal_level = logical", "listen_addresses = ''"}, settings...))
 }
 
-// StartStandby starts a streaming replica of s.
-func (s *Server) StartStandby() (*Server, error) {
-	standby, err := s.newServer()
+// StartStandby starts a streaming replica of s, with further settings.
+func (s *Server) StartStandby(settings ...string) (*Server, error) {
+	standby, err := s.TakeBackup("--write-recovery-conf")
 	if err != nil {
 		return nil, err
 	}
-	err = standby.runProgram("pg_basebackup", "--no-sync", "--checkpoint=fast", "--write-recovery-conf", "--dbname", s.GetURL(), "--pgdata", standby.GetDataDirectory())
-	return standby, standby.configureAndStart(err, nil)
+	return standby, standby.configureAndStart(nil, settings)
+}
+
+// TakeBackup returns a stopped server that holds a base backup of s. options are those of pg_basebackup.
+func (s *Server) TakeBackup(options ...string) (*Server, error) {
+	backup, err := s.newServer()
+	if err != nil {
+		return nil, err
+	}
+	options = append([]string{"--no-sync", "--no-manifest", "--checkpoint=fast", "--dbname", s.GetURL(), "--pgdata", backup.GetDataDirectory()}, options...)
+	if err := backup.runProgram("pg_basebackup", options...); err != nil {
+		return nil, errors.Join(err, backup.Close())
+	}
+	return backup, nil
+}
+
+// StartCopy starts a server on a copy of the data of s, which must be stopped, with further settings.
+func (s *Server) StartCopy(settings ...string) (*Server, error) {
+	copied, err := s.newServer()
+	if err != nil {
+		return nil, err
+	}
+	err = copied.Run("cp", "-pR", s.GetDataDirectory(), copied.GetDataDirectory())
+	return copied, copied.configureAndStart(err, settings)
 }
 
 func (i Installation) newServer() (_ *Server, err error) {

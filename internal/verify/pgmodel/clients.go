@@ -1,0 +1,126 @@
+package pgmodel
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// client reads and writes through the cache node, and reports the outcomes to the oracle.
+type client struct {
+	redis  *redis.Client
+	oracle *oracle
+	tokens *tokenSource
+	// unfencedUntil ends the period in which Lodestar may still use a former primary that accepts writes.
+	// It promises only the staleness bound then, so clients send no write, and STRICT is not checked.
+	unfencedUntil     atomic.Pointer[time.Time]
+	acknowledgedCount atomic.Int64
+}
+
+func newClient(address string, o *oracle, tokens *tokenSource) *client {
+	options := &redis.Options{Addr: address, Protocol: 2, MaxRetries: -1, DialerRetries: 1, DisableIdentity: true, PoolSize: 1000, ReadTimeout: 10 * time.Second}
+	return &client{redis: redis.NewClient(options), oracle: o, tokens: tokens}
+}
+
+func (c *client) isUnfenced() bool {
+	until := c.unfencedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// readKeys records the fresh replies, and returns the first error among the others.
+func (c *client) readKeys(ctx context.Context, keys []string, isStrict bool) (firstErr error) {
+	pipeline := c.redis.Pipeline()
+	commands := make([]*redis.Cmd, len(keys))
+	for index, key := range keys {
+		arguments := []any{"LS.GET", key}
+		if isStrict {
+			arguments = append(arguments, "STRICT")
+		}
+		commands[index] = pipeline.Do(ctx, arguments...)
+	}
+	isStrict = isStrict && !c.isUnfenced()
+	sentAt := time.Now()
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	repliedAt := time.Now()
+	isStrict = isStrict && !c.isUnfenced()
+	for index, command := range commands {
+		r := read{key: keys[index], isStrict: isStrict, sentAt: sentAt, repliedAt: repliedAt}
+		if err := r.parseReply(command); err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("read %s: %w", r.key, err))
+			continue
+		}
+		c.oracle.recordRead(r)
+	}
+	return firstErr
+}
+
+func (r *read) parseReply(command *redis.Cmd) error {
+	reply, err := command.Slice()
+	if err != nil {
+		return err
+	}
+	if len(reply) != 4 || reply[2] != "fresh" {
+		return fmt.Errorf("reply is %v, expected a fresh value", reply)
+	}
+	r.version, _ = reply[1].(int64)
+	r.source, _ = reply[3].(string)
+	text, isPresent := reply[0].(string)
+	switch {
+	case !isPresent:
+		r.value = valueAbsent
+	case strings.Contains(r.key, "row:"):
+		r.value = encodeJSON(decodeJSON(text))
+	default:
+		r.value = text
+	}
+	return nil
+}
+
+// readRows reads every family's keys for the ordinals from firstRow up to endRow that are revealed.
+func (c *client) readRows(ctx context.Context, t *table, firstRow, endRow int, isStrict bool) error {
+	t.readMutex.Lock()
+	defer t.readMutex.Unlock()
+	return c.readKeys(ctx, t.listKeys(firstRow, min(endRow, int(t.revealedCount.Load()))), isStrict)
+}
+
+// writeRow sets or deletes the column a of a row, through one of the first two families.
+func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) error {
+	ordinal := firstClientRow + random.IntN(firstQuietRow-firstClientRow)
+	familyIndex, isDelete, token := random.IntN(2), random.IntN(6) == 0, c.tokens.takeToken()
+	key := t.keys[familyIndex][ordinal]
+	arguments, effects := []any{"LS.SET", key, []string{token, `{"a": ` + token + "}"}[familyIndex]}, []string{token, fmt.Sprintf("%x", token)}
+	if isDelete {
+		arguments, effects = []any{"LS.DEL", key}, []string{valueAbsent, `"a":null`}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c.isUnfenced() {
+		return errors.New("the former primary is not fenced")
+	}
+	if err := t.sampleCommittedLocked(ctx); err != nil {
+		return err
+	}
+	err := c.redis.Do(ctx, arguments...).Err()
+	switch {
+	case err == nil:
+		t.acknowledged[ordinal] = effects[0]
+		c.acknowledgedCount.Add(1)
+	case isErrorReply(err, "RETRYAFTER ") || isErrorReply(err, "ERR "):
+		t.refusedTokens[token] = true
+	default:
+		c.oracle.recordUnknownWrite(t.listKeys(ordinal, ordinal+1), effects...)
+	}
+	return cmp.Or(err, t.sampleCommittedLocked(ctx))
+}
+
+func isErrorReply(err error, prefix string) bool {
+	reply, isReply := errors.AsType[redis.Error](err)
+	return isReply && strings.HasPrefix(reply.Error(), prefix)
+}

@@ -1,0 +1,301 @@
+package pgmodel
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
+
+func newOperatorAction(name string, weight int, run func(*stepRun) error, related ...string) action {
+	return action{name: name, scope: scopeFleet, weight: weight, isNesting: len(related) > 0, related: related, run: run}
+}
+
+var databaseActions = []action{
+	newOperatorAction("switch-over", 5, switchOver, "change", "restart-origin", "export"),
+	newOperatorAction("fail-over", 3, failOver),
+	newOperatorAction("restart-database", 3, restartDatabase),
+	newOperatorAction("restore", 2, restoreAfterNested, "change", "export", "truncate"),
+	newOperatorAction("restore-before", 3, restoreBeforeNested, "export-standby", "export-standby", "stream"),
+	newOperatorAction("stop-standby", 6, stopStandby, "fail-over", "fail-over", "cancel-waits", "change", "restart-database", "restart-origin", "export"),
+	newOperatorAction("pause-replay", 2, pauseReplay, "export-standby", "change", "fail-over", "truncate"),
+	newOperatorAction("cancel-waits", 1, cancelWaits, "fail-over", "stop-standby"),
+	newOperatorAction("signal-backends", 3, signalBackends, "change", "stream", "export"),
+	newOperatorAction("stall-connections", 5, stallConnections, "change", "commit-asynchronously", "restart-database", "switch-over", "fail-over", "swap-columns"),
+	newOperatorAction("drop-connections", 1, dropConnections),
+	newOperatorAction("drop-slot", 2, dropSlot),
+	newOperatorAction("change-defaults", 2, changeDefaults, "restart-origin", "drop-connections", "wipe-cache", "restart-database"),
+}
+
+// switchOver promotes the standby without loss. The former primary is stopped, read-only, or only no longer used.
+func switchOver(r *stepRun) error {
+	c := r.cluster
+	if err := c.restoreStandby(r.ctx); err != nil {
+		return err
+	}
+	fence := pickOne(r.random, fenceByStop, fenceByReadOnly, fenceByReadOnly)
+	// Nothing could show the move of an unfenced primary to a URL that lists both servers.
+	isUnfenced := r.random.IntN(3) == 0 && c.sessionAttributes == ""
+	if isUnfenced {
+		fence = func(*stepRun) error { return c.waitForReplay(r.ctx) }
+	}
+	resume := sync.OnceFunc(r.pauseApplication())
+	defer resume()
+	if err := fence(r); err != nil {
+		return err
+	}
+	if err := c.promoteStandby(r.ctx); err != nil {
+		return err
+	}
+	r.logger.Info("promoted the standby", "is_unfenced", isUnfenced)
+	if isUnfenced {
+		r.client.unfencedUntil.Store(new(time.Now().Add(stalenessBound)))
+	}
+	resume()
+	if c.isSynchronous {
+		if err := c.restoreStandby(r.ctx); err != nil {
+			return err
+		}
+	}
+	r.runSQL("{update}")
+	defer r.sleepPastBound()
+	return r.runSteps(r.step.nested)
+}
+
+func fenceByStop(r *stepRun) error {
+	if err := r.cluster.waitForReplay(r.ctx); err != nil {
+		return err
+	}
+	return r.cluster.primary.Load().Stop("immediate")
+}
+
+func fenceByReadOnly(r *stepRun) error {
+	primary := r.cluster.primary.Load()
+	if _, err := runQuery(r.ctx, primary, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()"); err != nil {
+		return err
+	}
+	if err := waitUntilTrue(r.ctx, primary, "SELECT current_setting('transaction_read_only')::boolean"); err != nil {
+		return err
+	}
+	return r.cluster.waitForReplay(r.ctx)
+}
+
+// failOver crashes the primary and promotes the standby, which loses what the standby has not received.
+func failOver(r *stepRun) error {
+	c := r.cluster
+	if c.standbyState != standbyStopped {
+		if err := c.restoreStandby(r.ctx); err != nil {
+			return err
+		}
+	}
+	if r.cancellerCount == 0 {
+		c.erasedSince.Store(new(c.blockedSince))
+	}
+	err := r.replacePrimary(!c.isSynchronous, func() error {
+		c.erasedSince.Store(nil)
+		return c.promoteStandby(r.ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return c.restoreStandby(r.ctx)
+}
+
+// replacePrimary crashes the primary, and calls startNext while the application is paused.
+func (r *stepRun) replacePrimary(mayLoseCommits bool, startNext func() error) error {
+	if err := r.cluster.primary.Load().Stop("immediate"); err != nil {
+		return err
+	}
+	resume := r.pauseApplication()
+	defer resume()
+	if err := startNext(); err != nil {
+		return err
+	}
+	hasUnloggedTable, err := runQuery(r.ctx, r.cluster.primary.Load(), "SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u')")
+	if err != nil {
+		return err
+	}
+	for _, t := range r.tables {
+		if mayLoseCommits || hasUnloggedTable == "t" {
+			clear(t.acknowledged)
+		}
+		t.disconnectLocked(r.ctx)
+		_ = t.sampleCommittedLocked(r.ctx) // After a failure, the next change takes the sample.
+	}
+	r.cluster.resetBlockedSince()
+	return nil
+}
+
+func restartDatabase(r *stepRun) error {
+	primary := r.cluster.primary.Load()
+	if r.random.IntN(3) == 0 {
+		r.runAdminSQL("CHECKPOINT") // This saves the slot's position.
+	}
+	return r.replacePrimary(false, primary.Resume)
+}
+
+// restoreBackup takes a backup, calls diverge, and replaces the primary by the backup on the same timeline. The standby keeps the lost history.
+func (r *stepRun) restoreBackup(diverge func() error) error {
+	c := r.cluster
+	backup, err := c.primary.Load().TakeBackup()
+	if err != nil {
+		return err
+	}
+	c.servers = append(c.servers, backup)
+	if r.random.IntN(2) == 0 { // A snapshot of the disk has the slot, unlike a base backup.
+		const slot = "/pg_replslot/lodestar"
+		r.recordOutcome("copy the slot", backup.Run("cp", "-pR", c.primary.Load().GetDataDirectory()+slot, backup.GetDataDirectory()+slot))
+	}
+	r.runSQL("{update}; {change}")
+	if err := diverge(); err != nil {
+		return err
+	}
+	return r.replacePrimary(true, func() error {
+		restored, err := backup.StartCopy()
+		if err != nil {
+			return err
+		}
+		c.servers = append(c.servers, restored)
+		c.standbyState = standbyDiverged
+		c.setPrimary(restored)
+		return nil
+	})
+}
+
+func restoreAfterNested(r *stepRun) error {
+	if err := r.restoreBackup(r.runNested); err != nil {
+		return err
+	}
+	return r.cluster.restoreStandby(r.ctx)
+}
+
+func restoreBeforeNested(r *stepRun) error {
+	err := r.restoreBackup(func() error { return clock.Sleep(r.ctx, 200*time.Millisecond) })
+	if err != nil {
+		return err
+	}
+	if r.random.IntN(2) == 0 { // The new history overtakes the lost one.
+		r.runAdminSQL("{bulk}; SELECT pg_switch_wal()", "{bulk}")
+	}
+	return r.runNested()
+}
+
+func stopStandby(r *stepRun) error {
+	if err := r.cluster.stopStandby(); err != nil {
+		return err
+	}
+	r.runSQL("{update}")
+	if err := r.runNested(); err != nil {
+		return err
+	}
+	return r.cluster.restoreStandby(r.ctx)
+}
+
+func pauseReplay(r *stepRun) error {
+	if r.cluster.standbyState == standbyStreaming {
+		if _, err := runQuery(r.ctx, r.cluster.standby, "SELECT pg_wal_replay_pause()"); err != nil {
+			return err
+		}
+	}
+	r.runSQL("{update}")
+	return r.runNested()
+}
+
+// repeatDuringNested runs query on the primary at intervals, for at least a second.
+func (r *stepRun) repeatDuringNested(query string) error {
+	interval := pickOne(r.random, 30*time.Millisecond, 200*time.Millisecond)
+	r.logger.Info("repeating", "query", query, "interval", interval)
+	ctx, cancel := context.WithCancel(r.ctx)
+	var repeater sync.WaitGroup
+	defer repeater.Wait()
+	defer cancel()
+	repeater.Go(func() {
+		for clock.Sleep(ctx, interval) == nil {
+			_, _ = runQuery(r.ctx, r.cluster.primary.Load(), query) // The primary may be down.
+		}
+	})
+	_ = clock.Sleep(ctx, time.Second) // runSteps reports a cancellation.
+	return r.runSteps(r.step.nested)
+}
+
+// cancelWaits ends the waits for the synchronous standby, which makes their commits visible without it.
+func cancelWaits(r *stepRun) error {
+	r.cancellerCount++
+	defer func() {
+		r.cancellerCount--
+		r.cluster.resetBlockedSince()
+	}()
+	function := pickOne(r.random, "pg_cancel_backend", "pg_cancel_backend", "pg_terminate_backend")
+	return r.repeatDuringNested("SELECT " + function + "(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+}
+
+// signalBackends cancels or terminates some of Lodestar's backends.
+func signalBackends(r *stepRun) error {
+	return r.repeatDuringNested(pickOne(r.random,
+		"SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'lodestar' AND backend_type = 'client backend'",
+		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'lodestar' AND random() < 0.05"))
+}
+
+// stallConnections holds back the bytes of some or all of Lodestar's open connections, in one or both directions.
+func stallConnections(r *stepRun) error {
+	probability := pickOne(r.random, 0.15, 0.5, 1)
+	selector := rand.New(rand.NewPCG(r.random.Uint64(), 0)) // The number of connections must not affect r.random.
+	r.logger.Info("stalling", "probability", probability)
+	for _, l := range r.cluster.listLinks() {
+		for _, stalls := range []*atomic.Int32{&l.requestStalls, &l.replyStalls} {
+			if selector.Float64() < probability {
+				stalls.Add(1)
+				defer stalls.Add(-1)
+			}
+		}
+	}
+	r.revealRowsDuring(func() { r.runSQL("{update}") })
+	return r.runNested()
+}
+
+// dropConnections closes one of Lodestar's connections, or silently discards all its further bytes.
+func dropConnections(r *stepRun) error {
+	isSilent := r.random.IntN(2) == 0 && !r.options.IsFirstRelease
+	if links := r.cluster.listLinks(); len(links) > 0 {
+		index := r.random.IntN(len(links))
+		r.logger.Info("dropping a connection", "index", index, "is_silent", isSilent)
+		if isSilent {
+			links[index].requestStalls.Add(1)
+			links[index].replyStalls.Add(1)
+		} else {
+			links[index].disconnect()
+		}
+	}
+	return nil
+}
+
+// dropSlot drops the slot, replaces it, or moves it past a change that Lodestar has not received.
+func dropSlot(r *stepRun) error {
+	if err := killProcesses(r.ctx, r.fleet.origin); err != nil {
+		return err
+	}
+	r.runAdminSQL("SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = 'lodestar'")
+	r.runSQL("{update}")
+	r.runAdminSQL("SET statement_timeout = '1s'; " + pickOne(r.random,
+		"SELECT pg_drop_replication_slot('lodestar')",
+		"SELECT pg_drop_replication_slot('lodestar'); SELECT pg_create_logical_replication_slot('lodestar', 'pgoutput')",
+		"SELECT pg_replication_slot_advance('lodestar', pg_current_wal_lsn())"))
+	return r.fleet.startProcesses(r.fleet.origin)
+}
+
+// changeDefaults changes settings on which neither values nor durability may depend.
+func changeDefaults(r *stepRun) error {
+	formats := []string{"TimeZone = 'Asia/Kolkata'", "DateStyle = 'German'", "IntervalStyle = 'iso_8601'", "bytea_output = 'escape'", "extra_float_digits = -5", "quote_all_identifiers = on"}
+	behaviours := []string{
+		"synchronous_commit = off", "synchronous_commit = local", "default_transaction_isolation = 'serializable'", "search_path = ''", "client_encoding = 'LATIN1'",
+		"idle_session_timeout = '1s'", "standard_conforming_strings = off", "array_nulls = off", "client_min_messages = error", "plan_cache_mode = force_generic_plan",
+	}
+	for range 3 {
+		r.runAdminSQL("ALTER SYSTEM SET "+pickOne(r.random, formats...), "ALTER ROLE lodestar SET "+pickOne(r.random, behaviours...))
+	}
+	r.runAdminSQL("SELECT pg_reload_conf()")
+	return r.runNested()
+}

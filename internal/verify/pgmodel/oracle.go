@@ -1,0 +1,205 @@
+package pgmodel
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// stalenessBound is the age from which a replaced value must not be served as fresh.
+const stalenessBound = 2 * time.Second
+
+const timeLayout = "15:04:05.000"
+
+// period bounds the time in which a key had a value. Consecutive periods overlap,
+// because a change is known only to lie between two samples.
+type period struct {
+	value string
+	// latest is zero for the key's current value.
+	earliest, latest time.Time
+}
+
+type keyHistory struct {
+	periods []period
+	// sampledAt is the start of the latest sample.
+	sampledAt time.Time
+	// unknownWrites holds, for each write to the key's row with an unknown outcome, the texts that show its effect.
+	unknownWrites []string
+	// lastRead is the latest checked read.
+	lastRead *read
+}
+
+// read is a fresh reply. The reads of one key do not overlap.
+type read struct {
+	key, value, source string
+	version            int64
+	isStrict           bool
+	sentAt, repliedAt  time.Time
+}
+
+func (r *read) String() string {
+	return fmt.Sprintf("%s = %s (version %d from %s, strict %t, %s to %s)",
+		r.key, abbreviate(r.value), r.version, r.source, r.isStrict, r.sentAt.Format(timeLayout), r.repliedAt.Format(timeLayout))
+}
+
+// abbreviate shortens each run of one token.
+func abbreviate(value string) string {
+	for _, token := range slices.Compact(tokenPattern.FindAllString(value, -1)) {
+		if count := strings.Count(value, token); count > 10 {
+			value = strings.Replace(value, strings.Repeat(token, count-1), "...", 1)
+		}
+	}
+	return value
+}
+
+// oracle compares reads with the values that SQL has shown.
+type oracle struct {
+	mutex     sync.Mutex
+	histories map[string]*keyHistory
+	unchecked []read
+}
+
+func (o *oracle) getHistory(key string) *keyHistory {
+	if o.histories == nil {
+		o.histories = map[string]*keyHistory{}
+	}
+	if o.histories[key] == nil {
+		o.histories[key] = &keyHistory{}
+	}
+	return o.histories[key]
+}
+
+// recordValues notes that keys had values at some instant from startedAt to endedAt.
+func (o *oracle) recordValues(keys, values []string, startedAt, endedAt time.Time) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for index, key := range keys {
+		h := o.getHistory(key)
+		last := len(h.periods) - 1
+		if last < 0 || h.periods[last].value != values[index] {
+			if last >= 0 {
+				h.periods[last].latest = endedAt
+			}
+			h.periods = append(h.periods, period{value: values[index], earliest: h.sampledAt})
+		}
+		h.sampledAt = startedAt
+	}
+}
+
+// recordUnknownWrite notes a write that may apply at any later time, after which the values of keys contain one of effects.
+func (o *oracle) recordUnknownWrite(keys []string, effects ...string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, key := range keys {
+		h := o.getHistory(key)
+		h.unknownWrites = append(h.unknownWrites, effects...)
+	}
+}
+
+// isFromUnknownWrite reports whether such a write can have given key its value.
+func (o *oracle) isFromUnknownWrite(key, value string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.getHistory(key).isFromUnknownWrite(value)
+}
+
+func (h *keyHistory) isFromUnknownWrite(value string) bool {
+	return slices.ContainsFunc(h.unknownWrites, func(effect string) bool { return strings.Contains(value, effect) })
+}
+
+func (o *oracle) recordRead(r read) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.unchecked = append(o.unchecked, r)
+}
+
+// checkReads checks the reads that ended before sampledAt, from which every table must have been sampled.
+func (o *oracle) checkReads(sampledAt time.Time) (checkedCount int, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var remaining []read
+	for _, r := range o.unchecked {
+		if !r.repliedAt.Before(sampledAt) {
+			remaining = append(remaining, r)
+			continue
+		}
+		h := o.getHistory(r.key)
+		if err := h.checkValue(&r); err != nil {
+			return checkedCount, err
+		}
+		if err := h.checkVersion(&r); err != nil {
+			return checkedCount, err
+		}
+		h.lastRead = &r
+		checkedCount++
+	}
+	o.unchecked = remaining
+	return checkedCount, nil
+}
+
+func (h *keyHistory) checkValue(r *read) error {
+	oldest := r.sentAt.Add(-stalenessBound)
+	if r.isStrict {
+		oldest = r.sentAt
+	}
+	var allowed []period
+	for _, p := range slices.Backward(h.periods) {
+		if !p.latest.IsZero() && p.latest.Before(oldest) {
+			break
+		}
+		if p.earliest.After(r.repliedAt) {
+			continue
+		}
+		if p.value == r.value {
+			return nil
+		}
+		allowed = append(allowed, p)
+	}
+	// A late write that the next transaction overwrites at once appears in no sample.
+	if len(allowed) > 1 && h.isFromUnknownWrite(r.value) {
+		return nil
+	}
+	text := "SQL had not shown that value"
+	for _, p := range h.periods {
+		if p.value == r.value && p.earliest.Before(r.repliedAt) {
+			text = "that value was replaced by " + p.latest.Format(timeLayout)
+		}
+	}
+	for _, p := range allowed[:min(len(allowed), 3)] {
+		text += fmt.Sprintf("; expected %s (since %s)", abbreviate(p.value), p.earliest.Format(timeLayout))
+	}
+	return fmt.Errorf("wrong answer: %v: %s", r, text)
+}
+
+func (h *keyHistory) checkVersion(r *read) error {
+	switch previous := h.lastRead; {
+	case previous == nil:
+	case r.version < previous.version:
+		return fmt.Errorf("version decreased: %v after %v", r, previous)
+	case r.version == previous.version && r.value != previous.value:
+		return fmt.Errorf("two values at one version: %v after %v", r, previous)
+	}
+	return nil
+}
+
+func (o *oracle) listCurrentValues(keys []string) (values []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, key := range keys {
+		periods := o.getHistory(key).periods
+		values = append(values, periods[len(periods)-1].value)
+	}
+	return values
+}
+
+// listLastReads returns the latest checked read of each of keys, which must have one.
+func (o *oracle) listLastReads(keys []string) (reads []*read) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, key := range keys {
+		reads = append(reads, o.getHistory(key).lastRead)
+	}
+	return reads
+}

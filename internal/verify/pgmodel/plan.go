@@ -1,0 +1,142 @@
+package pgmodel
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// topLevelStepCount is the length of a drawn plan. The fleet must recover after each of these steps.
+	topLevelStepCount = 5
+	maxNestingDepth   = 2
+	stepSeedCount     = 1000
+)
+
+// scope is what an action may disturb.
+type scope int
+
+const (
+	// scopeLock means that the table's reads may wait, but no key whose value is unchanged is discarded.
+	scopeLock scope = iota - 1
+	// scopeTable, the default, means that the other tables keep their entries, and stay readable.
+	scopeTable
+	scopeFleet
+)
+
+// action is a production of the grammar.
+type action struct {
+	name  string
+	scope scope
+	// weight is the action's relative frequency. The default is 1.
+	weight int
+	// isNesting is true if other steps can run while the action is in effect.
+	isNesting bool
+	// related names the actions from which half of the nested steps are drawn.
+	related []string
+	run     func(*stepRun) error
+}
+
+var actions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions)
+
+func findAction(name string) *action {
+	index := slices.IndexFunc(actions, func(a action) bool { return a.name == name })
+	if index < 0 {
+		return nil
+	}
+	return &actions[index]
+}
+
+// step is an action with a seed for its own choices, so that it does the same when other steps are removed.
+type step struct {
+	action *action
+	seed   uint64
+	nested plan
+}
+
+// plan is a sequence of steps. Its text is like "stop-standby/7(change/12 fail-over/3) truncate/5".
+type plan []step
+
+func (p plan) String() string {
+	texts := make([]string, len(p))
+	for index, s := range p {
+		texts[index] = fmt.Sprint(s.action.name, "/", s.seed)
+		if len(s.nested) > 0 {
+			texts[index] += "(" + s.nested.String() + ")"
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+func drawPlan(random *rand.Rand, stepCount, depth int, related []string) (p plan) {
+	var weighted []string
+	for _, a := range actions {
+		weighted = append(weighted, slices.Repeat([]string{a.name}, max(a.weight, 1))...)
+	}
+	for range stepCount {
+		names := weighted
+		if len(related) > 0 && random.IntN(2) == 0 {
+			names = related
+		}
+		s := step{action: findAction(pickOne(random, names...)), seed: random.Uint64N(stepSeedCount)}
+		if s.action.isNesting && depth < maxNestingDepth {
+			s.nested = drawPlan(random, random.IntN(4-depth), depth+1, s.action.related)
+		}
+		p = append(p, s)
+	}
+	return p
+}
+
+// removeActions replaces the steps of the named actions by their nested steps.
+func (p plan) removeActions(names []string) (kept plan) {
+	for _, s := range p {
+		s.nested = s.nested.removeActions(names)
+		if slices.Contains(names, s.action.name) {
+			kept = append(kept, s.nested...)
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+var planTokenPattern = regexp.MustCompile(`[()]|[^()\s]+`)
+
+func parsePlan(text string) (plan, error) {
+	stack := []plan{nil}
+	for _, token := range planTokenPattern.FindAllString(text, -1) {
+		top := len(stack) - 1
+		switch {
+		case token == "(" && len(stack[top]) > 0 && stack[top][len(stack[top])-1].action.isNesting:
+			stack = append(stack, nil)
+		case token == ")" && top > 0:
+			parent := stack[top-1]
+			parent[len(parent)-1].nested = stack[top]
+			stack = stack[:top]
+		default:
+			name, seedText, _ := strings.Cut(token, "/")
+			seed, err := strconv.ParseUint(seedText, 10, 64)
+			if err != nil || findAction(name) == nil {
+				return nil, fmt.Errorf("plan has %q, expected ACTION/SEED", token)
+			}
+			stack[top] = append(stack[top], step{action: findAction(name), seed: seed})
+		}
+	}
+	if len(stack) > 1 {
+		return nil, fmt.Errorf("plan %q lacks a closing parenthesis", text)
+	}
+	return stack[0], nil
+}
+
+func (s *step) getTableIndex() int { return int(s.seed % tableCount) }
+
+// mayAffect reports whether a step has an effect of at least minScope on a table.
+func (p plan) mayAffect(tableIndex int, minScope scope) bool {
+	return slices.ContainsFunc(p, func(s step) bool {
+		isOnTable := s.action.scope == scopeFleet || s.getTableIndex() == tableIndex
+		return isOnTable && s.action.scope >= minScope || s.nested.mayAffect(tableIndex, minScope)
+	})
+}

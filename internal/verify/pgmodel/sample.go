@@ -1,0 +1,167 @@
+package pgmodel
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// These stand for values that are not text.
+const (
+	valueAbsent = "(nil)"
+	// valueUndefined means that the table or a column is missing, or that the key has two rows. No reply equals it.
+	valueUndefined = "(undefined)"
+)
+
+const (
+	codeSyntaxError = "42601"
+	// generatedPrefix starts the name of each generated column, which a JSON value omits.
+	generatedPrefix = "generated_"
+)
+
+func getErrorCode(err error) string {
+	if failure, isFailure := errors.AsType[*pgconn.PgError](err); isFailure {
+		return failure.Code
+	}
+	return ""
+}
+
+// sample is the content of a table as SQL shows it. It derives values from the rules
+// in docs/postgres.md, and shares no code with the origin.
+type sample struct {
+	startedAt time.Time
+	table     *tableSchema
+	fields    []pgconn.FieldDescription
+	// rows holds the rows of each ordinal. It is nil if the table or a key column is missing.
+	rows [][]row
+}
+
+// row holds the text of each column, or nil for NULL.
+type row [][]byte
+
+// takeSample reads the table. It leaves the connection's transaction usable if the table is missing.
+func takeSample(ctx context.Context, conn *pgconn.PgConn, table *tableSchema) (*sample, error) {
+	s := &sample{startedAt: time.Now(), table: table}
+	exists, err := queryText(ctx, conn, "SELECT to_regclass('"+table.name+"') IS NOT NULL")
+	if err != nil || exists == "f" {
+		return s, err
+	}
+	reader := conn.ExecParams(ctx, "SELECT * FROM "+table.name, nil, nil, nil, nil)
+	s.fields = slices.Clone(reader.FieldDescriptions())
+	result := reader.Read()
+	keyIndexes := s.findColumns(table.listKeyNames())
+	if result.Err != nil || keyIndexes == nil {
+		return s, result.Err
+	}
+	rowsByKey := map[string][]row{}
+	for _, current := range result.Rows {
+		var texts []string
+		for _, index := range keyIndexes {
+			texts = append(texts, string(current[index]))
+		}
+		key := strings.Join(texts, "\x00")
+		rowsByKey[key] = append(rowsByKey[key], current)
+	}
+	for ordinal := range rowCount {
+		s.rows = append(s.rows, rowsByKey[strings.Join(table.listKeyTexts(ordinal), "\x00")])
+	}
+	return s, nil
+}
+
+// findColumns returns the index of each name, or nil if one is missing.
+func (s *sample) findColumns(names []string) (indexes []int) {
+	for _, name := range names {
+		previousCount := len(indexes)
+		for index, field := range s.fields {
+			if field.Name == name || name == "*" && !strings.HasPrefix(field.Name, generatedPrefix) {
+				indexes = append(indexes, index)
+			}
+		}
+		if len(indexes) == previousCount {
+			return nil
+		}
+	}
+	return indexes
+}
+
+// listValues returns the family's value for each ordinal.
+func (s *sample) listValues(f family) []string {
+	indexes := s.findColumns([]string{f.valueColumn})
+	if f.valueColumn == "" {
+		indexes = s.findColumns(append(s.table.listKeyNames(), f.columns...))
+	}
+	values := make([]string, rowCount)
+	for ordinal := range values {
+		switch {
+		case s.rows == nil || indexes == nil || len(s.rows[ordinal]) > 1:
+			values[ordinal] = valueUndefined
+		case len(s.rows[ordinal]) == 0:
+			values[ordinal] = valueAbsent
+		case f.valueColumn == "":
+			values[ordinal] = s.formatObject(s.rows[ordinal][0], indexes)
+		default:
+			values[ordinal] = formatColumn(s.rows[ordinal][0][indexes[0]], s.fields[indexes[0]].DataTypeOID)
+		}
+	}
+	return values
+}
+
+func formatColumn(text []byte, typeID uint32) string {
+	if text == nil {
+		return valueAbsent
+	}
+	if typeID == pgtype.ByteaOID {
+		text, _ = hex.AppendDecode(nil, text[len(`\x`):]) // The session's bytea_output is hex.
+	}
+	return string(text)
+}
+
+func (s *sample) formatObject(current row, indexes []int) string {
+	object := map[string]any{}
+	for _, index := range indexes {
+		object[s.fields[index].Name] = convertField(current[index], s.fields[index].DataTypeOID)
+	}
+	return encodeJSON(object)
+}
+
+func convertField(text []byte, typeID uint32) any {
+	if text == nil {
+		return nil
+	}
+	switch typeID {
+	case pgtype.BoolOID:
+		return string(text) == "t"
+	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float8OID, pgtype.NumericOID:
+		return json.Number(text)
+	case pgtype.JSONBOID:
+		return decodeJSON(string(text))
+	default:
+		return string(text)
+	}
+}
+
+// decodeJSON keeps the digits of numbers. It returns invalid text as a string.
+func decodeJSON(text string) (value any) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	if decoder.Decode(&value) != nil || decoder.More() {
+		return text
+	}
+	return value
+}
+
+// encodeJSON sorts the fields of objects, so that equal values have equal text.
+func encodeJSON(value any) string {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return string(text)
+}

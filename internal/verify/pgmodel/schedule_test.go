@@ -1,0 +1,84 @@
+package pgmodel
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+)
+
+var (
+	firstSeed      = flag.Uint64("seed", 1, "first seed")
+	scheduleCount  = flag.Uint64("schedules", 8, "number of consecutive seeds")
+	versionList    = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
+	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
+	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
+	executablePath = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
+	isFirstRelease = flag.Bool("first-release", false, "use only the settings and promises of the first release")
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func findExecutable(t *testing.T) string {
+	if *executablePath != "" {
+		return *executablePath
+	}
+	path := filepath.Join(t.TempDir(), "lodestar")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "example.com/lodestar/cmd/lodestar").CombinedOutput(); err != nil {
+		t.Fatalf("build lodestar: %v: %s", err, output)
+	}
+	return path
+}
+
+func createTemplates(t *testing.T) (templates []*postgrestest.Server) {
+	for text := range strings.SplitSeq(*versionList, ",") {
+		version, err := strconv.Atoi(text)
+		requireNoError(t, err)
+		installation, err := postgrestest.FindVersion(version)
+		if errors.Is(err, postgrestest.ErrNotInstalled) && *versionList == flag.Lookup("versions").DefValue {
+			t.Skip(err)
+		}
+		requireNoError(t, err)
+		template, err := NewTemplate(t.Context(), installation)
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, template.Close()) })
+		templates = append(templates, template)
+	}
+	return templates
+}
+
+func TestSchedules(t *testing.T) {
+	logging.Disable()
+	templates, executable, statistics := createTemplates(t), findExecutable(t), &Statistics{}
+	t.Cleanup(func() { t.Log(statistics) })
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		template := templates[seed%uint64(len(templates))]
+		t.Run(fmt.Sprintf("seed=%d,version=%d", seed, template.Version), func(t *testing.T) {
+			t.Parallel()
+			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
+			requireNoError(t, err)
+			err = RunSchedule(t.Context(), Options{
+				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
+				Plan: *planText, Without: strings.Split(*withoutList, ","), Statistics: statistics,
+			})
+			if err != nil {
+				t.Fatalf("-versions %d -seed %d: %v\nlogs are in %s", template.Version, seed, err, directory)
+			}
+			requireNoError(t, os.RemoveAll(directory))
+		})
+	}
+}

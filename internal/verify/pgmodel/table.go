@@ -1,0 +1,166 @@
+package pgmodel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+)
+
+// table is the application's access to one table. It samples the table before each
+// change and inside each transaction, so that the oracle has every committed state.
+type table struct {
+	*tableSchema
+	cluster *cluster
+	oracle  *oracle
+	fail    context.CancelCauseFunc
+	// keys holds the key of each family and ordinal.
+	keys [][]string
+	// revealedCount is the number of ordinals that clients read.
+	revealedCount atomic.Int32
+	// readMutex keeps the reads of a revealed key from overlapping.
+	readMutex sync.Mutex
+
+	// mutex orders commits and samples, and guards the fields below and the families.
+	mutex  sync.Mutex
+	conn   *pgconn.PgConn
+	server *postgrestest.Server
+	// acknowledged maps an ordinal to the text that a write through Lodestar has put in its column a.
+	acknowledged map[int]string
+	// refusedTokens were sent in writes that Lodestar reported as not applied.
+	refusedTokens map[string]bool
+}
+
+func newTable(schema *tableSchema, c *cluster, o *oracle, fail context.CancelCauseFunc) *table {
+	t := &table{tableSchema: schema, cluster: c, oracle: o, fail: fail, acknowledged: map[int]string{}, refusedTokens: map[string]bool{}}
+	t.revealedCount.Store(firstColdRow)
+	for _, f := range t.families {
+		keys := make([]string, rowCount)
+		for ordinal := range keys {
+			keys[ordinal] = f.buildKey(t.listKeyTexts(ordinal))
+		}
+		t.keys = append(t.keys, keys)
+	}
+	return t
+}
+
+// listKeys returns every family's keys for the ordinals from firstRow up to endRow.
+func (t *table) listKeys(firstRow, endRow int) (keys []string) {
+	for _, familyKeys := range t.keys {
+		keys = append(keys, familyKeys[firstRow:endRow]...)
+	}
+	return keys
+}
+
+func (t *table) disconnectLocked(ctx context.Context) {
+	if t.conn != nil {
+		_ = t.conn.Close(ctx)
+	}
+	t.conn = nil
+}
+
+func (t *table) recordSampleLocked(s *sample) {
+	endedAt := time.Now()
+	for index, f := range t.families {
+		t.oracle.recordValues(t.keys[index], s.listValues(f), s.startedAt, endedAt)
+	}
+}
+
+// sampleCommitted records the committed state, and checks the outcomes of Lodestar's writes against it.
+func (t *table) sampleCommitted(ctx context.Context) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.sampleCommittedLocked(ctx)
+}
+
+func (t *table) sampleCommittedLocked(ctx context.Context) (err error) {
+	if primary := t.cluster.primary.Load(); t.conn == nil || t.conn.IsClosed() || t.server != primary {
+		t.disconnectLocked(ctx)
+		t.server = primary
+		if t.conn, err = connectTo(ctx, primary); err != nil {
+			return err
+		}
+	}
+	s, err := takeSample(ctx, t.conn, t.tableSchema)
+	if err != nil {
+		return err
+	}
+	t.recordSampleLocked(s)
+	for ordinal, value := range s.listValues(t.families[0]) {
+		key := t.keys[0][ordinal]
+		if expected := t.acknowledged[ordinal]; !strings.Contains(value, expected) && !t.oracle.isFromUnknownWrite(key, value) {
+			t.fail(fmt.Errorf("lost write: %s is %s in SQL, expected the acknowledged %s", key, value, expected))
+		}
+		if t.refusedTokens[tokenPattern.FindString(value)] {
+			t.fail(fmt.Errorf("refused write applied: %s is %s in SQL", key, value))
+		}
+	}
+	return nil
+}
+
+// runTransaction commits statements as one transaction.
+func (t *table) runTransaction(ctx context.Context, statements string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.sampleCommittedLocked(ctx); err != nil {
+		return err
+	}
+	_, err := queryText(ctx, t.conn, "BEGIN; "+statements)
+	if err == nil {
+		err = t.commitLocked(ctx, t.conn)
+	}
+	if err != nil {
+		_, _ = queryText(ctx, t.conn, "ROLLBACK") // If this fails, the connection is closed.
+	}
+	return err
+}
+
+// commitOpenTransaction commits the transaction on conn, which others may have overtaken.
+func (t *table) commitOpenTransaction(ctx context.Context, conn *pgconn.PgConn, server *postgrestest.Server) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if server != t.cluster.primary.Load() {
+		return errors.New("the transaction's server is no longer the primary")
+	}
+	_ = t.sampleCommittedLocked(ctx) // This fails if conn has locked the table, which then cannot have changed.
+	return t.commitLocked(ctx, conn)
+}
+
+func (t *table) commitLocked(ctx context.Context, conn *pgconn.PgConn) error {
+	s, err := takeSample(ctx, conn, t.tableSchema)
+	if err != nil {
+		return err
+	}
+	sentAt := time.Now()
+	_, err = queryText(ctx, conn, "COMMIT")
+	if err != nil && t.cluster.isErased(sentAt) {
+		return err
+	}
+	// After any other error the state may have been visible, so it is allowed until the next sample.
+	t.recordSampleLocked(s)
+	values := s.listValues(t.families[0])
+	maps.DeleteFunc(t.acknowledged, func(ordinal int, expected string) bool { return !strings.Contains(values[ordinal], expected) })
+	return err
+}
+
+// runStatement runs a statement that PostgreSQL does not allow in a transaction.
+func (t *table) runStatement(ctx context.Context, statement string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_ = t.sampleCommittedLocked(ctx) // A prepared transaction may have locked the table.
+	if t.conn == nil {
+		return errors.New("the primary is down")
+	}
+	clear(t.acknowledged)
+	_, err := queryText(ctx, t.conn, statement)
+	_ = t.sampleCommittedLocked(ctx) // After a failure, the next change takes the sample.
+	return err
+}
