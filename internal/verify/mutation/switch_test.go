@@ -15,11 +15,17 @@ import (
 // Add one only if every promise holds with either value.
 var reviewedSwitches = []string{"IsInvalidationOnly"}
 
+// testServerPackage reads the environment to find PostgreSQL for tests, so importing it counts as a switch.
+const testServerPackage = "postgrestest"
+
 // A rule could be disabled at run time by an option, a flag of its own package or
 // an environment variable.
 func TestNoSwitchReachesSafetyRules(t *testing.T) {
 	for _, directory := range strings.Fields("admission cache changelog clock format frontend origin") {
 		requireNoError(t, filepath.WalkDir(filepath.Join(internalDirectory, directory), func(path string, _ fs.DirEntry, err error) error {
+			if filepath.Base(path) == testServerPackage {
+				return fs.SkipDir
+			}
 			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 				return err
 			}
@@ -41,7 +47,7 @@ func findSwitches(file *ast.File) (names []string) {
 	for node := range ast.Preorder(file) {
 		switch node := node.(type) {
 		case *ast.ImportSpec:
-			if node.Path.Value == `"flag"` {
+			if node.Path.Value == `"flag"` || strings.Contains(node.Path.Value, testServerPackage) {
 				names = append(names, node.Path.Value)
 			}
 		case *ast.SelectorExpr:
