@@ -11,7 +11,7 @@ const (
 )
 
 // reserveDivisors gives each class's reserve as a fraction of the limit.
-var reserveDivisors = [classCount]int64{classReads: 4, classWrites: 16, classConnections: 16}
+var reserveDivisors = [classCount]int64{classReads: 8, classWrites: 16, classConnections: 16}
 
 // BufferBudget bounds the memory that all client connections of a process hold
 // together: per-connection state, input, pending requests and unsent replies.

@@ -8,7 +8,7 @@ import (
 
 func TestTwoClassesCannotTakeTheReserveOfTheThird(t *testing.T) {
 	const limitBytes = 4 << 20
-	for last, expectedBytes := range []int{limitBytes / 4, limitBytes / 16, limitBytes / 16} {
+	for last, expectedBytes := range []int{limitBytes / 8, limitBytes / 16, limitBytes / 16} {
 		budget := frontend.NewBufferBudget(limitBytes)
 		accounts := []*Account{{Budget: budget}, {Budget: budget.ForWrites()}, {Budget: budget.ForConnections()}}
 		for offset := range accounts {

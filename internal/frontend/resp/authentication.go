@@ -47,7 +47,7 @@ func (c *connection) startAuthentication() {
 	}
 	c.authentication.timer = time.AfterFunc(c.server.options.AuthenticationTimeout, func() {
 		c.server.closeCounters.WithLabelValues("unauthenticated").Inc()
-		_ = c.socket.Close()
+		_ = c.stream.GetConn().Close()
 	})
 }
 
@@ -70,7 +70,7 @@ func (c *connection) explainReadOnly(definition *command) []byte {
 		quoteText([]byte(c.authentication.grant.GetUser())), definition.name)
 }
 
-// executeUnauthorized replaces executeCommands while isAuthorized is false. It
+// executeUnauthorized replaces executeNext while isAuthorized is false. It
 // executes one command, and uses neither a workspace nor the node.
 func (c *connection) executeUnauthorized() executionStatus {
 	if c.authentication.timer == nil {
@@ -90,7 +90,7 @@ func (c *connection) executeUnauthorized() executionStatus {
 	case !f.isComplete && len(input) < cap(c.input.buffer):
 		return statusNeedsInput
 	case !f.isComplete:
-		outcome := c.growInputBuffer(&f)
+		outcome := c.growInput(&f)
 		if errorReply := c.explainReservation(outcome); errorReply != nil {
 			return c.closeWithReply("limit", errorReply)
 		} else if outcome != reservationGranted {
@@ -104,7 +104,7 @@ func (c *connection) executeUnauthorized() executionStatus {
 		c.server.closeCounters.WithLabelValues("unauthenticated").Inc()
 		c.phase = phaseClosing
 	}
-	return statusYield
+	return statusContinue
 }
 
 func (c *connection) handleUnauthenticated(f *frame, arguments [][]byte) []byte {
@@ -119,13 +119,6 @@ func (c *connection) handleUnauthenticated(f *frame, arguments [][]byte) []byte 
 		return appendErrorf(nil, "ERR %v", err)
 	}
 	return definition.handle(c, arguments)
-}
-
-func (c *connection) closeWithReply(reason string, errorReply []byte) executionStatus {
-	c.server.closeCounters.WithLabelValues(reason).Inc()
-	c.queueReply(errorReply)
-	c.phase = phaseClosing
-	return statusBlocked
 }
 
 func (c *connection) handleAuth(arguments [][]byte) []byte {

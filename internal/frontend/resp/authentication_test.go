@@ -137,9 +137,7 @@ func TestAuthenticationTimeout(t *testing.T) {
 	client := startSecuredFixture(t, func(options *Options) { options.AuthenticationTimeout = 20 * time.Millisecond }).connect()
 	client.expectEOF()
 
-	socket, peer := net.Pipe()
-	defer peer.Close()
-	c := newConnection(startSecuredFixture(t).server, socket)
+	c := newConnection(newLoop(startSecuredFixture(t).server), new(memoryStream))
 	timer := c.authentication.timer
 	if c.handleAuth([][]byte{[]byte("secret-r")}); timer.Stop() {
 		t.Error("the timer is active after AUTH, expected it to be stopped")

@@ -4,46 +4,45 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/frontend/quota"
 )
 
 const (
 	backlogChunkBytes = 8 << 10
-	// maxPooledBytes is the largest pooled input buffer, and the usual output buffer.
-	maxPooledBytes = 32 << 10
-	// These two are only for output. The first holds a few large values and stays in
-	// the processor's cache. The second holds the largest value.
-	largeOutputBytes = 256<<10 + maxPooledBytes
-	maxOutputBytes   = keyspace.MaxValueBytes + maxPooledBytes
+	maxPooledBytes    = 32 << 10
 )
 
 var (
-	pooledSizes = [...]int{2 << 10, backlogChunkBytes, maxPooledBytes, largeOutputBytes, maxOutputBytes}
+	pooledSizes = [...]int{2 << 10, backlogChunkBytes, loopReadBytes, maxPooledBytes}
 	bufferPools [len(pooledSizes)]sync.Pool
 )
 
-// buffer is a byte slice whose capacity is reserved in a connection's account.
-type buffer struct{ bytes []byte }
+// buffer is a byte slice whose capacity is reserved in account.
+type buffer struct {
+	bytes   []byte
+	account *quota.Account
+}
 
-// allocateBuffer returns an empty buffer with a capacity of size.
-func allocateBuffer(size int) *buffer {
+// allocateBuffer returns an empty buffer with a capacity of size, which the caller has reserved in account.
+func allocateBuffer(account *quota.Account, size int) *buffer {
 	if index := slices.Index(pooledSizes[:], size); index >= 0 {
 		if pooled, isFound := bufferPools[index].Get().(*buffer); isFound {
+			pooled.account = account
 			return pooled
 		}
 	}
-	return &buffer{bytes: make([]byte, 0, size)}
+	return &buffer{bytes: make([]byte, 0, size), account: account}
 }
 
-// recycleBuffer returns unused, which may be nil, to its pool and its memory to the budget.
-func (c *connection) recycleBuffer(unused *buffer) {
-	if unused == nil {
+// recycle returns b, which may be nil, to its pool and its memory to the budget.
+func (b *buffer) recycle() {
+	if b == nil {
 		return
 	}
-	c.account.Release(cap(unused.bytes))
-	if index := slices.Index(pooledSizes[:], cap(unused.bytes)); index >= 0 {
-		unused.bytes = unused.bytes[:0]
-		bufferPools[index].Put(unused)
+	b.account.Release(cap(b.bytes))
+	if index := slices.Index(pooledSizes[:], cap(b.bytes)); index >= 0 {
+		*b = buffer{bytes: b.bytes[:0]}
+		bufferPools[index].Put(b)
 	}
 }
 

@@ -121,9 +121,9 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 	getTopology := func() *topology {
 		if getEndpoints := c.server.options.GetEndpoints; getEndpoints != nil {
 			epoch, endpoints := getEndpoints()
-			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.socket.LocalAddr().String())
+			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.stream.GetConn())
 		}
-		return newTopology(node.GetPlacement(), node.GetMember(), c.socket.LocalAddr().String(), node.IsReady())
+		return newTopology(node.GetPlacement(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
 	}
 	switch {
 	case isKeyword(subcommand, "KEYSLOT") && len(arguments) == 2:

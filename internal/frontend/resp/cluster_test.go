@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/lodestar/internal/format/wire"
@@ -86,22 +87,33 @@ func TestClusterReplies(t *testing.T) {
 	)
 }
 
-func TestSlotsFollowEndpointWeights(t *testing.T) {
-	for expected, weights := range map[string][3]int{
-		"[[:0 :4095 [h :1 ...]] [:4096 :16383 [h :3 ...]]]": {1, 0, 3},
-		"[[:0 :16383 [h :2 ...]]]":                          {1, 1 << 20, 0},
-		"[[:0 :16383 [127.0.0.1 ...]]]":                     {},
-	} {
-		client := startFixture(t, defaultBudgetBytes, func(options *Options) {
-			options.GetEndpoints = func() (uint64, []frontend.Endpoint) {
-				return 7, []frontend.Endpoint{
-					{Name: "c", RESPAddr: "h:3", Weight: weights[2]}, {Name: "a", RESPAddr: "h:1", Weight: weights[0]},
-					{Name: "b", RESPAddr: "h:2", Weight: weights[1]}, {Name: "wildcard", RESPAddr: "0.0.0.0:4", Weight: 9},
-				}
+func TestClientsFollowEndpointWeights(t *testing.T) {
+	var weight atomic.Int64
+	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
+		options.GetEndpoints = func() (uint64, []frontend.Endpoint) {
+			unit := int(weight.Load())
+			return 7, []frontend.Endpoint{
+				{Name: "c", RESPAddr: "h:3", Weight: 3 * unit}, {Name: "a", RESPAddr: "h:1", Weight: unit},
+				{Name: "b", RESPAddr: "h:2"}, {Name: "wildcard", RESPAddr: "0.0.0.0:4", Weight: 9},
 			}
-		}).connect()
-		client.send("CLUSTER SLOTS", "CLUSTER INFO")
-		client.expect(expected, "...cluster_known_nodes:4...cluster_current_epoch:7...")
+		}
+	})
+	client := f.connect()
+	client.send("CLUSTER SLOTS", "CLUSTER INFO")
+	client.expect("[[:0 :16383 [127.0.0.1 ...]]]", "...cluster_known_nodes:4...cluster_current_epoch:7...")
+
+	weight.Store(1)
+	counts := map[string]int{}
+	for range 600 {
+		client := f.connect()
+		client.send("CLUSTER SLOTS")
+		counts[client.readReply()]++
+	}
+	light, heavy := "[h :1 "+getNodeID("a")+"]", "[h :3 "+getNodeID("c")+"]"
+	lightCount, heavyCount := counts["[[:0 :0 "+heavy+"] [:1 :16383 "+light+"]]"], counts["[[:0 :0 "+light+"] [:1 :16383 "+heavy+"]]"]
+	// The bounds are 6.5 standard deviations from 150.
+	if lightCount+heavyCount != 600 || lightCount < 80 || lightCount > 220 {
+		t.Errorf("clients by slot map = %v, expected about 150 for a and 450 for c", counts)
 	}
 }
 

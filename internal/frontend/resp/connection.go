@@ -1,45 +1,42 @@
 package resp
 
 import (
-	"context"
-	"net"
-	"sync"
-	"time"
-
-	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
 )
 
-// inlineBufferBytes is the size of the input and output buffers that are part of
-// every connection. They serve small commands without any reservation.
-const inlineBufferBytes = 256
+// maxShedReadCount bounds the reads of a turn that sheds. It empties a socket's
+// buffer, and costs about as much as answering a few reads.
+const maxShedReadCount = 64
 
-// phase says whether a connection executes more commands.
+// phase is a stage in a connection's life.
 type phase uint8
 
 const (
 	phaseOpen phase = iota
-	// phaseClosing sends the pending replies and then closes.
+	// phaseClosing sends the pending replies and then ends the output.
 	phaseClosing
-	// phaseNative sends the pending replies and then hands the socket over.
+	// phaseNative sends the pending replies and then hands the stream over.
 	phaseNative
-	// phaseBroken follows a failed write: nothing more can be sent.
+	// phaseLingering discards input until the client closes. Closing a socket that
+	// has unread input sends RST, which would destroy the replies in transit.
+	phaseLingering
+	// phaseBroken can send nothing more, and waits for the node to return its requests.
 	phaseBroken
+	phaseEnded
 )
 
-// connection is one client. It belongs to its goroutine or, while that is parked, to
-// a hitLoop. Only mailbox and account are shared with other goroutines.
+// connection is one client: a state machine that a loop runs in turns. A turn takes commands
+// from input, executes them into output or pipeline, and moves finished replies from pipeline to output.
 type connection struct {
-	server *Server
-	socket net.Conn
-	// multiplexed is the stream under socket, or nil if the connection cannot park.
-	multiplexed *multiplex.Conn
-	account     quota.Account
-	session     frontend.Session
-	mailbox     mailbox
-	phase       phase
+	server   *Server
+	loop     *loop
+	stream   multiplex.Stream
+	phase    phase
+	memory   memory
+	input    input
+	pipeline pipeline
+	output   output
+	stall    stallTimer
 
 	authentication authenticationState
 
@@ -48,168 +45,89 @@ type connection struct {
 	protocol     protocolVersion
 	isTracking   bool
 	expectsMulti bool
-	transaction  *transaction
-
-	input  inputState
-	output outputState
-
-	replies replyQueue
-	// lastOperations holds the last unsettled operation of each key.
-	lastOperations operationIndex
-	unsubmitted    []*frontend.Request
-	inFlightCount  int
-	// deferred holds the operations that executeCommands has queued and not yet started.
-	deferred []*operation
-	// isBackpressured suspends execution until replies is empty.
-	isBackpressured bool
-	// starvedAt is when reservations began to fail, or 0.
-	starvedAt clock.Instant
-	// isAborted is true once the drain timeout has passed: nothing more is submitted.
-	isAborted bool
+	// hasUsedKeys is true once the client is past the commands with which it connects.
+	hasUsedKeys bool
+	transaction *transaction
 }
 
-// mailbox carries results and shutdown signals to the connection's goroutine.
-type mailbox struct {
-	mutex     sync.Mutex
-	condition sync.Cond
-	completed *operation
-	// isReading is true while the goroutine is in a socket read. A sender wakes it
-	// with an expired read deadline, and sets isInterrupted.
-	isReading, isInterrupted bool
-	// parked is set once the goroutine may be parked.
-	parked     *multiplex.Conn
-	isStopping bool
-	// isExpired is true once the drain timeout has passed. Later results are ignored.
-	isExpired bool
-}
-
-var expiredDeadline = time.Unix(1, 0)
-
-func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, multiplexed: multiplex.FindConn(socket), id: server.lastConnectionID.Add(1), protocol: resp2}
-	c.account.Budget = server.options.Budget
-	c.mailbox.condition.L = &c.mailbox.mutex
-	c.input.buffer = c.input.inlineBuffer[:0]
-	c.output.buffer = c.output.inlineBuffer[:0]
+func newConnection(l *loop, stream multiplex.Stream) *connection {
+	c := &connection{server: l.server, loop: l, stream: stream, id: l.server.lastConnectionID.Add(1), protocol: resp2}
+	c.memory.initialize(c.server.options.Budget)
+	c.input.stream, c.input.memory, c.input.buffer = stream, &c.memory, c.input.inlineBuffer[:0]
+	c.output.stream, c.output.account = stream, &c.memory.reads
+	c.pipeline.loop, c.pipeline.memory = l, &c.memory
+	c.pipeline.mailbox.stream, c.pipeline.mailbox.account = stream, &c.memory.reads
 	c.startAuthentication()
 	return c
 }
 
-// serve runs until the connection ends, or returns true to hand it over.
-func (c *connection) serve(ctx context.Context) (isNative bool) {
-	finished := make(chan struct{})
-	cancelShutdown := context.AfterFunc(ctx, func() { c.shutDown(finished) })
-	defer close(finished)
-	defer c.stopAuthenticationTimer()
-	for c.runTurn() {
+// ServeStream implements multiplex.Handler.
+func (c *connection) ServeStream() {
+	c.output.checkUnsent()
+	c.applyShutdown()
+	if c.phase == phaseLingering {
+		c.linger()
+		return
 	}
-	if c.multiplexed != nil {
-		c.multiplexed.Leave()
+	for range maxShedReadCount {
+		if c.runTurn() == admitCommands || c.phase != phaseOpen {
+			return
+		}
 	}
-	// The node owns the memory of in-flight requests until they complete.
-	for c.inFlightCount > 0 {
-		c.waitForResults()
-		c.collectResults()
-		c.unsubmitted = nil
-	}
-	c.account.ReleaseAll()
-	if c.phase == phaseNative && cancelShutdown() {
-		return c.socket.SetDeadline(time.Time{}) == nil
-	}
-	c.linger()
-	cancelShutdown()
-	return false
 }
 
-// runTurn executes, sends and waits once. It returns false when the connection is finished.
-func (c *connection) runTurn() bool {
-	status := statusBlocked
-	if c.phase == phaseOpen && !c.isBackpressured {
-		status = c.executeCommands()
+// runTurn runs a turn, or leaves it to the loop's group. It returns what it did with new input.
+func (c *connection) runTurn() admission {
+	verdict := admitCommands
+	if c.canExecute() {
+		queueDelay := c.stream.GetQueueDelay()
+		hasReceived := c.input.receive(c.loop.lendInput(getLoanBytes(c.memory.current)))
+		switch {
+		case !hasReceived:
+		case c.server.options.Shedder.ShouldShed(c.loop.now, queueDelay, false):
+			verdict = shedCommands
+		case c.input.isBorrowed() && c.isAuthorized() && c.loop.joinGroup(c):
+			return verdict
+		}
 	}
-	c.submitRequests()
-	c.sendReplies()
-	c.flushOutput()
-	c.releaseOutputBuffer()
-	isDrained := c.replies.head == nil
-	if isDrained {
-		c.isBackpressured, c.lastOperations, c.unsubmitted = false, nil, nil
+	c.output.borrowBuffer(c.loop.output)
+	c.finishTurn(c.executeCommands(verdict))
+	return verdict
+}
+
+func (c *connection) canExecute() bool {
+	return c.phase == phaseOpen && !c.pipeline.isBackpressured() && !c.output.isBlocked()
+}
+
+// finishTurn sends what is ready, returns the loop's buffers, and arranges the next turn.
+func (c *connection) finishTurn(status executionStatus) {
+	if c.phase != phaseBroken {
+		status = max(status, c.pipeline.advance(&c.output))
 	}
-	if c.input.receivedAt != 0 && c.isIdle() && c.server.takeShedRequest() {
+	hasSent := c.output.returnBuffer()
+	c.input.returnBuffer()
+	switch {
+	case c.output.err != nil:
+		c.phase = phaseBroken
+	case c.phase != phaseOpen || status != statusNeedsInput:
+	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.takeShedRequest():
 		c.phase = phaseClosing
 	}
+	c.checkStall()
 	switch {
-	case c.phase == phaseBroken, c.phase != phaseOpen && isDrained:
-		return false
-	case status == statusNeedsInput:
-		c.receiveInput()
-		return true
 	case status == statusStarved:
-		time.Sleep(quota.PollInterval)
-	case status == statusBlocked && !isDrained:
-		c.waitForResults()
+		c.stream.WakeAfter(c.memory.getRetryDelay())
+	case status == statusYield, c.canExecute() && (status == statusBlocked || c.input.hasSkippedStream):
+		c.stream.Yield()
 	}
-	// The buffered commands were delayed by backpressure, not by the node, so their timeout starts now.
-	c.input.receivedAt = clock.Now()
-	return true
-}
-
-// shutDown stops the connection in three steps: no more input, no more waiting
-// for the node, and no more waiting for the client.
-func (c *connection) shutDown(finished <-chan struct{}) {
-	c.raiseSignal(&c.mailbox.isStopping)
-	select {
-	case <-finished:
-		return
-	case <-time.After(c.server.options.DrainTimeout):
-		c.raiseSignal(&c.mailbox.isExpired)
+	if c.phase != phaseOpen {
+		c.advanceClose()
 	}
-	select {
-	case <-finished:
-	case <-time.After(lingerTimeout):
-		_ = c.socket.Close()
+	if len(c.loop.requests) >= maxSubmitCount {
+		c.loop.submitRequests()
 	}
 }
 
-func (c *connection) raiseSignal(flag *bool) {
-	c.mailbox.mutex.Lock()
-	defer c.mailbox.mutex.Unlock()
-	*flag = true
-	if c.mailbox.parked != nil {
-		c.mailbox.parked.Interrupt()
-	}
-	c.wakeLocked()
-}
-
-func (c *connection) wakeLocked() {
-	if c.mailbox.isReading && !c.mailbox.isInterrupted {
-		c.mailbox.isInterrupted = true
-		_ = c.socket.SetReadDeadline(expiredDeadline)
-	}
-	c.mailbox.condition.Signal()
-}
-
-func (c *connection) waitForResults() {
-	c.mailbox.mutex.Lock()
-	defer c.mailbox.mutex.Unlock()
-	for c.mailbox.completed == nil && !c.mailbox.isExpired {
-		c.mailbox.condition.Wait()
-	}
-}
-
-// linger sends FIN and discards input until the client closes. Closing a socket
-// that has unread input sends RST, which would destroy the unsent replies.
-func (c *connection) linger() {
-	halfCloser, canHalfClose := c.socket.(interface{ CloseWrite() error })
-	if c.phase == phaseBroken || c.input.isAtEOF || !canHalfClose || halfCloser.CloseWrite() != nil {
-		return
-	}
-	for err := c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)); err == nil; {
-		_, err = c.socket.Read(c.input.inlineBuffer[:])
-	}
-}
-
-// dropConnection answers with an error after the pending replies, and closes.
-func (c *connection) dropConnection(reason string, err error) {
-	c.closeWithReply(reason, appendErrorf(nil, "ERR %v", err))
+func (c *connection) isBetweenCommands() bool {
+	return c.hasUsedKeys && c.pipeline.isEmpty() && c.canBatch() && c.input.isEmpty()
 }

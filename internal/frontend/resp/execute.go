@@ -2,68 +2,71 @@ package resp
 
 import (
 	"bytes"
-	"fmt"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/quota"
 )
 
-// executionStatus says why execution paused. A command that cannot start stays
-// in the input buffer and is parsed again.
+// executionStatus says why execution paused. A command that cannot start stays in the input
+// buffer and is parsed again. Of two statuses, the higher decides how the next turn starts.
 type executionStatus uint8
 
 const (
 	statusContinue executionStatus = iota
 	statusNeedsInput
-	// statusYield resumes once the output has been sent.
-	statusYield
 	// statusBlocked resumes once pending replies have progressed.
 	statusBlocked
 	// statusStarved resumes after a delay, in case other clients release memory.
 	statusStarved
+	// statusYield resumes after other connections' turns.
+	statusYield
 )
 
-// executeCommands executes buffered commands. It never waits for the node or the socket.
-func (c *connection) executeCommands() executionStatus {
-	if len(c.input.getUnexecuted()) == 0 {
+// executeCommands executes buffered commands.
+func (c *connection) executeCommands(verdict admission) executionStatus {
+	switch {
+	case !c.canExecute():
+		return statusBlocked
+	case len(c.input.getUnexecuted()) == 0:
 		return statusNeedsInput
 	}
-	if !c.isAuthorized() {
-		return c.executeUnauthorized()
-	}
-	c.acquireOutputBuffer()
-	w := c.server.acquireWorkspace()
+	// Commands that were delayed by backpressure, not by the node, start their timeout now.
+	w := c.loop.workspace
+	w.lookup.receivedAt, w.lookup.copiedBytes = c.loop.readClock(), 0
 	status, isInputLarge := statusContinue, cap(c.input.buffer) > maxPooledBytes
 	for status == statusContinue {
 		switch {
-		case c.phase != phaseOpen || c.isBackpressured:
+		case !c.canExecute():
 			status = statusBlocked
 		case c.input.discard.isActive:
 			status = c.discardInput()
 		case len(c.input.getUnexecuted()) == 0:
 			status = statusNeedsInput
-		case len(c.output.buffer) > cap(c.output.buffer)/2 || w.lookup.copiedBytes >= maxCopiedBytes:
+		case c.output.isTurnOver() || len(c.output.buffer) > cap(c.output.buffer)/2 || w.lookup.copiedBytes >= maxCopiedBytes:
 			status = statusYield
+		case !c.isAuthorized():
+			status = c.executeUnauthorized()
 		default:
-			status = c.executeNext(w)
+			status = c.executeNext(w, verdict)
 		}
 	}
 	if isInputLarge {
 		clear(w.keys[:cap(w.keys)]) // The keys would keep the buffer allocated after its release.
 	}
-	c.server.workspaces <- w
-	c.startDeferredOperations()
 	return status
 }
 
 // executeNext executes a run of consecutive reads as one batch, or else one other command.
-func (c *connection) executeNext(w *workspace) executionStatus {
+func (c *connection) executeNext(w *workspace, verdict admission) executionStatus {
+	if verdict == shedCommands && c.shedNext() {
+		return statusContinue
+	}
 	w.keys, w.batch = w.keys[:0], w.batch[:0]
 	next := c.collectReads(w)
+	c.memory.selectAccount(next.definition)
 	switch {
 	case len(w.batch) > 0:
-		return c.executeBatch(w)
+		w.lookup.reset(w.lookup.receivedAt, w.keys)
+		return c.executeReads(w.batch, w.keys, &w.lookup)
 	case next.protocolErr != nil:
 		return c.failProtocol(next.protocolErr)
 	case !next.isComplete:
@@ -161,7 +164,7 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 	if outcome := c.reserveMemory(reservedBytes); outcome != reservationGranted {
 		return c.deferOrRefuse(outcome, size)
 	}
-	c.replies.push(&reply{encoded: encoded, reservedBytes: reservedBytes})
+	c.pipeline.replies.push(&reply{encoded: encoded, account: c.memory.current, reservedBytes: reservedBytes})
 	c.finishCommand(size)
 	return statusYield
 }
@@ -174,28 +177,42 @@ func (c *connection) executeRemotely(definition *command, arguments [][]byte, op
 		value = arguments[1]
 	}
 	// A large value keeps the input buffer, so that a write never needs twice its size.
-	isDetaching := value != nil && c.canDetachInput(size)
+	isDetaching := value != nil && c.input.canDetach(size)
 	copiedValue := value
 	if isDetaching {
 		copiedValue = nil
 	}
-	r, outcome := c.newReply(definition, keys, options, len(copiedValue))
+	r, outcome := c.newReply(definition, keys, options, nil, len(copiedValue))
 	if r == nil {
 		return c.deferOrRefuse(outcome, size)
 	}
 	r.operations[0].request.Value = bytes.Clone(copiedValue)
 	if isDetaching {
 		r.operations[0].request.Value = value
-		r.reservedBytes += c.detachInput()
+		r.reservedBytes += c.input.detach()
 		size = 0
 	}
-	c.startReply(r, r, nil)
+	c.pipeline.startReply(r, r, &c.loop.workspace.lookup)
 	return c.finishCommand(size)
+}
+
+func (c *connection) canAppendReply(size int) bool {
+	return c.pipeline.isEmpty() && size <= c.output.getFreeBytes()
+}
+
+// queueReply adds a short reply.
+func (c *connection) queueReply(encoded []byte) {
+	if c.canAppendReply(len(encoded)) {
+		c.output.buffer = append(c.output.buffer, encoded...)
+	} else {
+		c.pipeline.pushEncoded(encoded)
+	}
 }
 
 func (c *connection) finishCommand(size int) executionStatus {
 	c.input.consume(size)
-	c.server.commandCounter.Inc()
+	c.stall.reset()
+	c.loop.commandCount++
 	return statusContinue
 }
 
@@ -210,8 +227,7 @@ func (c *connection) rejectCommand(size int, errorReply []byte) executionStatus 
 }
 
 func (c *connection) failProtocol(err error) executionStatus {
-	c.dropConnection("protocol", fmt.Errorf("Protocol error: %w", err)) //nolint:staticcheck // Clients match this capitalized prefix.
-	return statusBlocked
+	return c.closeWithReply("protocol", appendErrorf(nil, "ERR Protocol error: %v", err))
 }
 
 // handleIncomplete makes room for the rest of a command, or starts to discard it if err rejects it.
@@ -225,7 +241,7 @@ func (c *connection) handleIncomplete(partial *frame, err error) executionStatus
 	case receivedBytes < cap(c.input.buffer):
 		return statusNeedsInput
 	default:
-		outcome := c.growInputBuffer(partial)
+		outcome := c.growInput(partial)
 		if outcome == reservationGranted {
 			return statusNeedsInput
 		}
@@ -249,71 +265,4 @@ func (c *connection) discardInput() executionStatus {
 		return statusNeedsInput
 	}
 	return c.rejectCommand(size, discard.errorReply)
-}
-
-// reservation is the outcome of reserveMemory.
-type reservation uint8
-
-const (
-	reservationGranted reservation = iota
-	// reservationBlocked may be granted once this connection's replies are sent.
-	reservationBlocked
-	// reservationStarved may be granted once other connections release memory.
-	reservationStarved
-	reservationTimedOut
-	// reservationTooLarge can never be granted on this node.
-	reservationTooLarge
-)
-
-// reserveMemory reserves size bytes for the next command.
-func (c *connection) reserveMemory(size int) reservation {
-	switch {
-	case c.replies.head != nil && !c.account.ReserveOptional(size):
-		c.isBackpressured = true
-		return reservationBlocked
-	case c.replies.head != nil:
-		return reservationGranted
-	case c.account.GetUsedBytes()-len(c.input.backlog)*backlogChunkBytes+size > c.getMaxAccountBytes():
-		return reservationTooLarge
-	case c.account.Reserve(size):
-		c.starvedAt = 0
-		return reservationGranted
-	case c.starvedAt == 0:
-		c.starvedAt = clock.Now()
-	case clock.Now().Sub(c.starvedAt) > quota.MaxWait:
-		return reservationTimedOut
-	}
-	return reservationStarved
-}
-
-func (c *connection) getMaxAccountBytes() int { return int(c.account.Budget.GetLimitBytes() * 3 / 4) }
-
-// explainReservation returns the error for a final outcome, or nil.
-func (c *connection) explainReservation(outcome reservation) []byte {
-	switch outcome {
-	case reservationTimedOut:
-		return appendFailure(nil, &quota.Refusal)
-	case reservationTooLarge:
-		return appendErrorf(nil, "ERR command needs more than the %d bytes of buffer memory that this node allows a connection; send fewer keys at a time",
-			c.getMaxAccountBytes())
-	default:
-		return nil
-	}
-}
-
-func getWaitStatus(outcome reservation) executionStatus {
-	if outcome == reservationBlocked {
-		return statusBlocked
-	}
-	return statusStarved
-}
-
-// deferOrRefuse handles a complete command whose memory was not granted.
-func (c *connection) deferOrRefuse(outcome reservation, size int) executionStatus {
-	errorReply := c.explainReservation(outcome)
-	if errorReply == nil {
-		return getWaitStatus(outcome)
-	}
-	c.rejectCommand(size, errorReply)
-	return statusYield
 }

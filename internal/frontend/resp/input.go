@@ -1,196 +1,168 @@
 package resp
 
-import (
-	"errors"
-	"fmt"
-	"os"
-	"time"
+import "example.com/lodestar/internal/network/multiplex"
 
-	"example.com/lodestar/internal/clock"
+// inputEnd says why a connection reads no more commands.
+type inputEnd uint8
+
+const (
+	endNone inputEnd = iota
+	endAtShutdown
+	endOfStream
 )
 
-// idleChecksPerTimeout divides the stall timeout into checks. Counting them,
-// instead of reading the clock, does not blame clients for a pause of this process.
-const idleChecksPerTimeout = 20
-
-type inputState struct {
-	// buffer[offset:] is received and not yet executed.
+// input holds what a connection has received and not yet executed. During a turn
+// that is usually in its loop's buffer, so an idle connection holds none.
+type input struct {
+	stream multiplex.Stream
+	memory *memory
+	// buffer[offset:] is the next input.
 	buffer []byte
 	offset int
-	// reserved backs buffer, unless it is nil and inlineBuffer does.
+	// reserved backs buffer, unless it is nil and inlineBuffer or the loop's buffer does.
 	reserved *buffer
-	// wasFilled is true if the last read filled buffer, so a larger one saves reads.
-	wasFilled bool
-	isAtEOF   bool
-	discard   discardState
+	end      inputEnd
+	// hasSkippedStream is true if receive did not read the stream, which then gives no notice of the input that it has.
+	hasSkippedStream bool
+	discard          discardState
 
-	// backlog was received during a stalled write, and follows buffer.
+	// backlog was received while the output was blocked, and follows buffer.
 	backlog       []*buffer
 	backlogOffset int
-
-	// receivedAt is a reading taken after all of buffer was received (I4).
-	receivedAt clock.Instant
-	// stalledCheckCount counts the failed idle checks since the last command.
-	stalledCheckCount int
-	// idleCheckAt is the socket's read deadline. It is not moved by each read.
-	idleCheckAt time.Time
 
 	inlineBuffer [inlineBufferBytes]byte
 }
 
-func (i *inputState) getUnexecuted() []byte { return i.buffer[i.offset:] }
+func (i *input) getUnexecuted() []byte { return i.buffer[i.offset:] }
 
-func (i *inputState) consume(size int) {
-	i.offset += size
-	i.stalledCheckCount = 0
+func (i *input) consume(size int) { i.offset += size }
+
+func (i *input) isEmpty() bool {
+	return i.offset == len(i.buffer) && len(i.backlog) == 0 && !i.discard.isActive
 }
 
-// receiveInput waits for input, a result or shutdown.
-func (c *connection) receiveInput() {
-	input := &c.input
-	c.prepareInputBuffer()
-	free := input.buffer[len(input.buffer):cap(input.buffer)]
+// isExhausted reports whether nothing follows the buffer.
+func (i *input) isExhausted() bool { return i.end != endNone && len(i.backlog) == 0 }
+
+func (i *input) stop() { i.end = max(i.end, endAtShutdown) }
+
+// isBorrowed reports whether the input is in the loop's buffer.
+func (i *input) isBorrowed() bool { return i.reserved == nil && cap(i.buffer) > inlineBufferBytes }
+
+// receive adds available input, and reports whether there was any. It uses loan until
+// returnBuffer, unless a large command is in progress.
+func (i *input) receive(loan []byte) bool {
+	switch unexecuted := i.getUnexecuted(); {
+	case cap(loan) > inlineBufferBytes && len(unexecuted) < cap(loan)/2:
+		i.moveTo(loan, nil)
+	case i.offset > 0:
+		i.buffer, i.offset = i.buffer[:copy(i.buffer, unexecuted)], 0
+	}
+	free := i.buffer[len(i.buffer):cap(i.buffer)]
+	i.hasSkippedStream = len(i.backlog) > 0 || len(free) == 0
 	var size int
-	switch {
-	case len(input.backlog) > 0:
-		size = c.readBacklog(free)
-	case input.isAtEOF:
-		c.phase = phaseClosing
-	case c.canPark():
-		size = c.readOrPark(free)
-	default:
-		size = c.readSocket(free)
+	if len(i.backlog) > 0 {
+		size = i.readBacklog(free)
+	} else {
+		size = i.readStream(free)
 	}
-	if size == 0 {
-		return
-	}
-	input.receivedAt = clock.Now()
-	input.buffer, input.wasFilled = input.buffer[:len(input.buffer)+size], size == len(free)
+	i.buffer = i.buffer[:len(i.buffer)+size]
+	return size > 0
 }
 
-// prepareInputBuffer moves the unexecuted input to the start of a suitable buffer.
-func (c *connection) prepareInputBuffer() {
-	input := &c.input
-	size := getPooledSize(min(cap(input.buffer)+1, maxPooledBytes))
-	switch {
-	case cap(input.buffer) > maxPooledBytes && len(input.getUnexecuted()) < inlineBufferBytes:
-		c.replaceInputBuffer(nil)
-	case input.wasFilled && size > cap(input.buffer) && c.account.ReserveOptional(size):
-		c.replaceInputBuffer(allocateBuffer(size))
-	case input.offset > 0:
-		input.buffer, input.offset = input.buffer[:copy(input.buffer, input.getUnexecuted())], 0
-	}
-	input.wasFilled = false
-}
-
-// replaceInputBuffer moves the unexecuted input to replacement, or to the inline buffer if that is nil.
-func (c *connection) replaceInputBuffer(replacement *buffer) {
-	input := &c.input
-	destination := input.inlineBuffer[:0]
-	if replacement != nil {
-		destination = replacement.bytes
-	}
-	destination = append(destination, input.getUnexecuted()...)
-	input.buffer, input.offset = destination, 0
-	c.recycleBuffer(input.reserved)
-	input.reserved = replacement
-}
-
-// growInputBuffer makes room for more of an incomplete command that fills the
-// buffer. A declared size is trusted only once the largest pooled buffer is
-// full, so a header alone reserves little.
-func (c *connection) growInputBuffer(partial *frame) reservation {
-	capacity := cap(c.input.buffer)
-	size := getPooledSize(capacity + 1)
-	if size > maxPooledBytes {
-		size = partial.estimateSize(capacity)
-	}
-	outcome := c.reserveMemory(size)
-	if outcome == reservationGranted {
-		c.replaceInputBuffer(allocateBuffer(size))
-	}
-	return outcome
-}
-
-// canDetachInput reports whether the input buffer is a large one that holds only the command of this size.
-func (c *connection) canDetachInput(commandBytes int) bool {
-	return cap(c.input.buffer) > maxPooledBytes && len(c.input.buffer) == commandBytes
-}
-
-// detachInput gives up the input buffer, and returns the size of its reservation.
-func (c *connection) detachInput() int {
-	size := cap(c.input.buffer)
-	c.input.buffer, c.input.reserved = c.input.inlineBuffer[:0], nil
-	return size
-}
-
-func (c *connection) readBacklog(destination []byte) int {
-	input := &c.input
-	size := copy(destination, input.backlog[0].bytes[input.backlogOffset:])
-	if input.backlogOffset += size; input.backlogOffset == len(input.backlog[0].bytes) {
-		c.recycleBuffer(input.backlog[0])
-		input.backlog[0] = nil
-		input.backlog, input.backlogOffset = input.backlog[1:], 0
-		if len(input.backlog) == 0 {
-			input.backlog = nil
-		}
-	}
-	return size
-}
-
-func (c *connection) readSocket(destination []byte) int {
-	input, mailbox := &c.input, &c.mailbox
-	if input.idleCheckAt.IsZero() && c.account.GetUsedBytes() > 0 {
-		c.scheduleIdleCheck(time.Now().Add(c.server.options.StallTimeout / idleChecksPerTimeout))
-	}
-	mailbox.mutex.Lock()
-	isStopping := mailbox.isStopping
-	canRead := mailbox.completed == nil && !isStopping
-	mailbox.isReading = canRead
-	mailbox.mutex.Unlock()
-	if isStopping {
-		c.phase = phaseClosing
-	}
-	if !canRead {
+func (i *input) readStream(destination []byte) int {
+	if i.end != endNone {
 		return 0
 	}
-
-	size, err := c.socket.Read(destination)
-
-	mailbox.mutex.Lock()
-	isInterrupted := mailbox.isInterrupted
-	mailbox.isReading, mailbox.isInterrupted = false, false
-	mailbox.mutex.Unlock()
-	if isInterrupted {
-		c.scheduleIdleCheck(input.idleCheckAt)
-	}
-	switch {
-	case err == nil:
-	case !errors.Is(err, os.ErrDeadlineExceeded):
-		input.isAtEOF = true
-	case !isInterrupted && size == 0:
-		c.checkIdle()
+	size, err := i.stream.Read(destination)
+	if err != nil {
+		i.end = endOfStream
 	}
 	return size
 }
 
-func (c *connection) scheduleIdleCheck(deadline time.Time) {
-	c.input.idleCheckAt = deadline
-	_ = c.socket.SetReadDeadline(deadline)
+// returnBuffer ends a turn. It moves the unexecuted input to the smallest memory of the connection's own.
+func (i *input) returnBuffer() {
+	switch size := len(i.getUnexecuted()); {
+	case size < inlineBufferBytes:
+		i.moveTo(i.inlineBuffer[:0], nil)
+	case i.isBorrowed():
+		i.memory.current.Overdraw(getPooledSize(size))
+		i.moveToReserved(getPooledSize(size))
+	}
 }
 
-// checkIdle releases an input buffer that is not needed, and drops a client that
-// holds memory with an incomplete command or a large open transaction.
-func (c *connection) checkIdle() {
-	c.scheduleIdleCheck(time.Time{})
-	isNeeded := len(c.input.getUnexecuted()) >= inlineBufferBytes
-	if !isNeeded {
-		c.replaceInputBuffer(nil)
+// moveToReserved moves the unexecuted input to a buffer of size, which the caller has reserved in the current account.
+func (i *input) moveToReserved(size int) {
+	replacement := allocateBuffer(i.memory.current, size)
+	i.moveTo(replacement.bytes, replacement)
+}
+
+func (i *input) moveTo(destination []byte, reserved *buffer) {
+	destination = append(destination, i.getUnexecuted()...)
+	i.buffer, i.offset = destination, 0
+	i.reserved.recycle()
+	i.reserved = reserved
+}
+
+// getGrownSize returns the buffer size for more of an incomplete command that fills the
+// buffer. A declared size is trusted only once the largest pooled buffer is full, so a
+// header alone reserves little.
+func (i *input) getGrownSize(partial *frame) int {
+	if size := getPooledSize(cap(i.buffer) + 1); size <= maxPooledBytes {
+		return size
 	}
-	if c.replies.head != nil || !isNeeded && c.account.GetUsedBytes() <= maxPooledBytes {
-		return
+	return partial.estimateSize(cap(i.buffer))
+}
+
+// canDetach reports whether the buffer is a large one that holds only the command of this size.
+func (i *input) canDetach(commandBytes int) bool {
+	return cap(i.buffer) > maxPooledBytes && len(i.buffer) == commandBytes && i.reserved.account == i.memory.current
+}
+
+// detach gives up the buffer, and returns the size of its reservation.
+func (i *input) detach() int {
+	size := cap(i.buffer)
+	i.buffer, i.reserved = i.inlineBuffer[:0], nil
+	return size
+}
+
+func (i *input) readBacklog(destination []byte) int {
+	size := copy(destination, i.backlog[0].bytes[i.backlogOffset:])
+	i.backlogOffset += size
+	if i.backlogOffset == len(i.backlog[0].bytes) {
+		i.backlog[0].recycle()
+		i.backlog[0] = nil
+		i.backlog, i.backlogOffset = i.backlog[1:], 0
 	}
-	if c.input.stalledCheckCount++; c.input.stalledCheckCount >= idleChecksPerTimeout {
-		c.dropConnection("stalled", fmt.Errorf("command or transaction is incomplete after the timeout of %v", c.server.options.StallTimeout))
+	if len(i.backlog) == 0 {
+		i.backlog = nil
 	}
+	return size
+}
+
+// readAhead reads into the backlog while the output is blocked, and reports whether that began
+// a chunk. Stock clients write a whole pipeline before they read, so a server that stopped reading
+// would deadlock with them. Commands are kept instead of replies because they are usually far smaller.
+func (i *input) readAhead() bool {
+	if count := len(i.backlog); count > 0 && len(i.backlog[count-1].bytes) < backlogChunkBytes {
+		i.fillChunk(i.backlog[count-1])
+		return false
+	}
+	if !i.memory.current.ReserveOptional(backlogChunkBytes) {
+		return false
+	}
+	chunk := allocateBuffer(i.memory.current, backlogChunkBytes)
+	i.fillChunk(chunk)
+	if len(chunk.bytes) == 0 {
+		chunk.recycle()
+		return false
+	}
+	i.backlog = append(i.backlog, chunk)
+	return true
+}
+
+func (i *input) fillChunk(chunk *buffer) {
+	size := i.readStream(chunk.bytes[len(chunk.bytes):backlogChunkBytes])
+	chunk.bytes = chunk.bytes[:len(chunk.bytes)+size]
 }

@@ -68,9 +68,12 @@ func TestBatchCostsOneLookupAndOneSubmit(t *testing.T) {
 
 func TestReceivedAtFollowsTheSend(t *testing.T) {
 	f, client := startHoldingFixture(t)
-	// The loop receives a whole command, and the goroutine the rest of a split one.
-	for _, splitIndex := range []int{0, 0, 5, 5} {
+	// A read behind another command is not executed with the loop's group.
+	for index, splitIndex := range []int{0, 0, 5, 5, 0} {
 		command := encodeCommand("GET", "k")
+		if index == 4 {
+			command = "\r\n" + command
+		}
 		if splitIndex > 0 {
 			client.sendRaw(encodeCommand("PING") + command[:splitIndex])
 			client.expect("+PONG")

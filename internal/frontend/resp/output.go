@@ -1,165 +1,108 @@
 package resp
 
 import (
-	"errors"
-	"io"
-	"os"
-	"slices"
-	"time"
-
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/multiplex"
 )
 
-// stallDelay is how long a write blocks before the connection starts to read ahead.
-const stallDelay = 5 * time.Millisecond
+const (
+	// maxOutputBytes holds the largest value.
+	maxOutputBytes = keyspace.MaxValueBytes + maxPooledBytes
+	// maxTurnBytes of output end a turn, so that other connections get theirs.
+	maxTurnBytes = 256 << 10
+)
 
-type outputState struct {
-	// buffer never grows: writers check its free capacity or flush it.
+// output collects a turn's replies in its loop's buffer, and writes them to the stream.
+// Once the stream cannot send them it is blocked, and its users add no further reply.
+type output struct {
+	stream  multiplex.Stream
+	account *quota.Account
+	// buffer never grows: writers check its free capacity or flush it. It is nil between turns.
 	buffer []byte
-	// reserved backs buffer, unless it is nil and inlineBuffer does.
-	reserved *buffer
-
-	// excludedBytes is the size of a value that did not fit in buffer. It selects the next one.
-	excludedBytes int
-
-	// overdrawnBytes is reserved for the output that a hitLoop could not send.
-	overdrawnBytes int
-
-	stallTimer *time.Timer
-	// isStallOver is guarded by the mailbox's mutex.
-	isStallOver    bool
-	readAheadEnded chan struct{}
-	// resumedAt is when the last stalled write ended.
-	resumedAt clock.Instant
-
-	inlineBuffer [inlineBufferBytes]byte
+	// flushedBytes have left buffer in this turn.
+	flushedBytes int
+	// unsentBytes is what the stream has kept, and reservedBytes the memory that it holds for that.
+	unsentBytes, reservedBytes int
+	// hasProgressed is true if the client has read since takeProgress.
+	hasProgressed bool
+	err           error
 }
 
-func (o *outputState) getFreeBytes() int { return cap(o.buffer) - len(o.buffer) }
+func (o *output) getFreeBytes() int { return cap(o.buffer) - len(o.buffer) }
 
-// acquireOutputBuffer replaces the inline buffer for this turn, if memory allows.
-func (c *connection) acquireOutputBuffer() {
-	output := &c.output
-	if output.reserved != nil {
-		return
-	}
-	size := getPooledSize(output.excludedBytes + 2*resultFramingBytes)
-	if output.excludedBytes < largeValueBytes || !c.account.ReserveOptional(size) {
-		if size = maxPooledBytes; !c.account.Reserve(size) {
-			return
-		}
-	}
-	output.reserved, output.excludedBytes = allocateBuffer(size), 0
-	output.buffer = append(output.reserved.bytes, output.buffer...)
+func (o *output) isBlocked() bool { return o.unsentBytes > 0 || o.err != nil }
+
+func (o *output) isTurnOver() bool { return o.flushedBytes+len(o.buffer) >= maxTurnBytes }
+
+func (o *output) borrowBuffer(loan []byte) {
+	o.buffer, o.flushedBytes = loan[:0:min(cap(loan), getLoanBytes(o.account))], 0
 }
 
-func (c *connection) releaseOutputBuffer() {
-	c.recycleBuffer(c.output.reserved)
-	c.output.buffer, c.output.reserved = c.output.inlineBuffer[:0], nil
+// returnBuffer ends a turn, and reports whether it had any output.
+func (o *output) returnBuffer() bool {
+	o.flush()
+	o.buffer = nil
+	return o.flushedBytes > 0
 }
 
-// writeOutput appends data to the output. It may block.
-func (c *connection) writeOutput(data []byte) {
-	if len(data) > c.output.getFreeBytes() {
-		c.flushOutput()
-	}
-	if len(data) > cap(c.output.buffer) {
-		c.writeInPieces(c.socket, data)
+// write appends data. If that is larger than the buffer, the caller has reserved it and releases it next.
+func (o *output) write(data []byte) {
+	o.makeRoom(len(data))
+	if len(data) > cap(o.buffer) {
+		o.writeStream(data)
 	} else {
-		c.output.buffer = append(c.output.buffer, data...)
+		o.buffer = append(o.buffer, data...)
 	}
 }
 
-// writeInPieces gives each piece of data a stall timeout of its own.
-func (c *connection) writeInPieces(stream io.Writer, data []byte) {
-	for piece := range slices.Chunk(data, 4*maxPooledBytes) {
-		c.writeStream(stream, piece)
+func (o *output) writeFailure(result *frontend.Result) {
+	o.makeRoom(resultFramingBytes + len(result.Reason))
+	o.write(appendFailure(o.buffer[len(o.buffer):], result))
+}
+
+// makeRoom flushes unless size bytes are free. An empty buffer holds at least inlineBufferBytes.
+func (o *output) makeRoom(size int) {
+	if size > o.getFreeBytes() {
+		o.flush()
 	}
 }
 
-// makeOutputRoom flushes unless size bytes, at most inlineBufferBytes, are free.
-func (c *connection) makeOutputRoom(size int) {
-	if size > c.output.getFreeBytes() {
-		c.flushOutput()
+func (o *output) flush() {
+	if len(o.buffer) > 0 {
+		o.writeStream(o.buffer)
+		o.buffer = o.buffer[:0]
 	}
 }
 
-func (c *connection) flushOutput() {
-	if len(c.output.buffer) > 0 {
-		c.writeStream(c.socket, c.output.buffer)
-		c.output.buffer = c.output.buffer[:0]
+func (o *output) writeStream(data []byte) {
+	if o.err == nil {
+		o.err = o.stream.Write(data)
+	}
+	o.flushedBytes += len(data)
+	o.unsentBytes = o.stream.GetUnsentBytes()
+	if o.unsentBytes > o.reservedBytes {
+		o.account.Overdraw(o.unsentBytes - o.reservedBytes)
+		o.reservedBytes = o.unsentBytes
 	}
 }
 
-// writeStream writes to the socket, or to the stream under it.
-func (c *connection) writeStream(stream io.Writer, data []byte) {
-	output := &c.output
-	if c.phase == phaseBroken {
+// checkUnsent learns what the stream has sent since the last turn.
+func (o *output) checkUnsent() {
+	if o.reservedBytes == 0 {
 		return
 	}
-	if output.stallTimer == nil {
-		output.readAheadEnded = make(chan struct{})
-		output.stallTimer = time.AfterFunc(time.Hour, c.readAhead)
-	}
-	output.stallTimer.Reset(stallDelay)
-	_, err := stream.Write(data)
-	if !output.stallTimer.Stop() {
-		c.stopReadAhead()
-	}
-	if err == nil {
-		return
-	}
-	c.phase = phaseBroken
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		c.server.closeCounters.WithLabelValues("stalled").Inc()
-		c.server.options.Logger.Warn("closed a RESP connection whose client does not read its replies",
-			"client", c.socket.RemoteAddr(), "timeout", c.server.options.StallTimeout)
+	unsentBytes := o.stream.GetUnsentBytes()
+	o.hasProgressed = o.hasProgressed || unsentBytes < o.unsentBytes
+	o.unsentBytes = unsentBytes
+	if unsentBytes == 0 {
+		o.account.Release(o.reservedBytes)
+		o.reservedBytes = 0
 	}
 }
 
-// readAhead runs in its own goroutine while a write is stalled. Stock clients
-// write a whole pipeline before they read, so a server that stopped reading
-// would deadlock with them. Commands are kept instead of replies because they
-// are usually far smaller.
-func (c *connection) readAhead() {
-	input := &c.input
-	defer func() { c.output.readAheadEnded <- struct{}{} }()
-	extendTimeout := func() { _ = c.socket.SetWriteDeadline(time.Now().Add(c.server.options.StallTimeout)) }
-	extendTimeout()
-	c.mailbox.mutex.Lock()
-	// After LS.NATIVE, further input belongs to the next protocol.
-	canRead := !c.output.isStallOver && c.phase == phaseOpen
-	if canRead {
-		_ = c.socket.SetReadDeadline(time.Time{})
-	}
-	c.mailbox.mutex.Unlock()
-	for canRead && !input.isAtEOF {
-		if count := len(input.backlog); count == 0 || len(input.backlog[count-1].bytes) == backlogChunkBytes {
-			if !c.account.ReserveOptional(backlogChunkBytes) {
-				return
-			}
-			input.backlog = append(input.backlog, allocateBuffer(backlogChunkBytes))
-			extendTimeout()
-		}
-		chunk := input.backlog[len(input.backlog)-1]
-		size, err := c.socket.Read(chunk.bytes[len(chunk.bytes):backlogChunkBytes])
-		chunk.bytes = chunk.bytes[:len(chunk.bytes)+size]
-		canRead = err == nil
-		input.isAtEOF = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
-	}
-}
-
-func (c *connection) stopReadAhead() {
-	c.mailbox.mutex.Lock()
-	c.output.isStallOver = true
-	_ = c.socket.SetReadDeadline(expiredDeadline)
-	c.mailbox.mutex.Unlock()
-	<-c.output.readAheadEnded
-	if last := len(c.input.backlog) - 1; last >= 0 && len(c.input.backlog[last].bytes) == 0 {
-		c.recycleBuffer(c.input.backlog[last])
-		c.input.backlog = c.input.backlog[:last]
-	}
-	c.output.isStallOver, c.output.resumedAt = false, clock.Now()
-	_ = c.socket.SetWriteDeadline(time.Time{})
-	c.scheduleIdleCheck(c.input.idleCheckAt)
+func (o *output) takeProgress() (hasProgressed bool) {
+	hasProgressed, o.hasProgressed = o.hasProgressed, false
+	return hasProgressed
 }

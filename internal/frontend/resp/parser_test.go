@@ -64,16 +64,8 @@ func FuzzConnection(f *testing.F) {
 			node := frontendtest.NewNode(wire.Member{})
 			node.Put("hit", "h")
 			node.SetInterceptor(interceptByKey)
-			socket := &memorySocket{input: input, readBytes: readBytes}
-			c := newConnection(NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(2 << 20)}), socket)
-			for c.runTurn() {
-			}
-			if c.transaction != nil {
-				c.failTransaction()
-			}
-			if c.recycleBuffer(c.input.reserved); c.account.GetUsedBytes() != 0 && len(c.input.backlog) == 0 {
-				t.Fatalf("reserved bytes = %d, expected 0", c.account.GetUsedBytes())
-			}
+			socket := &memoryStream{input: input, readBytes: readBytes}
+			serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(2 << 20)}, socket)
 			client := &testClient{t: t, reader: bufio.NewReader(&socket.output)}
 			for ; socket.output.Len()+client.reader.Buffered() > 0; replyCounts[index]++ {
 				client.readReply()

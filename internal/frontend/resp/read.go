@@ -1,16 +1,8 @@
 package resp
 
 import (
-	"bytes"
-
 	"example.com/lodestar/internal/frontend"
 )
-
-// executeBatch executes the reads in w.batch.
-func (c *connection) executeBatch(w *workspace) executionStatus {
-	w.lookup.reset(c.input.receivedAt, w.keys)
-	return c.executeReads(w.batch, w.keys, &w.lookup)
-}
 
 // executeReads executes reads, whose keys are the next ones of lookup.
 //
@@ -18,18 +10,18 @@ func (c *connection) executeBatch(w *workspace) executionStatus {
 // earlier operation on the same key that the lookup may have overtaken is still
 // in lastOperations. If execution pauses, the remaining lookups are discarded.
 func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *localLookup) executionStatus {
-	status, localCount := statusContinue, 0
+	status := statusContinue
+	c.memory.current, c.hasUsedKeys = &c.memory.reads, true
 	for index := 0; index < len(reads) && status == statusContinue; index++ {
 		read := &reads[index]
 		var progress localProgress
 		start := len(c.output.buffer)
-		if c.replies.head == nil {
+		if c.pipeline.isEmpty() {
 			progress = c.appendLocalResults(read, lookup)
 		}
 		switch {
 		case progress.keyCount == read.keyCount:
-			c.input.consume(read.size)
-			localCount++
+			c.finishCommand(read.size)
 		case progress.isOutputFull && start > 0:
 			c.output.buffer, status = c.output.buffer[:start], statusYield
 		default:
@@ -38,11 +30,10 @@ func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *lo
 			status = c.queueRead(read, keys[progress.keyCount:read.keyCount], encoded, progress.existingCount, lookup)
 		}
 		keys = keys[read.keyCount:]
-		if status == statusContinue && lookup.isExhausted() {
+		if status == statusContinue && (lookup.isExhausted() || c.output.isTurnOver()) {
 			status = statusYield
 		}
 	}
-	c.server.commandCounter.Add(float64(localCount))
 	return status
 }
 
@@ -72,7 +63,7 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 				c.protocol.placeValue(output, format, lookup)
 			} else if len(c.output.buffer) > 0 {
 				// The value would be read in vain: the earlier replies must be sent first.
-				progress.isOutputFull, c.output.excludedBytes = true, lookup.lastValueBytes
+				progress.isOutputFull = true
 				break
 			}
 		}
@@ -81,8 +72,8 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 			break
 		}
 		if format.includesValue() {
-			if progress.isOutputFull = len(result.Value)+resultFramingBytes > cap(output)-len(output); progress.isOutputFull {
-				c.output.excludedBytes = len(result.Value)
+			progress.isOutputFull = len(result.Value)+resultFramingBytes > cap(output)-len(output)
+			if progress.isOutputFull {
 				break
 			}
 			output = c.protocol.appendResultStart(output, format, result, len(result.Value))
@@ -105,20 +96,17 @@ func (c *connection) appendLocalResults(read *batchedRead, lookup *localLookup) 
 // queueRead starts a read that cannot be answered at once. encoded and
 // existingCount are the part of its reply that precedes keys.
 func (c *connection) queueRead(read *batchedRead, keys [][]byte, encoded []byte, existingCount int, lookup *localLookup) executionStatus {
-	r, outcome := c.newReply(read.definition, keys, readOptions{minVersion: read.minVersion}, len(encoded))
+	r, outcome := c.newReply(read.definition, keys, readOptions{minVersion: read.minVersion}, encoded, 0)
 	if r == nil {
 		return c.deferOrRefuse(outcome, read.size)
 	}
-	if len(encoded) > 0 {
-		r.encoded = bytes.Clone(encoded)
-	}
 	r.existingCount = existingCount
-	c.startReply(r, r, lookup)
+	c.pipeline.startReply(r, r, lookup)
 	c.finishCommand(read.size)
 	switch {
-	case c.isBackpressured:
+	case c.pipeline.isBackpressured():
 		return statusBlocked
-	case c.inFlightCount+len(c.unsubmitted) == 0:
+	case c.pipeline.inFlightCount == 0:
 		return statusYield
 	}
 	return statusContinue

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/network/multiplex"
 )
 
 // constantReader answers every key at no cost, so that only the protocol is measured.
@@ -26,17 +27,18 @@ func (r *constantReader) ReadLocal(_ clock.Instant, keys [][]byte, results []fro
 	return len(keys)
 }
 
-// memorySocket returns input in reads of at most readBytes, then EOF, or repeats it if isRepeating.
-type memorySocket struct {
-	net.Conn
-	input             []byte
-	offset, readBytes int
-	isRepeating       bool
-	output            bytes.Buffer
-	writeCount        int
+// memoryStream returns input in reads of at most readBytes, then EOF, or repeats it if isRepeating.
+type memoryStream struct {
+	multiplex.Stream
+	input                 []byte
+	offset, readBytes     int
+	queueDelay            time.Duration
+	isRepeating, isClosed bool
+	output                bytes.Buffer
+	writeCount, wakeCount int
 }
 
-func (s *memorySocket) Read(destination []byte) (int, error) {
+func (s *memoryStream) Read(destination []byte) (int, error) {
 	if s.offset == len(s.input) {
 		if !s.isRepeating {
 			return 0, io.EOF
@@ -48,26 +50,64 @@ func (s *memorySocket) Read(destination []byte) (int, error) {
 	return size, nil
 }
 
-func (s *memorySocket) Write(data []byte) (int, error) {
-	if s.writeCount++; s.isRepeating {
+func (s *memoryStream) Write(data []byte) error {
+	s.writeCount++
+	if s.isRepeating {
 		s.output.Reset()
 	}
-	return s.output.Write(data)
+	s.output.Write(data)
+	return nil
 }
 
-func (*memorySocket) SetReadDeadline(time.Time) error  { return nil }
-func (*memorySocket) SetWriteDeadline(time.Time) error { return nil }
-func (*memorySocket) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (s *memoryStream) Wake()                        { s.wakeCount++ }
+func (s *memoryStream) Close()                       { s.isClosed = true }
+func (s *memoryStream) GetQueueDelay() time.Duration { return s.queueDelay }
+func (*memoryStream) GetUnsentBytes() int            { return 0 }
+func (*memoryStream) WakeAfter(time.Duration)        {}
+func (*memoryStream) Yield()                         {}
+func (*memoryStream) CloseWrite() error              { return nil }
 
-func newRepeatingConnection(pipeline string) (*connection, *memorySocket) {
+func (*memoryStream) GetConn() net.Conn {
+	conn, _ := net.Pipe()
+	return conn
+}
+
+func newRepeatingConnection(pipeline string) (multiplex.Handler, *memoryStream) {
 	reader := &constantReader{result: makeResult(123456, strings.Repeat("v", 32))}
-	server := NewServer(Options{Node: readerNode{frontendtest.NewNode(wire.Member{}), reader}, Budget: frontend.NewBufferBudget(defaultBudgetBytes)})
-	socket := &memorySocket{input: []byte(pipeline), readBytes: len(pipeline), isRepeating: true}
-	c := newConnection(server, socket)
-	for range 10 { // The input buffer grows to hold the pipeline.
-		c.runTurn()
+	return connectRepeating(readerNode{frontendtest.NewNode(wire.Member{}), reader}, pipeline)
+}
+
+func connectRepeating(node frontend.Node, pipeline string) (multiplex.Handler, *memoryStream) {
+	stream := &memoryStream{input: []byte(pipeline), readBytes: len(pipeline), isRepeating: true}
+	return NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream), stream
+}
+
+// closeObserver calls onClose before the connection releases all its memory.
+type closeObserver struct {
+	*memoryStream
+	onClose func()
+}
+
+func (s closeObserver) Close() {
+	s.onClose()
+	s.memoryStream.Close()
+}
+
+// serveToEnd runs a connection over stream, and fails if its replies hold memory at the end.
+func serveToEnd(t *testing.T, options Options, stream *memoryStream) {
+	var c soleConnection
+	c = NewServer(options).NewHandler(closeObserver{stream, func() {
+		if c.transaction != nil {
+			c.failTransaction()
+		}
+		c.input.reserved.recycle()
+		if readBytes, writeBytes := c.memory.reads.GetUsedBytes(), c.memory.writes.GetUsedBytes(); readBytes != 0 || writeBytes != 0 {
+			t.Errorf("reserved bytes after the last reply = %d for reads and %d for writes, expected 0", readBytes, writeBytes)
+		}
+	}}).(soleConnection)
+	for !stream.isClosed {
+		c.ServeStream()
 	}
-	return c, socket
 }
 
 func makePipeline(name string, commandCount, keyCount int) string {
@@ -87,7 +127,7 @@ func TestHitPathDoesNotAllocate(t *testing.T) {
 		makePipeline("EXISTS", 1, 3) + encodeCommand("LS.GET", "k", "MINVERSION", "7") + "STRLEN k\r\nPING\r\n")
 	const runCount = 1000
 	socket.writeCount = 0
-	if allocationCount := testing.AllocsPerRun(runCount, func() { c.runTurn() }); allocationCount != 0 {
+	if allocationCount := testing.AllocsPerRun(runCount, func() { c.ServeStream() }); allocationCount != 0 {
 		t.Errorf("allocationCount = %v, expected 0", allocationCount)
 	}
 	if socket.writeCount != runCount+1 || !bytes.HasSuffix(socket.output.Bytes(), []byte(":32\r\n+PONG\r\n")) {
@@ -100,18 +140,13 @@ func TestPipelineOfLargeValuesSharesWrites(t *testing.T) {
 	value := strings.Repeat("v", 64<<10)
 	node := frontendtest.NewNode(wire.Member{})
 	node.Put("k", value)
-	socket := &memorySocket{input: []byte(strings.Repeat("GET k\r\n", commandCount)), readBytes: inlineBufferBytes}
-	c := newConnection(NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}), socket)
-	for c.runTurn() {
-	}
+	socket := &memoryStream{input: []byte(strings.Repeat("GET k\r\n", commandCount)), readBytes: inlineBufferBytes}
+	serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}, socket)
 	if expected := bytes.Repeat(appendBulk(nil, value), commandCount); !bytes.Equal(socket.output.Bytes(), expected) {
 		t.Errorf("output has %d bytes, expected %d replies in %d bytes", socket.output.Len(), commandCount, len(expected))
 	}
 	if socket.writeCount > commandCount {
 		t.Errorf("writeCount = %d, expected at most one per reply, %d", socket.writeCount, commandCount)
-	}
-	if usedBytes := c.account.GetUsedBytes(); usedBytes != 0 {
-		t.Errorf("reserved bytes after the last reply = %d, expected 0", usedBytes)
 	}
 }
 
@@ -125,7 +160,7 @@ func BenchmarkHitPath(b *testing.B) {
 			c, _ := newRepeatingConnection(makePipeline(load.name, load.commandCount, load.keyCount))
 			b.ReportAllocs()
 			for b.Loop() {
-				c.runTurn()
+				c.ServeStream()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*load.commandCount*load.keyCount), "ns/key")
 		})

@@ -4,10 +4,9 @@
 // lower version than an earlier reply for that key. All its memory is reserved
 // in a frontend.BufferBudget.
 //
-// One goroutine owns each connection, and alternates between executing buffered
-// commands (execute.go), sending finished replies (reply.go) and waiting for
-// input or results (input.go). While it waits only for a new command, a loop that
-// many connections share answers its hits (hit_loop.go).
+// A connection has no goroutine. A few loops (loop.go) run it in turns (connection.go): it takes
+// commands from its input, answers hits straight into its output, and keeps all else in its
+// pipeline until the node's results wake it.
 package resp
 
 import (
@@ -24,7 +23,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/security/auth"
 )
@@ -32,13 +33,10 @@ import (
 const (
 	defaultStallTimeout = 10 * time.Second
 	defaultDrainTimeout = 2 * time.Second
-	// lingerTimeout bounds the wait for a client to read its last replies.
-	lingerTimeout    = 500 * time.Millisecond
-	acceptRetryDelay = 50 * time.Millisecond
+	acceptRetryDelay    = 50 * time.Millisecond
 
-	// connectionBytes is the cost of an idle connection: its goroutine stack, its
-	// socket and the connection struct.
-	connectionBytes = 7 << 10
+	// connectionBytes is the cost of an idle connection: its socket, its stream and the connection struct.
+	connectionBytes = 2 << 10
 )
 
 // Options configure a Server. Node and Budget are required.
@@ -56,6 +54,8 @@ type Options struct {
 	// ends. If it is nil, that command is an error. It must check the grant's
 	// access, which can change, for each batch of requests.
 	ServeNative func(context.Context, net.Conn, *auth.Grant)
+	// Shedder is shared by the process's servers. If it is nil, the server has its own.
+	Shedder *flow.Shedder
 	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
 	// replies. epoch rises when the endpoints change. It must not block.
 	GetEndpoints func() (epoch uint64, endpoints []frontend.Endpoint)
@@ -68,22 +68,24 @@ type Options struct {
 
 // Server serves RESP connections.
 type Server struct {
-	options   Options
-	startedAt time.Time
-	// workspaces is a bounded pool. No goroutine blocks while it holds one.
-	workspaces chan *workspace
-	// loops is empty where the system has none.
-	loops                      []*hitLoop
+	options                    Options
+	startedAt                  time.Time
 	loopCount, loopOutputBytes int
-	maxConnectionCount         int64
-	connectionCount            atomic.Int64
-	lastConnectionID           atomic.Int64
+	// account holds connectionBytes for each of connections.
+	account     quota.Account
+	connections sync.WaitGroup
+	stage       atomic.Int32
+	// startNative hands a connection's stream over.
+	startNative        func(*connection)
+	maxConnectionCount int64
+	connectionCount    atomic.Int64
+	lastConnectionID   atomic.Int64
 	// shedCount is the number of connections that ShedConnections has yet to close.
 	shedCount atomic.Int64
 
-	commandCounter         prometheus.Counter
-	closeCounters          *prometheus.CounterVec
-	authenticationFailures prometheus.Counter
+	commandCounter, shedCounter prometheus.Counter
+	closeCounters               *prometheus.CounterVec
+	authenticationFailures      prometheus.Counter
 }
 
 // NewServer returns a server, and reserves its workspaces in options.Budget.
@@ -103,20 +105,25 @@ func NewServer(options Options) *Server {
 	if options.AuthenticationTimeout <= 0 {
 		options.AuthenticationTimeout = defaultAuthenticationTimeout
 	}
+	if options.Shedder == nil {
+		options.Shedder = new(flow.Shedder)
+	}
 	limitBytes := options.Budget.GetLimitBytes()
-	workspaceCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/workspaceBytes)))
-	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/16/loopBytes)))
+	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/loopBytes)))
 	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
-	if fixedBytes := workspaceCount*workspaceBytes + loopCount*(loopBytes+loopOutputBytes); !options.Budget.ForConnections().Reserve(fixedBytes) {
-		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its workspaces and loops", limitBytes, fixedBytes))
+	if fixedBytes := loopCount * (loopBytes + loopOutputBytes); !options.Budget.ForConnections().Reserve(fixedBytes) {
+		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
-		options: options, startedAt: time.Now(), workspaces: make(chan *workspace, workspaceCount),
+		options: options, startedAt: time.Now(), account: quota.Account{Budget: options.Budget.ForConnections()},
 		loopCount: loopCount, loopOutputBytes: loopOutputBytes,
 		maxConnectionCount: options.Budget.ForConnections().GetAvailableBytes() / connectionBytes,
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
+		}),
+		shedCounter: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lodestar_resp_commands_shed_total", Help: "RESP commands that were refused unexecuted, for their queue delay.",
 		}),
 		closeCounters: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lodestar_resp_connections_dropped_total", Help: "RESP connections that the server closed, by reason.",
@@ -127,34 +134,51 @@ func NewServer(options Options) *Server {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_resp_connections", Help: "Open RESP connections."},
 		func() float64 { return float64(s.connectionCount.Load()) })
-	for range workspaceCount {
-		s.workspaces <- newWorkspace(options.Node.NewLocalReader())
-	}
 	return s
 }
 
 // Serve accepts connections until ctx ends, and closes listener. It then answers
 // the commands that it has received, and returns once all connections are closed.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	stopLoops, err := s.startLoops()
-	defer stopLoops()
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	var connections sync.WaitGroup
-	defer connections.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	for {
-		socket, err := listener.Accept()
-		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-			socket = multiplex.NewConn(tcp)
+	s.startNative = func(c *connection) {
+		socket := multiplex.Detach(c.stream)
+		running.Go(func() {
+			s.options.ServeNative(ctx, socket, c.authentication.grant)
+			_ = socket.Close()
+		})
+	}
+	var loops []*multiplex.Loop
+	var attachers []func(net.Conn)
+	defer func() {
+		cancel()
+		s.shutDown(loops)
+	}()
+	for range s.loopCount {
+		multiplexer, err := multiplex.NewLoop()
+		if err != nil {
+			return fmt.Errorf("start a RESP loop: %w", err)
 		}
+		shared := newLoop(s)
+		newHandler := func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream) }
+		loops, attachers = append(loops, multiplexer), append(attachers, func(socket net.Conn) { multiplexer.Attach(socket, newHandler) })
+		running.Go(func() { multiplexer.Run(shared.finishRound) })
+	}
+	return s.acceptConnections(ctx, listener, attachers)
+}
+
+// acceptConnections passes the connections of listener to each of attachers in turn.
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, attachers []func(net.Conn)) error {
+	for index := 0; ; index++ {
+		socket, err := listener.Accept()
 		switch {
-		case err == nil && s.admitConnection(socket):
-			connections.Go(func() { s.serveConnection(ctx, socket) })
+		case err == nil && s.admitConnection():
+			attachers[index%len(attachers)](socket)
 		case err == nil:
+			s.rejectConnection(socket)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -166,53 +190,59 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// startLoops starts the hit loops. The caller calls stop after the last connection has ended.
-func (s *Server) startLoops() (stop func(), err error) {
-	var running sync.WaitGroup
-	stop = func() {
-		for _, loop := range s.loops {
-			_ = loop.Close()
+// shutDown raises the stage after each timeout, until all connections have ended.
+func (s *Server) shutDown(loops []*multiplex.Loop) {
+	raiseStage := func() {
+		s.stage.Add(1)
+		for _, l := range loops {
+			l.Stop()
+			l.WakeAll()
 		}
-		running.Wait()
 	}
-	for range s.loopCount {
-		multiplexer, err := multiplex.NewLoop()
-		if errors.Is(err, errors.ErrUnsupported) {
-			break
-		} else if err != nil {
-			return stop, fmt.Errorf("start a RESP loop: %w", err)
-		}
-		loop := newHitLoop(s, multiplexer)
-		s.loops = append(s.loops, loop)
-		running.Go(func() { loop.Run(loop.serveConnections) })
-	}
-	return stop, nil
+	raiseStage()
+	defer time.AfterFunc(s.options.DrainTimeout, raiseStage).Stop()
+	defer time.AfterFunc(s.options.DrainTimeout+lingerTimeout, raiseStage).Stop()
+	s.connections.Wait()
 }
 
-// admitConnection reserves a connection's memory, or answers with an error and closes socket.
-func (s *Server) admitConnection(socket net.Conn) bool {
-	openCount := s.connectionCount.Load()
-	if openCount < s.maxConnectionCount && s.options.Budget.ForConnections().Reserve(connectionBytes) {
-		s.connectionCount.Add(1)
-		return true
+// NewHandler returns one connection whose caller runs its turns, as a simulation does,
+// or nil at the connection limit. It shares no loop, and does not offer the native protocol.
+func (s *Server) NewHandler(stream multiplex.Stream) multiplex.Handler {
+	if !s.admitConnection() {
+		return nil
 	}
+	return soleConnection{newConnection(newLoop(s), stream)}
+}
+
+// soleConnection makes each turn a round.
+type soleConnection struct{ *connection }
+
+func (c soleConnection) ServeStream() {
+	c.connection.ServeStream()
+	c.loop.finishRound()
+}
+
+// admitConnection reserves a connection's memory, or returns false.
+func (s *Server) admitConnection() bool {
+	if !s.account.Reserve(connectionBytes) {
+		return false
+	}
+	s.connectionCount.Add(1)
+	s.connections.Add(1)
+	return true
+}
+
+func (s *Server) removeConnection() {
+	s.connectionCount.Add(-1)
+	s.account.Release(connectionBytes)
+	s.connections.Done()
+}
+
+func (s *Server) rejectConnection(socket net.Conn) {
 	s.closeCounters.WithLabelValues("limit").Inc()
-	// A write to a TLS socket first reads the handshake.
 	_ = socket.SetDeadline(time.Now().Add(acceptRetryDelay))
 	_, _ = socket.Write(appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory allows at most %d",
-		openCount, s.maxConnectionCount))
-	_ = socket.Close()
-	return false
-}
-
-func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
-	c := newConnection(s, socket)
-	isNative := c.serve(ctx)
-	s.connectionCount.Add(-1)
-	s.options.Budget.ForConnections().Release(connectionBytes)
-	if isNative {
-		s.options.ServeNative(ctx, socket, c.authentication.grant)
-	}
+		s.connectionCount.Load(), s.maxConnectionCount))
 	_ = socket.Close()
 }
 

@@ -13,7 +13,6 @@ var (
 type transaction struct {
 	// replies are reserved and not yet started.
 	replies       replyQueue
-	commandCount  int
 	reservedBytes int
 	hasFailed     bool
 	// isCaching follows CLIENT CACHING YES. Such a client also gives the reply to callers
@@ -57,7 +56,7 @@ func (c *connection) handleDiscard([][]byte) []byte {
 
 func (c *connection) failTransaction() {
 	for c.transaction.replies.head != nil {
-		c.account.Release(c.transaction.replies.pop().reservedBytes)
+		c.memory.reads.Release(c.transaction.replies.pop().reservedBytes)
 	}
 	c.transaction.hasFailed = true
 }
@@ -75,10 +74,9 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 			return c.deferOrRefuse(outcome, size)
 		}
 		c.transaction.replies.push(r)
-		c.transaction.commandCount++
 		c.transaction.reservedBytes += r.reservedBytes
 		// An open transaction holds its memory for as long as the client likes.
-		if limitBytes := int(c.account.Budget.GetLimitBytes() / 4); c.transaction.reservedBytes > limitBytes {
+		if limitBytes := int(c.memory.reads.Budget.GetLimitBytes() / 4); c.transaction.reservedBytes > limitBytes {
 			err := &keyspace.LimitError{Quantity: "transaction memory in bytes", Size: c.transaction.reservedBytes, Limit: limitBytes}
 			return c.rejectCommand(size, appendErrorf(nil, "ERR %v; send the reads in a plain pipeline", err))
 		}
@@ -93,29 +91,23 @@ func (c *connection) newQueuedReply(definition *command, arguments [][]byte, opt
 	case !definition.isRead():
 		encoded = definition.handle(c, arguments)
 	case definition.format != formatTTL:
-		return c.newReply(definition, definition.getKeys(arguments), options, 0)
+		return c.newReply(definition, definition.getKeys(arguments), options, nil, 0)
 	}
-	r := &reply{encoded: encoded, reservedBytes: replyBytes + cap(encoded)}
+	r := &reply{encoded: encoded, account: c.memory.current, reservedBytes: replyBytes + cap(encoded)}
 	return r, c.reserveMemory(r.reservedBytes)
 }
 
 // executeTransaction starts the queued commands as one group, so that one refused read is the whole reply.
 func (c *connection) executeTransaction(w *workspace) {
-	group := &reply{encoded: appendArrayHeader(nil, c.transaction.commandCount)}
-	if group.reservedBytes = replyBytes; !c.account.ReserveOptional(replyBytes) {
-		group.reservedBytes, c.isBackpressured = 0, true
-	}
-	c.replies.push(group)
+	group := c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
 	for queued := &c.transaction.replies; queued.head != nil; {
-		r, lookup := queued.pop(), &w.lookup
+		r := queued.pop()
 		w.keys = w.keys[:0]
 		for index := range r.operations {
-			if w.keys = append(w.keys, r.operations[index].request.Key); r.operations[index].request.IsStrict {
-				lookup = nil
-			}
+			w.keys = append(w.keys, r.operations[index].request.Key)
 		}
-		w.lookup.reset(c.input.receivedAt, w.keys)
-		c.startReply(r, group, lookup)
+		w.lookup.reset(w.lookup.receivedAt, w.keys)
+		c.pipeline.startReply(r, group, &w.lookup)
 	}
 	c.transaction = nil
 }

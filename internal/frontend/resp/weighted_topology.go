@@ -1,25 +1,26 @@
 package resp
 
 import (
-	"cmp"
-	"slices"
+	"math"
+	"net"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
 
-// newWeightedTopology gives each endpoint one range of slots in proportion to its weight.
-// The ranges are in name order, so processes that know the same weights agree.
+// newWeightedTopology sends the client of conn to one endpoint, so that its page stays one
+// message. Each endpoint gets clients in proportion to its weight. Every other one with a weight
+// gets one slot, because clients fail over only to nodes that their slot map names.
 // If no endpoint has a weight, this process takes all slots.
-func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, localAddress string) *topology {
-	ownShard := newOwnShard(self, localAddress)
+func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, conn net.Conn) *topology {
+	ownShard := newOwnShard(self, conn.LocalAddr().String())
 	t := &topology{epoch: epoch, shards: []*shard{ownShard}}
-	var targets []*shard
-	var cumulativeWeights []int
-	totalWeight := 0
-	byName := func(a, b frontend.Endpoint) int { return cmp.Compare(a.Name, b.Name) }
-	for _, endpoint := range slices.SortedFunc(slices.Values(endpoints), byName) {
+	var candidates []*shard
+	chosen, lowestScore := ownShard, math.Inf(1)
+	for _, endpoint := range endpoints {
 		target := ownShard
 		if endpoint.Name != self.Name {
 			target = newShard(endpoint.Name, endpoint.RESPAddr)
@@ -28,20 +29,27 @@ func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.
 			}
 			t.shards = append(t.shards, target)
 		}
-		totalWeight += endpoint.Weight
-		targets, cumulativeWeights = append(targets, target), append(cumulativeWeights, totalWeight)
-	}
-	if totalWeight == 0 {
-		t.addRange(0, keyspace.SlotCount-1, ownShard)
-		return t
-	}
-	start := 0
-	for index, target := range targets {
-		end := cumulativeWeights[index] * keyspace.SlotCount / totalWeight
-		if end > start {
-			t.addRange(start, end-1, target)
+		if endpoint.Weight <= 0 {
+			continue
 		}
-		start = end
+		candidates = append(candidates, target)
+		if score := scoreEndpoint(endpoint, conn.RemoteAddr()); score < lowestScore {
+			chosen, lowestScore = target, score
+		}
 	}
+	slot := 0
+	for _, target := range candidates {
+		if target != chosen {
+			t.addRange(slot, slot, target)
+			slot++
+		}
+	}
+	t.addRange(slot, keyspace.SlotCount-1, chosen)
 	return t
+}
+
+// scoreEndpoint is weighted rendezvous hashing: a change of one weight moves only the clients that it must.
+func scoreEndpoint(endpoint frontend.Endpoint, client net.Addr) float64 {
+	uniform := float64(xxh3.HashString(endpoint.Name+" "+client.String())|1) / math.MaxUint64
+	return -math.Log(uniform) / float64(endpoint.Weight)
 }

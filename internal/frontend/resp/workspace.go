@@ -14,8 +14,7 @@ const (
 	batchKeyCount = 128
 	// workspaceBytes covers a workspace's slices and its reader.
 	workspaceBytes = 192 << 10
-	// maxCopiedBytes of values are copied before a connection passes its workspace
-	// on. One command can name 4 GiB of values, and there are few workspaces.
+	// maxCopiedBytes of values are copied in one turn. One command can name 4 GiB of values.
 	maxCopiedBytes = 2 << 20
 	// From largeValueBytes up, a second copy of a value costs more than its
 	// lookup gains from being in a batch.
@@ -47,13 +46,6 @@ func newWorkspace(reader frontend.LocalReader) *workspace {
 	}
 }
 
-// acquireWorkspace waits for a workspace, behind the connections that already wait.
-func (s *Server) acquireWorkspace() *workspace {
-	w := <-s.workspaces
-	w.lookup.copiedBytes = 0
-	return w
-}
-
 // localLookup iterates over the local results of a list of keys, with as few ReadLocal calls as possible.
 type localLookup struct {
 	reader frontend.LocalReader
@@ -63,7 +55,7 @@ type localLookup struct {
 	// keys[readCount:] follow the keys of results[index:count].
 	keys                    [][]byte
 	readCount, index, count int
-	// copiedBytes is the size of the values read since the workspace was acquired.
+	// copiedBytes is the size of the values read in this turn.
 	copiedBytes int
 	// lastValueBytes is the size of the last value read, and predicts the next.
 	lastValueBytes int

@@ -1,12 +1,15 @@
 package resp
 
 import (
+	"bufio"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
 )
 
 // notifyingReader calls onRead before each ReadLocal.
@@ -20,7 +23,7 @@ func (r notifyingReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, resu
 	return r.LocalReader.ReadLocal(receivedAt, keys, results)
 }
 
-func TestLargeValuesDoNotMonopolizeWorkspace(t *testing.T) {
+func TestLargeValuesDoNotMonopolizeLoop(t *testing.T) {
 	const keyCount = 12
 	lengths := slices.Repeat([]string{":1048576"}, keyCount)
 	for name, test := range map[string]struct {
@@ -34,20 +37,24 @@ func TestLargeValuesDoNotMonopolizeWorkspace(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, defaultBudgetBytes)
-			client := f.connect()
-			client.send("SET k " + largestValue)
-			client.expect("+OK")
-			for range cap(f.server.workspaces) {
-				w := <-f.server.workspaces
-				w.lookup.reader = notifyingReader{f.node.NewLocalReader(), func() {
+			node, stream := frontendtest.NewNode(wire.Member{}), &memoryStream{input: []byte(strings.Join(test.commands, "\n") + "\n"), readBytes: loopReadBytes}
+			node.Put("k", largestValue)
+			c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
+			for _, w := range []*workspace{c.loop.workspace, c.loop.groupWorkspace} {
+				w.lookup.reader = notifyingReader{node.NewLocalReader(), func() {
 					if w.lookup.copiedBytes >= maxCopiedBytes {
 						t.Errorf("lookup after %d copied bytes, expected none from %d", w.lookup.copiedBytes, maxCopiedBytes)
 					}
 				}}
-				f.server.workspaces <- w
 			}
-			client.send(test.commands...)
+			c.ServeStream()
+			if lookupCount := node.GetCounts().ReadLocalCalls; lookupCount > keyCount/2 {
+				t.Errorf("the first turn made %d lookups, expected at most %d", lookupCount, keyCount/2)
+			}
+			for !stream.isClosed {
+				c.ServeStream()
+			}
+			client := &testClient{t: t, reader: bufio.NewReader(&stream.output)}
 			for _, expected := range test.expected {
 				if line := client.readLine(); line != expected {
 					t.Fatalf("reply line = %q, expected %q", line, expected)

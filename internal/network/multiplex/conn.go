@@ -1,13 +1,7 @@
-// Package multiplex lets one goroutine serve many connections, each of which
-// otherwise has a goroutine of its own.
-//
-// That goroutine parks its Conn in a Loop while it has nothing to do but wait for
-// input. The Loop's goroutine then reads and writes the Conn without blocking,
-// through any wrappers such as TLS, until it resumes the connection's goroutine.
-// Exactly one of the two owns the connection at any time.
 package multiplex
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -18,44 +12,29 @@ import (
 	"example.com/lodestar/internal/network/rawsocket"
 )
 
-// ErrWouldBlock is the result of a non-blocking Read without input. It is a
+// errWouldBlock is the result of a non-blocking Read without input. It is a
 // timeout, which crypto/tls does not treat as permanent.
-var ErrWouldBlock = os.ErrDeadlineExceeded
+var errWouldBlock = os.ErrDeadlineExceeded
 
-type ownership uint8
-
-const (
-	// ownedByGoroutine: the connection's own goroutine runs.
-	ownedByGoroutine ownership = iota
-	// ownedByNobody: the connection is parked and has no input.
-	ownedByNobody
-	// ownedByLoop: the loop's handler has the connection.
-	ownedByLoop
-)
-
-// Conn is a TCP connection. Close and Interrupt are safe for concurrent use. Read
-// and Write are as those of net.TCPConn unless SetNonblocking is in effect.
+// Conn is a TCP connection that a Loop can watch, also from under wrappers such as TLS.
+// Read and Write are as those of net.TCPConn until then, and never block afterwards.
 type Conn struct {
 	*rawsocket.Conn
-	// Context is for the loop's handler.
-	Context any
-
-	isNonblocking bool
-	// unsent is what non-blocking writes could not pass to the kernel.
-	unsent  []byte
-	resumed chan struct{}
-
-	// mutex guards the fields below, and keeps descriptor open during a system call.
-	mutex      sync.Mutex
-	loop       *Loop
-	descriptor int
-	owner      ownership
+	isJoined bool
 	// isReadable is false only if a read would block. Notifications are
 	// edge-triggered, so it stays true until a read has emptied the socket.
 	isReadable bool
 	// hasHungUp is true if the end of the stream may follow the buffered input.
-	hasHungUp               bool
-	isInterrupted, isClosed bool
+	hasHungUp bool
+
+	// mutex guards the fields below, and keeps descriptor open during a system call.
+	mutex sync.Mutex
+	// stream is nil before join and after Close.
+	stream     *stream
+	descriptor int
+	// unsent is what writes could not pass to the kernel.
+	unsent   []byte
+	writeErr error
 }
 
 // NewConn takes over tcp.
@@ -63,44 +42,64 @@ func NewConn(tcp *net.TCPConn) *Conn { return &Conn{Conn: rawsocket.NewConn(tcp)
 
 func (c *Conn) getConn() *Conn { return c }
 
-// FindConn returns the Conn under a chain of wrappers, each of which embeds the
+// findConn returns the Conn under a chain of wrappers, each of which embeds the
 // next or has a NetConn method as tls.Conn does. It returns nil if there is none.
-func FindConn(stream net.Conn) *Conn {
-	switch wrapper := stream.(type) {
+func findConn(conn net.Conn) *Conn {
+	switch wrapper := conn.(type) {
 	case interface{ getConn() *Conn }:
 		return wrapper.getConn()
 	case interface{ NetConn() net.Conn }:
-		return FindConn(wrapper.NetConn())
+		return findConn(wrapper.NetConn())
 	default:
 		return nil
 	}
 }
 
-// SetNonblocking selects the mode of Read and Write. Without blocking, which
-// requires that c has joined a loop, Read may return ErrWouldBlock, and Write
-// keeps what the kernel does not take until the next blocking Write.
-func (c *Conn) SetNonblocking(isNonblocking bool) { c.isNonblocking = isNonblocking }
+// join makes c the socket of s, if register accepts its descriptor.
+func (c *Conn) join(s *stream, register func(descriptor int) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if err := raw.Control(func(descriptor uintptr) { c.descriptor = int(descriptor) }); err != nil {
+		return err
+	}
+	if err := register(c.descriptor); err != nil {
+		return err
+	}
+	c.stream, c.isJoined, c.isReadable = s, true, true
+	s.socket = &polledSocket{wrapper: s.conn, conn: c}
+	return nil
+}
 
-// GetUnsentBytes returns the size of the output that non-blocking writes have kept.
-func (c *Conn) GetUnsentBytes() int { return len(c.unsent) }
-
-// TakeUnsent returns that output, which the caller must write before any other.
-func (c *Conn) TakeUnsent() (unsent []byte) {
-	unsent, c.unsent = c.unsent, nil
-	return unsent
+// handleEvent runs in the loop's goroutine when the socket may have become readable or writable.
+func (c *Conn) handleEvent(hasHungUp bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream == nil {
+		return
+	}
+	if len(c.unsent) > 0 {
+		c.unsent = c.sendLocked(c.unsent)
+	}
+	c.isReadable, c.hasHungUp = true, c.hasHungUp || hasHungUp
+	c.stream.isReadable.Store(true)
+	c.stream.Yield()
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
-	if !c.isNonblocking || len(destination) == 0 {
+	if !c.isJoined {
 		return c.Conn.Read(destination)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case c.loop == nil:
+	case c.stream == nil:
 		return 0, net.ErrClosed
 	case !c.isReadable:
-		return 0, ErrWouldBlock
+		return 0, errWouldBlock
 	}
 	size, errno := rawsocket.Read(c.descriptor, destination)
 	switch {
@@ -111,112 +110,80 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		return size, nil
 	case errno == unix.EAGAIN:
 		c.isReadable, c.hasHungUp = false, false
-		return 0, ErrWouldBlock
+		return 0, errWouldBlock
 	default:
 		return 0, os.NewSyscallError("read", errno)
 	}
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
-	if c.isNonblocking {
-		return c.writeWithoutBlocking(data)
+	if !c.isJoined {
+		return c.Conn.Write(data)
 	}
-	if c.unsent != nil {
-		if _, err := c.Conn.Write(c.TakeUnsent()); err != nil {
-			return 0, err
-		}
-	}
-	return c.Conn.Write(data)
-}
-
-func (c *Conn) writeWithoutBlocking(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.loop == nil {
-		return 0, net.ErrClosed
+	rest := data
+	if len(c.unsent) == 0 && c.writeErr == nil {
+		rest = c.sendLocked(data)
 	}
-	sentBytes := 0
-	if c.unsent == nil {
-		size, errno := rawsocket.Write(c.descriptor, data)
-		if errno != 0 && errno != unix.EAGAIN {
-			return 0, os.NewSyscallError("write", errno)
-		}
-		sentBytes = size
+	if c.writeErr != nil {
+		return 0, c.writeErr
 	}
-	c.unsent = append(c.unsent, data[sentBytes:]...)
+	c.unsent = append(c.unsent, rest...)
 	return len(data), nil
 }
 
-// Close closes the socket, and resumes a parked connection.
+// sendLocked returns the part of data that must be sent later, or nil.
+func (c *Conn) sendLocked(data []byte) []byte {
+	size, errno := rawsocket.Write(c.descriptor, data)
+	if errno != 0 && errno != unix.EAGAIN {
+		c.writeErr = os.NewSyscallError("write", errno)
+	}
+	if size == len(data) || c.writeErr != nil {
+		return nil
+	}
+	return data[size:]
+}
+
+// Close is safe for concurrent use. It runs the handler, whose next Read fails.
 func (c *Conn) Close() error {
 	c.mutex.Lock()
-	c.isClosed = true
-	c.leaveLocked()
-	c.mutex.Unlock()
-	c.Interrupt()
+	defer c.mutex.Unlock()
+	if c.stream != nil {
+		c.stream.wakeForInput()
+	}
+	c.stream, c.unsent, c.writeErr = nil, nil, net.ErrClosed
 	return c.Conn.Close()
 }
 
-// Leave undoes Join, if that succeeded. Only the connection's goroutine calls it.
-func (c *Conn) Leave() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.leaveLocked()
+// polledSocket reads and writes a Conn through its wrappers.
+type polledSocket struct {
+	wrapper net.Conn
+	conn    *Conn
 }
 
-// Park passes the connection to its loop, and blocks until the loop's handler or
-// Interrupt resumes it. It returns at once if input may be waiting.
-func (c *Conn) Park() {
-	c.mutex.Lock()
-	isParking := c.loop != nil && !c.isReadable && !c.isInterrupted
-	if c.isInterrupted = false; isParking {
-		c.owner = ownedByNobody
+// read continues until the socket would block, because TLS may hold input of which the socket gives no notice.
+func (p *polledSocket) read(destination []byte) (size int, err error) {
+	for size < len(destination) && err == nil {
+		var readBytes int
+		readBytes, err = p.wrapper.Read(destination[size:])
+		size += readBytes
 	}
-	c.mutex.Unlock()
-	if isParking {
-		<-c.resumed
+	if errors.Is(err, errWouldBlock) {
+		return size, nil
 	}
+	return size, err
 }
 
-// Interrupt ends the current or the next Park.
-func (c *Conn) Interrupt() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.owner == ownedByNobody {
-		c.resumeLocked()
-	} else {
-		c.isInterrupted = true
-	}
+func (p *polledSocket) write(data []byte) error {
+	_, err := p.wrapper.Write(data)
+	return err
 }
 
-// Release ends a handler's ownership. The connection stays parked if canStayParked
-// and no input is waiting. Otherwise its goroutine resumes.
-func (c *Conn) Release(canStayParked bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if canStayParked && !c.isReadable && !c.isInterrupted {
-		c.owner = ownedByNobody
-		return
-	}
-	if c.loop != nil {
-		c.loop.hasResumed = true
-	}
-	c.resumeLocked()
+func (p *polledSocket) getUnsentBytes() int {
+	p.conn.mutex.Lock()
+	defer p.conn.mutex.Unlock()
+	return len(p.conn.unsent)
 }
 
-func (c *Conn) resumeLocked() {
-	c.owner, c.isInterrupted = ownedByGoroutine, false
-	c.resumed <- struct{}{} // It has room: one Park is waiting.
-}
-
-// markReadable records a notification, and reports whether the loop now owns c.
-func (c *Conn) markReadable(hasHungUp bool) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isReadable, c.hasHungUp = true, c.hasHungUp || hasHungUp
-	if c.owner != ownedByNobody {
-		return false
-	}
-	c.owner = ownedByLoop
-	return true
-}
+func (p *polledSocket) close() { _ = p.wrapper.Close() }

@@ -84,7 +84,7 @@ func (s *recordStream) sendBatch() error {
 	return err
 }
 
-// NetConn lets multiplex.FindConn reach the socket.
+// NetConn lets a multiplex.Loop reach the socket.
 func (s *recordStream) NetConn() net.Conn { return s.Conn }
 
 func (s *recordStream) Read(destination []byte) (int, error) {

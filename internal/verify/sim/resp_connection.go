@@ -3,35 +3,32 @@ package sim
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"io"
-	"net"
-	"os"
+	"sync"
 	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 )
 
 const (
-	// respBudgetBytes gives a server one workspace.
 	respBudgetBytes = 2 << 20
-	// maxPipelinedCalls keeps a connection far from backpressure, under which its
-	// goroutine would wait on a condition variable and never yield.
+	// maxPipelinedCalls keeps a connection far from waiting for memory, which it does in real time.
 	maxPipelinedCalls = 32
 )
 
 // respConnection runs the production RESP server for one connection, as a
-// coroutine of the simulation. It is the server's socket, node and local reader.
-// The server's goroutine yields in each call that reads the socket or reaches the
+// coroutine of the simulation. It is the server's stream, node and local reader.
+// The server's goroutine yields between turns and in each call that reaches the
 // node, and it runs only while the simulation waits for it.
 type respConnection struct {
 	// The embedded interfaces are nil: the server calls only the methods below.
-	net.Conn
+	multiplex.Stream
 	frontend.Node
 
 	node   *cacheNode
@@ -48,10 +45,9 @@ type respConnection struct {
 	// calls holds the unanswered commands in order.
 	calls     []*call
 	sentCount uint32
-	// inFlight holds the Done callback of each request that the node has.
-	inFlight map[*frontend.Request]func(frontend.Result)
 
-	isAwaitingInput, isReadingAhead, isClosed bool
+	// isWoken is true if a turn is due, and isAwaitingInput while the goroutine waits for that.
+	isWoken, isAwaitingInput, isClosed bool
 }
 
 // sendPipeline sends several commands, mostly for one key, on a node's RESP connection.
@@ -74,7 +70,7 @@ func (s *simulation) sendPipeline() {
 		c.calls, c.sentCount = append(c.calls, next), c.sentCount+1
 		c.input = loadgen.AppendCommand(c.input, &next.Operation, next.request.Value)
 	}
-	c.wakeReader()
+	c.Wake()
 }
 
 func openRESPConnection(n *cacheNode) *respConnection {
@@ -82,26 +78,37 @@ func openRESPConnection(n *cacheNode) *respConnection {
 	s.clients.connectionCount++
 	c := &respConnection{
 		node: n, reader: n.NewLocalReader(), id: s.clients.connectionCount,
-		yielded: make(chan func()), resumed: make(chan struct{}), inFlight: map[*frontend.Request]func(frontend.Result){},
+		yielded: make(chan func()), resumed: make(chan struct{}),
 	}
-	server := resp.NewServer(resp.Options{Node: c, Budget: frontend.NewBufferBudget(respBudgetBytes)})
-	ctx, cancel := context.WithCancel(context.Background())
-	served := make(chan error)
-	go func() { served <- server.Serve(ctx, &singleListener{closed: make(chan struct{}), conn: c}) }()
+	handler := resp.NewServer(resp.Options{Node: c, Budget: frontend.NewBufferBudget(respBudgetBytes)}).NewHandler(c)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for c.waitForTurn() {
+			handler.ServeStream()
+		}
+	})
 	<-c.yielded
 	s.releases = append(s.releases, func() {
 		c.isClosed = true
-		for _, done := range c.inFlight {
-			done(frontend.Result{Status: frontend.StatusRefused})
-		}
 		close(c.resumed)
-		cancel()
-		requireNoError(<-served)
+		running.Wait()
 	})
 	return c
 }
 
-func (c *respConnection) wakeReader() {
+// waitForTurn reports false if the simulation has ended.
+func (c *respConnection) waitForTurn() bool {
+	if !c.isWoken {
+		c.isAwaitingInput = true
+		c.yield(nil)
+	}
+	c.isWoken = false
+	return !c.isClosed
+}
+
+// Wake implements multiplex.Stream.
+func (c *respConnection) Wake() {
+	c.isWoken = true
 	if c.isAwaitingInput && !c.isClosed {
 		c.isAwaitingInput = false
 		c.node.simulation.world.Schedule(0, func() { c.node.runStep(c.resumeServer) })
@@ -156,19 +163,8 @@ func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []fro
 
 // Submit implements frontend.Node. As in production, it returns after its turn.
 func (c *respConnection) Submit(requests ...*frontend.Request) {
-	if c.isClosed {
-		for _, request := range requests {
-			request.Done(frontend.Result{Status: frontend.StatusRefused})
-		}
-		return
-	}
 	for _, request := range requests {
-		done := request.Done
-		c.inFlight[request], request.ReceivedAt = done, c.receivedAt
-		request.Done = func(result frontend.Result) {
-			delete(c.inFlight, request)
-			done(result)
-		}
+		request.ReceivedAt = c.receivedAt
 	}
 	c.yield(func() {
 		c.node.runAfterPause(func() {
@@ -179,64 +175,27 @@ func (c *respConnection) Submit(requests ...*frontend.Request) {
 }
 
 func (c *respConnection) Read(destination []byte) (int, error) {
-	if c.isReadingAhead {
-		return 0, os.ErrDeadlineExceeded
-	}
-	if c.isClosed {
-		return 0, io.EOF
-	}
 	if len(c.input) == 0 {
-		if c.isAwaitingInput = true; !c.yield(nil) {
-			return 0, io.EOF
-		}
-	}
-	if len(c.input) == 0 {
-		return 0, os.ErrDeadlineExceeded
+		return 0, nil
 	}
 	size := copy(destination, c.input)
 	c.input, c.receivedAt = c.input[size:], c.node.process.Now()
+	if len(c.input) > 0 {
+		c.Yield()
+	}
 	return size, nil
 }
 
-func (c *respConnection) Write(data []byte) (int, error) {
+func (c *respConnection) Write(data []byte) error {
 	c.output = append(c.output, data...)
-	return len(data), nil
-}
-
-// SetReadDeadline acts only on a deadline while Read waits, which is how a result
-// interrupts it. The other deadlines are timeouts in real time.
-func (c *respConnection) SetReadDeadline(time.Time) error {
-	c.wakeReader()
 	return nil
 }
 
-// SetWriteDeadline brackets the server's read-ahead, which a real-time timer starts
-// if the operating system deschedules a Write. Read then returns no input, so
-// that the schedule does not depend on it.
-func (c *respConnection) SetWriteDeadline(deadline time.Time) error {
-	c.isReadingAhead = !deadline.IsZero()
-	return nil
-}
+func (c *respConnection) Yield() { c.isWoken = true }
 
-func (*respConnection) Close() error { return nil }
+func (*respConnection) GetUnsentBytes() int { return 0 }
 
-// singleListener accepts one connection, and then waits for ctx.
-type singleListener struct {
-	net.Listener
-	closed chan struct{}
-	conn   net.Conn
-}
+func (*respConnection) GetQueueDelay() time.Duration { return 0 }
 
-func (l *singleListener) Accept() (net.Conn, error) {
-	if conn := l.conn; conn != nil {
-		l.conn = nil
-		return conn, nil
-	}
-	<-l.closed
-	return nil, net.ErrClosed
-}
-
-func (l *singleListener) Close() error {
-	close(l.closed)
-	return nil
-}
+// WakeAfter does nothing, because the server's timeouts are in real time.
+func (*respConnection) WakeAfter(time.Duration) {}

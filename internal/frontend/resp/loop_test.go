@@ -2,8 +2,10 @@ package resp
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -134,7 +136,8 @@ func (l smallBufferListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	tcp := socket.(*net.TCPConn)
-	return tls.Server(multiplex.NewConn(tcp), l.config), tcp.SetWriteBuffer(64 << 10)
+	secured := tls.Server(multiplex.NewConn(tcp), l.config)
+	return secured, errors.Join(tcp.SetWriteBuffer(64<<10), secured.HandshakeContext(context.Background()))
 }
 
 func TestLoopServesTLS(t *testing.T) {
@@ -165,7 +168,7 @@ func TestLoopServesTLS(t *testing.T) {
 	}
 }
 
-func TestParkedConnectionEnds(t *testing.T) {
+func TestIdleConnectionEnds(t *testing.T) {
 	f := startFixture(t, defaultBudgetBytes)
 	f.node.Put("k", "v")
 	clients := connectMany(f, 2)

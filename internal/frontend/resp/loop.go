@@ -1,0 +1,118 @@
+package resp
+
+import (
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+)
+
+const (
+	// loopReadBytes is the most input that the loop takes from a connection at once.
+	loopReadBytes  = 16 << 10
+	loopInputBytes = 2 * loopReadBytes
+	// loopBytes covers a loop without its output buffer.
+	loopBytes = 2*workspaceBytes + loopInputBytes + 8<<10
+	// A group is executed once it has this many keys or connections. Larger
+	// groups overlap no more cache misses, and delay their first reply.
+	groupKeyCount        = 96
+	groupConnectionCount = 32
+	// maxSubmitCount bounds the work of one Submit, which the node cannot interrupt.
+	maxSubmitCount = 1024
+)
+
+// loop is what the connections of one multiplex.Loop share. It lends them its buffers,
+// gathers their reads into one lookup, so that the cache misses overlap, and gathers
+// their requests into one Submit.
+type loop struct {
+	server        *Server
+	input, output []byte
+	// workspace is for one connection at a time, and groupWorkspace holds the reads of group.
+	workspace, groupWorkspace *workspace
+	group                     []groupMember
+	requests                  []*frontend.Request
+	// now is the latest clock reading.
+	now clock.Instant
+	// These counts are not yet in the server's counters.
+	commandCount, shedCount int
+}
+
+// groupMember is a connection whose reads are in the workspace, before these ends.
+type groupMember struct {
+	connection       *connection
+	batchEnd, keyEnd int
+}
+
+func newLoop(server *Server) *loop {
+	node := server.options.Node
+	return &loop{
+		server: server, workspace: newWorkspace(node.NewLocalReader()), groupWorkspace: newWorkspace(node.NewLocalReader()),
+		input: make([]byte, 0, loopInputBytes), output: make([]byte, 0, server.loopOutputBytes),
+	}
+}
+
+func (l *loop) readClock() clock.Instant {
+	l.now = clock.Now()
+	return l.now
+}
+
+// lendInput returns an empty buffer of at most limitBytes, for one turn.
+func (l *loop) lendInput(limitBytes int) []byte {
+	start := len(l.input)
+	return l.input[start : start : start+min(limitBytes, loopReadBytes)]
+}
+
+// joinGroup takes over the turn of c if its input starts with reads.
+func (l *loop) joinGroup(c *connection) bool {
+	w := l.groupWorkspace
+	earlierCount := len(w.batch)
+	c.collectReads(w)
+	if len(w.batch) == earlierCount {
+		return false
+	}
+	l.input = l.input[:len(l.input)+len(c.input.buffer)]
+	l.group = append(l.group, groupMember{connection: c, batchEnd: len(w.batch), keyEnd: len(w.keys)})
+	if len(w.keys) >= groupKeyCount || len(l.group) == groupConnectionCount || cap(l.input)-len(l.input) < loopReadBytes {
+		l.executeGroup()
+	}
+	return true
+}
+
+func (l *loop) executeGroup() {
+	w, receivedAt := l.groupWorkspace, l.readClock()
+	w.lookup.reset(receivedAt, w.keys)
+	var previous groupMember
+	for _, member := range l.group {
+		c := member.connection
+		w.lookup.copiedBytes = 0
+		w.lookup.seek(previous.keyEnd)
+		c.output.borrowBuffer(l.output)
+		status := c.executeReads(w.batch[previous.batchEnd:member.batchEnd], w.keys[previous.keyEnd:member.keyEnd], &w.lookup)
+		if status == statusContinue {
+			status = c.executeCommands(admitCommands)
+		}
+		c.finishTurn(status)
+		previous = member
+	}
+	clear(l.group)
+	l.group, l.input, w.keys, w.batch = l.group[:0], l.input[:0], w.keys[:0], w.batch[:0]
+}
+
+func (l *loop) submitRequests() {
+	l.server.options.Node.Submit(l.requests...)
+	clear(l.requests)
+	l.requests = l.requests[:0]
+}
+
+// finishRound completes what the round's turns have gathered, and reports whether it submitted requests.
+func (l *loop) finishRound() (hasSubmitted bool) {
+	if len(l.group) > 0 {
+		l.executeGroup()
+	}
+	l.server.commandCounter.Add(float64(l.commandCount))
+	l.server.shedCounter.Add(float64(l.shedCount))
+	l.commandCount, l.shedCount = 0, 0
+	if len(l.requests) == 0 {
+		return false
+	}
+	l.submitRequests()
+	return true
+}

@@ -1,0 +1,130 @@
+package resp
+
+import (
+	"bufio"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
+)
+
+const pageKeyCount = 24
+
+// remoteNode has no key in memory, as a gateway has few. It does not allocate.
+type remoteNode struct {
+	frontend.Node
+	held        []*frontend.Request
+	submitCount int
+}
+
+func (*remoteNode) NewLocalReader() frontend.LocalReader { return new(constantReader) }
+
+func (n *remoteNode) Submit(requests ...*frontend.Request) {
+	n.submitCount++
+	n.held = append(n.held, requests...)
+}
+
+// startRemotePages returns a function that sends a page, completes it, and sends its reply.
+func startRemotePages() (readPage func(), node *remoteNode, stream *memoryStream) {
+	node = new(remoteNode)
+	c, stream := connectRepeating(node, makePipeline("MGET", 1, pageKeyCount))
+	result := makeResult(7, strings.Repeat("v", 100))
+	return func() {
+		stream.readBytes = len(stream.input)
+		c.ServeStream()
+		for _, request := range node.held {
+			request.Done(result)
+		}
+		node.held, stream.readBytes = node.held[:0], 0
+		c.ServeStream()
+	}, node, stream
+}
+
+func TestRemotePageCostsOneSubmitOneWakeAndNoAllocation(t *testing.T) {
+	readPage, node, stream := startRemotePages()
+	// Under the race detector, sync.Pool discards a quarter of its items.
+	const runCount = 100
+	allocationCount := math.Inf(1)
+	for range runCount / 2 {
+		allocationCount = min(allocationCount, testing.AllocsPerRun(1, readPage))
+	}
+	if allocationCount != 0 || node.submitCount != runCount || stream.wakeCount != runCount || stream.writeCount != runCount {
+		t.Errorf("%v allocations per page, %d submits, %d wakes and %d writes, expected 0 and %d of each",
+			allocationCount, node.submitCount, stream.wakeCount, stream.writeCount, runCount)
+	}
+	client := &testClient{t: t, reader: bufio.NewReader(&stream.output)}
+	client.expect("[" + strings.Join(slices.Repeat([]string{strings.Repeat("v", 100)}, pageKeyCount), " ") + "]")
+}
+
+// The first reply's storage is reused while the second still needs its value.
+func TestEarlierValueOutlivesItsReply(t *testing.T) {
+	node := frontendtest.NewNode(wire.Member{})
+	node.SetHolding(true)
+	c, stream := connectRepeating(node, "GET k\n")
+	c.ServeStream()
+	c.ServeStream()
+	requests := node.TakeHeld(t, 2)
+	storage := c.(soleConnection).pipeline.replies.head.storage
+	stream.readBytes = 0
+	requests[0].Done(makeResult(8, "new"))
+	c.ServeStream()
+	clear(storage[:cap(storage)])
+	requests[1].Done(makeResult(7, "old"))
+	c.ServeStream()
+	if reply := stream.output.String(); reply != "$3\r\nnew\r\n" || stream.writeCount != 2 {
+		t.Errorf("reply %d = %q, expected that reply 2 is the earlier value", stream.writeCount, reply)
+	}
+}
+
+func TestLateInputIsRefusedUnexecuted(t *testing.T) {
+	shedder, now := new(flow.Shedder), clock.Now().Add(time.Hour)
+	for ; shedder.GetLoad(now) != flow.LoadOverloaded; now = now.Add(time.Millisecond) {
+		shedder.ShouldShed(now, time.Second, false)
+	}
+	input := encodeCommand("GET", "k") + encodeCommand("PING") + encodeCommand("SET", "k", "v") + encodeCommand("MGET", "a", "b")
+	node := frontendtest.NewNode(wire.Member{})
+	serve := func(queueDelay time.Duration) *testClient {
+		stream := &memoryStream{input: []byte(input), readBytes: 30, queueDelay: queueDelay}
+		serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)
+		return &testClient{t: t, reader: bufio.NewReader(&stream.output)}
+	}
+	const refusal = "-RETRYAFTER ... overloaded"
+	serve(time.Second).expect(refusal, "+PONG", refusal, refusal)
+	if counts := node.GetCounts(); counts != (frontendtest.Counts{}) {
+		t.Errorf("counts = %+v, expected that no request reaches the node", counts)
+	}
+	serve(0).expect("nil", "+PONG", "+OK", "[nil nil]")
+}
+
+func TestPendingWritesLeaveMemoryForReads(t *testing.T) {
+	f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f.node.SetHolding(true)
+	reader, writers := f.connect(), connectMany(f, 400)
+	writers[len(writers)-1].send("PING")
+	writers[len(writers)-1].expect("+PONG")
+	for _, writer := range writers {
+		writer.send("SET k " + largestValue[:12_000])
+	}
+	waitUntil(t, "each write is held or refused", func() bool { return int(testutil.ToFloat64(f.server.commandCounter)) > len(writers) })
+	f.node.SetHolding(false)
+	reader.send("EXISTS " + strings.Join(makeKeys(500), " "))
+	reader.expect(":0")
+}
+
+// BenchmarkRemotePage measures a page of which every key waits for the node, without the kernel.
+func BenchmarkRemotePage(b *testing.B) {
+	readPage, _, _ := startRemotePages()
+	b.ReportAllocs()
+	for b.Loop() {
+		readPage()
+	}
+}

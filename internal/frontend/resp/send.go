@@ -1,0 +1,206 @@
+package resp
+
+import (
+	"fmt"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
+)
+
+// smallReplyBytes of a group's dropped values are read again before any of it is sent.
+const smallReplyBytes = 128 << 10
+
+// advance writes every reply that is ready to out. It returns statusContinue if the
+// rest wait for the node or the client, either of which starts another turn.
+func (p *pipeline) advance(out *output) executionStatus {
+	if p.isEmpty() {
+		return statusContinue
+	}
+	p.startDeferred()
+	p.collectResults()
+	status := statusContinue
+	for !p.isEmpty() && status == statusContinue {
+		status = p.sendHead(out)
+	}
+	switch {
+	case len(p.deferred) > 0:
+		return statusYield
+	case status == statusBlocked:
+		return statusContinue
+	}
+	return status
+}
+
+// sendHead makes progress on the first reply, or returns why it cannot.
+func (p *pipeline) sendHead(out *output) executionStatus {
+	r := p.replies.head
+	if r.pendingCount > 0 && !r.isStarted || out.isBlocked() {
+		return statusBlocked
+	}
+	if !r.isStarted && r.lastInGroup != nil && !isReady(r) {
+		if failure := findFailure(r); failure != nil {
+			out.writeFailure(failure)
+			p.abandonGroup(r)
+			return statusContinue
+		}
+		// Read dropped values before anything is sent, while a refusal can still replace the group.
+		if !r.hasReloaded && hasDroppedValue(r) {
+			status := p.reloadValues()
+			r.hasReloaded = status == statusContinue
+			return status
+		}
+	}
+	if !r.isStarted {
+		r.isStarted = true
+		out.write(r.encoded)
+	}
+	return p.sendResults(out, r)
+}
+
+func (p *pipeline) sendResults(out *output, r *reply) executionStatus {
+	for ; r.sentCount < len(r.operations); r.sentCount++ {
+		switch o := &r.operations[r.sentCount]; {
+		case out.isBlocked() || o.state < stateDropped:
+			return statusBlocked
+		case out.isTurnOver():
+			return statusYield
+		case o.state == stateDropped:
+			return p.reloadValues()
+		default:
+			r.writeResult(out, o)
+			p.releaseValue(o)
+		}
+	}
+	if r.definition != nil && r.definition.format == formatCount {
+		out.makeRoom(resultFramingBytes)
+		out.buffer = appendInteger(out.buffer, r.existingCount)
+	}
+	p.popReply()
+	return statusContinue
+}
+
+func (r *reply) writeResult(out *output, o *operation) {
+	if o.result.Status != frontend.StatusOK {
+		out.writeFailure(&o.result)
+		return
+	}
+	if o.result.Exists {
+		r.existingCount++
+	}
+	format := r.definition.format
+	out.makeRoom(resultFramingBytes)
+	out.buffer = r.protocol.appendResultStart(out.buffer, format, &o.result, o.valueBytes)
+	if format.includesValue() {
+		out.write(o.result.Value)
+		out.makeRoom(resultFramingBytes)
+		out.buffer = appendResultEnd(out.buffer, format, &o.result)
+	}
+}
+
+func (p *pipeline) releaseValue(o *operation) {
+	p.memory.reads.Release(o.reservedBytes + o.earlierBytes)
+	o.result.Value, o.earlier, o.reservedBytes, o.earlierBytes = nil, nil, 0, 0
+}
+
+// isReady reports whether all of a group's operations have succeeded and settled, as most do.
+func isReady(group *reply) bool {
+	for o := range group.iterateOperations(group.lastInGroup) {
+		if o.state != stateSettled || o.result.Status != frontend.StatusOK {
+			return false
+		}
+	}
+	return true
+}
+
+// findFailure returns the error that replaces the whole group, or nil.
+func findFailure(group *reply) *frontend.Result {
+	if definition := group.definition; definition != nil && definition.hasErrorPerKey() {
+		return nil
+	}
+	var failure *frontend.Result
+	appliedCount := 0
+	for o := range group.iterateOperations(group.lastInGroup) {
+		switch result := &o.result; {
+		case result.Status == frontend.StatusUnknown:
+			return result
+		case result.Status == frontend.StatusOK && !o.isRead():
+			appliedCount++
+		case result.Status != frontend.StatusOK && (failure == nil || result.RetryAfter > failure.RetryAfter):
+			failure = result
+		}
+	}
+	if failure != nil && appliedCount > 0 {
+		return &frontend.Result{
+			Status: frontend.StatusUnknown,
+			Reason: fmt.Sprintf("only %d of %d deletes were applied: %s", appliedCount, len(group.operations), failure.Reason),
+		}
+	}
+	return failure
+}
+
+func hasDroppedValue(group *reply) bool {
+	for o := range group.iterateOperations(group.lastInGroup) {
+		if o.state == stateDropped {
+			return true
+		}
+	}
+	return false
+}
+
+// abandonGroup removes the first group, whose operations all have results, without sending it.
+func (p *pipeline) abandonGroup(group *reply) {
+	for o := range group.iterateOperations(group.lastInGroup) {
+		o.needsValue = false
+	}
+	for o := range group.iterateOperations(group.lastInGroup) {
+		if o.state == stateDropped {
+			o.state = stateFinished
+			p.settleChain(o)
+		}
+		p.releaseValue(o)
+	}
+	for end := group.lastInGroup.next; p.replies.head != end; {
+		p.popReply()
+	}
+}
+
+// reloadValues reads dropped values again, into memory that it reserves first.
+//
+// Only the values that are sent next take required memory, and they are refused
+// if none becomes available. Later values could not be released before those
+// are sent, so they take optional memory or wait for a later call.
+func (p *pipeline) reloadValues() executionStatus {
+	head, windowBytes := p.replies.head, 0
+	p.reloadedAt = p.loop.readClock()
+	for o := range head.iterateOperations(nil) {
+		if o.state != stateDropped {
+			continue
+		}
+		extraBytes := max(0, o.valueBytes-o.reservedBytes)
+		isNext := windowBytes == 0
+		windowBytes += o.valueBytes
+		switch {
+		case p.mailbox.isClosed:
+			p.refuseDropped(o, &shutdownRefusal)
+			continue
+		case isNext || o.reply.group == head && !head.isStarted && windowBytes <= smallReplyBytes:
+			if outcome := p.memory.reserveRequired(&p.memory.reads, extraBytes); outcome == reservationStarved {
+				return statusStarved
+			} else if outcome != reservationGranted {
+				p.refuseDropped(o, &quota.Refusal)
+				return statusContinue
+			}
+		case !p.memory.reads.ReserveOptional(extraBytes):
+			return statusContinue
+		}
+		o.reservedBytes += extraBytes
+		o.reply.group.pendingCount++
+		p.submitOperation(o)
+	}
+	return statusContinue
+}
+
+func (p *pipeline) refuseDropped(o *operation, refusal *frontend.Result) {
+	o.outcome, o.state = outcome{result: *refusal}, stateFinished
+	p.settleChain(o)
+}

@@ -1,0 +1,114 @@
+package multiplex
+
+import "sync"
+
+const blockingReadBytes = 4 << 10
+
+// blockingSocket adapts a connection that no poller can watch, with a goroutine that
+// reads and, while there is output, one that writes.
+type blockingSocket struct {
+	stream *stream
+	// consumed lets the reader reuse its buffer. Closing it ends the reader.
+	consumed chan struct{}
+
+	mutex            sync.Mutex // guards the fields below
+	received, queued []byte
+	// unsentBytes covers queued and the write in progress.
+	unsentBytes       int
+	readErr, writeErr error
+}
+
+func startBlockingSocket(s *stream) *blockingSocket {
+	b := &blockingSocket{stream: s, consumed: make(chan struct{}, 1)}
+	go b.runReader()
+	return b
+}
+
+func (b *blockingSocket) runReader() {
+	buffer := make([]byte, blockingReadBytes)
+	for isOpen := true; isOpen; {
+		size, err := b.stream.conn.Read(buffer)
+		b.mutex.Lock()
+		b.received, b.readErr = buffer[:size], err
+		b.mutex.Unlock()
+		b.stream.wakeForInput()
+		if err != nil {
+			return
+		}
+		if size > 0 {
+			_, isOpen = <-b.consumed
+		}
+	}
+}
+
+func (b *blockingSocket) read(destination []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	size := copy(destination, b.received)
+	b.received = b.received[size:]
+	if len(b.received) > 0 {
+		return size, nil
+	}
+	if size > 0 {
+		b.consumed <- struct{}{}
+	}
+	return size, b.readErr
+}
+
+func (b *blockingSocket) write(data []byte) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.writeErr != nil || len(data) == 0 {
+		return b.writeErr
+	}
+	if b.unsentBytes == 0 {
+		go b.runWriter()
+	}
+	b.queued = append(b.queued, data...)
+	b.unsentBytes += len(data)
+	return nil
+}
+
+func (b *blockingSocket) runWriter() {
+	defer b.stream.Wake()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for len(b.queued) > 0 && b.writeErr == nil {
+		data := b.queued
+		b.queued = nil
+		b.mutex.Unlock()
+		_, err := b.stream.conn.Write(data)
+		b.mutex.Lock()
+		b.unsentBytes, b.writeErr = len(b.queued), err
+	}
+	b.queued, b.unsentBytes = nil, 0
+}
+
+func (b *blockingSocket) getUnsentBytes() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.unsentBytes
+}
+
+func (b *blockingSocket) close() {
+	close(b.consumed)
+	_ = b.stream.conn.Close()
+}
+
+// channelPoller watches no socket, so each of its streams is a blockingSocket.
+type channelPoller chan struct{}
+
+func newChannelPoller() channelPoller { return make(channelPoller, 1) }
+
+func (channelPoller) watch(*stream) bool { return false }
+
+// signal does not block, because a loop sends one signal between two rounds.
+func (p channelPoller) signal() { p <- struct{}{} }
+
+func (p channelPoller) run(l *Loop) {
+	for range p {
+		if l.runRound() == roundFinal {
+			return
+		}
+	}
+}

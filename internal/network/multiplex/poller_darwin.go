@@ -1,0 +1,3 @@
+package multiplex
+
+func newSystemPoller() (poller, error) { return newChannelPoller(), nil }
