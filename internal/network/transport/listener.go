@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
 )
 
@@ -20,8 +20,8 @@ const (
 	// a process that was paused read its sockets before it judges its peers.
 	idleChecksPerTimeout = 8
 	acceptRetryDelay     = 50 * time.Millisecond
-	// tlsBudgetDivisor keeps the rest of a budget for requests and replies.
-	tlsBudgetDivisor = 3
+	// A connection is admitted while 1/tlsGrowthDivisor of the budget is available, for input buffers to grow into.
+	tlsGrowthDivisor = 4
 )
 
 // The reasons for which a listener closes a connection.
@@ -45,8 +45,8 @@ type Options struct {
 	GetTLSConfig     func() *tls.Config
 	Handshaker       *Handshaker
 	HandshakeTimeout time.Duration
-	// MaxHandshakeCount bounds the handshakes in progress. A further one replaces
-	// the oldest, so silent connections cannot keep others out.
+	// MaxHandshakeCount bounds the handshakes in progress. A further one waits, and
+	// replaces those whose peers are silent.
 	MaxHandshakeCount int
 	// PlaintextReply is sent to a client that does not speak TLS.
 	PlaintextReply string
@@ -59,16 +59,20 @@ type Listener struct {
 	*Queue
 	tcp     *net.TCPListener
 	options Options
+	account quota.Account
 
-	mutex         sync.Mutex // guards the fields below
-	sockets       map[*socket]struct{}
-	handshakes    list.List // of *socket, oldest first
-	reservedBytes int
+	mutex   sync.Mutex // guards the fields below
+	sockets map[*socket]struct{}
+	// handshakes holds how long each has kept other connections waiting for its peer.
+	handshakes map[*socket]time.Duration
 }
 
 // NewListener takes over tcp.
 func NewListener(tcp *net.TCPListener, options Options) *Listener {
-	l := &Listener{Queue: NewQueue(tcp.Addr()), tcp: tcp, options: options, sockets: map[*socket]struct{}{}}
+	l := &Listener{Queue: NewQueue(tcp.Addr()), tcp: tcp, options: options, sockets: map[*socket]struct{}{}, handshakes: map[*socket]time.Duration{}}
+	if options.Budget != nil {
+		l.account.Budget = options.Budget.ForConnections()
+	}
 	go l.acceptSockets()
 	if options.IdleTimeout > 0 {
 		go l.closeIdleSockets()
@@ -101,7 +105,8 @@ func (l *Listener) acceptSockets() {
 		case l.options.GetTLSConfig == nil:
 			l.Push(s)
 		default:
-			go l.secureSocket(s, l.registerHandshake(s))
+			l.registerHandshake(s)
+			go l.secureSocket(s)
 		}
 	}
 }
@@ -112,33 +117,24 @@ func (l *Listener) admitSocket(s *socket) error {
 	if len(l.sockets) >= l.options.MaxConnectionCount {
 		return fmt.Errorf("%d connections are open, which is the limit", len(l.sockets))
 	}
-	if budget := l.options.Budget; l.isChargingTLS() {
-		if int64(l.reservedBytes) > budget.GetLimitBytes()/tlsBudgetDivisor || !budget.Reserve(tlsStateBytes) {
+	if l.isChargingTLS() {
+		budget := l.account.Budget
+		if budget.GetAvailableBytes() < budget.GetLimitBytes()/tlsGrowthDivisor || !l.account.Reserve(tlsStateBytes) {
 			return fmt.Errorf("%d connections are open: %w", len(l.sockets), errBudgetExhausted)
 		}
 		s.reservedBytes = tlsStateBytes
-		l.reservedBytes += tlsStateBytes
 	}
 	l.sockets[s] = struct{}{}
 	return nil
 }
 
-func (l *Listener) registerHandshake(s *socket) *list.Element {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.handshakes.Len() >= l.options.MaxHandshakeCount {
-		_ = l.handshakes.Remove(l.handshakes.Front()).(*socket).TCPConn.Close() // Its handshake fails, and drops it.
-	}
-	return l.handshakes.PushBack(s)
-}
-
-func (l *Listener) secureSocket(s *socket, element *list.Element) {
+func (l *Listener) secureSocket(s *socket) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.options.HandshakeTimeout)
 	defer cancel()
+	s.isInHandshake = true
 	conn, err := l.options.Handshaker.performHandshake(ctx, s, l.options.GetTLSConfig(), tls.Server)
-	l.mutex.Lock()
-	l.handshakes.Remove(element)
-	l.mutex.Unlock()
+	s.isInHandshake = false
+	l.removeHandshake(s)
 	if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {
 		_, _ = io.WriteString(s, l.options.PlaintextReply)
 	}

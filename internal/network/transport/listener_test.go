@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
@@ -130,6 +132,21 @@ func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
 	server.expectDrop(oldest, DropHandshake, "")
 }
 
+func TestClientsThatConnectAtOnceWaitForTheirHandshakes(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 4 })
+	var clients errgroup.Group
+	for range 40 {
+		conn := server.dialTCP()
+		clients.Go(func() error {
+			return tls.Client(conn, server.identity.RPCClients[pki.RoleCache]).HandshakeContext(t.Context())
+		})
+	}
+	requireNoError(t, clients.Wait())
+	if len(server.drops) > 0 {
+		t.Errorf("%d handshakes were dropped, expected none", len(server.drops))
+	}
+}
+
 func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 	server := startEchoServer(t, func(options *Options) { options.MaxConnectionCount = 2 })
 	server.expectEcho(1)
@@ -146,7 +163,7 @@ func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 	budget := frontend.NewBufferBudget(300 << 10)
 	server := startEchoServer(t, func(options *Options) { options.Budget = budget })
 	var conns []net.Conn
-	for budget.GetUsedBytes() <= budget.GetLimitBytes()/tlsBudgetDivisor {
+	for budget.ForConnections().GetAvailableBytes() >= budget.GetLimitBytes()/tlsGrowthDivisor {
 		conns = append(conns, server.expectEcho(64<<10))
 	}
 	if bytesPerConnection := int(budget.GetUsedBytes()) / len(conns); bytesPerConnection < 16<<10 {

@@ -18,6 +18,9 @@ type socket struct {
 	listener *Listener
 	// silentCheckCount counts the idle checks since the last read.
 	silentCheckCount atomic.Int32
+	// isAwaitingPeer is true during a Read of the handshake.
+	isAwaitingPeer atomic.Bool
+	isInHandshake  bool
 	// largestReadBytes is accessed only by Read. It estimates the input buffer of crypto/tls.
 	largestReadBytes int
 	// reservedBytes is guarded by the listener's mutex.
@@ -30,6 +33,10 @@ func (s *socket) Read(destination []byte) (int, error) {
 			return 0, errBudgetExhausted
 		}
 		s.largestReadBytes = len(destination)
+	}
+	if s.isInHandshake {
+		s.isAwaitingPeer.Store(true)
+		defer s.isAwaitingPeer.Store(false)
 	}
 	size, err := s.Conn.Read(destination)
 	if size > 0 && s.silentCheckCount.Load() != 0 {
@@ -45,11 +52,10 @@ func (s *socket) reserveBytes(size int) bool {
 	if _, isOpen := l.sockets[s]; !isOpen {
 		return true // The next system call reports that it is closed.
 	}
-	if !l.options.Budget.Reserve(size) {
+	if !l.account.Reserve(size) {
 		return false
 	}
 	s.reservedBytes += size
-	l.reservedBytes += size
 	return true
 }
 
@@ -58,8 +64,7 @@ func (s *socket) Close() error {
 	l.mutex.Lock()
 	delete(l.sockets, s)
 	if s.reservedBytes > 0 {
-		l.options.Budget.Release(s.reservedBytes)
-		l.reservedBytes -= s.reservedBytes
+		l.account.Release(s.reservedBytes)
 		s.reservedBytes = 0
 	}
 	l.mutex.Unlock()

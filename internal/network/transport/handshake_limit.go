@@ -1,0 +1,44 @@
+package transport
+
+import "time"
+
+const (
+	// handshakeSilence is how long a handshake may wait for its peer while others wait for its slot.
+	handshakeSilence      = 500 * time.Millisecond
+	handshakePollInterval = 5 * time.Millisecond
+)
+
+// registerHandshake waits until fewer than MaxHandshakeCount handshakes are in progress. Meanwhile
+// further connections wait in the kernel's queue, so clients that connect at once all succeed in turn.
+func (l *Listener) registerHandshake(s *socket) {
+	for !l.addHandshake(s) {
+		time.Sleep(handshakePollInterval)
+	}
+}
+
+// addHandshake reports false at the limit, and then closes the handshakes of silent peers. Counting
+// its calls, instead of reading the clock, does not blame peers for a busy or paused process.
+func (l *Listener) addHandshake(s *socket) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.handshakes) < l.options.MaxHandshakeCount {
+		l.handshakes[s] = 0
+		return true
+	}
+	for other, silence := range l.handshakes {
+		switch {
+		case !other.isAwaitingPeer.Load():
+		case silence >= handshakeSilence:
+			_ = other.TCPConn.Close() // Its handshake fails, and drops it.
+		default:
+			l.handshakes[other] += handshakePollInterval
+		}
+	}
+	return false
+}
+
+func (l *Listener) removeHandshake(s *socket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.handshakes, s)
+}
