@@ -40,11 +40,12 @@ type connection struct {
 
 	authentication authenticationState
 
-	id           int64
-	name         string
-	protocol     protocolVersion
-	isTracking   bool
-	expectsMulti bool
+	id            int64
+	name          string
+	protocol      protocolVersion
+	nativeVersion int
+	isTracking    bool
+	expectsMulti  bool
 	// hasUsedKeys is true once the client is past the commands with which it connects.
 	hasUsedKeys bool
 	transaction *transaction
@@ -110,7 +111,7 @@ func (c *connection) finishTurn(status executionStatus) {
 	case c.output.err != nil:
 		c.phase = phaseBroken
 	case c.phase != phaseOpen || status != statusNeedsInput:
-	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.takeShedRequest():
+	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.TakeShedRequest():
 		c.phase = phaseClosing
 	}
 	c.checkStall()

@@ -54,6 +54,9 @@ type Options struct {
 	// ends. If it is nil, that command is an error. It must check the grant's
 	// access, which can change, for each batch of requests.
 	ServeNative func(context.Context, net.Conn, *auth.Grant)
+	// AdoptNative returns the handler that takes over a stream after LS.NATIVE, and replaces ServeNative. The
+	// handler checks the grant's access, which can change, and closes the stream soon after ctx ends.
+	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
 	// Shedder is shared by the process's servers. If it is nil, the server has its own.
 	Shedder *flow.Shedder
 	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
@@ -145,6 +148,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.startNative = func(c *connection) {
+		if s.options.AdoptNative != nil {
+			c.stream.SetHandler(s.options.AdoptNative(ctx, c.stream, c.authentication.grant, c.nativeVersion))
+			return
+		}
 		socket := multiplex.Detach(c.stream)
 		running.Go(func() {
 			s.options.ServeNative(ctx, socket, c.authentication.grant)
@@ -254,8 +261,8 @@ func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load())
 // stay open. A command that crosses the close is not executed. A call replaces the previous count.
 func (s *Server) ShedConnections(count int) { s.shedCount.Store(int64(count)) }
 
-// takeShedRequest reports whether the caller's connection is one to shed.
-func (s *Server) takeShedRequest() bool {
+// TakeShedRequest reports whether the caller's connection is one to shed. Native handlers call it too.
+func (s *Server) TakeShedRequest() bool {
 	isShed := s.shedCount.Load() > 0 && s.shedCount.Add(-1) >= 0
 	if isShed {
 		s.closeCounters.WithLabelValues("shed").Inc()
