@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -40,6 +41,9 @@ func (w *worker) sendRequest(c *connection, scheduledAt time.Duration) error {
 		index := w.Trace.keys[w.tracePosition]
 		if w.tracePosition++; w.tracePosition == len(w.Trace.keys) {
 			w.tracePosition = 0
+		}
+		if c.isWriter && w.HasUniformWrites {
+			index = keyIndex(rand.Uint64N(w.Trace.dataset.CountKeys()))
 		}
 		c.keys = append(c.keys, index)
 		if c.isWriter {

@@ -37,6 +37,8 @@ type Options struct {
 	RequestRate float64
 	// WriteRate is the Poisson rate per second of writes, on one more connection.
 	WriteRate float64
+	// HasUniformWrites draws the written keys uniformly, so that nearly all are distinct, instead of from Trace.
+	HasUniformWrites bool
 }
 
 // Result describes a run in which every reply was right.

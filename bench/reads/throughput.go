@@ -23,6 +23,7 @@ const (
 
 func init() {
 	harness.Register(harness.Benchmark{Name: "reads", Summary: "GET, pipelined GET and MGET throughput", Flags: &flags, Run: compareReads})
+	harness.Register(harness.Benchmark{Name: "read-cost", Summary: "Keys per CPU-second on one core, beside 2,000 writes/s of distinct keys", Run: compareReadCost})
 	harness.Register(harness.Benchmark{Name: "sizes", Summary: "GET throughput with values from 16 B to 1 MiB", Run: compareValueSizes})
 	harness.Register(harness.Benchmark{Name: "connections", Summary: "Throughput with 1 to 10,000 connections", Run: compareConnectionCounts})
 }
@@ -107,6 +108,21 @@ func compareReads(ctx context.Context, env *harness.Env) error {
 		}
 	}
 	return nil
+}
+
+func compareReadCost(ctx context.Context, env *harness.Env) error {
+	config := env.NewFleetConfig()
+	trace := load.NewTrace(config.GetDataset(), harness.ZipfExponent)
+	return runTestbed(ctx, env, 1, config, func(b *testbed) error {
+		for _, request := range []shape{pipelinedGet, pageGet, singleGet} {
+			traffic := request.makeTraffic(trace, 64)
+			traffic.WriteRate, traffic.HasUniformWrites = 2000, true
+			if _, err := b.compareThroughput(ctx, request.name, traffic); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // compareValueSizes keeps the data set at about 100 bytes per --items.
