@@ -1,0 +1,99 @@
+package encryption
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/bench/harness"
+)
+
+var reconnectionFlags struct {
+	Connections int `default:"9900" help:"Clients that connect, and then stay idle."`
+}
+
+// maxConnectingCount is the usual length of a listening socket's queue.
+const maxConnectingCount = 4096
+
+func init() {
+	harness.Register(harness.Benchmark{
+		Name: "reconnect", Summary: "Thousands of TLS clients connect to one core at once", Flags: &reconnectionFlags, Run: measureReconnection,
+	})
+}
+
+func measureReconnection(ctx context.Context, env *harness.Env) error {
+	measured, _, err := env.ReserveCores(ctx, 1)
+	if err != nil {
+		return err
+	}
+	count := reconnectionFlags.Connections
+	_, err = env.Compare(ctx, fmt.Sprintf("%d clients", count), env.NewScopedContender("TLS, AUTH and GET", func(ctx context.Context) ([]harness.Figure, error) {
+		config := env.NewFleetConfig()
+		config.Items, config.SecureClients, config.CacheMemory = 1000, true, 4<<30
+		fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": measured})
+		if err != nil {
+			return nil, err
+		}
+		return connectClients(ctx, env, fleet, fleet.GetServer("cache-r0-0"), count)
+	}))
+	return err
+}
+
+func connectClients(ctx context.Context, env *harness.Env, fleet *harness.Fleet, server *harness.Server, count int) ([]harness.Figure, error) {
+	operator, err := fleet.LoadOperator()
+	if err != nil {
+		return nil, err
+	}
+	idleBytes, err := server.GetResidentBytes()
+	if err != nil {
+		return nil, err
+	}
+	conns, start, cpuTime := make(chan net.Conn, count), time.Now(), server.GetCPUTime()
+	var clients errgroup.Group
+	clients.SetLimit(maxConnectingCount)
+	for range count {
+		clients.Go(func() error {
+			conn, err := connectClient(ctx, server.Address, operator.TLS, operator.Token)
+			if err == nil {
+				conns <- conn
+			}
+			return err
+		})
+	}
+	if err := clients.Wait(); len(conns) == 0 {
+		return nil, err
+	}
+	elapsed, heldCount := time.Since(start), float64(len(conns))
+	cpuTime = server.GetCPUTime() - cpuTime
+	close(conns)
+	for conn := range conns {
+		env.AddCleanup(conn.Close)
+	}
+	residentBytes, err := server.GetResidentBytes()
+	return []harness.Figure{
+		{Name: "failed", Value: float64(count) - heldCount},
+		{Name: "seconds", Value: elapsed.Seconds()},
+		{Name: "CPU µs each", Value: float64(cpuTime.Microseconds()) / heldCount},
+		{Name: "resident KiB each", Value: (float64(residentBytes) - float64(idleBytes)) / 1024 / heldCount},
+	}, err
+}
+
+func connectClient(ctx context.Context, address string, config *tls.Config, token string) (net.Conn, error) {
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	const expected = "+OK\r\n$-1\r\n"
+	_, _ = fmt.Fprintf(conn, "AUTH %s\r\nGET absent\r\n", token) // The read reports a failure.
+	replies := make([]byte, len(expected))
+	if _, err := io.ReadFull(conn, replies); err != nil || string(replies) != expected {
+		_ = conn.Close()
+		return nil, fmt.Errorf("replies are %q with error %v, expected %q", replies, err, expected) //nolint:errorlint // err may be nil.
+	}
+	return conn, nil
+}
