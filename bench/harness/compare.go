@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // Figure is one measured quantity of one run. Its name is a column heading, with the unit.
@@ -33,14 +32,6 @@ func (e *Env) NewScopedContender(name string, measure func(context.Context) ([]F
 		})
 		return figures, err
 	}}
-}
-
-// GetQuantile returns a quantile, from 0 to 1, of sorted latencies, or 0 if there are none.
-func GetQuantile(sorted []time.Duration, quantile float64) time.Duration {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[min(int(quantile*float64(len(sorted))), len(sorted)-1)]
 }
 
 // Results holds the figures of every run of a comparison.

@@ -8,13 +8,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestar/bench/harness"
+	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/loadgen/schedule"
 )
 
 // replyTimeout is how long the last replies may take after the end of a run.
@@ -45,13 +45,8 @@ type Options struct {
 type Result struct {
 	Elapsed              time.Duration
 	KeyCount, WriteCount int
-	// latencies are those of an open loop's read requests, from the scheduled send time, in order.
-	latencies []time.Duration
-}
-
-// GetLatency returns a quantile, from 0 to 1, of an open loop's read latencies.
-func (r *Result) GetLatency(quantile float64) time.Duration {
-	return harness.GetQuantile(r.latencies, quantile)
+	// Latencies are those of an open loop's read requests, from the scheduled send time.
+	Latencies history.Histogram
 }
 
 // Generator holds the connections to one server.
@@ -141,18 +136,9 @@ func (g *Generator) runWorkers(ctx context.Context, duration time.Duration, writ
 	for _, w := range g.workers {
 		total.KeyCount += w.result.KeyCount
 		total.WriteCount += w.result.WriteCount
-		total.latencies = append(total.latencies, w.result.latencies...)
+		total.Latencies.Merge(&w.result.Latencies)
 	}
-	slices.Sort(total.latencies)
 	return total, err
-}
-
-// drawGap returns the time to the next event of a Poisson process.
-func drawGap(rate float64) time.Duration {
-	if rate == 0 {
-		return time.Hour
-	}
-	return time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
 }
 
 func (w *worker) run(ctx context.Context, duration time.Duration, writeRate float64) error {
@@ -162,22 +148,24 @@ func (w *worker) run(ctx context.Context, duration time.Duration, writeRate floa
 	if len(w.connections) == len(w.readers) {
 		writeRate = 0 // Another worker has the writer.
 	}
-	w.result = Result{latencies: make([]time.Duration, 0, int(1.1*readRate*duration.Seconds()))}
-	nextReadAt, nextWriteAt, nextReader := drawGap(readRate), drawGap(writeRate), 0
+	w.result = Result{}
 	var (
 		polled      []unix.PollFd
 		waiting     []*connection
 		sendFailure error
+		nextReader  int
 	)
+	reads := schedule.NewStream(readRate, func(scheduled time.Duration) {
+		nextReader = (nextReader + 1) % len(w.readers)
+		sendFailure = cmp.Or(sendFailure, w.sendRequest(w.readers[nextReader], scheduled))
+	})
+	writes := schedule.NewStream(writeRate, func(scheduled time.Duration) {
+		sendFailure = cmp.Or(sendFailure, w.sendRequest(w.connections[len(w.readers)], scheduled))
+	})
 	for w.startedAt = time.Now(); sendFailure == nil && ctx.Err() == nil; {
 		now := time.Since(w.startedAt)
-		for ; nextReadAt < min(now, duration) && sendFailure == nil; nextReadAt += drawGap(readRate) {
-			nextReader = (nextReader + 1) % len(w.readers)
-			sendFailure = w.sendRequest(w.readers[nextReader], nextReadAt)
-		}
-		for ; nextWriteAt < min(now, duration) && sendFailure == nil; nextWriteAt += drawGap(writeRate) {
-			sendFailure = w.sendRequest(w.connections[len(w.readers)], nextWriteAt)
-		}
+		reads.OfferDueCalls(min(now, duration))
+		writes.OfferDueCalls(min(now, duration))
 		polled, waiting = polled[:0], waiting[:0]
 		for _, c := range w.connections {
 			if len(c.output) > 0 {
@@ -217,6 +205,6 @@ func (w *worker) recordReply(c *connection, latency time.Duration) {
 	}
 	w.result.KeyCount += w.KeysPerRequest
 	if w.RequestRate > 0 {
-		w.result.latencies = append(w.result.latencies, latency)
+		w.result.Latencies.Add(latency)
 	}
 }

@@ -55,7 +55,7 @@ func TestRunAcceptsBaseAndWrittenValues(t *testing.T) {
 	_, address := startFilledServer(t)
 	for _, command := range []Command{Get, MultiGet, VersionedMulti} {
 		err := runUntil(t, Options{Address: address, Command: command, RequestRate: 500, WriteRate: 500}, func(result Result) bool {
-			return result.KeyCount > 0 && result.WriteCount > 0 && result.GetLatency(0.5) > 0
+			return result.KeyCount > 0 && result.WriteCount > 0 && result.Latencies.GetQuantile(500) > 0
 		})
 		if err != nil {
 			t.Errorf("%s: %v", command, err)

@@ -71,9 +71,11 @@ func compareLatency(ctx context.Context, env *harness.Env) error {
 
 func (b *testbed) measureLatency(ctx context.Context, t *target, traffic load.Options) ([]harness.Figure, error) {
 	s, err := b.runLoad(ctx, t, traffic)
-	getMicroseconds := func(quantile float64) float64 { return float64(s.GetLatency(quantile)) / float64(time.Microsecond) }
+	getMicroseconds := func(perMille int64) float64 {
+		return float64(s.Latencies.GetQuantile(perMille)) / float64(time.Microsecond)
+	}
 	return []harness.Figure{
-		{Name: "p50, µs", Value: getMicroseconds(0.5)}, {Name: "p99, µs", Value: getMicroseconds(0.99)}, {Name: "p99.9, µs", Value: getMicroseconds(0.999)},
+		{Name: "p50, µs", Value: getMicroseconds(500)}, {Name: "p99, µs", Value: getMicroseconds(990)}, {Name: "p99.9, µs", Value: getMicroseconds(999)},
 		{Name: "CPU, %", Value: 100 * s.cpuTime.Seconds() / s.Elapsed.Seconds()},
 		s.getDiskFigure(), {Name: "donated MB/s", Value: s.donatedBytes / 1e6 / s.Elapsed.Seconds()},
 	}, err

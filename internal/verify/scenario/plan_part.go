@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -124,9 +125,13 @@ func RunPart(ctx context.Context, options PartOptions) (*PartResult, error) {
 		p.monitor = startAuditMonitor(ctx, audits, sampleInterval)
 		defer p.monitor.stopPolling()
 	}
+	earlierCPUTime := getOwnCPUTime()
 	if err := p.offerLoad(ctx); err != nil {
 		return nil, err
 	}
+	totals := p.history.GetTotals()
+	p.printer.printLine("This generator, with its clients, used %v of CPU time per key.",
+		(getOwnCPUTime()-earlierCPUTime)/time.Duration(max(totals[history.Reads]+totals[history.Writes], 1)))
 	p.result.Tallies = p.history.GetTallies()
 	readBackContext, cancel := withTimeout(ctx, finalCheckTimeout)
 	defer cancel()
@@ -242,4 +247,10 @@ func (p *part) checkSample(ctx context.Context) error {
 	p.result.Checked.Merge(own)
 	p.result.ClockUncertainty, p.result.StartSkew = p.exchange.GetClockError()
 	return err
+}
+
+func getOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
