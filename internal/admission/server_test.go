@@ -209,8 +209,9 @@ func (c *countingConn) Send(message wire.Message) {
 	}
 }
 
-func (c *countingConn) GetBufferedBytes() int { return c.bufferedBytes }
-func (c *countingConn) Close()                { c.isClosed = true }
+func (*countingConn) GetVersion() wire.Version { return wire.LatestVersion }
+func (c *countingConn) GetBufferedBytes() int  { return c.bufferedBytes }
+func (c *countingConn) Close()                 { c.isClosed = true }
 
 func newFetch(key string) *wire.Fetch {
 	return &wire.Fetch{Mode: wire.FetchOrigin, Key: []byte(key), Required: keyspace.Offset{LogID: testLogID}, Timeout: testTimeout, Region: "r0"}

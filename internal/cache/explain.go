@@ -130,4 +130,6 @@ func (r *replyRecorder) Send(message wire.Message) {
 
 func (*replyRecorder) GetBufferedBytes() int { return 0 }
 
+func (*replyRecorder) GetVersion() wire.Version { return wire.LatestVersion }
+
 func (*replyRecorder) Close() {}

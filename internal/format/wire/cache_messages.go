@@ -135,6 +135,8 @@ type FetchReply struct {
 	IsFromOrigin bool
 	RetryAfter   time.Duration
 	Reason       string
+	// RefusalCode is the frontend.RefusalCode for which the sender could not answer, from Version2.
+	RefusalCode uint8
 }
 
 // Type implements Message.
@@ -151,4 +153,7 @@ func (m *FetchReply) Code(c *Codec) {
 	Bool(c, &m.IsFromOrigin)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)
+	if c.HasFieldsOf(Version2) {
+		Int(c, &m.RefusalCode)
+	}
 }

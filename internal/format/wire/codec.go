@@ -19,6 +19,7 @@ type Codec struct {
 	data       []byte // the output when encoding, the remaining input when decoding
 	isDecoding bool
 	err        error
+	version    Version // the receiver's when encoding; 0 is the latest
 }
 
 // Coder is a value that a Codec can encode and decode.

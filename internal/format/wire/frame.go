@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// Preamble starts every connection between roles. Its last byte is the wire
-// format version.
+// Preamble starts every connection between roles. Its last byte is the version
+// of the framing. The messages have a Version of their own.
 const Preamble = "LODESTAR\x01"
 
 // MaxFrameBytes bounds one frame's body.
@@ -33,10 +33,15 @@ type Message interface {
 	Type() Type
 }
 
-// AppendFrame appends the frame of message to destination.
+// AppendFrame appends the frame of message to destination, in the latest version.
 func AppendFrame(destination []byte, message Message) []byte {
+	return AppendFrameOfVersion(destination, message, LatestVersion)
+}
+
+// AppendFrameOfVersion is AppendFrame without the fields that version lacks.
+func AppendFrameOfVersion(destination []byte, message Message, version Version) []byte {
 	start := len(destination)
-	destination = Append(append(destination, 0, 0, 0, 0, byte(message.Type())), message)
+	destination = runCodec(Codec{data: append(destination, 0, 0, 0, 0, byte(message.Type())), version: version}, message).data
 	size := len(destination) - start - FrameHeaderBytes
 	if size > MaxFrameBytes {
 		panic(fmt.Sprintf("%T encodes to %d bytes, expected at most %d", message, size, MaxFrameBytes))

@@ -3,6 +3,7 @@ package wire
 const (
 	typePing = firstLinkType + iota
 	typePong
+	typeHello
 )
 
 func newLinkMessage(messageType Type) Message {
@@ -11,6 +12,8 @@ func newLinkMessage(messageType Type) Message {
 		return new(Ping)
 	case typePong:
 		return new(Pong)
+	case typeHello:
+		return new(Hello)
 	default:
 		return nil
 	}
@@ -33,3 +36,12 @@ func (*Pong) Type() Type { return typePong }
 
 // Code implements Coder.
 func (*Pong) Code(*Codec) {}
+
+// Hello states the latest Version that its sender knows.
+type Hello struct{ Version Version }
+
+// Type implements Message.
+func (*Hello) Type() Type { return typeHello }
+
+// Code implements Coder.
+func (m *Hello) Code(c *Codec) { Int(c, &m.Version) }

@@ -15,7 +15,7 @@ import (
 )
 
 // Env runs a state machine in turns. Turns never overlap, and they must not
-// block. Only Do may be called from outside a turn.
+// block. Only Do and DoRequest may be called from outside a turn.
 type Env interface {
 	// Now returns a clock reading taken at the start of this turn, after the
 	// turn's messages were received.
@@ -35,6 +35,8 @@ type Env interface {
 	Random() *rand.Rand
 	// Do runs callback as a turn and returns after it.
 	Do(callback func())
+	// DoRequest is Do for a turn that starts requests. Other turns go first (I9).
+	DoRequest(callback func())
 }
 
 // Conn is an ordered, bidirectional stream of messages. It is comparable. Its
@@ -46,6 +48,10 @@ type Conn interface {
 	Send(message wire.Message)
 	// GetBufferedBytes returns the bytes that were sent and not yet written.
 	GetBufferedBytes() int
+	// GetVersion returns the latest version that both ends know. Send omits the fields
+	// of later versions, but the caller must not send their message types. It is final
+	// from a Link's OnConnect, and at the other end from that link's first message.
+	GetVersion() wire.Version
 	// Close discards buffered output and unread input. The handler gets no
 	// further call for this connection, HandleClose included.
 	Close()
@@ -58,16 +64,6 @@ type Handler interface {
 	HandleMessage(conn Conn, message wire.Message)
 	// HandleClose reports that conn failed or that the remote end closed it.
 	HandleClose(conn Conn, cause error)
-}
-
-// Deliver answers a Ping and passes any other message to handler. Every
-// implementation of Env delivers through it.
-func Deliver(conn Conn, message wire.Message, handler Handler) {
-	if _, isPing := message.(*wire.Ping); isPing {
-		conn.Send(&wire.Pong{})
-		return
-	}
-	handler.HandleMessage(conn, message)
 }
 
 // DeferQueue holds the callbacks of Env.Defer.

@@ -119,6 +119,14 @@ func (l *Link) SetMinBatchInterval(interval time.Duration) {
 // peer whose replies take time, because it leaves at once.
 func (l *Link) SetRequestInterval(interval time.Duration) { l.expectedSilence = 2 * interval }
 
+// GetVersion returns the version of the connection, or wire.Version1 without one.
+func (l *Link) GetVersion() wire.Version {
+	if !l.isConnected {
+		return wire.Version1
+	}
+	return l.conn.GetVersion()
+}
+
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
 

@@ -27,7 +27,7 @@ func newLinkFixture(linkCount int, oneWayDelay time.Duration) *linkFixture {
 	f.local = f.world.Start(rpc.Address{Region: "r0", HostPort: "local:1"})
 	f.clearArrivals()
 	f.world.OnDeliver = func(_, to rpc.Address, _ []byte, message wire.Message) {
-		if to.Region == "r0" {
+		if _, isHello := message.(*wire.Hello); isHello || to.Region == "r0" {
 			return
 		}
 		if _, isPing := message.(*wire.Ping); isPing {

@@ -38,6 +38,9 @@ type Loop struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	// requestMutex precedes mutex, so that any other turn waits for one turn of requests at most.
+	requestMutex sync.Mutex
+
 	mutex     sync.Mutex // held during a turn; guards the fields below
 	isClosed  bool
 	now       clock.Instant
@@ -77,6 +80,13 @@ func exitOnPanic() {
 		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
 		os.Exit(2)
 	}
+}
+
+// DoRequest implements Env.
+func (l *Loop) DoRequest(callback func()) {
+	l.requestMutex.Lock()
+	defer l.requestMutex.Unlock()
+	l.Do(callback)
 }
 
 func (l *Loop) finishTurn() {
@@ -141,6 +151,7 @@ func (l *Loop) Serve(listener net.Listener, handler Handler) error {
 		l.Do(func() {
 			isStarted = true
 			s := newSocket(l, handler)
+			s.IsAccepted = true
 			l.goroutines.Go(func() { s.reportFailure(s.run(stream)) })
 		})
 		if !isStarted {

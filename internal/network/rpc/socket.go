@@ -23,6 +23,7 @@ const (
 // socket is the production Conn. Output accumulates while the previous write is
 // in progress, so batches grow with load.
 type socket struct {
+	Endpoint
 	loop    *Loop
 	handler Handler
 	ctx     context.Context
@@ -64,7 +65,7 @@ func (s *socket) Send(message wire.Message) {
 		s.output = acquireLargeBuffer(maxOwnedBufferBytes)
 	}
 	previousSize := len(s.output)
-	s.output = wire.AppendFrame(s.output, message)
+	s.output = wire.AppendFrameOfVersion(s.output, message, s.GetVersion())
 	s.bufferedBytes.Add(int64(len(s.output) - previousSize))
 	s.mutex.Unlock()
 	if !s.isUnflushed {
@@ -148,12 +149,16 @@ func (s *socket) readFrames(stream net.Conn) error {
 	deliverMessages := func() {
 		for _, message := range messages {
 			if !s.isClosed {
-				Deliver(s, message, s.handler)
+				s.Deliver(s, message, s.handler)
 			}
 		}
 	}
 	runTurn := func() {
-		s.loop.Do(deliverMessages)
+		if _, isRequest := messages[0].(*wire.Fetch); isRequest {
+			s.loop.DoRequest(deliverMessages)
+		} else {
+			s.loop.Do(deliverMessages)
+		}
 		clear(messages)
 		messages = messages[:0]
 		parser.Reset()

@@ -14,6 +14,7 @@ const retransmitInterval = 20 * time.Millisecond
 
 // conn is one end of a virtual connection.
 type conn struct {
+	rpc.Endpoint
 	process *Process
 	handler rpc.Handler
 	peer    *conn
@@ -35,7 +36,7 @@ type frame struct {
 func (c *conn) Send(message wire.Message) {
 	if !c.isFailed {
 		world := c.process.world
-		world.frameBuffer = wire.AppendFrame(world.frameBuffer[:0], message)
+		world.frameBuffer = wire.AppendFrameOfVersion(world.frameBuffer[:0], message, c.GetVersion())
 		c.transmit(bytes.Clone(world.frameBuffer))
 	}
 }
@@ -111,7 +112,7 @@ func (c *conn) deliverFrames() {
 		if world.OnDeliver != nil {
 			world.OnDeliver(c.peer.process.address, c.process.address, data, message)
 		}
-		rpc.Deliver(c, message, c.handler)
+		c.Deliver(c, message, c.handler)
 		clear(data) // exposes a handler that retains the message's bytes
 	}
 	c.isDeliveryScheduled = false

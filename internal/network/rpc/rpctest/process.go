@@ -24,6 +24,8 @@ type Process struct {
 	ClockDrift float64
 	// CPU, if set, runs the turns that timers and messages start. Otherwise they take no time.
 	CPU *CPU
+	// IsVersion1 keeps the later connections of the process at wire.Version1.
+	IsVersion1 bool
 
 	world     *World
 	address   rpc.Address
@@ -161,6 +163,9 @@ func (p *Process) Do(callback func()) {
 	}
 }
 
+// DoRequest implements rpc.Env.
+func (p *Process) DoRequest(callback func()) { p.Do(callback) }
+
 // Dial implements rpc.Env.
 func (p *Process) Dial(address rpc.Address, handler rpc.Handler) rpc.Conn {
 	p.world.DialCount++
@@ -172,11 +177,13 @@ func (p *Process) Dial(address rpc.Address, handler rpc.Handler) rpc.Conn {
 	}
 	local.peer = target.addConn(target.handler)
 	local.peer.peer = local
+	local.peer.IsAccepted = true
 	return local
 }
 
 func (p *Process) addConn(handler rpc.Handler) *conn {
 	c := &conn{process: p, handler: handler}
+	c.IsVersion1 = p.IsVersion1
 	p.conns = append(p.conns, c)
 	return c
 }

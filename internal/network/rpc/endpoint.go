@@ -1,0 +1,56 @@
+package rpc
+
+import "example.com/lodestar/internal/format/wire"
+
+// Endpoint is the part of a Conn that every Env shares: it answers pings, and agrees
+// on a version without a round trip of its own.
+//
+// A process of wire.Version1 closes a connection at an unknown message, but answers any
+// Ping. So the accepting end precedes its first Pong with a Ping, which Version1 never
+// does. A later dialer answers that with a Hello, and gets one back.
+type Endpoint struct {
+	// IsAccepted is true at the end that did not dial.
+	IsAccepted bool
+	// IsVersion1 makes this end behave as a process of wire.Version1.
+	IsVersion1 bool
+
+	hasOffered bool
+	version    wire.Version
+}
+
+// GetVersion implements Conn.
+func (e *Endpoint) GetVersion() wire.Version { return max(e.version, wire.Version1) }
+
+// Deliver handles a message that has arrived on conn, or passes it to handler.
+func (e *Endpoint) Deliver(conn Conn, message wire.Message, handler Handler) {
+	switch message := message.(type) {
+	case *wire.Ping:
+		e.answerPing(conn)
+	case *wire.Hello:
+		e.version = min(message.Version, wire.LatestVersion)
+		if e.IsAccepted {
+			conn.Send(&wire.Hello{Version: wire.LatestVersion})
+		}
+	case *wire.Pong:
+		if !e.IsAccepted {
+			handler.HandleMessage(conn, message)
+		}
+	default:
+		handler.HandleMessage(conn, message)
+	}
+}
+
+func (e *Endpoint) answerPing(conn Conn) {
+	isFirst := !e.hasOffered && !e.IsVersion1
+	e.hasOffered = true
+	switch {
+	case !isFirst:
+		conn.Send(&wire.Pong{})
+	case e.IsAccepted:
+		conn.Send(&wire.Ping{})
+		conn.Send(&wire.Pong{})
+	default:
+		e.version = wire.Version2
+		conn.Send(&wire.Hello{Version: wire.LatestVersion})
+	}
+}
