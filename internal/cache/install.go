@@ -72,6 +72,9 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 		if !isCovered || o.Kind == keyspace.KindInvalidated {
 			mode = store.PutUpdate
 		}
+		if uint64(o.writtenAt) > p.writtenAt.Load() {
+			p.writtenAt.Store(uint64(o.writtenAt))
+		}
 		result, previous := n.store.Exchange(p.id, o.hash, &o.Entry, mode)
 		// The filter has the key of an older written version, or will when that
 		// version's record is replayed. Skipping it saves a cache miss.

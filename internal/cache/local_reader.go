@@ -18,6 +18,8 @@ type localReader struct {
 	node     *Node
 	lookups  [localBatchSize]store.Lookup
 	isProved [localBatchSize]bool
+	// evidence is that of each lookup during ReadLocalWithEvidence.
+	evidence [localBatchSize]frontend.Evidence
 	buffer   []byte
 	// largeBuffer is kept while each call starts with a value that buffer cannot hold.
 	largeBuffer []byte
@@ -38,7 +40,41 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 	if len(keys) == 0 {
 		return 0
 	}
-	lookups := r.readEntries(r.checkProofs(receivedAt, keys))
+	return r.answerLookups(receivedAt, keys, r.checkProofs(receivedAt, keys), results)
+}
+
+// ReadLocalWithEvidence implements frontend.EvidenceReader. Lower bounds are loaded
+// before the entries, and upper bounds after them.
+func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) int {
+	if len(keys) == 0 {
+		return 0
+	}
+	n := r.node
+	logID := n.logID.Load()
+	lookups := r.checkProofs(receivedAt, keys)
+	for index := range lookups {
+		p := &n.partitions[lookups[index].Partition]
+		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.asOf.Load()), Age: max(receivedAt.Sub(p.getProof()), 0)}
+		r.isProved[index] = r.evidence[index].Age < freshness.Bound
+	}
+	count := r.answerLookups(receivedAt, keys, lookups, results)
+	for index := range count {
+		result := &results[index]
+		result.Evidence = r.evidence[index]
+		result.Evidence.LogID = keyspace.LogID(logID)
+		if r.isProved[index] && result.Version > 0 {
+			result.Evidence.WrittenAt = keyspace.Index(n.partitions[lookups[index].Partition].writtenAt.Load())
+		}
+	}
+	if logID == 0 || n.logID.Load() != logID {
+		clear(results[:count])
+	}
+	return count
+}
+
+// answerLookups sets the results of a prefix of lookups, and returns its length.
+func (r *localReader) answerLookups(receivedAt clock.Instant, keys [][]byte, lookups []store.Lookup, results []frontend.Result) int {
+	lookups = r.readEntries(lookups)
 	hitCount := r.buildResults(receivedAt, lookups, results)
 	hitCount -= r.node.withdrawUnleasedHits(receivedAt, keys, results[:len(lookups)])
 	r.node.metrics.readsBySource[frontend.SourceLocal].Add(float64(hitCount))
@@ -101,6 +137,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			// store before this copy was made, and would be the lower version (I5).
 			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].getProof(), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
+				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
 		} else if kind == 0 && isNeverWritten(&n.partitions[lookup.Partition], lookup.Hash) {
 			kind, version, value = keyspace.KindAbsent, 0, nil

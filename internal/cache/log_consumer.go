@@ -142,9 +142,7 @@ func (n *Node) applyRecords(message *wire.Records) {
 	}
 	n.metrics.logBytes.Add(float64(len(message.Records)))
 	n.log.through = max(n.log.through, message.Through)
-	if n.log.tracker.GetProof(n.log.through) != n.log.publishedProof {
-		n.publishProofs()
-	}
+	n.publishProofs()
 	n.retryParkedLookups()
 	n.retryFillsBehindLog()
 	n.deferTransfers()
@@ -197,6 +195,7 @@ func (n *Node) handleGap(trimPoint keyspace.Index) {
 // returned is therefore at or before head (I5).
 func (n *Node) adoptLog(head keyspace.Offset) {
 	l := &n.log
+	n.logID.Store(0)
 	if l.id != 0 {
 		n.metrics.logGaps.Inc()
 		n.options.Logger.Warn("the log was replaced; discarding all entries", "previous", n.makeOffset(l.head), "head", head)
@@ -207,6 +206,7 @@ func (n *Node) adoptLog(head keyspace.Offset) {
 			n.dropPartition(p)
 		}
 		p.floor = head.Index
+		p.writtenAt.Store(0)
 	}
 	n.hotCopies.Decay(math.MaxInt64)
 	for _, f := range n.reads.activeFills {
@@ -217,4 +217,5 @@ func (n *Node) adoptLog(head keyspace.Offset) {
 	}
 	l.id, l.adoptedAt, l.head, l.through = head.LogID, n.env.Now(), head.Index, 0
 	l.tracker.ForgetHeads()
+	n.logID.Store(uint64(head.LogID))
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -42,6 +43,9 @@ type Node struct {
 	hotCopies  hotkey.Table
 	placement  atomic.Pointer[placement.Map]
 	isReady    atomic.Bool
+	// logID is the keyspace.LogID of the partitions' indexes, or 0 while that changes.
+	logID   atomic.Uint64
+	shedder flow.Shedder
 
 	// isStarted is set once the node has a head read after its start (I5), a map,
 	// the lease of its name and its links. Until then, requests wait in earlyRequests,
@@ -105,9 +109,12 @@ func (n *Node) GetMember() wire.Member { return n.options.Member }
 // IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return n.isReady.Load() }
 
+// GetShedder returns the shedder that the node shares with its client servers.
+func (n *Node) GetShedder() *flow.Shedder { return &n.shedder }
+
 // Submit implements frontend.Node.
 func (n *Node) Submit(requests ...*frontend.Request) {
-	n.env.Do(func() {
+	n.env.DoRequest(func() {
 		for _, request := range requests {
 			n.startRequest(request)
 		}
@@ -177,6 +184,10 @@ func (n *Node) startRequest(request *frontend.Request) {
 		n.postponeRequest(request)
 	case n.isNameInUse(request.Key, request.ReceivedAt):
 		n.refuseRequest(request, reasonNameInUse)
+	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.id:
+		n.refuseRequest(request, reasonLogReplaced)
+	case request.IsFailover && !n.shedder.HasSpareCapacity(n.env.Now()):
+		n.refuseRequest(request, reasonOverloaded)
 	case request.Operation == frontend.OperationRead:
 		n.startClientRead(request)
 	default:

@@ -29,6 +29,8 @@ type partition struct {
 	proof atomic.Int64
 	// filter, if present, contains every key that has a version.
 	filter atomic.Pointer[existence.Filter]
+	// Every entry is current through asOf, and was written at or before writtenAt. Both are keyspace.Index values.
+	asOf, writtenAt atomic.Uint64
 
 	id    keyspace.Partition
 	state partitionState
@@ -131,4 +133,5 @@ func (n *Node) dropPartition(p *partition) {
 		n.filterBytes -= int64(filter.GetBytes())
 	}
 	n.store.Drop(p.id)
+	p.asOf.Store(0)
 }

@@ -93,6 +93,7 @@ func (n *Node) publishProofs() {
 		if p.state != stateVisible {
 			continue
 		}
+		p.asOf.Store(uint64(n.getCompleteThrough(p)))
 		proof := l.publishedProof
 		if completeThrough := n.getCompleteThrough(p); completeThrough != l.through {
 			proof = l.tracker.GetProof(completeThrough)

@@ -37,7 +37,7 @@ type strictRead struct {
 
 func (n *Node) startClientRead(request *frontend.Request) {
 	w := waiter{
-		receivedAt: request.ReceivedAt, deadline: n.getDeadline(request), request: request, readCount: 1,
+		receivedAt: request.ReceivedAt, deadline: n.getDeadline(request), request: request, readCount: 1, required: request.Floor.Index,
 		isLowPriority: request.Session != nil && request.Session.AbsentMissScore >= maxAbsentMissScore/2,
 	}
 	if !request.IsStrict && n.answerFromMemory(&w, request.Key, request.MinVersion) {
@@ -86,7 +86,7 @@ func (n *Node) startStrictReads(queryID freshness.QueryID, head keyspace.Index) 
 			return false
 		}
 		n.reads.waiterCount--
-		read.required = head
+		read.required = max(read.required, head)
 		if !n.answerFromMemory(&read.waiter, read.request.Key, 0) {
 			n.joinFill(&read.waiter, read.request.Key)
 		}

@@ -49,7 +49,11 @@ type waiter struct {
 }
 
 func (n *Node) getDeadline(request *frontend.Request) clock.Instant {
-	return request.ReceivedAt.Add(n.options.RequestTimeout - replyMargin)
+	deadline := request.ReceivedAt.Add(n.options.RequestTimeout - replyMargin)
+	if request.Deadline != 0 {
+		return min(deadline, request.Deadline)
+	}
+	return deadline
 }
 
 // canAccept reports whether o is a fresh answer for this read. Each waiter is
@@ -72,10 +76,11 @@ func (a *answer) getOwnedValue() []byte {
 	return a.Value
 }
 
-func (a *answer) makeResult() frontend.Result {
+func (a *answer) makeResult(logID keyspace.LogID, receivedAt clock.Instant) frontend.Result {
 	return frontend.Result{
 		Status: frontend.StatusOK, Source: a.source, Exists: a.Kind == keyspace.KindValue,
 		Version: a.Version, Value: a.getOwnedValue(),
+		Evidence: frontend.Evidence{LogID: logID, WrittenAt: a.writtenAt, AsOf: a.asOf, Age: a.getAge(receivedAt)},
 	}
 }
 
@@ -101,7 +106,7 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 		}
 	}
 	n.countFreshRead(w.request, a.source)
-	w.request.Done(a.makeResult())
+	w.request.Done(a.makeResult(n.log.id, w.receivedAt))
 }
 
 // refuseWaiter ends a read that has no fresh answer. lastKnown is nil, or a
@@ -118,9 +123,9 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 			o = &lastKnown.observation
 		}
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchRefused, RetryAfter: refusal.RetryAfter, Reason: refusal.Reason}, o)
-	case lastKnown != nil && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
+	case lastKnown != nil && lastKnown.asOf >= w.required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
 		n.canAnswerKey(request.Key) && lastKnown.validAt >= n.getExclusiveAt(request.Key):
-		result := lastKnown.makeResult()
+		result := lastKnown.makeResult(n.log.id, w.receivedAt)
 		result.IsStale = true
 		n.metrics.staleReads.Inc()
 		request.Done(result)
@@ -140,7 +145,7 @@ func (n *Node) makeRefusal(reason string, retryAfter time.Duration) frontend.Res
 	if retryAfter <= 0 {
 		retryAfter = defaultRetryAfter + time.Duration(n.env.Random().Int64N(int64(n.getRetryJitter(reason))))
 	}
-	return frontend.Result{Status: frontend.StatusRefused, Reason: reason, RetryAfter: retryAfter}
+	return frontend.Result{Status: frontend.StatusRefused, Code: getRefusalCode(reason), Reason: reason, RetryAfter: retryAfter}
 }
 
 // sendFetchReply answers another node's Fetch, with the entry o unless it is nil.
