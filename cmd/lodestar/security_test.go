@@ -84,7 +84,11 @@ func (d *deployment) exchangePing(m *machine, conn net.Conn, preamble string, me
 		request = wire.AppendFrame(request, message)
 	}
 	_, _ = conn.Write(request)
-	_, err := io.ReadFull(conn, wire.AppendFrame([]byte(preamble), &wire.Pong{}))
+	reply := []byte(preamble)
+	if preamble != "" {
+		reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
+	}
+	_, err := io.ReadFull(conn, wire.AppendFrame(reply, &wire.Pong{}))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		d.t.Fatalf("%s neither answered nor closed the connection", m.Name)
 	}

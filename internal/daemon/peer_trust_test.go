@@ -74,7 +74,11 @@ func TestRemovedAuthorityKeepsOnlyReauthenticatedConnections(t *testing.T) {
 			defer conn.Close()
 			exchangePing := func(preamble string) error {
 				_, _ = conn.Write(wire.AppendFrame([]byte(preamble), &wire.Ping{}))
-				_, err := io.ReadFull(conn, wire.AppendFrame([]byte(preamble), &wire.Pong{}))
+				reply := []byte(preamble)
+				if preamble != "" {
+					reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
+				}
+				_, err := io.ReadFull(conn, wire.AppendFrame(reply, &wire.Pong{}))
 				return err
 			}
 			requireNoError(t, exchangePing(wire.Preamble))
