@@ -12,6 +12,8 @@ import (
 func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *localLookup) executionStatus {
 	status := statusContinue
 	c.memory.current, c.hasUsedKeys = &c.memory.reads, true
+	answeredCount := c.appendSingleValues(reads, lookup)
+	reads, keys = reads[answeredCount:], keys[answeredCount:]
 	for index := 0; index < len(reads) && status == statusContinue; index++ {
 		read := &reads[index]
 		var progress localProgress
@@ -35,6 +37,23 @@ func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *lo
 		}
 	}
 	return status
+}
+
+// appendSingleValues answers the leading GETs of reads in one pass, up to the first that
+// is not a hit with a small value. It returns their count.
+func (c *connection) appendSingleValues(reads []batchedRead, lookup *localLookup) (count int) {
+	for count < len(reads) && reads[count].definition.format == formatValue && !reads[count].definition.isMultiKey {
+		count++
+	}
+	if count == 0 || !c.pipeline.isEmpty() || lookup.expectsLargeValue() {
+		return 0
+	}
+	c.output.buffer, count = appendSmallValues(c.output.buffer, lookup.peekResults(count))
+	lookup.index += count
+	for index := range count {
+		c.finishCommand(reads[index].size)
+	}
+	return count
 }
 
 // localProgress says how much of a read appendLocalResults answered.
