@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 )
@@ -62,7 +63,7 @@ func (m *memory) reserveRequired(account *quota.Account, size int) reservation {
 	// Large commands take turns. A budget without room for a small one is an overload.
 	now, maxWait := clock.Now(), quota.MaxWait
 	if size <= maxPooledBytes {
-		maxWait = 20 * time.Millisecond
+		maxWait = flow.TargetQueueDelay
 	}
 	if m.starvedAt == 0 {
 		m.starvedAt = now

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
@@ -84,11 +86,15 @@ func TestEarlierValueOutlivesItsReply(t *testing.T) {
 }
 
 func TestLateInputIsRefusedUnexecuted(t *testing.T) {
+	shedder, now := new(flow.Shedder), clock.Now().Add(time.Hour)
+	for ; shedder.GetLoad(now) != flow.LoadOverloaded; now = now.Add(time.Millisecond) {
+		shedder.ShouldShed(now, time.Second, false)
+	}
 	input := encodeCommand("GET", "k") + encodeCommand("PING") + encodeCommand("SET", "k", "v") + encodeCommand("MGET", "a", "b")
 	node := frontendtest.NewNode(wire.Member{})
 	serve := func(queueDelay time.Duration) *testClient {
 		stream := &memoryStream{input: []byte(input), readBytes: 30, queueDelay: queueDelay}
-		serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}, stream)
+		serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)
 		return &testClient{t: t, reader: bufio.NewReader(&stream.output)}
 	}
 	const refusal = "-RETRYAFTER ... overloaded"

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
@@ -56,6 +57,8 @@ type Options struct {
 	// AdoptNative returns the handler that takes over a stream after LS.NATIVE, and replaces ServeNative. The
 	// handler checks the grant's access, which can change, and closes the stream soon after ctx ends.
 	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
+	// Shedder is shared by the process's servers. If it is nil, the server has its own.
+	Shedder *flow.Shedder
 	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
 	// replies. epoch rises when the endpoints change. It must not block.
 	GetEndpoints func() (epoch uint64, endpoints []frontend.Endpoint)
@@ -104,6 +107,9 @@ func NewServer(options Options) *Server {
 	}
 	if options.AuthenticationTimeout <= 0 {
 		options.AuthenticationTimeout = defaultAuthenticationTimeout
+	}
+	if options.Shedder == nil {
+		options.Shedder = new(flow.Shedder)
 	}
 	limitBytes := options.Budget.GetLimitBytes()
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/loopBytes)))

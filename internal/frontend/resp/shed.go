@@ -3,11 +3,9 @@ package resp
 import (
 	"time"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 )
-
-// latencyTarget is the time within which a read should be answered or refused.
-const latencyTarget = 250 * time.Millisecond
 
 // admission is what a turn does with the data commands in its input.
 type admission uint8
@@ -21,7 +19,7 @@ const (
 // overloadReplies are encoded in advance, so that a refusal is a copy. Their delays spread the retries.
 var overloadReplies = func() (replies [16][]byte) {
 	for index := range replies {
-		retryAfter := latencyTarget/2 + latencyTarget*time.Duration(index)/time.Duration(len(replies))
+		retryAfter := flow.LatencyTarget/2 + flow.LatencyTarget*time.Duration(index)/time.Duration(len(replies))
 		replies[index] = appendFailure(nil, &frontend.Result{Status: frontend.StatusRefused, RetryAfter: retryAfter, Reason: "overloaded"})
 	}
 	return replies

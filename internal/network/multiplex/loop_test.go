@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/lodestar/internal/flow"
 )
 
 type handlerFunc func()
@@ -171,8 +173,8 @@ func TestQueueDelayCountsTheSocketBufferButNotABulkPipeline(t *testing.T) {
 	for streamCount, expectsQueue := range map[int]bool{maxBulkStreamCount: false, 4: true} {
 		var maxDelay time.Duration
 		runBacklogs(t, streamCount, 120, func(delay time.Duration) { maxDelay = max(maxDelay, delay) })
-		if hasQueue := maxDelay > 200*time.Millisecond; hasQueue != expectsQueue {
-			t.Errorf("%d streams: longest delay = %v, expected that it exceeds %v: %v", streamCount, maxDelay, 200*time.Millisecond, expectsQueue)
+		if hasQueue := maxDelay > flow.MaxQueueDelay; hasQueue != expectsQueue {
+			t.Errorf("%d streams: longest delay = %v, expected that it exceeds %v: %v", streamCount, maxDelay, flow.MaxQueueDelay, expectsQueue)
 		}
 	}
 }

@@ -2,6 +2,8 @@ package multiplex
 
 import (
 	"time"
+
+	"example.com/lodestar/internal/flow"
 )
 
 // Up to maxBulkStreamCount streams may have input left after a round, and be no
@@ -20,7 +22,7 @@ type queueClock struct {
 func (c *queueClock) advance() {
 	previous := c.reading
 	c.reading = time.Since(c.start)
-	c.elapsed += min(c.reading-previous, 20*time.Millisecond)
+	c.elapsed += min(c.reading-previous, flow.TargetQueueDelay)
 }
 
 func (c *queueClock) finishRound(waitingCount int) {
