@@ -47,6 +47,7 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 type BaseData struct {
 	Items      uint64     `toml:"items" json:"items" default:"100000" help:"Items in the base data set; each has a price, stock and catalog key."`
 	ValueSizes ValueSizes `toml:"value_sizes" json:"value_sizes" default:"price=32,stock=16,catalog=256" help:"Value size in bytes of each family of the base data set."`
+	TextValues bool       `toml:"text_values,omitempty" json:"text_values,omitempty" help:"Give the base data set decimal prices and stocks and JSON catalog entries, instead of incompressible bytes."`
 }
 
 // BaseFamilies lists the key families of the base data set.

@@ -30,6 +30,8 @@ var Families = config.BaseFamilies
 type Dataset struct {
 	Items                                uint64
 	PriceBytes, StockBytes, CatalogBytes int
+	// HasTextValues selects decimal prices and stocks and JSON catalog entries, instead of incompressible bytes.
+	HasTextValues bool
 }
 
 // Validate returns an error if the item count or a value size is out of range.
@@ -100,6 +102,9 @@ func (d Dataset) AppendValue(destination, key []byte) ([]byte, bool) {
 // AppendFamilyValue is AppendValue for a key of the data set whose family is known.
 func (d Dataset) AppendFamilyValue(destination []byte, familyIndex int, key []byte) []byte {
 	size := d.GetValueSize(familyIndex)
+	if d.HasTextValues {
+		return appendTextValue(destination, familyIndex, size, uint64(keyspace.HashKey(key)))
+	}
 	destination = slices.Grow(destination, size)
 	value := destination[len(destination) : len(destination)+size]
 	// The value is the SplitMix64 sequence that the key's hash seeds.

@@ -34,6 +34,9 @@ func (d *storedDataset) Code(c *wire.Codec) {
 	wire.Int(c, &d.PriceBytes)
 	wire.Int(c, &d.StockBytes)
 	wire.Int(c, &d.CatalogBytes)
+	if c.HasFieldsOf(wire.Version2) {
+		wire.Bool(c, &d.HasTextValues)
+	}
 }
 
 // Create creates the database of an origin that holds base. It fails if directory

@@ -67,6 +67,7 @@ func (l Layout) checkMatches(stored Layout, isFlagOmitted func(flagName string) 
 	compare("nodes-per-region", l.NodesPerRegion, stored.NodesPerRegion)
 	compare("items", l.Items, stored.Items)
 	compare("value-sizes", l.ValueSizes, stored.ValueSizes)
+	compare("text-values", l.TextValues, stored.TextValues)
 	compare("partitions", l.Partitions, stored.Partitions)
 	return errors.Join(problems...)
 }
