@@ -19,10 +19,12 @@ const maxStepDelay = 2500 * time.Millisecond
 type cacheNode struct {
 	*cache.Node
 	observer
-	simulation *simulation
-	process    *process
-	reader     frontend.LocalReader
-	session    frontend.Session
+	*environment
+	keys     *keyChooser
+	recorder *recorder
+	process  *process
+	reader   frontend.LocalReader
+	session  frontend.Session
 	// connection is nil until the first pipeline.
 	connection *respConnection
 	// calls holds the unfinished calls, by the time at which they were sent.
@@ -37,14 +39,14 @@ type call struct {
 	onFinish func(*history.Operation)
 }
 
-func newCacheNode(s *simulation, p *process) *cacheNode {
-	return &cacheNode{simulation: s, process: p, calls: map[time.Duration]*call{}, observer: observer{fetches: map[uint64]observedFetch{}}}
+func newCacheNode(f *fleet, p *process) *cacheNode {
+	return &cacheNode{environment: f.environment, keys: f.keys, recorder: f.recorder, process: p, calls: map[time.Duration]*call{}, observer: observer{fetches: map[uint64]observedFetch{}}}
 }
 
 // runStep runs the next step of a protocol server's goroutine, which may first be
 // descheduled. The step waits for a paused process, but not for a stalled event loop.
 func (n *cacheNode) runStep(step func()) {
-	s, p := n.simulation, n.process
+	p := n.process
 	run := func() {
 		switch {
 		case p.IsKilled():
@@ -54,8 +56,8 @@ func (n *cacheNode) runStep(step func()) {
 			step()
 		}
 	}
-	if s.isInjectingFaults() && drawBool(s.random, s.StepDelayShare) {
-		s.world.Schedule(s.limitToFaultPhase(drawLogUniform(s.random, 100*time.Microsecond, maxStepDelay)), run)
+	if n.isInjectingFaults() && drawBool(n.random, n.StepDelayShare) {
+		n.world.Schedule(n.limitToFaultPhase(drawLogUniform(n.random, 100*time.Microsecond, maxStepDelay)), run)
 	} else {
 		run()
 	}
@@ -66,7 +68,7 @@ func (n *cacheNode) runAfterPause(step func()) {
 	switch p := n.process; {
 	case p.IsKilled():
 	case p.pauseCount > 0:
-		p.Schedule(0, func() { n.simulation.world.Schedule(0, func() { n.runAfterPause(step) }) })
+		p.Schedule(0, func() { n.world.Schedule(0, func() { n.runAfterPause(step) }) })
 	default:
 		step()
 	}
@@ -74,8 +76,8 @@ func (n *cacheNode) runAfterPause(step func()) {
 
 // sendCall registers c as sent to this node now.
 func (n *cacheNode) sendCall(c *call) {
-	c.Node, c.Region = history.NodeID(n.process.machine.rank+1), history.RegionID(n.process.machine.rank%n.simulation.Regions)
-	c.Sent = n.simulation.takeTimestamp()
+	c.Node, c.Region = history.NodeID(n.process.machine.rank+1), history.RegionID(n.process.machine.rank%n.Regions)
+	c.Sent = n.recorder.takeTimestamp()
 	c.Scheduled = c.Sent
 	n.calls[c.Sent] = c
 }
@@ -105,23 +107,23 @@ func (n *cacheNode) startCall(c *call) {
 
 // submitRequests is Submit, with checks of the contract of Done.
 func (n *cacheNode) submitRequests(requests ...*frontend.Request) {
-	s, p := n.simulation, n.process
+	p := n.process
 	for _, request := range requests {
 		done, key, isDone := request.Done, parseKey(request.Key), false
 		disturbanceCount, wasPaused := p.disturbanceCount, p.pauseCount > 0
 		// A request that is submitted late is refused at the next tick.
-		deadline := max(request.ReceivedAt.Add(s.RequestTimeout), p.Now().Add(30*time.Millisecond))
+		deadline := max(request.ReceivedAt.Add(n.RequestTimeout), p.Now().Add(30*time.Millisecond))
 		request.Done = func(result frontend.Result) {
 			if isDone {
 				panic(fmt.Sprintf("%v called Done twice for %v", p.machine, key))
 			}
 			isDone = true
 			if lateness := p.Now().Sub(deadline); lateness > 0 && p.CPU == nil && !wasPaused && p.disturbanceCount == disturbanceCount {
-				s.addViolation(fmt.Sprintf("%v answered a request for %v %v after its timeout: %+v", p.machine, key, lateness, result))
+				n.addViolation(fmt.Sprintf("%v answered a request for %v %v after its timeout: %+v", p.machine, key, lateness, result))
 			}
 			done(result)
 			// The client may read again before the turn has ended.
-			if result.Status == frontend.StatusOK && drawBool(s.random, 0.3) {
+			if result.Status == frontend.StatusOK && drawBool(n.random, 0.3) {
 				n.probeHitPath(key)
 			}
 		}
@@ -152,7 +154,7 @@ func (n *cacheNode) finishCall(c *call, result *frontend.Result) {
 		n.checkInvalidations(&c.Operation)
 	}
 	if result.IsStale && !c.request.AllowsStale {
-		n.simulation.addViolation("a reply is marked stale although its read cannot carry the mark", n.simulation.formatOperation(&c.Operation))
+		n.addViolation("a reply is marked stale although its read cannot carry the mark", n.recorder.formatOperation(&c.Operation))
 	}
 	n.receiveReply(c)
 }
@@ -160,8 +162,8 @@ func (n *cacheNode) finishCall(c *call, result *frontend.Result) {
 // receiveReply records c, whose outcome is set, as received by its client now.
 func (n *cacheNode) receiveReply(c *call) {
 	delete(n.calls, c.Sent)
-	c.Received = n.simulation.takeTimestamp()
-	n.simulation.recordOperation(&c.Operation)
+	c.Received = n.recorder.takeTimestamp()
+	n.recorder.recordOperation(&c.Operation)
 	if c.onFinish != nil {
 		c.onFinish(&c.Operation)
 	}

@@ -19,7 +19,7 @@ func runWithDefect(addDefect func(*simulation)) *Result {
 	c.Budget, c.InlineLimit, c.ReadRate, c.WriteRate, c.FaultRate, c.FaultDuration = 24, 0, 200, 10, 0, 5*time.Second
 	return newSimulation(1, c, nil).execute(func(s *simulation) {
 		addDefect(s)
-		s.runFaultSchedule()
+		s.faults.runFaultSchedule()
 	})
 }
 
@@ -73,11 +73,11 @@ func TestChecksDetectDefects(t *testing.T) {
 		}), "budget"},
 		{"records that change nothing", func(s *simulation) {
 			s.world.Schedule(3*time.Second, func() {
-				s.caches[0].process.node.markApplied(s.clients.focusKey, appliedRecord{version: 1000})
+				s.fleet.caches[0].process.node.markApplied(s.keys.focusKey, appliedRecord{version: 1000})
 			})
 		}, "after it applied the record"},
 		{"permanent partition", func(s *simulation) {
-			s.impairNetwork(&impairment{senders: s.replicas, receivers: s.caches[:1]}, time.Hour)
+			s.network.impairNetwork(&impairment{senders: s.fleet.replicas, receivers: s.fleet.caches[:1]}, time.Hour)
 		}, "recovery"},
 		{"panic", tamperWith(func(*wire.Heartbeat) { panic("defect") }), "panic: defect"},
 	} {

@@ -10,7 +10,7 @@ import (
 // Counters holds how often each path was reached, by name.
 type Counters map[string]int64
 
-func (s *simulation) count(name string) { s.result.Counters[name]++ }
+func (e *environment) count(name string) { e.result.Counters[name]++ }
 
 // readMetrics returns the counters and the gauges of p, by name and label values.
 func readMetrics(p *process) (counters, gauges map[string]float64) {
@@ -33,28 +33,20 @@ func readMetrics(p *process) (counters, gauges map[string]float64) {
 	return counters, gauges
 }
 
-func (s *simulation) countMetrics(p *process) {
+func (e *environment) countMetrics(p *process) {
 	counters, _ := readMetrics(p)
 	for name, value := range counters {
-		s.result.Counters["metric: "+name] += int64(value)
-	}
-}
-
-func (s *simulation) countMessages() {
-	for _, traffic := range s.network.traffic {
-		if traffic.Messages > 0 {
-			s.result.Counters["message: "+traffic.MessageType] = traffic.Messages
-		}
+		e.result.Counters["metric: "+name] += int64(value)
 	}
 }
 
 // logHandler counts the warnings and errors of one machine, and traces its log.
 type logHandler struct {
-	simulation *simulation
-	machine    *machine
+	*environment
+	machine *machine
 }
 
-func (s *simulation) newLogger(m *machine) *slog.Logger { return slog.New(logHandler{s, m}) }
+func (e *environment) newLogger(m *machine) *slog.Logger { return slog.New(logHandler{e, m}) }
 
 // Enabled omits the debug level, at which Pebble's goroutines log.
 func (logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
@@ -64,16 +56,15 @@ func (h logHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
 func (h logHandler) WithGroup(string) slog.Handler { return h }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
-	s := h.simulation
 	if record.Level >= slog.LevelWarn {
-		s.count(fmt.Sprintf("warning: %s: %s", h.machine.role, record.Message))
+		h.count(fmt.Sprintf("warning: %s: %s", h.machine.role, record.Message))
 	}
-	if s.trace != nil {
+	if h.trace != nil {
 		var attributes strings.Builder
 		for attribute := range record.Attrs {
 			attributes.WriteString(" " + attribute.String())
 		}
-		s.writeTrace("%v %v %s%s", h.machine, record.Level, record.Message, &attributes)
+		h.writeTrace("%v %v %s%s", h.machine, record.Level, record.Message, &attributes)
 	}
 	return nil
 }

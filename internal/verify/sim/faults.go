@@ -25,7 +25,7 @@ type faultKind struct {
 	// roles lists the roles of a valid target, or is nil for all.
 	roles []role
 	// inject describes what it did, or returns "" if the fault does not apply now.
-	inject func(*simulation, fault) string
+	inject func(*faultInjector, fault) string
 }
 
 var (
@@ -34,88 +34,82 @@ var (
 )
 
 var faultKinds = []faultKind{
-	{"kill", 1, nil, (*simulation).injectKill},
-	{"power loss", 1, nil, (*simulation).injectPowerLoss},
-	{"power loss during a write", 1, diskRoles, (*simulation).injectPowerLossInWrite},
-	{"pause", 1, nil, (*simulation).injectPause},
-	{"suspend", 1, nil, (*simulation).injectSuspend},
-	{"event loop stall", 1, cacheRole, (*simulation).injectStall},
-	{"clock step", 0.5, diskRoles, (*simulation).injectClockStep},
-	{"wall clock step", 0.5, []role{roleLog}, (*simulation).injectWallClockStep},
-	{"partition", 1, nil, (*simulation).injectPartition},
-	{"delay", 1, nil, (*simulation).injectDelay},
-	{"slow log delivery", 1, cacheRole, (*simulation).injectSlowLog},
-	{"slow fetches", 1, cacheRole, (*simulation).injectSlowFetches},
-	{"cut from the log", 1, cacheRole, (*simulation).injectLogCut},
-	{"lagging replica", 1, []role{roleLog}, (*simulation).injectSlowLog},
-	{"restart into a slow replay", 1, cacheRole, (*simulation).injectSlowReplay},
-	{"restart among lagging peers", 1, cacheRole, (*simulation).injectRestartAmongLaggingPeers},
-	{"change of owner during slow fetches", 1, cacheRole, (*simulation).injectSlowHandover},
-	{"connection reset", 1, nil, (*simulation).injectReset},
-	{"slow disk", 1, nil, (*simulation).injectSlowDisk},
-	{"disk errors", 0.5, diskRoles, (*simulation).injectDiskErrors},
-	{"empty disk", 1, diskRoles, (*simulation).injectEmptyDisk},
-	{"old disk", 1, diskRoles, (*simulation).injectOldDisk},
-	{"corrupt disk", 0.5, diskRoles, (*simulation).injectCorruptDisk},
-	{"empty region", 0.5, cacheRole, (*simulation).injectEmptyRegion},
-	{"restart from an export", 0.3, cacheRole, (*simulation).injectExportRestart},
-	{"log replacement", 0.3, nil, (*simulation).injectLogReplacement},
-	{"join", 1, nil, (*simulation).injectJoin},
-	{"leave", 1, cacheRole, (*simulation).injectLeave},
-	{"permanent failure", 0.5, cacheRole, (*simulation).injectPermanentFailure},
-	{"clean restart", 1, nil, (*simulation).injectCleanRestart},
-	{"clean restart of the origin", 1, []role{roleOrigin}, (*simulation).injectCleanRestart},
-	{"budget change", 1, []role{roleOrigin}, (*simulation).injectBudgetChange},
-}
-
-// restartMachine kills the process of m, and starts another after downtime.
-func (s *simulation) restartMachine(m *machine, downtime time.Duration) {
-	s.stopMachine(m)
-	s.world.Schedule(downtime, func() { s.startMachine(m) })
+	{"kill", 1, nil, (*faultInjector).injectKill},
+	{"power loss", 1, nil, (*faultInjector).injectPowerLoss},
+	{"power loss during a write", 1, diskRoles, (*faultInjector).injectPowerLossInWrite},
+	{"pause", 1, nil, (*faultInjector).injectPause},
+	{"suspend", 1, nil, (*faultInjector).injectSuspend},
+	{"event loop stall", 1, cacheRole, (*faultInjector).injectStall},
+	{"clock step", 0.5, diskRoles, (*faultInjector).injectClockStep},
+	{"wall clock step", 0.5, []role{roleLog}, (*faultInjector).injectWallClockStep},
+	{"partition", 1, nil, (*faultInjector).injectPartition},
+	{"delay", 1, nil, (*faultInjector).injectDelay},
+	{"slow log delivery", 1, cacheRole, (*faultInjector).injectSlowLog},
+	{"slow fetches", 1, cacheRole, (*faultInjector).injectSlowFetches},
+	{"cut from the log", 1, cacheRole, (*faultInjector).injectLogCut},
+	{"lagging replica", 1, []role{roleLog}, (*faultInjector).injectSlowLog},
+	{"restart into a slow replay", 1, cacheRole, (*faultInjector).injectSlowReplay},
+	{"restart among lagging peers", 1, cacheRole, (*faultInjector).injectRestartAmongLaggingPeers},
+	{"change of owner during slow fetches", 1, cacheRole, (*faultInjector).injectSlowHandover},
+	{"connection reset", 1, nil, (*faultInjector).injectReset},
+	{"slow disk", 1, nil, (*faultInjector).injectSlowDisk},
+	{"disk errors", 0.5, diskRoles, (*faultInjector).injectDiskErrors},
+	{"empty disk", 1, diskRoles, (*faultInjector).injectEmptyDisk},
+	{"old disk", 1, diskRoles, (*faultInjector).injectOldDisk},
+	{"corrupt disk", 0.5, diskRoles, (*faultInjector).injectCorruptDisk},
+	{"empty region", 0.5, cacheRole, (*faultInjector).injectEmptyRegion},
+	{"restart from an export", 0.3, cacheRole, (*faultInjector).injectExportRestart},
+	{"log replacement", 0.3, nil, (*faultInjector).injectLogReplacement},
+	{"join", 1, nil, (*faultInjector).injectJoin},
+	{"leave", 1, cacheRole, (*faultInjector).injectLeave},
+	{"permanent failure", 0.5, cacheRole, (*faultInjector).injectPermanentFailure},
+	{"clean restart", 1, nil, (*faultInjector).injectCleanRestart},
+	{"clean restart of the origin", 1, []role{roleOrigin}, (*faultInjector).injectCleanRestart},
+	{"budget change", 1, []role{roleOrigin}, (*faultInjector).injectBudgetChange},
 }
 
 // chooseGroup returns m alone, or with the machines of its role, its region or both.
-func (s *simulation) chooseGroup(m *machine) []*machine {
-	hasRole, hasRegion := drawBool(s.random, 0.5), drawBool(s.random, 0.5)
-	if !hasRole && !hasRegion || drawBool(s.random, 0.5) {
+func (i *faultInjector) chooseGroup(m *machine) []*machine {
+	hasRole, hasRegion := drawBool(i.random, 0.5), drawBool(i.random, 0.5)
+	if !hasRole && !hasRegion || drawBool(i.random, 0.5) {
 		return []*machine{m}
 	}
-	return filter(s.machines, func(other *machine) bool {
+	return filter(i.fleet.machines, func(other *machine) bool {
 		return (!hasRole || other.role == m.role) && (!hasRegion || other.address.Region == m.address.Region)
 	})
 }
 
-func (s *simulation) injectKill(f fault) string {
-	s.restartMachine(f.target, f.duration)
+func (i *faultInjector) injectKill(f fault) string {
+	i.fleet.restartMachine(f.target, f.duration)
 	return f.target.String()
 }
 
-func (s *simulation) cutPower(m *machine, downtime time.Duration) {
-	s.restartMachine(m, downtime)
+func (i *faultInjector) cutPower(m *machine, downtime time.Duration) {
+	i.fleet.restartMachine(m, downtime)
 	if slices.Contains(diskRoles, m.role) { // the origin loses unsynced writes at every stop
-		m.disk = losePower(s.random, m.disk)
+		m.disk = losePower(i.random, m.disk)
 	}
 }
 
 // injectPowerLoss also blocks the resets that would tell the peers at once.
-func (s *simulation) injectPowerLoss(f fault) string {
-	group := s.chooseGroup(f.target)
+func (i *faultInjector) injectPowerLoss(f fault) string {
+	group := i.chooseGroup(f.target)
 	for _, m := range group {
-		s.cutPower(m, f.duration)
+		i.cutPower(m, f.duration)
 	}
-	s.impairNetwork(&impairment{senders: group, receivers: s.machines}, f.duration)
+	i.network.impairNetwork(&impairment{senders: group, receivers: i.fleet.machines}, f.duration)
 	return fmt.Sprint(group)
 }
 
-func (s *simulation) injectPowerLossInWrite(f fault) string {
-	p, remainingCount := f.target.process, 1+s.random.IntN(10)
+func (i *faultInjector) injectPowerLossInWrite(f fault) string {
+	p, remainingCount := f.target.process, 1+i.random.IntN(10)
 	if p == nil {
 		return ""
 	}
 	p.injectDiskFault = func(operation errorfs.Op) error {
-		if remainingCount--; remainingCount == 0 && s.isInjectingFaults() {
-			s.recordFault("power loss before a disk operation", fmt.Sprintf("%v %s", f.target, operation.Path))
-			s.cutPower(f.target, s.limitToFaultPhase(f.duration))
+		if remainingCount--; remainingCount == 0 && i.isInjectingFaults() {
+			i.recordFault("power loss before a disk operation", fmt.Sprintf("%v %s", f.target, operation.Path))
+			i.cutPower(f.target, i.limitToFaultPhase(f.duration))
 		}
 		return nil
 	}
@@ -123,7 +117,7 @@ func (s *simulation) injectPowerLossInWrite(f fault) string {
 }
 
 // pauseProcess stops the turns of the target, and reports whether it was running.
-func (s *simulation) pauseProcess(f fault) bool {
+func (i *faultInjector) pauseProcess(f fault) bool {
 	p := f.target.process
 	if p == nil {
 		return false
@@ -131,7 +125,7 @@ func (s *simulation) pauseProcess(f fault) bool {
 	p.pauseCount++
 	p.disturbanceCount++
 	p.Pause()
-	s.world.Schedule(f.duration, func() {
+	i.world.Schedule(f.duration, func() {
 		if p.pauseCount--; p.pauseCount == 0 {
 			p.disturbanceCount++
 			p.Resume()
@@ -140,34 +134,34 @@ func (s *simulation) pauseProcess(f fault) bool {
 	return true
 }
 
-func (s *simulation) injectPause(f fault) string {
-	if !s.pauseProcess(f) {
+func (i *faultInjector) injectPause(f fault) string {
+	if !i.pauseProcess(f) {
 		return ""
 	}
 	return f.target.String()
 }
 
-func (s *simulation) injectSuspend(f fault) string {
+func (i *faultInjector) injectSuspend(f fault) string {
 	if p := f.target.process; p == nil || p.pauseCount > 0 {
 		return ""
 	}
 	f.target.process.DelayTimers(f.duration)
-	return s.injectPause(f)
+	return i.injectPause(f)
 }
 
-func (s *simulation) injectStall(f fault) string {
+func (i *faultInjector) injectStall(f fault) string {
 	p := f.target.process
-	if !s.pauseProcess(f) {
+	if !i.pauseProcess(f) {
 		return ""
 	}
 	p.stallCount++
-	s.world.Schedule(f.duration, func() { p.stallCount-- })
+	i.world.Schedule(f.duration, func() { p.stallCount-- })
 	return f.target.String()
 }
 
 // injectClockStep never targets admission or the origin: I6 assumes that their
 // clocks advance at nearly the same rate.
-func (s *simulation) injectClockStep(f fault) string {
+func (i *faultInjector) injectClockStep(f fault) string {
 	p := f.target.process
 	if p == nil {
 		return ""
@@ -177,40 +171,40 @@ func (s *simulation) injectClockStep(f fault) string {
 	return f.target.String()
 }
 
-func (s *simulation) injectWallClockStep(f fault) string {
-	f.target.wallOffset = choose(s.random, -time.Hour, -f.duration, 0, f.duration, time.Hour)
+func (i *faultInjector) injectWallClockStep(f fault) string {
+	f.target.wallOffset = choose(i.random, -time.Hour, -f.duration, 0, f.duration, time.Hour)
 	return fmt.Sprintf("%v to an offset of %v", f.target, f.target.wallOffset)
 }
 
 // impairGroups impairs one or both directions between the target's group and other machines.
-func (s *simulation) impairGroups(f fault, delay time.Duration) string {
-	first, second := s.chooseGroup(f.target), s.chooseGroup(f.other)
-	if drawBool(s.random, 0.5) {
-		second = filter(s.machines, func(m *machine) bool { return !slices.Contains(first, m) })
+func (i *faultInjector) impairGroups(f fault, delay time.Duration) string {
+	first, second := i.chooseGroup(f.target), i.chooseGroup(f.other)
+	if drawBool(i.random, 0.5) {
+		second = filter(i.fleet.machines, func(m *machine) bool { return !slices.Contains(first, m) })
 	}
-	if drawBool(s.random, 0.5) {
+	if drawBool(i.random, 0.5) {
 		first, second = second, first
 	}
-	s.impairNetwork(&impairment{senders: first, receivers: second, delay: delay}, f.duration)
-	if drawBool(s.random, 0.6) {
+	i.network.impairNetwork(&impairment{senders: first, receivers: second, delay: delay}, f.duration)
+	if drawBool(i.random, 0.6) {
 		return fmt.Sprintf("from %v to %v", first, second)
 	}
-	s.impairNetwork(&impairment{senders: second, receivers: first, delay: delay}, f.duration)
+	i.network.impairNetwork(&impairment{senders: second, receivers: first, delay: delay}, f.duration)
 	return fmt.Sprintf("between %v and %v", first, second)
 }
 
-func (s *simulation) injectPartition(f fault) string { return s.impairGroups(f, 0) }
+func (i *faultInjector) injectPartition(f fault) string { return i.impairGroups(f, 0) }
 
-func (s *simulation) injectDelay(f fault) string {
-	delay := drawLogUniform(s.random, 10*time.Millisecond, 3*time.Second)
-	return fmt.Sprintf("%v %s", delay, s.impairGroups(f, delay))
+func (i *faultInjector) injectDelay(f fault) string {
+	delay := drawLogUniform(i.random, 10*time.Millisecond, 3*time.Second)
+	return fmt.Sprintf("%v %s", delay, i.impairGroups(f, delay))
 }
 
-func (s *simulation) injectReset(f fault) string {
+func (i *faultInjector) injectReset(f fault) string {
 	switch {
 	case !f.target.isRunning():
 		return ""
-	case drawBool(s.random, 0.3):
+	case drawBool(i.random, 0.3):
 		f.target.process.ResetConnections()
 		return f.target.String()
 	default:
@@ -220,25 +214,25 @@ func (s *simulation) injectReset(f fault) string {
 }
 
 // slowDownDisk also applies to a process that starts during the fault.
-func (s *simulation) slowDownDisk(f fault, latency time.Duration) {
+func (i *faultInjector) slowDownDisk(f fault, latency time.Duration) {
 	f.target.extraDiskLatency += latency
-	s.world.Schedule(f.duration, func() { f.target.extraDiskLatency -= latency })
+	i.world.Schedule(f.duration, func() { f.target.extraDiskLatency -= latency })
 }
 
-func (s *simulation) injectSlowDisk(f fault) string {
-	latency := drawLogUniform(s.random, 10*time.Millisecond, 500*time.Millisecond)
-	s.slowDownDisk(f, latency)
+func (i *faultInjector) injectSlowDisk(f fault) string {
+	latency := drawLogUniform(i.random, 10*time.Millisecond, 500*time.Millisecond)
+	i.slowDownDisk(f, latency)
 	return fmt.Sprintf("%v by %v", f.target, latency)
 }
 
-func (s *simulation) injectDiskErrors(f fault) string {
+func (i *faultInjector) injectDiskErrors(f fault) string {
 	p := f.target.process
 	if p == nil {
 		return ""
 	}
-	endsAt := s.world.GetElapsed() + f.duration
+	endsAt := i.world.GetElapsed() + f.duration
 	p.injectDiskFault = func(errorfs.Op) error {
-		if s.world.GetElapsed() < endsAt && drawBool(s.random, 0.2) {
+		if i.world.GetElapsed() < endsAt && drawBool(i.random, 0.2) {
 			return errorfs.ErrInjected
 		}
 		return nil
@@ -247,117 +241,119 @@ func (s *simulation) injectDiskErrors(f fault) string {
 }
 
 // replaceDisk restarts the target on disk, unless the log could not survive that.
-func (s *simulation) replaceDisk(f fault, disk *vfs.MemFS) string {
+func (i *faultInjector) replaceDisk(f fault, disk *vfs.MemFS) string {
 	if f.target.role == roleLog {
-		if s.faults.isLogRepairing || s.Replicas < 3 {
+		if i.isLogRepairing || i.Replicas < 3 {
 			return ""
 		}
-		s.faults.isLogRepairing = true
-		s.awaitLogRepair(0)
+		i.isLogRepairing = true
+		i.awaitLogRepair(0)
 	}
-	s.restartMachine(f.target, f.duration)
+	i.fleet.restartMachine(f.target, f.duration)
 	f.target.disk = disk
 	return f.target.String()
 }
 
 // awaitLogRepair ends the repair once all replicas have been ready for long
 // enough that the entries they received are durable.
-func (s *simulation) awaitLogRepair(readyPollCount int) {
-	s.world.Schedule(pollInterval, func() {
-		isImpaired := slices.ContainsFunc(s.replicas, func(m *machine) bool { return !m.isReady() || m.process.pauseCount > 0 || m.extraDiskLatency > 0 })
+func (i *faultInjector) awaitLogRepair(readyPollCount int) {
+	i.world.Schedule(pollInterval, func() {
+		isImpaired := slices.ContainsFunc(i.fleet.replicas, func(m *machine) bool { return !m.isReady() || m.process.pauseCount > 0 || m.extraDiskLatency > 0 })
 		switch {
 		case isImpaired:
-			s.awaitLogRepair(0)
+			i.awaitLogRepair(0)
 		case readyPollCount < 5:
-			s.awaitLogRepair(readyPollCount + 1)
+			i.awaitLogRepair(readyPollCount + 1)
 		default:
-			s.faults.isLogRepairing = false
+			i.isLogRepairing = false
 		}
 	})
 }
 
-func (s *simulation) injectEmptyDisk(f fault) string { return s.replaceDisk(f, vfs.NewCrashableMem()) }
+func (i *faultInjector) injectEmptyDisk(f fault) string {
+	return i.replaceDisk(f, vfs.NewCrashableMem())
+}
 
-func (s *simulation) injectOldDisk(f fault) string {
+func (i *faultInjector) injectOldDisk(f fault) string {
 	if f.target.backup == nil {
 		return ""
 	}
-	return s.replaceDisk(f, cloneSyncedData(f.target.backup))
+	return i.replaceDisk(f, cloneSyncedData(f.target.backup))
 }
 
-func (s *simulation) injectCorruptDisk(f fault) string {
+func (i *faultInjector) injectCorruptDisk(f fault) string {
 	disk := cloneSyncedData(f.target.disk)
-	corruptFile(s.random, disk)
-	return s.replaceDisk(f, disk)
+	corruptFile(i.random, disk)
+	return i.replaceDisk(f, disk)
 }
 
-func (s *simulation) injectEmptyRegion(f fault) string {
-	for _, m := range s.caches {
+func (i *faultInjector) injectEmptyRegion(f fault) string {
+	for _, m := range i.fleet.caches {
 		if m.address.Region == f.target.address.Region {
-			s.injectEmptyDisk(fault{target: m, duration: drawUniform(s.random, f.duration)})
+			i.injectEmptyDisk(fault{target: m, duration: drawUniform(i.random, f.duration)})
 		}
 	}
 	return f.target.address.Region
 }
 
-func (s *simulation) injectExportRestart(f fault) string {
-	nodes := filter(s.chooseGroup(f.target), func(m *machine) bool { return m.role == roleCache })
+func (i *faultInjector) injectExportRestart(f fault) string {
+	nodes := filter(i.chooseGroup(f.target), func(m *machine) bool { return m.role == roleCache })
 	for _, m := range nodes {
-		s.restartMachine(m, drawUniform(s.random, f.duration))
+		i.fleet.restartMachine(m, drawUniform(i.random, f.duration))
 	}
-	preload := choose(s.random, 0, 0.5, 1)
-	s.installExport(preload, nodes)
+	preload := choose(i.random, 0, 0.5, 1)
+	i.fleet.installExport(preload, nodes)
 	return fmt.Sprintf("%v with preload %v", nodes, preload)
 }
 
-func (s *simulation) injectLogReplacement(f fault) string {
-	for _, m := range append([]*machine{s.origin}, s.replicas...) {
-		s.restartMachine(m, drawUniform(s.random, f.duration/4))
+func (i *faultInjector) injectLogReplacement(f fault) string {
+	for _, m := range append([]*machine{i.fleet.origin}, i.fleet.replicas...) {
+		i.fleet.restartMachine(m, drawUniform(i.random, f.duration/4))
 	}
-	s.createLog()
+	i.fleet.createLog()
 	return "all replicas"
 }
 
-func (s *simulation) injectJoin(fault) string {
-	spares := filter(s.caches, func(m *machine) bool { return m.isSpare && !m.isRunning() })
+func (i *faultInjector) injectJoin(fault) string {
+	spares := filter(i.fleet.caches, func(m *machine) bool { return m.isSpare && !m.isRunning() })
 	if len(spares) == 0 {
 		return ""
 	}
-	m := choose(s.random, spares...)
+	m := choose(i.random, spares...)
 	m.isSpare = false
-	s.startMachine(m)
+	i.fleet.startMachine(m)
 	return m.String()
 }
 
 // retireMachine makes m spare, unless it is the fleet's last cache node.
-func (s *simulation) retireMachine(m *machine) bool {
-	if m.isSpare || len(filter(s.caches, func(other *machine) bool { return !other.isSpare })) == 1 {
+func (i *faultInjector) retireMachine(m *machine) bool {
+	if m.isSpare || len(filter(i.fleet.caches, func(other *machine) bool { return !other.isSpare })) == 1 {
 		return false
 	}
 	m.isSpare = true
 	return true
 }
 
-func (s *simulation) injectLeave(f fault) string {
+func (i *faultInjector) injectLeave(f fault) string {
 	p := f.target.process
-	if p == nil || !s.retireMachine(f.target) {
+	if p == nil || !i.retireMachine(f.target) {
 		return ""
 	}
 	p.node.Leave(func() {
-		s.world.Schedule(0, func() {
+		i.world.Schedule(0, func() {
 			if f.target.process == p {
-				s.count("placement: a node handed over its partitions and left")
-				s.stopMachine(f.target)
+				i.count("placement: a node handed over its partitions and left")
+				i.fleet.stopMachine(f.target)
 			}
 		})
 	})
 	return f.target.String()
 }
 
-func (s *simulation) injectPermanentFailure(f fault) string {
-	if !s.retireMachine(f.target) {
+func (i *faultInjector) injectPermanentFailure(f fault) string {
+	if !i.retireMachine(f.target) {
 		return ""
 	}
-	s.stopMachine(f.target)
+	i.fleet.stopMachine(f.target)
 	return f.target.String()
 }

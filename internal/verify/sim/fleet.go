@@ -18,7 +18,6 @@ import (
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -38,14 +37,14 @@ const (
 
 // fleet holds the machines of a simulation.
 type fleet struct {
+	*environment
+	keys     *keyChooser
+	recorder *recorder
+
 	machines                     []*machine
 	origin                       *machine
 	replicas, admissions, caches []*machine
 	machinesByName               map[string]*machine
-	// audits holds the audit of each origin process that has ended.
-	audits []checker.Audit
-	// releases free the memory and goroutines of the processes, after the run.
-	releases []func()
 }
 
 // machine is what outlives a process: its address, clocks and disk.
@@ -98,59 +97,59 @@ type process struct {
 }
 
 // createFleet creates the machines and their disks, as lodestar up does.
-func (s *simulation) createFleet() {
-	s.machinesByName = map[string]*machine{}
-	s.origin = s.addMachine(roleOrigin, 0, 0)
-	for rank := range s.Replicas {
-		s.replicas = append(s.replicas, s.addMachine(roleLog, rank, rank%s.Regions))
+func (f *fleet) createFleet() {
+	f.machinesByName = map[string]*machine{}
+	f.origin = f.addMachine(roleOrigin, 0, 0)
+	for rank := range f.Replicas {
+		f.replicas = append(f.replicas, f.addMachine(roleLog, rank, rank%f.Regions))
 	}
-	for rank := range s.Admissions {
-		s.admissions = append(s.admissions, s.addMachine(roleAdmission, rank, 0))
+	for rank := range f.Admissions {
+		f.admissions = append(f.admissions, f.addMachine(roleAdmission, rank, 0))
 	}
-	for rank := range s.Regions * (s.NodesPerRegion + s.SpareNodes) {
-		m := s.addMachine(roleCache, rank, rank%s.Regions)
-		m.isSpare, m.invalidations = rank >= s.Regions*s.NodesPerRegion, map[history.Key]appliedRecord{}
-		s.caches = append(s.caches, m)
+	for rank := range f.Regions * (f.NodesPerRegion + f.SpareNodes) {
+		m := f.addMachine(roleCache, rank, rank%f.Regions)
+		m.isSpare, m.invalidations = rank >= f.Regions*f.NodesPerRegion, map[history.Key]appliedRecord{}
+		f.caches = append(f.caches, m)
 	}
-	requireNoError(simulated.Create(s.origin.disk, dataDirectory, s.Dataset))
-	s.createLog()
-	if s.Preload >= 0 {
-		s.installExport(s.Preload, s.caches[:s.Regions*s.NodesPerRegion])
+	requireNoError(simulated.Create(f.origin.disk, dataDirectory, f.Dataset))
+	f.createLog()
+	if f.Preload >= 0 {
+		f.installExport(f.Preload, f.caches[:f.Regions*f.NodesPerRegion])
 	}
 }
 
-func (s *simulation) addMachine(r role, rank, regionIndex int) *machine {
+func (f *fleet) addMachine(r role, rank, regionIndex int) *machine {
 	address := rpc.Address{Region: fmt.Sprintf("r%d", regionIndex), HostPort: fmt.Sprintf("%s%d-r%d", r, rank, regionIndex)}
 	m := &machine{role: r, rank: rank, address: address, disk: vfs.NewCrashableMem()}
-	if s.HasDrift {
-		m.clockDrift = choose(s.random, -1., 0, 1) * maxServerDrift
+	if f.HasDrift {
+		m.clockDrift = choose(f.random, -1., 0, 1) * maxServerDrift
 		if r == roleCache {
 			m.clockDrift *= maxCacheDrift / maxServerDrift
 		}
 	}
-	s.machines, s.machinesByName[address.HostPort] = append(s.machines, m), m
+	f.machines, f.machinesByName[address.HostPort] = append(f.machines, m), m
 	return m
 }
 
 // createLog binds the stopped origin to a new log on the stopped replicas.
-func (s *simulation) createLog() {
-	logID := keyspace.NewLogID(s.random.Uint64(), false)
-	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
+func (f *fleet) createLog() {
+	logID := keyspace.NewLogID(f.random.Uint64(), false)
+	start, err := rowstore.BindLog(f.origin.disk, dataDirectory, logID)
 	requireNoError(err)
-	for _, m := range s.replicas {
+	for _, m := range f.replicas {
 		m.disk = vfs.NewCrashableMem()
 		requireNoError(changelog.Create(m.disk, dataDirectory, changelog.CreateOptions{
-			LogID: logID, Start: start, PartitionCount: s.Partitions, ReplicaIndex: m.rank, ReplicaCount: s.Replicas,
+			LogID: logID, Start: start, PartitionCount: f.Partitions, ReplicaIndex: m.rank, ReplicaCount: f.Replicas,
 		}))
 	}
 }
 
 // installExport replaces the disks of stopped cache nodes with an offline export
 // of a copy of the origin's disk.
-func (s *simulation) installExport(preload float64, nodes []*machine) {
-	source := cloneSyncedData(s.origin.disk)
+func (f *fleet) installExport(preload float64, nodes []*machine) {
+	source := cloneSyncedData(f.origin.disk)
 	requireNoError(simulated.Export(context.Background(), source, dataDirectory,
-		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: s.Partitions, Preload: preload}))
+		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: f.Partitions, Preload: preload}))
 	requireNoError(snapshot.Link(source, exportDirectory, dataDirectory))
 	for _, m := range nodes {
 		m.disk = vfs.NewCrashableMem()
@@ -160,48 +159,48 @@ func (s *simulation) installExport(preload float64, nodes []*machine) {
 	}
 }
 
-func (s *simulation) startFleet() {
-	for _, m := range s.machines {
-		s.world.Schedule(drawUniform(s.random, 100*time.Millisecond), func() { s.startMachine(m) })
+func (f *fleet) startFleet() {
+	for _, m := range f.machines {
+		f.world.Schedule(drawUniform(f.random, 100*time.Millisecond), func() { f.startMachine(m) })
 	}
 }
 
 // startMachine starts the role of m, unless m is running or spare.
-func (s *simulation) startMachine(m *machine) {
+func (f *fleet) startMachine(m *machine) {
 	if m.isRunning() || m.isSpare {
 		return
 	}
-	s.writeTrace("%v starts", m)
-	p := &process{Process: s.world.Start(m.address), machine: m, registry: prometheus.NewRegistry()}
+	f.writeTrace("%v starts", m)
+	p := &process{Process: f.world.Start(m.address), machine: m, registry: prometheus.NewRegistry()}
 	p.ClockDrift = m.clockDrift
-	p.GetWorkDuration = func() time.Duration { return drawUniform(s.random, s.DiskLatency/2+m.extraDiskLatency) }
+	p.GetWorkDuration = func() time.Duration { return drawUniform(f.random, f.DiskLatency/2+m.extraDiskLatency) }
 	p.GetCompletionDelay = p.GetWorkDuration
 	m.process = p
 	switch m.role {
 	case roleOrigin:
-		s.startOrigin(p)
+		f.startOrigin(p)
 	case roleLog:
-		s.startReplica(p)
+		f.startReplica(p)
 	case roleAdmission:
-		s.startAdmission(p)
+		f.startAdmission(p)
 	case roleCache:
-		s.startCacheNode(p)
+		f.startCacheNode(p)
 	}
 }
 
 // stopMachine kills the process of m, if it has one. Unsynced writes survive.
-func (s *simulation) stopMachine(m *machine) {
+func (f *fleet) stopMachine(m *machine) {
 	p := m.process
 	if p == nil {
 		return
 	}
-	s.writeTrace("%v stops", m)
+	f.writeTrace("%v stops", m)
 	m.process = nil
 	p.Kill()
 	for _, callback := range p.onStop {
 		callback()
 	}
-	s.countMetrics(p)
+	f.countMetrics(p)
 }
 
 func areAllReady(machines []*machine) bool {
@@ -214,4 +213,10 @@ func listAddresses(machines []*machine) []rpc.Address {
 		addresses[index] = m.address
 	}
 	return addresses
+}
+
+// restartMachine kills the process of m, and starts another after downtime.
+func (f *fleet) restartMachine(m *machine, downtime time.Duration) {
+	f.stopMachine(m)
+	f.world.Schedule(downtime, func() { f.startMachine(m) })
 }

@@ -21,6 +21,8 @@ const (
 
 // network holds the active network faults, and counts the delivered messages.
 type network struct {
+	*environment
+	fleet       *fleet
 	impairments []*impairment
 	traffic     [math.MaxUint8 + 1]Traffic
 }
@@ -38,27 +40,26 @@ type impairment struct {
 	delay time.Duration
 }
 
-func (s *simulation) startNetwork() {
-	s.world.GetDelay = func(from, to rpc.Address) time.Duration {
-		delay, _ := s.getImpairment(from, to)
+func (n *network) startNetwork() {
+	n.world.GetDelay = func(from, to rpc.Address) time.Duration {
+		delay, _ := n.getImpairment(from, to)
 		if from.Region != to.Region {
-			delay += s.RegionDelay
+			delay += n.RegionDelay
 		}
-		return delay + localDelay + drawUniform(s.random, s.Jitter)
+		return delay + localDelay + drawUniform(n.random, n.Jitter)
 	}
-	s.world.IsBlocked = func(from, to rpc.Address) bool {
-		_, isBlocked := s.getImpairment(from, to)
+	n.world.IsBlocked = func(from, to rpc.Address) bool {
+		_, isBlocked := n.getImpairment(from, to)
 		return isBlocked
 	}
-	s.world.OnDeliver = s.observeDelivery
 }
 
-func (s *simulation) getImpairment(from, to rpc.Address) (delay time.Duration, isBlocked bool) {
-	if len(s.network.impairments) == 0 {
+func (n *network) getImpairment(from, to rpc.Address) (delay time.Duration, isBlocked bool) {
+	if len(n.impairments) == 0 {
 		return 0, false
 	}
-	sender, receiver := s.machinesByName[from.HostPort], s.machinesByName[to.HostPort]
-	for _, active := range s.network.impairments {
+	sender, receiver := n.fleet.machinesByName[from.HostPort], n.fleet.machinesByName[to.HostPort]
+	for _, active := range n.impairments {
 		if slices.Contains(active.senders, sender) && slices.Contains(active.receivers, receiver) {
 			delay, isBlocked = max(delay, active.delay), isBlocked || active.delay == 0
 		}
@@ -67,26 +68,24 @@ func (s *simulation) getImpairment(from, to rpc.Address) (delay time.Duration, i
 }
 
 // impairNetwork applies added for duration.
-func (s *simulation) impairNetwork(added *impairment, duration time.Duration) {
-	s.network.impairments = append(s.network.impairments, added)
-	s.world.Schedule(duration, func() {
-		s.network.impairments = slices.DeleteFunc(s.network.impairments, func(active *impairment) bool { return active == added })
+func (n *network) impairNetwork(added *impairment, duration time.Duration) {
+	n.impairments = append(n.impairments, added)
+	n.world.Schedule(duration, func() {
+		n.impairments = slices.DeleteFunc(n.impairments, func(active *impairment) bool { return active == added })
 	})
 }
 
-func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message wire.Message) {
-	s.addToTraceHash(xxh3.Hash(frame), xxh3.HashString(to.HostPort))
-	traffic := &s.network.traffic[message.Type()]
+func (n *network) recordDelivery(from, to rpc.Address, frame []byte, message wire.Message) {
+	n.addToTraceHash(xxh3.Hash(frame), xxh3.HashString(to.HostPort))
+	traffic := &n.traffic[message.Type()]
 	if traffic.MessageType == "" {
 		traffic.MessageType = getTypeName(message)
 	}
 	traffic.Messages++
 	traffic.ByteCount += int64(len(frame))
-	s.log.observeMessage(s.world.GetElapsed(), message)
-	if s.trace != nil {
-		s.writeTrace("%s -> %s %s %.*s", from.HostPort, to.HostPort, traffic.MessageType, maxTracedMessageBytes, formatMessage(message))
+	if n.trace != nil {
+		n.writeTrace("%s -> %s %s %.*s", from.HostPort, to.HostPort, traffic.MessageType, maxTracedMessageBytes, formatMessage(message))
 	}
-	s.fireTrigger(message, from, to)
 }
 
 func getTypeName(message wire.Message) string {
@@ -98,4 +97,12 @@ func formatMessage(message wire.Message) string {
 		return fmt.Sprintf("%s %+v", fetch.Key, fetch)
 	}
 	return fmt.Sprintf("%+v", message)
+}
+
+func (n *network) countMessages() {
+	for _, traffic := range n.traffic {
+		if traffic.Messages > 0 {
+			n.result.Counters["message: "+traffic.MessageType] = traffic.Messages
+		}
+	}
 }

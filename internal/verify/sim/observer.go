@@ -48,8 +48,8 @@ type observedEnv struct {
 
 // Now is also a point within a turn at which the concurrent hit path may run.
 func (e observedEnv) Now() clock.Instant {
-	if s := e.node.simulation; s.InterleaveShare > 0 && e.node.reader != nil && drawBool(s.random, s.InterleaveShare) {
-		e.node.probeHitPath(s.chooseHotKey())
+	if n := e.node; n.InterleaveShare > 0 && n.reader != nil && drawBool(n.random, n.InterleaveShare) {
+		n.probeHitPath(n.keys.chooseHotKey())
 	}
 	return e.Env.Now()
 }
@@ -73,7 +73,7 @@ func (c *observedConn) Send(message wire.Message) {
 	case *wire.Subscribe:
 		n.observeSubscribe(message)
 	case *wire.Fetch:
-		n.fetches[message.ID] = observedFetch{conn: c, key: parseKey(message.Key), sentAt: n.simulation.world.GetElapsed()}
+		n.fetches[message.ID] = observedFetch{conn: c, key: parseKey(message.Key), sentAt: n.world.GetElapsed()}
 	}
 	c.Conn.Send(message)
 }
@@ -104,7 +104,7 @@ func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 func (n *cacheNode) observeFetchReply(reply *wire.FetchReply) {
 	fetch := n.fetches[reply.ID]
 	delete(n.fetches, reply.ID)
-	n.simulation.count([...]string{
+	n.count([...]string{
 		wire.FetchHit: "fetch: hit", wire.FetchMiss: "fetch: miss", wire.FetchBusy: "fetch: busy", wire.FetchRefused: "fetch: refused",
 		wire.FetchWarmMiss: "fetch: miss", wire.FetchRefillMiss: "fetch: miss", wire.FetchRestoring: "fetch: restoring", wire.FetchDeclined: "fetch: declined",
 	}[reply.Status])
@@ -114,11 +114,11 @@ func (n *cacheNode) observeFetchReply(reply *wire.FetchReply) {
 }
 
 func (n *cacheNode) observeChunk(chunk *wire.TransferChunk) {
-	n.simulation.count([...]string{
+	n.count([...]string{
 		wire.TransferOK: "chunk: sent", wire.TransferBusy: "chunk: donor busy", wire.TransferCold: "chunk: donor cold",
 	}[chunk.Status])
 	if len(chunk.Filter) > 0 {
-		n.simulation.count("chunk: with an existence filter")
+		n.count("chunk: with an existence filter")
 	}
 	for data := chunk.Entries; len(data) > 0; {
 		var entry keyspace.Entry
@@ -139,7 +139,7 @@ func (n *cacheNode) observeSubscribe(request *wire.Subscribe) {
 	for _, partition := range request.Partitions {
 		index, wasSubscribed := n.subscribedAt[partition]
 		if !wasSubscribed || !isContinuous {
-			index = n.simulation.log.published
+			index = n.recorder.log.published
 		}
 		subscribedAt[partition] = index
 	}
@@ -147,17 +147,16 @@ func (n *cacheNode) observeSubscribe(request *wire.Subscribe) {
 }
 
 func (n *cacheNode) observeRecord(key history.Key, record *keyspace.Record) {
-	s := n.simulation
-	switch applied := (appliedRecord{version: record.Version, deliveredAt: s.world.GetElapsed()}); {
-	case record.Index <= n.subscribedAt[s.Partitions.GetPartition(record.Slot)]:
-		s.count("record: replayed")
+	switch applied := (appliedRecord{version: record.Version, deliveredAt: n.world.GetElapsed()}); {
+	case record.Index <= n.subscribedAt[n.Partitions.GetPartition(record.Slot)]:
+		n.count("record: replayed")
 	case record.Kind == keyspace.KindInvalidated && n.isFetching(key):
-		s.count("record: plain invalidation during a fetch of its key")
+		n.count("record: plain invalidation during a fetch of its key")
 		n.applyAfterHold(key, applied)
 	default:
 		n.markApplied(key, applied)
 	}
-	if drawBool(s.random, 0.3) {
+	if drawBool(n.random, 0.3) {
 		n.probeHitPath(key)
 	}
 }
@@ -195,10 +194,9 @@ func (n *cacheNode) checkInvalidations(read *history.Operation) {
 	if !exists {
 		return
 	}
-	s := n.simulation
-	s.count("checked: applied invalidation")
+	n.count("checked: applied invalidation")
 	if read.Version < applied.version {
-		s.addViolation(fmt.Sprintf("%v returned version %d of %v after it applied the record of version %d, delivered at %.6fs",
-			n.process.machine, read.Version, read.Key, applied.version, applied.deliveredAt.Seconds()), s.formatOperation(read))
+		n.addViolation(fmt.Sprintf("%v returned version %d of %v after it applied the record of version %d, delivered at %.6fs",
+			n.process.machine, read.Version, read.Key, applied.version, applied.deliveredAt.Seconds()), n.recorder.formatOperation(read))
 	}
 }

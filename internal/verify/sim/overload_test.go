@@ -42,15 +42,17 @@ type overloadTrigger struct {
 }
 
 var overloadTriggers = []overloadTrigger{
-	{"log pause", 4 * time.Second, func(l *pageLoad, duration time.Duration) { l.simulation.pauseAll(l.simulation.replicas, duration) }},
+	{"log pause", 4 * time.Second, func(l *pageLoad, duration time.Duration) {
+		l.simulation.pauseAll(l.simulation.fleet.replicas, duration)
+	}},
 	{"fivefold spike", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates, 5, duration) }},
-	{"node pause", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.simulation.pauseAll(l.simulation.caches, duration) }},
+	{"node pause", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.simulation.pauseAll(l.simulation.fleet.caches, duration) }},
 	{"tenfold spike in one region", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates[:1], 10, duration) }},
 }
 
 func (s *simulation) pauseAll(machines []*machine, duration time.Duration) {
 	for _, m := range machines {
-		s.pauseProcess(fault{target: m, duration: duration})
+		s.faults.pauseProcess(fault{target: m, duration: duration})
 	}
 }
 
@@ -100,7 +102,7 @@ func runOverload(seed uint64) (result *Result, report string) {
 // attachCPUs gives the running cache nodes finite CPUs.
 func (r *overloadRun) attachCPUs(s *simulation) (cpus []*rpctest.CPU) {
 	getCodeTime := func() time.Duration { return time.Duration(meter.StatementCount) * statementCost }
-	for _, m := range s.caches {
+	for _, m := range s.fleet.caches {
 		if len(cpus) == 0 || !r.sharesCore {
 			cpus = append(cpus, s.world.NewCPU(systemCosts, getCodeTime))
 		}
@@ -124,25 +126,25 @@ func measureUtilization(world *rpctest.World, cpus []*rpctest.CPU, duration time
 
 func (r *overloadRun) applyTrigger(s *simulation) {
 	s.world.Run(pollInterval)
-	if !s.awaitStage("roles are not ready", 0, s.listUnreadyRoles) || !s.awaitStage("nodes are cold", 0, s.listColdNodes) {
+	if !s.recovery.awaitStage("roles are not ready", 0, s.recovery.listUnreadyRoles) || !s.recovery.awaitStage("nodes are cold", 0, s.recovery.listColdNodes) {
 		return
 	}
 	s.world.Run(time.Second - s.world.GetElapsed()%time.Second)
 	cpus := r.attachCPUs(s)
-	s.faults.endsAt, s.clients.focusKey = time.Hour, s.clients.hotKeys[0]
+	s.faultsEndAt, s.keys.focusKey = time.Hour, s.keys.hotKeys[0]
 	load := startPageLoad(s, 20, connectPipelinedClients(s, r.connectionsPerNode))
 	for range 4 {
 		scaleRates(load.pageRates, r.utilization/measureUtilization(s.world, cpus, time.Second))
 	}
 	fmt.Fprintf(&r.report, "%s at %.0f%% of %d cores, %d nodes with %d connections each, %.0f keys/s, catalog of %d bytes\n", r.trigger.name, 100*r.utilization,
-		len(cpus), len(s.caches), r.connectionsPerNode, load.pageRates[0]*float64(s.Regions*itemsPerPage*len(dataset.Families)), s.Dataset.CatalogBytes)
+		len(cpus), len(s.fleet.caches), r.connectionsPerNode, load.pageRates[0]*float64(s.Regions*itemsPerPage*len(dataset.Families)), s.Dataset.CatalogBytes)
 
 	steadyAt := s.world.GetElapsed()
 	triggerAt := steadyAt + time.Second
 	recoveredAt := triggerAt + freshTimeout + r.trigger.duration + maxRecoveryTime
 	endsAt := recoveredAt + 2*time.Second
 	s.world.Schedule(triggerAt+freshTimeout-steadyAt, func() {
-		s.recordFault(r.trigger.name, r.trigger.duration.String())
+		s.faults.recordFault(r.trigger.name, r.trigger.duration.String())
 		r.trigger.inject(load, r.trigger.duration)
 	})
 	var utilizations []float64
@@ -150,7 +152,7 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 		utilizations = append(utilizations, measureUtilization(s.world, cpus, time.Second))
 	}
 	s.world.Run(2 * freshTimeout)
-	s.faults.endsAt = 0
+	s.faultsEndAt = 0
 
 	for index, utilization := range utilizations {
 		start := steadyAt + time.Duration(index)*time.Second

@@ -40,7 +40,7 @@ func startPageLoad(s *simulation, pageRate float64, sendPage func(int, []*call))
 		l.offerPages(region)
 	}
 	s.repeatDuringFaults(writesPerSecond, func() {
-		n, write := s.chooseNode(), s.drawWrite(history.NewKey(0, l.drawItem()))
+		n, write := s.clients.chooseNode(), s.clients.drawWrite(history.NewKey(0, l.drawItem()))
 		n.process.CPU.Enqueue(func() { n.startCall(write) })
 	})
 	return l
@@ -106,7 +106,7 @@ type pageConnection struct {
 // connectPipelinedClients returns a function that sends a page on any connection of its region.
 func connectPipelinedClients(s *simulation, connectionsPerNode int) func(int, []*call) {
 	connections := make([][]*pageConnection, s.Regions)
-	for _, m := range s.caches {
+	for _, m := range s.fleet.caches {
 		for range connectionsPerNode {
 			connections[m.rank%s.Regions] = append(connections[m.rank%s.Regions], &pageConnection{node: m.process.node})
 		}

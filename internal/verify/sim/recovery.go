@@ -17,41 +17,51 @@ const (
 	retryDelay            = 50 * time.Millisecond
 )
 
+// recoveryChecker checks liveness after the faults.
+type recoveryChecker struct {
+	*environment
+	fleet    *fleet
+	clients  *clients
+	keys     *keyChooser
+	recorder *recorder
+	faults   *faultInjector
+}
+
 // checkRecovery checks that, without further faults, every role becomes ready,
 // every node acknowledges a write and answers fresh, and every partition warms.
-func (s *simulation) checkRecovery() {
-	startedAt := s.world.GetElapsed()
-	for _, m := range s.machines {
+func (r *recoveryChecker) checkRecovery() {
+	startedAt := r.world.GetElapsed()
+	for _, m := range r.fleet.machines {
 		if m.isRunning() && m.process.isDraining {
-			s.stopMachine(m)
+			r.fleet.stopMachine(m)
 		}
-		s.startMachine(m)
+		r.fleet.startMachine(m)
 	}
-	if !s.awaitStage("roles are not ready", 0, s.listUnreadyRoles) {
+	if !r.awaitStage("roles are not ready", 0, r.listUnreadyRoles) {
 		return
 	}
 	var probes []*recoveryProbe
-	listFailures := func() []string { return s.listFailedProbes(probes) }
-	nodes := filter(s.caches, (*machine).isRunning)
+	listFailures := func() []string { return r.listFailedProbes(probes) }
+	nodes := filter(r.fleet.caches, (*machine).isRunning)
 	for _, m := range nodes {
-		key := choose(s.random, s.clients.hotKeys...)
-		probes = append(probes, s.startProbe(m, func() *call { return s.drawWrite(key) }))
+		key := choose(r.random, r.keys.hotKeys...)
+		probes = append(probes, r.startProbe(m, func() *call { return r.clients.drawWrite(key) }))
 	}
-	if !s.awaitStage("writes are not acknowledged", 0, listFailures) {
+	if !r.awaitStage("writes are not acknowledged", 0, listFailures) {
 		return
 	}
 	for _, m := range nodes {
-		for _, key := range s.clients.hotKeys {
-			probes = append(probes, s.startProbe(m, func() *call { return newRead(key) }), s.startProbe(m, func() *call { return newReadBack(key) }))
+		for _, key := range r.keys.hotKeys {
+			probes = append(probes, r.startProbe(m, func() *call { return newRead(key) }), r.startProbe(m, func() *call { return newReadBack(key) }))
 		}
 	}
 	// At worst each probe needs its own origin read, and slow replies hold permits.
-	originTime := time.Duration(len(probes)) * (time.Second + min(s.SlowLatency, maxLatencyAfterFaults)) / time.Duration(s.Budget)
-	if s.awaitStage("reads are not fresh", originTime, listFailures) {
-		s.result.RecoveryDuration = s.world.GetElapsed() - startedAt
-		s.awaitStage("requests are unanswered", 0, s.listUnansweredCalls)
-		s.awaitStage("partitions are not warm", 0, s.listColdNodes)
-		s.awaitStage("the last budget is not in force", 0, s.listWrongBudget)
+	originTime := time.Duration(len(probes)) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
+	if r.awaitStage("reads are not fresh", originTime, listFailures) {
+		r.result.RecoveryDuration = r.world.GetElapsed() - startedAt
+		r.awaitStage("requests are unanswered", 0, r.listUnansweredCalls)
+		r.awaitStage("partitions are not warm", 0, r.listColdNodes)
+		r.awaitStage("the last budget is not in force", 0, r.faults.listWrongBudget)
 	}
 }
 
@@ -62,7 +72,7 @@ type recoveryProbe struct {
 	last history.Operation
 }
 
-func (s *simulation) startProbe(m *machine, newCall func() *call) *recoveryProbe {
+func (r *recoveryChecker) startProbe(m *machine, newCall func() *call) *recoveryProbe {
 	probe := &recoveryProbe{machine: m}
 	var attempt func()
 	attempt = func() {
@@ -72,7 +82,7 @@ func (s *simulation) startProbe(m *machine, newCall func() *call) *recoveryProbe
 		c := newCall()
 		c.onFinish = func(o *history.Operation) {
 			if probe.last = *o; o.Outcome != history.OutcomeOK {
-				s.world.Schedule(retryDelay+drawUniform(s.random, retryDelay), attempt)
+				r.world.Schedule(retryDelay+drawUniform(r.random, retryDelay), attempt)
 			}
 		}
 		m.process.node.startCall(c)
@@ -82,10 +92,10 @@ func (s *simulation) startProbe(m *machine, newCall func() *call) *recoveryProbe
 }
 
 // listFailedProbes omits the probes of nodes that have finished leaving.
-func (s *simulation) listFailedProbes(probes []*recoveryProbe) (problems []string) {
+func (r *recoveryChecker) listFailedProbes(probes []*recoveryProbe) (problems []string) {
 	for _, probe := range probes {
 		if probe.last.Outcome != history.OutcomeOK && probe.machine.isRunning() && len(problems) < maxViolationCount {
-			problems = append(problems, s.formatOperation(&probe.last))
+			problems = append(problems, r.recorder.formatOperation(&probe.last))
 		}
 	}
 	return problems
@@ -98,18 +108,18 @@ func newReadBack(key history.Key) *call {
 }
 
 // awaitStage waits until listProblems returns none, and reports whether it did.
-func (s *simulation) awaitStage(description string, extraTime time.Duration, listProblems func() []string) bool {
+func (r *recoveryChecker) awaitStage(description string, extraTime time.Duration, listProblems func() []string) bool {
 	timeout := recoveryTimeout + extraTime
-	isRecovered := s.waitUntil(timeout, pollInterval, func() bool { return len(listProblems()) == 0 })
+	isRecovered := r.waitUntil(timeout, pollInterval, func() bool { return len(listProblems()) == 0 })
 	if !isRecovered {
 		problems := listProblems()
-		s.addViolation(fmt.Sprintf("recovery: %s after %v without faults", description, timeout), problems[:min(len(problems), maxViolationCount)]...)
+		r.addViolation(fmt.Sprintf("recovery: %s after %v without faults", description, timeout), problems[:min(len(problems), maxViolationCount)]...)
 	}
 	return isRecovered
 }
 
-func (s *simulation) listUnreadyRoles() (problems []string) {
-	for _, m := range filter(s.machines, (*machine).isRunning) {
+func (r *recoveryChecker) listUnreadyRoles() (problems []string) {
+	for _, m := range filter(r.fleet.machines, (*machine).isRunning) {
 		if err := m.process.checkReady(); err != nil {
 			problems = append(problems, fmt.Sprintf("%v: %v", m, err))
 		}
@@ -117,8 +127,8 @@ func (s *simulation) listUnreadyRoles() (problems []string) {
 	return problems
 }
 
-func (s *simulation) listUnansweredCalls() (problems []string) {
-	for _, m := range filter(s.caches, (*machine).isRunning) {
+func (r *recoveryChecker) listUnansweredCalls() (problems []string) {
+	for _, m := range filter(r.fleet.caches, (*machine).isRunning) {
 		if count := len(m.process.node.calls); count > 0 {
 			problems = append(problems, fmt.Sprintf("%v has %d unanswered requests", m, count))
 		}
@@ -128,11 +138,11 @@ func (s *simulation) listUnansweredCalls() (problems []string) {
 
 // listColdNodes returns nothing while the map names a node that is down, because
 // a recipient waits for such a donor to return.
-func (s *simulation) listColdNodes() (problems []string) {
-	for _, m := range filter(s.caches, (*machine).isRunning) {
+func (r *recoveryChecker) listColdNodes() (problems []string) {
+	for _, m := range filter(r.fleet.caches, (*machine).isRunning) {
 		layout := m.process.node.GetPlacement()
 		for _, node := range layout.Nodes {
-			if !s.machinesByName[node.Name].isRunning() {
+			if !r.fleet.machinesByName[node.Name].isRunning() {
 				return nil
 			}
 		}

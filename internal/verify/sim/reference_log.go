@@ -96,35 +96,34 @@ func (l *referenceLog) getStaleness(replacedAt keyspace.Index, at time.Duration)
 }
 
 // checkAgainstLog judges a reply that carries a version.
-func (s *simulation) checkAgainstLog(o *history.Operation) {
-	writtenAt, replacedAt := s.log.locateVersion(o.Key, o.Version)
+func (r *recorder) checkAgainstLog(o *history.Operation) {
+	writtenAt, replacedAt := r.log.locateVersion(o.Key, o.Version)
 	var problem string
-	switch staleness := s.log.getStaleness(replacedAt, o.Sent); {
-	case writtenAt > s.log.getCommitted():
+	switch staleness := r.log.getStaleness(replacedAt, o.Sent); {
+	case writtenAt > r.log.getCommitted():
 		problem = fmt.Sprintf("I1: a version was returned before its record %d was committed", writtenAt)
 	case o.Kind.IsWrite():
-	case o.Outcome == history.OutcomeStale && convertToSlowestClock(staleness) > s.MaxStale:
-		problem = fmt.Sprintf("a marked-stale read was sent %v after record %d replaced its version, expected at most %v", staleness, replacedAt, s.MaxStale)
+	case o.Outcome == history.OutcomeStale && convertToSlowestClock(staleness) > r.MaxStale:
+		problem = fmt.Sprintf("a marked-stale read was sent %v after record %d replaced its version, expected at most %v", staleness, replacedAt, r.MaxStale)
 	case o.Outcome == history.OutcomeOK && staleness >= checker.StalenessBound:
 		problem = fmt.Sprintf("I4: a fresh read was sent %v after record %d replaced its version", staleness, replacedAt)
 	case o.Kind == history.KindStrictGet && staleness > timestampSkew:
 		problem = fmt.Sprintf("a STRICT read was sent %v after record %d replaced its version", staleness, replacedAt)
 	}
 	if problem != "" {
-		s.addViolation(problem, s.formatOperation(o))
+		r.addViolation(problem, r.formatOperation(o))
 	}
 }
 
 // checkEvidence judges an entry that a process has sent to n, in reply to a request
 // that n sent at requestedAt. A chunk's evidence has no age, and its requestedAt is 0.
 func (n *cacheNode) checkEvidence(key history.Key, version keyspace.Version, evidence *wire.Evidence, requestedAt time.Duration) {
-	s := n.simulation
-	s.count("checked: evidence")
-	writtenAt, replacedAt := s.log.locateVersion(key, version)
+	n.count("checked: evidence")
+	writtenAt, replacedAt := n.recorder.log.locateVersion(key, version)
 	var problem string
-	switch staleness := s.log.getStaleness(replacedAt, requestedAt); {
-	case writtenAt > min(evidence.WrittenAt, s.log.getCommitted()):
-		problem = fmt.Sprintf("its record is %d, and the log is committed through %d", writtenAt, s.log.getCommitted())
+	switch staleness := n.recorder.log.getStaleness(replacedAt, requestedAt); {
+	case writtenAt > min(evidence.WrittenAt, n.recorder.log.getCommitted()):
+		problem = fmt.Sprintf("its record is %d, and the log is committed through %d", writtenAt, n.recorder.log.getCommitted())
 	case replacedAt != 0 && replacedAt <= evidence.AsOf:
 		problem = fmt.Sprintf("record %d replaced it", replacedAt)
 	case convertToSlowestClock(staleness) > evidence.Age:
@@ -132,7 +131,7 @@ func (n *cacheNode) checkEvidence(key history.Key, version keyspace.Version, evi
 	default:
 		return
 	}
-	s.addViolation(fmt.Sprintf("I2: %v received version %d of %v with the evidence %+v, but %s", n.process.machine, version, key, *evidence, problem))
+	n.addViolation(fmt.Sprintf("I2: %v received version %d of %v with the evidence %+v, but %s", n.process.machine, version, key, *evidence, problem))
 }
 
 // convertToSlowestClock returns the least time that any process measures for duration.

@@ -51,19 +51,19 @@ type respConnection struct {
 }
 
 // sendPipeline sends several commands, mostly for one key, on a node's RESP connection.
-func (s *simulation) sendPipeline() {
-	n := s.chooseNode()
+func (l *clients) sendPipeline() {
+	n := l.chooseNode()
 	if n == nil {
 		return
 	}
 	if n.connection == nil {
 		n.connection = openRESPConnection(n)
 	}
-	c, key := n.connection, s.chooseHotKey()
-	for range min(1+s.random.IntN(6), maxPipelinedCalls-len(c.calls)) {
-		next := s.drawRead(choose(s.random, key, key, key, s.chooseKey()))
-		if drawBool(s.random, 0.1) {
-			next = s.drawWrite(key)
+	c, key := n.connection, l.keys.chooseHotKey()
+	for range min(1+l.random.IntN(6), maxPipelinedCalls-len(c.calls)) {
+		next := l.drawRead(choose(l.random, key, key, key, l.keys.chooseKey()))
+		if drawBool(l.random, 0.1) {
+			next = l.drawWrite(key)
 		}
 		next.Class, next.Connection, next.Position = history.ClassRESP, c.id, c.sentCount
 		n.sendCall(next)
@@ -74,10 +74,9 @@ func (s *simulation) sendPipeline() {
 }
 
 func openRESPConnection(n *cacheNode) *respConnection {
-	s := n.simulation
-	s.clients.connectionCount++
+	n.recorder.connectionCount++
 	c := &respConnection{
-		node: n, reader: n.NewLocalReader(), id: s.clients.connectionCount,
+		node: n, reader: n.NewLocalReader(), id: n.recorder.connectionCount,
 		yielded: make(chan func()), resumed: make(chan struct{}),
 	}
 	handler := resp.NewServer(resp.Options{Node: c, Budget: frontend.NewBufferBudget(respBudgetBytes)}).NewHandler(c)
@@ -88,7 +87,7 @@ func openRESPConnection(n *cacheNode) *respConnection {
 		}
 	})
 	<-c.yielded
-	s.releases = append(s.releases, func() {
+	n.releases = append(n.releases, func() {
 		c.isClosed = true
 		close(c.resumed)
 		running.Wait()
@@ -111,7 +110,7 @@ func (c *respConnection) Wake() {
 	c.isWoken = true
 	if c.isAwaitingInput && !c.isClosed {
 		c.isAwaitingInput = false
-		c.node.simulation.world.Schedule(0, func() { c.node.runStep(c.resumeServer) })
+		c.node.world.Schedule(0, func() { c.node.runStep(c.resumeServer) })
 	}
 }
 
@@ -127,7 +126,7 @@ func (c *respConnection) resumeServer() {
 			break
 		}
 		requireNoError(err)
-		c.node.simulation.count("checked: reply order on a RESP connection")
+		c.node.count("checked: reply order on a RESP connection")
 		c.node.receiveReply(c.calls[0])
 		c.calls, c.output = c.calls[1:], c.output[len(c.output)-source.Len()-reader.Buffered():]
 	}

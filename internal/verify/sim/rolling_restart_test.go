@@ -19,7 +19,7 @@ func (s *simulation) restartCleanly(m *machine, downtime time.Duration) {
 	if m.role == roleCache {
 		s.world.Run(s.RequestTimeout)
 	}
-	s.restartMachine(m, downtime)
+	s.fleet.restartMachine(m, downtime)
 	s.world.Run(downtime)
 	s.waitUntil(recoveryTimeout, drainPollInterval, m.isReady)
 }
@@ -39,26 +39,26 @@ func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
 		var operations []history.Operation
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) {
 			s.world.Run(pollInterval)
-			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.machines) && len(s.listColdNodes()) == 0 })
-			s.faults.endsAt, s.clients.focusKey = time.Hour, s.clients.hotKeys[0]
+			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.fleet.machines) && len(s.recovery.listColdNodes()) == 0 })
+			s.faultsEndAt, s.keys.focusKey = time.Hour, s.keys.hotKeys[0]
 			s.repeatDuringFaults(100, func() {
-				node := choose(s.random, filter(s.caches, (*machine).isReady)...).process.node
+				node := choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.node
 				node.startCall(newRead(history.NewKey(0, s.random.Uint64N(itemCount))))
 			})
 			s.repeatDuringFaults(300, func() {
-				choose(s.random, filter(s.caches, (*machine).isReady)...).process.node.startCall(s.drawWrite(s.chooseHotKey()))
+				choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.node.startCall(s.clients.drawWrite(s.keys.chooseHotKey()))
 			})
 			s.world.Run(3 * time.Second)
-			for _, m := range s.machines {
+			for _, m := range s.fleet.machines {
 				if m.role == roleCache {
 					m.extraDiskLatency = 100 * time.Millisecond // The restore outlasts the request timeout.
 				}
 				s.restartCleanly(m, 300*time.Millisecond)
 				m.extraDiskLatency = 0
 			}
-			s.faults.endsAt = 0
+			s.faultsEndAt = 0
 			s.world.Run(s.RequestTimeout)
-			operations = slices.Clone(s.clients.finished)
+			operations = slices.Clone(s.recorder.finished)
 		})
 		failed := filter(operations, func(o history.Operation) bool {
 			return o.Outcome != history.OutcomeOK && (!o.Kind.IsWrite() || o.Outcome != history.OutcomeRefused)

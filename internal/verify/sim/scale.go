@@ -72,15 +72,15 @@ func RunScale(seed uint64, nodeCount int) (*ScaleReport, error) {
 
 func (r *ScaleReport) measureFleet(s *simulation) {
 	s.world.Run(pollInterval)
-	if !s.awaitStage("roles are not ready", 0, s.listUnreadyRoles) {
+	if !s.recovery.awaitStage("roles are not ready", 0, s.recovery.listUnreadyRoles) {
 		return
 	}
 	r.ReadyAfter = s.world.GetElapsed()
-	if !s.awaitStage("nodes are cold", time.Minute, s.listColdNodes) {
+	if !s.recovery.awaitStage("nodes are cold", time.Minute, s.recovery.listColdNodes) {
 		return
 	}
 	s.world.Run(scalePhaseDuration + time.Duration(r.NodeCount)*time.Second/backgroundDialRate) // every link connects and becomes idle
-	observed := s.caches[0].process.node
+	observed := s.fleet.caches[0].process.node
 	layout := observed.GetPlacement()
 	ownedCounts := make([]int, len(layout.Nodes))
 	for _, region := range layout.Regions {
@@ -99,32 +99,32 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 		return ScalePhase{Traffic: traffic[:], DialCount: s.world.DialCount - dialCount, MapCount: observed.GetPlacement().Epoch - epoch}
 	}
 	r.Idle = runPhase()
-	for _, m := range s.caches[:r.NodeCount] {
-		if m.address.Region == s.caches[1].address.Region {
-			s.injectEmptyDisk(fault{target: m, duration: scalePhaseDuration + time.Millisecond})
+	for _, m := range s.fleet.caches[:r.NodeCount] {
+		if m.address.Region == s.fleet.caches[1].address.Region {
+			s.faults.injectEmptyDisk(fault{target: m, duration: scalePhaseDuration + time.Millisecond})
 		}
 	}
 	r.Outage, r.Restart = runPhase(), runPhase()
-	s.faults.endsAt = s.world.GetElapsed() + 2*scalePhaseDuration
-	s.recordFault("join", s.injectJoin(fault{}))
-	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[1]}))
+	s.faultsEndAt = s.world.GetElapsed() + 2*scalePhaseDuration
+	s.faults.recordFault("join", s.faults.injectJoin(fault{}))
+	s.faults.recordFault("permanent failure", s.faults.injectPermanentFailure(fault{target: s.fleet.caches[1]}))
 	churnStartedAt := s.world.GetElapsed()
 	r.Churn = runPhase()
 	// The maps of a handover that outlasts the churn would be attributed to the load.
-	if !s.awaitStage("partitions are moving", 0, s.listMovingRegions) {
+	if !s.recovery.awaitStage("partitions are moving", 0, s.listMovingRegions) {
 		return
 	}
 	r.SettledAfter = s.world.GetElapsed() - churnStartedAt
-	s.startLoad()
+	s.clients.startLoad()
 	r.Load = runPhase()
 	s.world.Run(s.RequestTimeout) // checkRates counts the reads that have finished
 	r.checkRates(s)
 
 	// The history must also cover changes of the map. This phase is not reported.
-	s.faults.endsAt = s.world.GetElapsed() + scalePhaseDuration
-	s.startLoad()
-	s.recordFault("join", s.injectJoin(fault{}))
-	s.recordFault("permanent failure", s.injectPermanentFailure(fault{target: s.caches[2]}))
+	s.faultsEndAt = s.world.GetElapsed() + scalePhaseDuration
+	s.clients.startLoad()
+	s.faults.recordFault("join", s.faults.injectJoin(fault{}))
+	s.faults.recordFault("permanent failure", s.faults.injectPermanentFailure(fault{target: s.fleet.caches[2]}))
 	if runPhase().MapCount == 0 {
 		s.addViolation("maps during churn under load = 0, expected at least 1")
 	}
@@ -132,7 +132,7 @@ func (r *ScaleReport) measureFleet(s *simulation) {
 
 // listMovingRegions lists each running node's regions in which a partition has a successor.
 func (s *simulation) listMovingRegions() (problems []string) {
-	for _, m := range filter(s.caches, (*machine).isRunning) {
+	for _, m := range filter(s.fleet.caches, (*machine).isRunning) {
 		for _, region := range m.process.node.GetPlacement().Regions {
 			if slices.ContainsFunc(region.Successors, func(successor placement.NodeIndex) bool { return successor != placement.NoNode }) {
 				problems = append(problems, fmt.Sprintf("%v has a map with a successor in region %s", m, region.Name))
@@ -156,7 +156,7 @@ func (r *ScaleReport) checkRates(s *simulation) {
 	ownersPerRegion := min(float64(r.MaxOwned), nodeCount/scaleRegionCount)
 	maxDialRate := backgroundDialRate + (20+2*ownersPerRegion)/scalePhaseDuration.Seconds()
 	// A STRICT read adds at most one head query, and so does a MINVERSION read that memory cannot answer.
-	strictCount := len(filter(s.clients.finished, func(o history.Operation) bool { return o.Kind == history.KindStrictGet || o.MinVersion != 0 }))
+	strictCount := len(filter(s.recorder.finished, func(o history.Operation) bool { return o.Kind == history.KindStrictGet || o.MinVersion != 0 }))
 	for _, bound := range []struct {
 		name                   string
 		rate, minRate, maxRate float64

@@ -16,9 +16,14 @@ var triggerMessages = []wire.Message{
 	&wire.Placement{}, &wire.Write{}, &wire.WriteReply{}, &wire.OriginRead{}, &wire.ShareState{}, &wire.Publish{}, &wire.Confirmation{},
 }
 
-// faults is the state of the fault phase.
-type faults struct {
-	endsAt time.Duration
+// faultInjector draws the faults and applies them.
+type faultInjector struct {
+	*environment
+	fleet   *fleet
+	network *network
+	clients *clients
+	keys    *keyChooser
+
 	// enabled is this seed's subset of faultKinds.
 	enabled  []faultKind
 	triggers []trigger
@@ -39,91 +44,84 @@ type trigger struct {
 }
 
 // runFaultSchedule runs load and faults together. Most seeds first let the fleet start.
-func (s *simulation) runFaultSchedule() {
-	if drawBool(s.random, 0.85) {
-		s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.machines) })
+func (i *faultInjector) runFaultSchedule() {
+	if drawBool(i.random, 0.85) {
+		i.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(i.fleet.machines) })
 	} else {
-		s.world.Run(pollInterval)
+		i.world.Run(pollInterval)
 	}
-	for len(s.faults.enabled) == 0 {
-		share := choose(s.random, 0.15, 0.3, 0.6)
-		s.faults.enabled = filter(faultKinds, func(faultKind) bool { return drawBool(s.random, share) })
+	for len(i.enabled) == 0 {
+		share := choose(i.random, 0.15, 0.3, 0.6)
+		i.enabled = filter(faultKinds, func(faultKind) bool { return drawBool(i.random, share) })
 	}
-	s.faults.endsAt = s.world.GetElapsed() + s.FaultDuration
-	s.startLoad()
-	s.repeatDuringFaults(s.FaultRate, s.drawFault)
-	s.repeatDuringFaults(2, func() {
-		if m := choose(s.random, choose(s.random, s.replicas, s.caches)...); m.backup == nil || drawBool(s.random, 0.3) {
+	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
+	i.clients.startLoad()
+	i.repeatDuringFaults(i.FaultRate, i.drawFault)
+	i.repeatDuringFaults(2, func() {
+		if m := choose(i.random, choose(i.random, i.fleet.replicas, i.fleet.caches)...); m.backup == nil || drawBool(i.random, 0.3) {
 			m.backup = cloneSyncedData(m.disk)
 		}
 	})
-	s.world.Run(s.FaultDuration)
+	i.world.Run(i.FaultDuration)
 }
 
-func (s *simulation) isInjectingFaults() bool { return s.world.GetElapsed() < s.faults.endsAt }
-
-// limitToFaultPhase shortens duration so that it ends with the fault phase.
-func (s *simulation) limitToFaultPhase(duration time.Duration) time.Duration {
-	return min(duration, s.faults.endsAt-s.world.GetElapsed())
-}
-
-func (s *simulation) drawFault() {
-	kind := choose(s.random, s.faults.enabled...)
+func (i *faultInjector) drawFault() {
+	kind := choose(i.random, i.enabled...)
 	switch {
-	case !drawBool(s.random, kind.probability):
-	case drawBool(s.random, 0.35):
-		s.faults.triggers = append(s.faults.triggers, trigger{messageType: choose(s.random, triggerMessages...).Type(), run: func(target, other *machine) {
-			if drawBool(s.random, 0.5) {
+	case !drawBool(i.random, kind.probability):
+	case drawBool(i.random, 0.35):
+		i.triggers = append(i.triggers, trigger{messageType: choose(i.random, triggerMessages...).Type(), run: func(target, other *machine) {
+			if drawBool(i.random, 0.5) {
 				target, other = other, target
 			}
-			s.world.Schedule(choose(s.random, 0, drawUniform(s.random, s.RegionDelay)), func() { s.injectFault(kind, target, other) })
+			i.world.Schedule(choose(i.random, 0, drawUniform(i.random, i.RegionDelay)), func() { i.injectFault(kind, target, other) })
 		}})
 	default:
-		group := choose(s.random, s.caches, s.caches, s.caches, s.replicas, s.replicas, s.admissions, []*machine{s.origin})
-		s.injectFault(kind, choose(s.random, group...), choose(s.random, s.machines...))
+		group := choose(i.random, i.fleet.caches, i.fleet.caches, i.fleet.caches, i.fleet.replicas, i.fleet.replicas, i.fleet.admissions, []*machine{i.fleet.origin})
+		i.injectFault(kind, choose(i.random, group...), choose(i.random, i.fleet.machines...))
 	}
 }
 
-func (s *simulation) fireTrigger(message wire.Message, from, to rpc.Address) {
-	index := slices.IndexFunc(s.faults.triggers, func(t trigger) bool {
+func (i *faultInjector) fireTrigger(message wire.Message, from, to rpc.Address) {
+	index := slices.IndexFunc(i.triggers, func(t trigger) bool {
 		return t.messageType == message.Type() && (t.sender == nil || t.sender.address == from)
 	})
-	if index >= 0 && s.isInjectingFaults() {
-		run := s.faults.triggers[index].run
-		s.faults.triggers = slices.Delete(s.faults.triggers, index, index+1)
-		run(s.machinesByName[from.HostPort], s.machinesByName[to.HostPort])
+	if index >= 0 && i.isInjectingFaults() {
+		run := i.triggers[index].run
+		i.triggers = slices.Delete(i.triggers, index, index+1)
+		run(i.fleet.machinesByName[from.HostPort], i.fleet.machinesByName[to.HostPort])
 	}
 }
 
 // injectFault applies kind. A target whose role it does not suit is replaced.
-func (s *simulation) injectFault(kind faultKind, target, other *machine) {
-	if !s.isInjectingFaults() {
+func (i *faultInjector) injectFault(kind faultKind, target, other *machine) {
+	if !i.isInjectingFaults() {
 		return
 	}
 	if kind.roles != nil && !slices.Contains(kind.roles, target.role) {
-		target = choose(s.random, filter(s.machines, func(m *machine) bool { return slices.Contains(kind.roles, m.role) })...)
+		target = choose(i.random, filter(i.fleet.machines, func(m *machine) bool { return slices.Contains(kind.roles, m.role) })...)
 	}
 	// Half of the faults last about as long as a proof, or longer.
-	duration := choose(s.random, drawLogUniform(s.random, 2*time.Millisecond, 2*time.Second), time.Second+drawUniform(s.random, 3*time.Second))
-	f := fault{target: target, other: other, duration: s.limitToFaultPhase(duration)}
-	if details := kind.inject(s, f); details != "" {
-		s.recordFault(kind.name, fmt.Sprintf("%s (%v)", details, f.duration.Round(time.Microsecond)))
+	duration := choose(i.random, drawLogUniform(i.random, 2*time.Millisecond, 2*time.Second), time.Second+drawUniform(i.random, 3*time.Second))
+	f := fault{target: target, other: other, duration: i.limitToFaultPhase(duration)}
+	if details := kind.inject(i, f); details != "" {
+		i.recordFault(kind.name, fmt.Sprintf("%s (%v)", details, f.duration.Round(time.Microsecond)))
 	}
 	if target.role == roleCache {
-		s.clients.focusNode = target
+		i.clients.focusNode = target
 	}
 	// Faults cluster: the next one hits the same pair during this one or its recovery.
-	if drawBool(s.random, 0.3) {
-		next := choose(s.random, s.faults.enabled...)
-		delay := choose(s.random, 0, f.duration) + drawLogUniform(s.random, time.Millisecond, 500*time.Millisecond)
-		if drawBool(s.random, next.probability) {
-			s.world.Schedule(delay, func() { s.injectFault(next, choose(s.random, target, target, other), other) })
+	if drawBool(i.random, 0.3) {
+		next := choose(i.random, i.enabled...)
+		delay := choose(i.random, 0, f.duration) + drawLogUniform(i.random, time.Millisecond, 500*time.Millisecond)
+		if drawBool(i.random, next.probability) {
+			i.world.Schedule(delay, func() { i.injectFault(next, choose(i.random, target, target, other), other) })
 		}
 	}
 }
 
-func (s *simulation) recordFault(name, details string) {
-	s.count("fault: " + name)
-	s.writeTrace("FAULT %s: %s", name, details)
-	s.result.Faults = append(s.result.Faults, fmt.Sprintf("%s %s: %s", s.formatTime(), name, details))
+func (i *faultInjector) recordFault(name, details string) {
+	i.count("fault: " + name)
+	i.writeTrace("FAULT %s: %s", name, details)
+	i.result.Faults = append(i.result.Faults, fmt.Sprintf("%s %s: %s", i.formatTime(), name, details))
 }

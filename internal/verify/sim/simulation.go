@@ -9,15 +9,15 @@ package sim
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/verify/checker"
-	"example.com/lodestar/internal/verify/history"
 )
 
 // maxViolationCount bounds the violations that a Result describes.
@@ -55,35 +55,44 @@ func (r *Result) String() string {
 	return text.String()
 }
 
-// simulation is the state of one seed.
+// simulation connects the parts of one seed. Each part uses only those above it.
 type simulation struct {
-	config
-	world  *rpctest.World
-	random *rand.Rand
-	result *Result
-	// trace, unless it is nil, receives a line for each event.
-	trace io.Writer
-
-	fleet
-	network network
-	log     referenceLog
-	clients clients
-	faults  faults
+	*environment
+	recorder *recorder
+	keys     *keyChooser
+	fleet    *fleet
+	network  *network
+	clients  *clients
+	faults   *faultInjector
+	recovery *recoveryChecker
 }
 
 // Run simulates one seed. If trace is not nil, it receives every log line,
 // message, operation and fault.
 func Run(seed uint64, trace io.Writer) *Result {
-	return newSimulation(seed, drawConfig(seed), trace).execute((*simulation).runFaultSchedule)
+	return newSimulation(seed, drawConfig(seed), trace).execute(func(s *simulation) { s.faults.runFaultSchedule() })
 }
 
 func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 	world := rpctest.NewWorld(seed)
-	return &simulation{
+	e := &environment{
 		config: c, world: world, random: world.Random(), trace: trace,
-		log:    referenceLog{records: map[history.Key][]publishedRecord{}},
 		result: &Result{Seed: seed, Configuration: fmt.Sprintf("%+v", c), Counters: Counters{}},
 	}
+	s := &simulation{environment: e, recorder: newRecorder(e), keys: newKeyChooser(e)}
+	s.fleet = &fleet{environment: e, keys: s.keys, recorder: s.recorder}
+	s.network = &network{environment: e, fleet: s.fleet}
+	s.clients = &clients{environment: e, fleet: s.fleet, keys: s.keys, recorder: s.recorder}
+	s.faults = &faultInjector{environment: e, fleet: s.fleet, network: s.network, clients: s.clients, keys: s.keys}
+	s.recovery = &recoveryChecker{environment: e, fleet: s.fleet, clients: s.clients, keys: s.keys, recorder: s.recorder, faults: s.faults}
+	world.OnDeliver = s.observeDelivery
+	return s
+}
+
+func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message wire.Message) {
+	s.network.recordDelivery(from, to, frame, message)
+	s.recorder.log.observeMessage(s.world.GetElapsed(), message)
+	s.faults.fireTrigger(message, from, to)
 }
 
 // execute runs schedule on a new fleet, and then checks recovery and the history.
@@ -98,76 +107,19 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 		}
 		result = s.result
 	}()
-	s.createFleet()
-	s.startNetwork()
-	s.startClients()
-	s.startFleet()
+	s.fleet.createFleet()
+	s.network.startNetwork()
+	s.recorder.startHistory(s.fleet.caches)
+	s.fleet.startFleet()
 	schedule(s)
-	s.checkRecovery()
-	for _, m := range s.machines {
-		s.stopMachine(m)
+	s.recovery.checkRecovery()
+	for _, m := range s.fleet.machines {
+		s.fleet.stopMachine(m)
 	}
-	s.countMessages()
-	s.checkHistory()
+	s.network.countMessages()
+	s.recorder.checkHistory()
 	s.result.Elapsed = s.world.GetElapsed()
 	return s.result
-}
-
-func (s *simulation) checkHistory() {
-	s.clients.history.Append(s.clients.finished...)
-	report := checker.Check(s.clients.history, checker.Options{Dataset: s.Dataset, StaleFamilies: staleFamilies, Audits: s.audits})
-	for _, verdict := range report.Verdicts {
-		s.result.Counters["checked: "+verdict.Promise.String()] += verdict.CheckedCount
-		for _, example := range verdict.Examples {
-			s.result.Violations = append(s.result.Violations,
-				checker.Violation{Description: verdict.Promise.String() + ": " + example.Description, Operations: example.Operations})
-		}
-	}
-	if report.PeakOriginReads == int64(s.Budget) {
-		s.count("origin: budget used fully in one second")
-	}
-}
-
-func (s *simulation) addViolation(description string, details ...string) {
-	s.writeTrace("VIOLATION %s", description)
-	if len(s.result.Violations) < maxViolationCount {
-		s.result.Violations = append(s.result.Violations, checker.Violation{Description: s.formatTime() + " " + description, Operations: details})
-	}
-}
-
-func (s *simulation) formatOperation(o *history.Operation) string {
-	return s.clients.history.FormatOperation(o)
-}
-
-func (s *simulation) formatTime() string {
-	return fmt.Sprintf("%.6fs", s.world.GetElapsed().Seconds())
-}
-
-func (s *simulation) writeTrace(format string, arguments ...any) {
-	if s.trace != nil {
-		_, _ = fmt.Fprintln(s.trace, s.formatTime(), fmt.Sprintf(format, arguments...))
-	}
-}
-
-// addToTraceHash mixes the current time and values into the trace hash.
-func (s *simulation) addToTraceHash(values ...uint64) {
-	hash := s.result.TraceHash ^ uint64(s.world.GetElapsed())
-	for _, value := range values {
-		hash = (hash ^ value) * 0x9e3779b97f4a7c15
-		hash ^= hash >> 32
-	}
-	s.result.TraceHash = hash
-}
-
-// waitUntil runs the world until condition holds, testing it every interval, and
-// reports whether it held within timeout.
-func (s *simulation) waitUntil(timeout, interval time.Duration, condition func() bool) bool {
-	for deadline := s.world.GetElapsed() + timeout; !condition(); s.world.Run(interval) {
-		if s.world.GetElapsed() >= deadline {
-			return false
-		}
-	}
-	return true
 }
 
 // filter returns the elements for which isKept reports true.

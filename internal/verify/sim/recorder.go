@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/history"
+)
+
+// recorder keeps the clients' history, and judges it.
+type recorder struct {
+	*environment
+	history  *history.History
+	finished []history.Operation
+	log      referenceLog
+	// audits holds the audit of each origin process that has ended.
+	audits          []checker.Audit
+	newestVersions  map[history.Key]keyspace.Version
+	lastTimestamp   time.Duration
+	connectionCount uint32
+}
+
+func newRecorder(e *environment) *recorder {
+	return &recorder{environment: e, log: referenceLog{records: map[history.Key][]publishedRecord{}}, newestVersions: map[history.Key]keyspace.Version{}}
+}
+
+// startHistory numbers servers, the machines that answer clients.
+func (r *recorder) startHistory(servers []*machine) {
+	nodes := make([]history.Node, len(servers))
+	for index, m := range servers {
+		nodes[index] = history.Node{Name: m.String(), Region: m.address.Region}
+	}
+	r.history = history.New(nodes)
+}
+
+// takeTimestamp returns the virtual time, made distinct so that the history
+// orders the events of one instant.
+func (r *recorder) takeTimestamp() time.Duration {
+	r.lastTimestamp = max(r.lastTimestamp+1, r.world.GetElapsed())
+	return r.lastTimestamp
+}
+
+func (r *recorder) recordOperation(o *history.Operation) {
+	r.finished = append(r.finished, *o)
+	r.addToTraceHash(uint64(o.Key), uint64(o.Node), uint64(o.Outcome), uint64(o.Version), uint64(o.Digest))
+	if r.trace != nil {
+		r.writeTrace("operation %s", r.formatOperation(o))
+	}
+	if !o.HasVersion() {
+		return
+	}
+	r.newestVersions[o.Key] = max(r.newestVersions[o.Key], o.Version)
+	r.checkAgainstLog(o)
+}
+
+func (r *recorder) checkHistory() {
+	r.history.Append(r.finished...)
+	report := checker.Check(r.history, checker.Options{Dataset: r.Dataset, StaleFamilies: staleFamilies, Audits: r.audits})
+	for _, verdict := range report.Verdicts {
+		r.result.Counters["checked: "+verdict.Promise.String()] += verdict.CheckedCount
+		for _, example := range verdict.Examples {
+			r.result.Violations = append(r.result.Violations,
+				checker.Violation{Description: verdict.Promise.String() + ": " + example.Description, Operations: example.Operations})
+		}
+	}
+	if report.PeakOriginReads == int64(r.Budget) {
+		r.count("origin: budget used fully in one second")
+	}
+}
+
+func (r *recorder) formatOperation(o *history.Operation) string {
+	return r.history.FormatOperation(o)
+}
