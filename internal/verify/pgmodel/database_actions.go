@@ -21,6 +21,7 @@ var databaseActions = []action{
 	newOperatorAction("restore", 2, restoreAfterNested, "change", "export", "truncate"),
 	newOperatorAction("restore-before", 3, restoreBeforeNested, "export-standby", "export-standby", "stream"),
 	newOperatorAction("stop-standby", 6, stopStandby, "fail-over", "fail-over", "cancel-waits", "change", "restart-database", "restart-origin", "export"),
+	newOperatorAction("overtake-commit", 4, overtakeCommit),
 	newOperatorAction("pause-replay", 2, pauseReplay, "export-standby", "change", "fail-over", "truncate"),
 	newOperatorAction("cancel-waits", 1, cancelWaits, "fail-over", "stop-standby"),
 	newOperatorAction("signal-backends", 3, signalBackends, "change", "stream", "export"),
@@ -192,6 +193,41 @@ func stopStandby(r *stepRun) error {
 		return err
 	}
 	return r.cluster.restoreStandby(r.ctx)
+}
+
+// overtakeCommit leaves one commit waiting for the standby, written but invisible, while later ones become visible.
+func overtakeCommit(r *stepRun) error {
+	c, t := r.cluster, r.target
+	if !c.isSynchronous {
+		return nil
+	}
+	t.commitsLocally.Store(true)
+	defer t.commitsLocally.Store(false)
+	if err := c.restoreStandby(r.ctx); err != nil {
+		return err
+	}
+	if err := t.runBetweenCommits(c.stopStandby); err != nil {
+		return err
+	}
+	statements := r.expandTemplate(pickOne(r.random, "{update}", "{update}; {bulk}", "{swap_labels}", "{swap_columns}", "ALTER TYPE {name}_pair ADD ATTRIBUTE {new} integer",
+		"ALTER PUBLICATION lodestar DROP TABLE {name}", "ALTER PUBLICATION lodestar SET (publish = 'insert')"))
+	r.repairs = append(r.repairs, func() { r.runSQL(publishAll) })
+	done := make(chan struct{})
+	r.awaitCommit(statements, func() error {
+		defer close(done)
+		_, err := runQuery(r.ctx, c.primary.Load(), "SET synchronous_commit = on", statements)
+		return err
+	})
+	r.revealRowsDuring(func() { r.runSQL("UPDATE {name} SET a = '{token}', c = {extra} WHERE {rows}") })
+	r.sleepPastBound()
+	defer r.sleepPastBound()
+	return t.runBetweenCommits(func() error {
+		if err := c.restoreStandby(r.ctx); err != nil {
+			return err
+		}
+		<-done
+		return nil
+	})
 }
 
 func pauseReplay(r *stepRun) error {

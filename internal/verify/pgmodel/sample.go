@@ -105,7 +105,7 @@ func (s *sample) listValues(f family) []string {
 		case len(s.rows[ordinal]) == 0:
 			values[ordinal] = valueAbsent
 		case f.valueColumn == "":
-			values[ordinal] = s.formatObject(s.rows[ordinal][0], indexes)
+			values[ordinal] = s.formatObject(f, s.rows[ordinal][0], indexes)
 		default:
 			values[ordinal] = formatColumn(s.rows[ordinal][0][indexes[0]], s.fields[indexes[0]].DataTypeOID)
 		}
@@ -123,10 +123,14 @@ func formatColumn(text []byte, typeID uint32) string {
 	return string(text)
 }
 
-func (s *sample) formatObject(current row, indexes []int) string {
+func (s *sample) formatObject(f family, current row, indexes []int) string {
 	object := map[string]any{}
 	for _, index := range indexes {
-		object[s.fields[index].Name] = convertField(current[index], s.fields[index].DataTypeOID)
+		field := &s.fields[index]
+		object[field.Name] = convertField(current[index], field.DataTypeOID)
+		if text, isText := object[field.Name].(string); isText && f.hasJSONFormats && field.Name == "c" {
+			object[field.Name] = applyJSONFormats(text, s.table.extraType.sqlType)
+		}
 	}
 	return encodeJSON(object)
 }
@@ -144,6 +148,20 @@ func convertField(text []byte, typeID uint32) any {
 		return decodeJSON(string(text))
 	default:
 		return string(text)
+	}
+}
+
+// applyJSONFormats converts the values of extraTypes, whose array elements need no quotes.
+func applyJSONFormats(text, sqlType string) any {
+	switch sqlType {
+	case "timestamptz":
+		return strings.NewReplacer(" ", "T", "+00", "Z").Replace(text)
+	case "integer[]":
+		return decodeJSON(strings.NewReplacer("{", "[", "}", "]", "NULL", "null").Replace(text))
+	case "{name}_label[]":
+		return strings.Split(strings.Trim(text, "{}"), ",")
+	default:
+		return text
 	}
 }
 

@@ -153,7 +153,7 @@ func (s *schedule) start() (err error) {
 func (s *schedule) createTable(random *rand.Rand, name string) error {
 	schema := drawTableSchema(random, name, !s.options.IsFirstRelease)
 	if s.options.IsFirstRelease {
-		schema.families[1].columns = []string{"*"}
+		schema.families[1].columns, schema.families[1].hasJSONFormats = []string{"*"}, false
 	}
 	t := newTable(schema, s.cluster, &s.oracle, s.fail)
 	s.tables = append(s.tables, t)

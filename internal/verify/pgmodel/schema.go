@@ -82,6 +82,8 @@ var extraTypes = []extraType{
 type family struct {
 	name, valueColumn string
 	columns           []string
+	// hasJSONFormats selects JSON arrays and RFC 3339 times.
+	hasJSONFormats bool
 }
 
 // tableSchema is a table with the key columns and a, b, c, big, owner, first_spare and second_spare.
@@ -114,7 +116,7 @@ func drawTableSchema(random *rand.Rand, name string, allowsCompositeKey bool) *t
 	}
 	t.families = []family{
 		{name: name + "a", valueColumn: "a"},
-		{name: name + "row", columns: pickOne(random, []string{"*"}, []string{"a", "c"}, []string{"b", "a", "big"})},
+		{name: name + "row", columns: pickOne(random, []string{"*"}, []string{"a", "c"}, []string{"b", "a", "big"}), hasJSONFormats: random.IntN(2) == 0},
 		{name: name + "other", valueColumn: pickOne(random, "b", "c", "c", "big")},
 	}
 	t.definitions = []string{
@@ -206,6 +208,9 @@ func (t *tableSchema) buildMapping(f family, isFirstRelease bool) map[string]any
 	mapping["writes"] = "all"
 	if f.valueColumn == "" {
 		mapping["columns"] = f.columns
+	}
+	if f.hasJSONFormats {
+		mapping["array_format"], mapping["time_format"] = "json", "rfc3339"
 	}
 	return mapping
 }

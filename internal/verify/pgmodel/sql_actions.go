@@ -44,7 +44,8 @@ var dataActions = []action{
 	newSQLAction("change-partition", "UPDATE {leaf} SET a = '{token}' WHERE {rows}"),
 	newSQLAction("emit-message", "SELECT pg_logical_emit_message(true, 'lodestar', 'marker 1'), pg_logical_emit_message(false, 'other', ''); {change}"),
 	newSQLAction("stream", "{update}; {bulk}; {change}", "{change}; SAVEPOINT large; {update}; {bulk}; ROLLBACK TO large; {change}",
-		"SAVEPOINT parent; SAVEPOINT child; {update}; RELEASE child; {bulk}; {change}; ROLLBACK TO parent; {upsert}", "{update}; {bulk}; SELECT 1 / 0").withWeight(2),
+		"SAVEPOINT parent; SAVEPOINT child; {update}; RELEASE child; {bulk}; {change}; ROLLBACK TO parent; {upsert}", "{update}; {bulk}; SELECT 1 / 0",
+		"{update}; SAVEPOINT renamed; {swap_columns}; {swap_labels}; {update}; {bulk}; ROLLBACK TO renamed; {update}", "{swap_columns}; {swap_labels}; {update}; {bulk}; SELECT 1 / 0\n{update}").withWeight(3),
 	{name: "hold-transaction", weight: 4, isNesting: true, run: holdTransaction},
 	{name: "prepare-transaction", weight: 2, isNesting: true, related: []string{"restart-database", "fail-over", "restart-origin", "drop-slot"}, run: prepareTransaction},
 }
@@ -103,6 +104,8 @@ var reversibleActions = []action{
 	newReversibleAction("detach-partition", "ALTER TABLE {name} DETACH PARTITION {leaf}", "UPDATE {leaf} SET a = '{token}'", "ALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
 	newReversibleAction("detach-concurrently", "ALTER TABLE {name} DETACH PARTITION {leaf} CONCURRENTLY", "UPDATE {leaf} SET a = '{token}'",
 		"ALTER TABLE {name} DETACH PARTITION {leaf} FINALIZE\nALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
+	newReversibleAction("attach-to-parent", "CREATE TABLE {new} (LIKE {name} INCLUDING GENERATED) PARTITION BY LIST (id); ALTER PUBLICATION lodestar ADD TABLE {new}; ALTER TABLE {new} ATTACH PARTITION {name} DEFAULT",
+		"{update}", "ALTER TABLE {new} DETACH PARTITION {name}"),
 	{name: "attach-briefly", run: attachBriefly},
 	newReversibleAction("inherit", "CREATE TABLE {new} () INHERITS ({name}); INSERT INTO {new} ({key}, a) VALUES ({any_key}, '{token}'), ({any_key}, '{token}'), ({any_key}, '{token}')", "{update}", "DROP TABLE {new}"),
 	newReversibleAction("rename-column", "ALTER TABLE {name} RENAME a TO {new}", "UPDATE {name} SET {new} = '{token}' WHERE {rows}", "ALTER TABLE {name} RENAME {new} TO a"),
@@ -122,11 +125,12 @@ var reversibleActions = []action{
 	newReversibleAction("unpublish-table", "ALTER PUBLICATION lodestar DROP TABLE {name}", "{update}", "ALTER PUBLICATION lodestar ADD TABLE {name}"),
 	newReversibleAction("filter-rows", republish+" WHERE (id IS NULL)", "{update}", republish).withMinVersion(15),
 	newReversibleAction("filter-columns", republish+" ({key}, b)", "{populate}; {update}", republish).withMinVersion(15),
-	newReversibleAction("publish-inserts", "ALTER PUBLICATION lodestar SET (publish = 'insert')", "{update}", "ALTER PUBLICATION lodestar SET (publish = 'insert, update, delete, truncate')").withScope(scopeFleet),
+	newReversibleAction("publish-inserts", "ALTER PUBLICATION lodestar SET (publish = 'insert')", "{update}", publishAll).withScope(scopeFleet),
 }
 
 const (
-	republish = "ALTER PUBLICATION lodestar DROP TABLE {name}; ALTER PUBLICATION lodestar ADD TABLE {name}"
+	publishAll = "ALTER PUBLICATION lodestar SET (publish = 'insert, update, delete, truncate')"
+	republish  = "ALTER PUBLICATION lodestar DROP TABLE {name}; ALTER PUBLICATION lodestar ADD TABLE {name}"
 	// replaceDetached succeeds only if the partition could not be attached, because the table's columns have changed.
 	replaceDetached = "CREATE TABLE {new} PARTITION OF {name} {bounds}; DROP TABLE {leaf}; ALTER TABLE {new} RENAME TO {leaf}"
 )
@@ -144,7 +148,8 @@ func attachBriefly(r *stepRun) error {
 
 // holdTransaction keeps a transaction open during the nested steps.
 func holdTransaction(r *stepRun) error {
-	statements := r.expandTemplate("BEGIN; " + pickOne(r.random, "{update}", "{change}; {bulk}", "INSERT INTO {name}_bulk VALUES ('')", "LOCK {name}; {update}", "{swap_columns}; {update}", "TRUNCATE {name}; {populate}"))
+	statements := r.expandTemplate("BEGIN; " + pickOne(r.random, "{update}", "{change}; {bulk}", "INSERT INTO {name}_bulk VALUES ('')", "LOCK {name}; {update}",
+		"{swap_columns}; {update}", "{swap_labels}; {update}; {bulk}", "TRUNCATE {name}; {populate}"))
 	server := r.cluster.primary.Load()
 	conn, err := connectTo(r.ctx, server)
 	if err != nil {

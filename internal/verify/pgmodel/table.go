@@ -26,6 +26,8 @@ type table struct {
 	keys [][]string
 	// revealedCount is the number of ordinals that clients read.
 	revealedCount atomic.Int32
+	// commitsLocally makes transactions skip the wait for the standby.
+	commitsLocally atomic.Bool
 	// readMutex keeps the reads of a revealed key from overlapping.
 	readMutex sync.Mutex
 
@@ -113,6 +115,9 @@ func (t *table) runTransaction(ctx context.Context, statements string) error {
 	if err := t.sampleCommittedLocked(ctx); err != nil {
 		return err
 	}
+	if t.commitsLocally.Load() {
+		statements = "SET LOCAL synchronous_commit = local; " + statements
+	}
 	_, err := queryText(ctx, t.conn, "BEGIN; "+statements)
 	if err == nil {
 		err = t.commitLocked(ctx, t.conn)
@@ -163,4 +168,12 @@ func (t *table) runStatement(ctx context.Context, statement string) error {
 	_, err := queryText(ctx, t.conn, statement)
 	_ = t.sampleCommittedLocked(ctx) // After a failure, the next change takes the sample.
 	return err
+}
+
+// runBetweenCommits calls run while no sampled commit is in progress. Other commits may change any row afterwards.
+func (t *table) runBetweenCommits(run func() error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clear(t.acknowledged)
+	return run()
 }
