@@ -65,8 +65,8 @@ func (g *Generator) OfferClientBurst(key history.Key, count int, at time.Time) {
 	for _, r := range g.regions {
 		read := r.newOperation(history.ClassBurst, history.KindGet, key, at.Sub(g.history.Start()))
 		for index, through := range r.clients {
-			if clientCount := (regionCount + index) / len(r.clients); clientCount > 0 {
-				r.offerCall(through.newCall(read, clientCount), inFlight)
+			for remaining := (regionCount + index) / len(r.clients); remaining > 0; remaining -= burstPipelineLength {
+				r.offerCall(through.newCall(read, min(remaining, burstPipelineLength)), inFlight)
 			}
 		}
 	}
