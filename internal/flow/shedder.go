@@ -52,6 +52,8 @@ func (l Load) String() string {
 type Shedder struct {
 	// isActive is false while the load is normal and lateExcess is 0.
 	isActive atomic.Bool
+	// inputBytes is the input since the start of the intake's period.
+	inputBytes atomic.Int64
 
 	mutex sync.Mutex
 	// lateExcess is the late requests less the punctual ones, within 0 and maxLateExcess.
@@ -64,6 +66,8 @@ type Shedder struct {
 	load                     Load
 	periodEndsAt             clock.Instant
 	observedCount, shedCount int
+
+	intake intake
 }
 
 // ShouldShed records that a request, or a batch that arrived together, has waited for

@@ -85,7 +85,7 @@ func (c *connection) runTurn() admission {
 		hasReceived := c.input.receive(c.loop.lendInput(getLoanBytes(c.memory.current)))
 		switch {
 		case !hasReceived:
-		case c.server.options.Shedder.ShouldShed(c.loop.now, queueDelay, false):
+		case c.server.options.Shedder.ShouldShedInput(c.loop.getRoundTime(), queueDelay, len(c.input.getUnexecuted())):
 			verdict = shedCommands
 		case c.input.isBorrowed() && c.isAuthorized() && c.loop.joinGroup(c):
 			return verdict

@@ -29,7 +29,7 @@ type loop struct {
 	workspace, groupWorkspace *workspace
 	group                     []groupMember
 	requests                  []*frontend.Request
-	// now is the latest clock reading.
+	// now is the latest clock reading of this round, or 0.
 	now clock.Instant
 	// These counts are not yet in the server's counters.
 	commandCount, shedCount int
@@ -51,6 +51,14 @@ func newLoop(server *Server) *loop {
 
 func (l *loop) readClock() clock.Instant {
 	l.now = clock.Now()
+	return l.now
+}
+
+// getRoundTime returns a time within this round. It may precede the latest input, so it is not for I4.
+func (l *loop) getRoundTime() clock.Instant {
+	if l.now == 0 {
+		return l.readClock()
+	}
 	return l.now
 }
 
@@ -109,7 +117,7 @@ func (l *loop) finishRound() (hasSubmitted bool) {
 	}
 	l.server.commandCounter.Add(float64(l.commandCount))
 	l.server.shedCounter.Add(float64(l.shedCount))
-	l.commandCount, l.shedCount = 0, 0
+	l.commandCount, l.shedCount, l.now = 0, 0, 0
 	if len(l.requests) == 0 {
 		return false
 	}

@@ -1,0 +1,75 @@
+package flow
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
+
+const (
+	// Each intakePeriod changes the rate by intakeGain times the relative error of the longest delay.
+	intakePeriod = 2 * TargetQueueDelay
+	intakeGain   = 0.1
+	// maxIntakeError bounds what one stall takes from the rate.
+	maxIntakeError = 2
+	// minIntakeRate, in bytes per second, is about 100 pages. It bounds the time that the rate takes to rise again.
+	minIntakeRate = 64 << 10
+)
+
+// intake paces the client input that an overloaded process accepts, so that its queue delay
+// peaks at overloadQueueDelay. A threshold alone oscillates: accepting a request is cheap and its
+// work comes later, so one pass over the sockets accepts the work of many.
+type intake struct {
+	// rate is in bytes per second. Without an overload it follows the accepted input.
+	rate, tokens float64
+	refilledAt   clock.Instant
+
+	// The remaining fields describe the period since periodStart.
+	periodStart clock.Instant
+	maxDelay    time.Duration
+	hasRefused  bool
+}
+
+// ShouldShedInput is ShouldShed for size bytes of a home client's requests. In an overload it also paces them.
+func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
+	s.inputBytes.Add(int64(size))
+	isLate := s.ShouldShed(now, queueDelay, false)
+	if !s.isActive.Load() {
+		return isLate
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.intake.maxDelay = max(s.intake.maxDelay, queueDelay)
+	if now.Sub(s.intake.periodStart) >= intakePeriod {
+		s.intake.endPeriod(now, s.load == LoadOverloaded, s.inputBytes.Swap(0))
+	}
+	if isLate || s.load != LoadOverloaded || s.intake.takeTokens(now, size) {
+		return isLate
+	}
+	// The overload lasts while the pace keeps the queue short.
+	s.startPeriod(now, LoadOverloaded)
+	return true
+}
+
+func (i *intake) takeTokens(now clock.Instant, size int) bool {
+	i.tokens = min(i.tokens+i.rate*max(now.Sub(i.refilledAt), 0).Seconds(), i.rate*intakePeriod.Seconds())
+	i.refilledAt = max(i.refilledAt, now)
+	if i.tokens < 0 {
+		i.hasRefused = true
+		return false
+	}
+	i.tokens -= float64(size)
+	return true
+}
+
+func (i *intake) endPeriod(now clock.Instant, isOverloaded bool, inputBytes int64) {
+	elapsed := now.Sub(i.periodStart)
+	delayError := i.maxDelay.Seconds()/overloadQueueDelay.Seconds() - 1
+	switch {
+	case !isOverloaded:
+		i.rate += (float64(inputBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()
+	case delayError > 0 || i.hasRefused:
+		i.rate *= 1 - intakeGain*min(delayError, maxIntakeError)
+	}
+	*i = intake{rate: max(i.rate, minIntakeRate), tokens: i.tokens, refilledAt: i.refilledAt, periodStart: now}
+}

@@ -1,0 +1,68 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
+
+// The modelled server reads its sockets in turn, for a round of 1 ms. Accepting a request is a tenth
+// of its work. The rest is due after a round trip, and precedes the next round. Refusals are free.
+// It reads nothing while work is due, so it can idle for one round trip in every 50 ms.
+func TestIntakeKeepsGoodputAndDelayUnderOverload(t *testing.T) {
+	const work, roundTrip, requestBytes = 100 * time.Microsecond, 10 * time.Millisecond, 600
+	for _, loadFactor := range []time.Duration{2, 5, 10} {
+		var (
+			shedder       Shedder
+			now           clock.Instant
+			arrivals      [32]clock.Instant
+			turn          int
+			workDueTimes  []clock.Instant
+			acceptedCount int
+			maxDelay      time.Duration
+		)
+		for index := range arrivals {
+			arrivals[index] = now.Add(time.Duration(index) * work * 5 / 4)
+		}
+		run := func(duration, arrivalGap time.Duration) (shedCount int) {
+			acceptedCount, maxDelay = 0, 0
+			arrivalGap *= time.Duration(len(arrivals))
+			for end := now.Add(duration); now < end; {
+				for roundEnd := now.Add(time.Millisecond); now < roundEnd; turn++ {
+					now = max(now, slices.Min(arrivals[:]))
+					oldest := &arrivals[turn%len(arrivals)]
+					if *oldest > now {
+						continue
+					}
+					delay := now.Sub(*oldest)
+					count := int(delay/arrivalGap) + 1
+					*oldest, maxDelay = oldest.Add(time.Duration(count)*arrivalGap), max(maxDelay, delay)
+					if shedder.ShouldShedInput(now, delay, count*requestBytes) {
+						shedCount += count
+						continue
+					}
+					acceptedCount += count
+					now = now.Add(time.Duration(count) * work / 10)
+					workDueTimes = append(workDueTimes, slices.Repeat([]clock.Instant{now.Add(roundTrip)}, count)...)
+				}
+				for ; len(workDueTimes) > 0 && workDueTimes[0] <= now; workDueTimes = workDueTimes[1:] {
+					now = now.Add(work * 9 / 10)
+				}
+			}
+			return shedCount
+		}
+		run(time.Second, work*5/4)
+		run(4*time.Second, work/loadFactor)
+		t.Logf("%d times the capacity: longest delay at the onset %v", loadFactor, maxDelay)
+		run(10*time.Second, work/loadFactor)
+		if busy := time.Duration(acceptedCount) * work; busy < 8*time.Second || maxDelay > 100*time.Millisecond {
+			t.Errorf("%d times the capacity: %v of work in 10s with delays up to %v, expected at least 8s and at most 100ms", loadFactor, busy, maxDelay)
+		}
+		run(time.Second, work*5/4)
+		if shedCount := run(time.Second, work*5/4); shedCount > 0 || shedder.GetLoad(now) != LoadNormal {
+			t.Errorf("after %d times the capacity: %d requests shed at load %v, expected none at normal", loadFactor, shedCount, shedder.GetLoad(now))
+		}
+	}
+}
