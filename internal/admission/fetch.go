@@ -54,6 +54,9 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		conn: conn, id: fetch.ID, required: fetch.Required,
 		arrivedAt: now, expiresAt: plan.expiresAt, hasJoinedInFlight: lease.share != nil,
 	})
+	if lease.share != nil {
+		s.leases.extendWait(lease.waiters[len(lease.waiters)-1])
+	}
 	s.shedDisplacedLeases(plan.flow, level)
 	s.dispatchReads()
 }

@@ -5,6 +5,7 @@ import (
 	"container/list"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -70,6 +71,15 @@ func (t *leaseTable) addWaiter(lease *fillLease, added *waiter) {
 	lease.waiters = append(lease.waiters, added)
 	heap.Push(&t.waiters, added)
 	t.sizeBytes += waiterOverheadBytes
+}
+
+// extendWait lets w outlast its timeout, for a read that has been paid for (I9). A
+// node of wire.Version1 would discard the result.
+func (t *leaseTable) extendWait(w *waiter) {
+	if w.conn.GetVersion() >= wire.Version2 {
+		w.expiresAt = w.arrivedAt.Add(wire.MaxOriginWait - maxReplyMargin)
+		heap.Fix(&t.waiters, w.heapIndex)
+	}
 }
 
 // removeWaiter moves the lease's last waiter to the index of removed, so a loop

@@ -28,8 +28,11 @@ type result struct {
 
 // satisfiesRequest reports whether the result answers a request that arrived at arrivedAt.
 func (r *result) satisfiesRequest(required keyspace.Offset, arrivedAt clock.Instant) bool {
-	evidence := &r.reply.Evidence
-	return evidence.LogID == required.LogID && evidence.AsOf >= required.Index && evidence.Age+arrivedAt.Sub(r.sentAt) <= maxResultAge
+	return r.reachesOffset(required) && r.reply.Evidence.Age+arrivedAt.Sub(r.sentAt) <= maxResultAge
+}
+
+func (r *result) reachesOffset(required keyspace.Offset) bool {
+	return r.reply.Evidence.LogID == required.LogID && r.reply.Evidence.AsOf >= required.Index
 }
 
 func (r *result) getSize() int { return resultOverheadBytes + len(r.key) + len(r.reply.Value) }

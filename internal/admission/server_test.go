@@ -129,7 +129,7 @@ func TestUnsatisfiableOffsetDoesNotLoop(t *testing.T) {
 func TestSlowReadTimesOutAndIsNotSharedWhenOld(t *testing.T) {
 	f := startTestFleet(t, 1200)
 	f.setLatency(3 * time.Second)
-	client := f.startClient("r1")
+	client := f.startClientOfVersion("r1", wire.Version1)
 	first := client.fetchKey("a")
 	f.world.Run(2500 * time.Millisecond)
 	f.checkRefusal(first, refusalTimeout, testTimeout)
@@ -138,6 +138,22 @@ func TestSlowReadTimesOutAndIsNotSharedWhenOld(t *testing.T) {
 	f.world.Run(time.Second)
 	f.checkHit(second, testTimeout)
 	f.checkReadCount(2)
+}
+
+func TestSlowReadAnswersAllItsWaiters(t *testing.T) {
+	f := startTestFleet(t, 1200)
+	f.setLatency(3 * time.Second)
+	client := f.startClient("r1")
+	first := client.fetchKey("a")
+	f.world.Run(1500 * time.Millisecond)
+	second := client.fetchKey("a")
+	f.world.Run(2 * time.Second)
+	for _, answered := range []*request{first, second} {
+		if reply := answered.reply; reply.Status != wire.FetchHit || reply.Evidence.Age < 3*time.Second {
+			t.Errorf("reply = %+v, expected a hit with an age of at least 3s", reply)
+		}
+	}
+	f.checkReadCount(1)
 }
 
 func TestOriginRefusalIsPassedOnAndNotKept(t *testing.T) {

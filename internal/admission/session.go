@@ -128,6 +128,9 @@ func (s *Server) sendRead(lease *fillLease) {
 	s.lastReadID++
 	s.lastReadAt = lease.sentAt
 	s.reads[s.lastReadID] = lease
+	for _, w := range lease.waiters {
+		s.leases.extendWait(w)
+	}
 	// A held share implies a connected link, unless the session is suspended.
 	s.origin.Send(&wire.OriginRead{ID: s.lastReadID, Share: lease.share.index, Key: []byte(lease.key)})
 	s.metrics.originReads.Inc()
@@ -159,7 +162,8 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 func (s *Server) answerWaiters(lease *fillLease, read *result) {
 	for _, w := range slices.Backward(lease.waiters) {
 		switch {
-		case read.satisfiesRequest(w.required, w.arrivedAt):
+		// An old result still fills the node's cache, where the log proves it fresh.
+		case read.satisfiesRequest(w.required, w.arrivedAt), read.reachesOffset(w.required) && w.conn.GetVersion() >= wire.Version2:
 			s.leases.removeWaiter(w)
 			s.sendResult(w.conn, w.id, read)
 		case w.hasJoinedInFlight && w.required.LogID == read.reply.Evidence.LogID:

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,27 +27,6 @@ const briefStallDuration = 500 * time.Millisecond
 // while it refuses.
 const admissionIntervalPerNode = 125 * time.Microsecond
 
-// peer is a process that answers Fetch: a cache node or an admission server.
-type peer struct {
-	link *rpc.Link
-	// chunkCount is the number of transfer requests in flight to it.
-	chunkCount int
-}
-
-// isUp reports whether the peer answers, and has its link dialed if that is due.
-func (p *peer) isUp() bool {
-	p.link.Demand()
-	return p.link.GetState() == rpc.LinkUp
-}
-
-// isBrieflyStalled reports whether the peer may only be slow, or this node may be.
-func (p *peer) isBrieflyStalled() bool { return isLinkBrieflyStalled(p.link) }
-
-func isLinkBrieflyStalled(link *rpc.Link) bool {
-	state := link.GetState()
-	return (state == rpc.LinkStalled || state == rpc.LinkStarting) && link.GetSilence() < briefStallDuration
-}
-
 // fetch is one request of a fill.
 type fetch struct {
 	wire.Fetch
@@ -58,6 +38,19 @@ type fetch struct {
 }
 
 func (f *fetch) isInFlight() bool { return !f.isHeld && f.peer.link.HasSent(f.sentAt) }
+
+// getFetchTimeout returns how long a fill waits for sent. An origin read is paid for,
+// so its fill and fence outlast the waiters, and its result answers their retries (I9).
+func (n *Node) getFetchTimeout(sent *fetch) time.Duration {
+	if sent.Mode == wire.FetchOrigin {
+		return max(n.options.RequestTimeout, wire.MaxOriginWait)
+	}
+	return n.options.RequestTimeout
+}
+
+func (n *Node) isExpired(sent *fetch) bool {
+	return n.env.Now().Sub(sent.sentAt) > n.getFetchTimeout(sent)+maxFetchDelay
+}
 
 func (n *Node) connectPeer(address rpc.Address) *peer {
 	p, group := new(peer), n.getPeerLinks()
@@ -99,6 +92,11 @@ func (n *Node) sendFetch(f *fill, target *peer, mode wire.FetchMode) {
 		target.link.SetMinBatchInterval(n.getAdmissionInterval())
 	}
 	n.reads.fetches.add(sent)
+	if target.state == peerIdle {
+		n.reads.awaitedPeers = append(n.reads.awaitedPeers, target)
+	}
+	target.state, target.fetchSentAt = peerAwaited, now
+	target.fetchCount++
 	if mode == wire.FetchForward {
 		n.holdForward(sent)
 	} else if target.link.SendBatched(&sent.Fetch); f.demand.isUrgent() {
@@ -120,7 +118,11 @@ func (n *Node) getAdmissionInterval() time.Duration {
 func (n *Node) takeFetch(id uint64) *fetch {
 	sent := n.reads.fetches.take(id)
 	if sent != nil {
+		sent.peer.fetchCount--
 		sent.fill.fetches = slices.DeleteFunc(sent.fill.fetches, func(other *fetch) bool { return other == sent })
+		if f := sent.fill; f.isFinished && len(f.fetches) == 0 {
+			n.reads.timers.Stop(&f.timer)
+		}
 	}
 	return sent
 }
@@ -129,7 +131,8 @@ func (n *Node) takeFetch(id uint64) *fetch {
 func (n *Node) abandonFetches(closed *peer) {
 	for _, sent := range n.reads.fetches.slots {
 		if sent != nil && sent.peer == closed {
-			n.takeFetch(sent.ID) // the next tick advances the fill
+			n.takeFetch(sent.ID)
+			n.wakeFillBy(sent.fill, n.env.Now())
 		}
 	}
 	for index := range n.partitions {
@@ -148,8 +151,13 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	}
 	f := sent.fill
 	fetched := n.admitReply(sent, reply, new(observation))
+	code := cmp.Or(frontend.RefusalCode(reply.RefusalCode), getRefusalCode(reply.Reason))
+	sent.peer.recordReply(code)
 	if f.isFinished {
 		return
+	}
+	if code == frontend.RefusalOverloaded && sent.Mode == wire.FetchLookup {
+		f.route.shedReason = reasonOverloaded
 	}
 	if reply.Status == wire.FetchHit {
 		n.recordFetchHit(sent)
@@ -174,6 +182,8 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 		n.restartRoute(f, tickInterval)
 	case reply.Status == wire.FetchHit:
 		n.restartRoute(f, 0) // the remaining waiters need later evidence
+	case sent.Mode == wire.FetchForward && reply.Status == wire.FetchBusy:
+		f.route.sawBusy = true
 	case sent.Mode == wire.FetchLookup:
 		f.route.recordLookup(reply.Status)
 		f.partition.refill.recordLookup(sent.peer, reply.Status)
@@ -193,7 +203,7 @@ func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply, o *observation) *
 		n.metrics.fillsRejectedByFence.Inc()
 	case verdict == fence.BelowFloor || evidence.LogID != n.log.id:
 		n.metrics.fillsRejectedByFloor.Inc()
-	case n.env.Now().Sub(sent.sentAt) > n.options.RequestTimeout+maxFetchDelay:
+	case n.isExpired(sent):
 		n.metrics.fillsExpired.Inc()
 	default:
 		*o = observation{

@@ -3,6 +3,7 @@ package cache
 import (
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -17,6 +18,8 @@ type fill struct {
 	fence        fence.Fence
 	held         *heldInvalidation
 	startedAt    clock.Instant
+	// timer is due no later than the fill's next deadline of any kind.
+	timer flow.Timer[*fill]
 
 	waiters []waiter
 	demand  demand
@@ -74,7 +77,7 @@ func (n *Node) findFill(p *partition, key []byte) *fill {
 
 // startFill registers a fill and its fence. It returns nil if there are too many.
 func (n *Node) startFill(p *partition, key []byte) *fill {
-	if n.reads.fills.count >= n.options.Memory.MaxFillCount {
+	if n.reads.timers.GetCount() >= n.options.Memory.MaxFillCount {
 		return nil
 	}
 	f := &fill{hash: keyspace.HashKey(key), partition: p, fence: n.registerFence(p), startedAt: n.env.Now()}
@@ -82,7 +85,8 @@ func (n *Node) startFill(p *partition, key []byte) *fill {
 	f.fetches, f.route.asked = f.storage.fetches[:0], f.storage.asked[:0]
 	p.fillCount++
 	n.reads.fills.add(f)
-	n.reads.activeFills = append(n.reads.activeFills, f)
+	f.timer.Value = f
+	n.wakeFillBy(f, n.env.Now().Add(n.options.RequestTimeout))
 	n.scheduleTick()
 	return f
 }
@@ -92,6 +96,11 @@ func (n *Node) finishFill(f *fill) {
 	f.isFinished = true
 	f.partition.fillCount--
 	n.reads.fills.remove(f)
+	if len(f.fetches) == 0 {
+		n.reads.timers.Stop(&f.timer)
+	} else {
+		n.reads.timers.Set(&f.timer, n.env.Now().Add(n.options.RequestTimeout))
+	}
 }
 
 // joinFill makes w wait for the fill of key, which it starts if there is none.
@@ -116,6 +125,9 @@ func (n *Node) joinFill(w *waiter, key []byte) {
 	n.hotCopies.CountRead(f.hash)
 	n.reads.waiterCount++
 	n.deferForwards()
+	n.reads.rounds.RecordRequests(n.env.Now(), 1)
+	n.limitWait(w)
+	n.wakeFillBy(f, w.deadline)
 	f.waiters = append(f.waiters, *w)
 	wasForwarded, wasUrgent := f.demand.isForwarded, f.demand.isUrgent()
 	f.demand.add(w)
@@ -196,23 +208,6 @@ func (n *Node) refuseFill(f *fill, refusal frontend.Result, fetched *observation
 	n.refuseWaiters(f, f.demand.lastDeadline, refusal, fetched)
 	f.isRefresh = false
 	n.advanceFill(f)
-}
-
-func (n *Node) tickFills() {
-	n.publishWarmingPartitions()
-	n.reads.forwards.waiterPeak.StartPeriod()
-	now := n.env.Now()
-	n.reads.activeFills = removeIf(n.reads.activeFills, func(element **fill) bool {
-		f := *element
-		if f.held != nil && now >= f.held.releaseAt {
-			n.releaseInvalidation(f)
-		}
-		if len(f.waiters) > 0 && now >= f.demand.firstDeadline {
-			n.refuseWaiters(f, now, n.makeRefusal(reasonTimeout, 0), nil)
-		}
-		n.advanceFill(f)
-		return f.isFinished
-	})
 }
 
 // retryFillsBehindLog continues the fills that waited for the log to advance.

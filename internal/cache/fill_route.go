@@ -15,6 +15,8 @@ const (
 	logWaitDuration = 50 * time.Millisecond
 	// roundInterval separates the rounds of a fill that found no usable source.
 	roundInterval = 20 * time.Millisecond
+	// roundsPerRead bounds the further rounds that a lasting load can cause.
+	roundsPerRead = 0.1
 	// similarRoundTrip is the difference within which peers count as equally near.
 	similarRoundTrip = 10 * time.Millisecond
 	// urgentReadCount is the number of waiting reads from which a fill asks all
@@ -29,7 +31,9 @@ type route struct {
 	asked   []*peer
 	// sawBusy keeps the round from reaching admission: a peer may hold the key.
 	sawBusy bool
-	// sawRestoring does the same, unless sawWarmMiss shows that the key is new
+	// shedReason, if set, ends the round with a refusal instead: that peer has no room for more rounds.
+	shedReason string
+	// sawRestoring is as sawBusy, unless sawWarmMiss shows that the key is new
 	// to the fleet. Otherwise one restart would refuse every miss of its partitions.
 	sawRestoring, sawWarmMiss bool
 	// admissionPosition is the number of admission servers to skip, in the key's order.
@@ -73,11 +77,6 @@ const (
 	reasonServerSilent  = "the key's admission server is briefly silent, and may hold its fill lease"
 )
 
-// restartRoute starts a new round of f after delay.
-func (n *Node) restartRoute(f *fill, delay time.Duration) {
-	f.route = route{startAt: n.env.Now().Add(delay)}
-}
-
 // advanceFill takes the next step of f, if it has one. It is called after every
 // event that concerns f, and on each tick.
 func (n *Node) advanceFill(f *fill) {
@@ -95,6 +94,7 @@ func (n *Node) advanceFill(f *fill) {
 	}
 	isProved := freshness.IsFresh(p.getProof(), now)
 	if isResident && isProved && now.Sub(f.startedAt) < logWaitDuration {
+		n.wakeFillBy(f, f.startedAt.Add(logWaitDuration))
 		if !f.isBehindLog {
 			f.isBehindLog = true
 			n.reads.fillsBehindLog = append(n.reads.fillsBehindLog, f)
@@ -102,32 +102,82 @@ func (n *Node) advanceFill(f *fill) {
 		return
 	}
 	if now < f.route.startAt {
+		n.wakeFillBy(f, f.route.startAt)
 		return
 	}
-	next := n.planStep(f, isResident)
+	for isTaken := false; !isTaken; {
+		isTaken = n.takeStep(f, n.planStep(f, isResident))
+	}
+}
+
+// takeStep reports false if it skipped every target of next as throttled.
+func (n *Node) takeStep(f *fill, next step) bool {
 	switch next.kind {
 	case stepForward:
-		n.sendFetch(f, next.target, wire.FetchForward)
+		// An owner that is slow has not failed, so its load does not move to other regions (I9).
+		if !n.queryOwner(f, next.target, wire.FetchForward) {
+			n.refuseFill(f, n.makeRefusal(f.route.shedReason, 0), nil)
+		}
 	case stepLookUpNearest:
-		n.sendFetch(f, next.target, wire.FetchLookup)
+		return n.queryOwner(f, next.target, wire.FetchLookup)
 	case stepLookUpAll:
-		n.askRemainingOwners(f)
+		return n.askRemainingOwners(f)
 	case stepFetchFromOrigin:
 		if !n.refuseExcessFetch(f) {
 			n.metrics.originFetches.Inc()
 			n.sendFetch(f, next.target, wire.FetchOrigin)
 		}
 	case stepRestartRound:
-		n.restartRoute(f, roundInterval)
+		if n.reads.rounds.TakeRetry(n.env.Now()) {
+			n.restartRoute(f, roundInterval)
+		} else {
+			n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
+		}
 	case stepRefuse:
 		n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
 	}
+	return true
 }
 
-func (n *Node) askRemainingOwners(f *fill) {
-	for owner := n.findNearestOwner(f); owner != nil; owner = n.findNearestOwner(f) {
-		n.sendFetch(f, owner, wire.FetchLookup)
+// queryOwner sends a fetch to owner unless that is throttled, and reports whether it did.
+func (n *Node) queryOwner(f *fill, owner *peer, mode wire.FetchMode) bool {
+	if reason := n.throttleFetch(f, owner, mode); reason != "" {
+		f.route.shedReason = reason
+		f.route.asked = append(f.route.asked, owner)
+		return false
 	}
+	n.sendFetch(f, owner, mode)
+	return true
+}
+
+func (n *Node) askRemainingOwners(f *fill) (hasSent bool) {
+	for owner := n.findNearestOwner(f); owner != nil; owner = n.findNearestOwner(f) {
+		hasSent = n.queryOwner(f, owner, wire.FetchLookup) || hasSent
+	}
+	return hasSent
+}
+
+// restartRoute starts a new round of f after delay.
+func (n *Node) restartRoute(f *fill, delay time.Duration) {
+	f.route = route{startAt: n.env.Now().Add(delay)}
+	n.wakeFillBy(f, f.route.startAt)
+}
+
+// isAwaitingFetch reports whether f has a fetch on a responsive link. A fetch on
+// a stalled link stays in flight, and the fill hedges by moving on.
+func (n *Node) isAwaitingFetch(f *fill) bool {
+	for _, pending := range f.fetches {
+		isOverdue := n.env.Now().Sub(pending.sentAt) >= n.getFetchTimeout(pending)
+		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSlowOwner reports whether a cache node that is alive has not yet answered f.
+func (f *fill) hasSlowOwner() bool {
+	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.Mode == wire.FetchLookup && pending.peer.isUp() })
 }
 
 // expediteFill applies urgentReadCount to the step that f has already taken.
@@ -163,9 +213,11 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 	switch {
 	case mayHoldKey && !n.hasRecentHead():
 		return step{kind: stepRefuse, reason: reasonNoHead}
+	case f.route.shedReason != "":
+		return step{kind: stepRefuse, reason: f.route.shedReason}
 	case mayHoldKey:
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
-	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || n.shouldAwaitStalledOwner(f):
+	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || f.hasSlowOwner() || n.shouldAwaitStalledOwner(f):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
 		return n.planOriginFetch(f)
@@ -188,19 +240,6 @@ func (n *Node) bypassOwner(f *fill) bool {
 	}
 	f.hasBypassedOwner, f.route.sawBusy = true, true
 	return true
-}
-
-// isAwaitingFetch reports whether f has a fetch on a responsive link. A fetch on
-// a stalled link stays in flight, and the fill hedges by moving on.
-func (n *Node) isAwaitingFetch(f *fill) bool {
-	for _, pending := range f.fetches {
-		pending.peer.link.ProbeForRequest(pending.sentAt)
-		isOverdue := n.env.Now().Sub(pending.sentAt) > n.options.RequestTimeout
-		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
-			return true
-		}
-	}
-	return false
 }
 
 // canAsk reports whether candidate is responsive and has not been asked in this round.

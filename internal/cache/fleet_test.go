@@ -160,7 +160,7 @@ type call struct {
 func (n *testNode) start(request frontend.Request) *call {
 	c := &call{fleet: n.fleet, key: string(request.Key)}
 	request.ReceivedAt = n.process.Now()
-	if request.Operation == frontend.OperationRead && !request.IsStrict {
+	if request.Operation == frontend.OperationRead && !request.IsStrict && request.Floor.LogID == 0 {
 		var results [1]frontend.Result
 		n.NewLocalReader().ReadLocal(request.ReceivedAt, [][]byte{request.Key}, results[:])
 		if results[0].Status == frontend.StatusOK && results[0].Version >= request.MinVersion {

@@ -37,6 +37,7 @@ func (n *Node) holdInvalidation(p *partition, record *keyspace.Record) bool {
 		}
 		f.held = &heldInvalidation{firstIndex: record.Index, releaseAt: n.env.Now().Add(maxHoldDuration)}
 		p.holders = append(p.holders, f)
+		n.wakeFillBy(f, f.held.releaseAt)
 	}
 	f.held.lastIndex, f.held.version = record.Index, record.Version
 	return true

@@ -209,7 +209,7 @@ func (n *Node) adoptLog(head keyspace.Offset) {
 		p.writtenAt.Store(0)
 	}
 	n.hotCopies.Decay(math.MaxInt64)
-	for _, f := range n.reads.activeFills {
+	for _, f := range n.reads.timers.ListValues() {
 		if !f.isFinished {
 			n.refuseWaiters(f, f.demand.lastDeadline, n.makeRefusal(reasonLogReplaced, 0), nil)
 			n.finishFill(f)

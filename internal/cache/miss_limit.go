@@ -38,9 +38,10 @@ const (
 // all to be refused. It is a token bucket whose last tokens go only to the keys that
 // were read most. The zero value limits nothing.
 type missLimit struct {
-	endsAt     clock.Instant
-	tokens     float64
-	refilledAt clock.Instant
+	endsAt clock.Instant
+	// overBudgetUntil is as endsAt, for the refusals for the budget alone.
+	overBudgetUntil clock.Instant
+	tokens          flow.TokenBucket
 
 	// refusal is admission's latest.
 	refusal frontend.Result
@@ -51,27 +52,29 @@ type missLimit struct {
 
 func (l *missLimit) isInForce(now clock.Instant) bool { return l.endsAt != 0 && now < l.endsAt }
 
+func (l *missLimit) isOverBudget(now clock.Instant) bool { return now < l.overBudgetUntil }
+
 func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
 	if !l.isInForce(now) {
-		*l = missLimit{tokens: maxMissTokens, refilledAt: now}
+		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/missTokenRate, maxMissTokens)}
+	}
+	if refusal.Code == frontend.RefusalOverBudget {
+		l.overBudgetUntil = now.Add(missLimitDuration)
 	}
 	l.localPerRemote += (float64(l.localCount) - l.localPerRemote) / refusalSmoothing
 	l.endsAt, l.refusal, l.localCount = now.Add(missLimitDuration), refusal, 0
 }
-
-func (l *missLimit) addTokens(count float64) { l.tokens = min(l.tokens+count, maxMissTokens) }
 
 // admitMiss reports whether to pursue a key that recently missed missCount times.
 func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
 	if !l.isInForce(now) {
 		return true
 	}
-	l.addTokens(now.Sub(l.refilledAt).Seconds() * missTokenRate)
-	if l.refilledAt = now; l.tokens-1 < maxMissTokens/2/float64(max(missCount, 1)) {
+	if l.tokens.GetTokens(now)-1 < maxMissTokens/2/float64(max(missCount, 1)) {
 		l.localCount++
 		return false
 	}
-	l.tokens--
+	l.tokens.AddTokens(now, -1)
 	return true
 }
 
@@ -121,7 +124,39 @@ func (n *Node) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
 		o.startedAt, o.missCounts = now, flow.NewSketch(n.options.Memory.MaxFillCount)
 	}
 	o.refusedAt = now
-	o.getLimit(sent.IsLowPriority).recordRefusal(now, refusal)
+	limit := o.getLimit(sent.IsLowPriority)
+	wasOverBudget := limit.isOverBudget(now)
+	limit.recordRefusal(now, refusal)
+	if !wasOverBudget && limit.isOverBudget(now) {
+		n.limitAllWaits()
+	}
+}
+
+// limitWait shortens the deadline of w while the budget is exhausted. Most misses are
+// then refused, and a late refusal would hold back the hits behind it in a pipeline.
+func (n *Node) limitWait(w *waiter) {
+	if n.reads.overload.getLimit(w.isLowPriority).isOverBudget(n.env.Now()) {
+		w.deadline = min(w.deadline, w.receivedAt.Add(flow.MaxQueueDelay-replyMargin))
+	}
+}
+
+// limitAllWaits applies limitWait to the reads that were waiting when the budget ran out.
+func (n *Node) limitAllWaits() {
+	for _, f := range n.reads.timers.ListValues() {
+		for index := range f.waiters {
+			n.limitWait(&f.waiters[index])
+			f.demand.firstDeadline = min(f.demand.firstDeadline, f.waiters[index].deadline)
+			n.wakeFillBy(f, f.demand.firstDeadline)
+		}
+	}
+}
+
+// makeTimeoutRefusal returns the refusal for the waiters of f whose deadline has passed.
+func (n *Node) makeTimeoutRefusal(f *fill) frontend.Result {
+	if n.reads.overload.getLimit(f.demand.isLowPriority).isOverBudget(n.env.Now()) {
+		return n.makeRefusal(frontend.ReasonOverBudget, 0)
+	}
+	return n.makeRefusal(reasonTimeout, 0)
 }
 
 // recordFetchHit pays the miss limit for a fetch that has found its key.
@@ -129,11 +164,11 @@ func (n *Node) recordFetchHit(sent *fetch) {
 	switch limit, f := n.reads.overload.getLimit(sent.IsLowPriority), sent.fill; {
 	case !f.route.isAdmitted:
 	case sent.Mode == wire.FetchOrigin:
-		limit.addTokens(tokensPerOriginHit)
+		limit.tokens.AddTokens(n.env.Now(), tokensPerOriginHit)
 	case f.missCount <= 1:
-		limit.addTokens(tokensPerUnpopularPeerHit)
+		limit.tokens.AddTokens(n.env.Now(), tokensPerUnpopularPeerHit)
 	default:
-		limit.addTokens(tokensPerPeerHit)
+		limit.tokens.AddTokens(n.env.Now(), tokensPerPeerHit)
 	}
 }
 
@@ -146,6 +181,15 @@ func (n *Node) issueLimitRefusal(limit *missLimit) frontend.Result {
 
 // refuseExcessFetch refuses f if its fetch from admission is past the limit, and reports whether it did.
 func (n *Node) refuseExcessFetch(f *fill) bool {
+	fetchCount := 0
+	for _, server := range n.reads.admissions {
+		fetchCount += server.fetchCount
+	}
+	// A slow origin must leave room for forwards and lookups.
+	if fetchCount >= n.options.Memory.MaxFillCount*3/4 {
+		n.refuseFill(f, n.makeRefusal(reasonSlowOrigin, 0), nil)
+		return true
+	}
 	limit := n.reads.overload.getLimit(f.demand.isLowPriority)
 	if f.route.isAdmitted || limit.admitMiss(n.env.Now(), f.missCount) {
 		f.route.isAdmitted = true

@@ -27,7 +27,7 @@ import (
 const (
 	// tickInterval is the resolution of deadlines, retries and stall detection.
 	// The tick runs only while something is pending.
-	tickInterval = 10 * time.Millisecond
+	tickInterval = flow.WheelResolution
 	// hotDecayInterval is the half-life of the read counts of hot keys.
 	hotDecayInterval = 500 * time.Millisecond
 )
@@ -51,7 +51,7 @@ type Node struct {
 	// the lease of its name and its links. Until then, requests wait in earlyRequests,
 	// as do the reads whose answer found the lease expired.
 	isStarted       bool
-	earlyRequests   []*frontend.Request
+	earlyRequests   flow.DeadlineQueue[*frontend.Request]
 	isDraining      bool
 	drainStartedAt  clock.Instant
 	isTickScheduled bool
@@ -87,6 +87,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	for _, address := range options.Admissions {
 		n.reads.admissions = append(n.reads.admissions, n.connectPeer(address))
 	}
+	n.reads.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.Memory.MaxFillCount)}
 	n.name.reset()
 	n.startLogConsumer()
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
@@ -115,10 +116,27 @@ func (n *Node) GetShedder() *flow.Shedder { return &n.shedder }
 // Submit implements frontend.Node.
 func (n *Node) Submit(requests ...*frontend.Request) {
 	n.env.DoRequest(func() {
+		receivedAt, isShed := clock.Never, false
 		for _, request := range requests {
-			n.startRequest(request)
+			// The keys of a page arrive together, and are of no use unless all are answered.
+			if request.ReceivedAt != receivedAt {
+				receivedAt = request.ReceivedAt
+				isShed = n.shouldShed(receivedAt)
+			}
+			if isShed {
+				n.refuseRequest(request, reasonOverloaded)
+			} else {
+				n.startRequest(request)
+			}
 		}
 	})
+}
+
+// shouldShed judges a request by its wait for this turn. The servers have already
+// reported the punctual ones to the shedder.
+func (n *Node) shouldShed(receivedAt clock.Instant) bool {
+	delay := n.env.Now().Sub(receivedAt)
+	return delay > flow.TargetQueueDelay && n.shedder.ShouldShed(n.env.Now(), delay, false)
 }
 
 // The reasons for which a node is not ready.
@@ -197,11 +215,11 @@ func (n *Node) startRequest(request *frontend.Request) {
 
 // postponeRequest holds request until the node has started and has its lease, or until the deadline.
 func (n *Node) postponeRequest(request *frontend.Request) {
-	if len(n.earlyRequests) >= n.options.Memory.MaxWaiterCount {
+	if n.earlyRequests.GetCount() >= n.options.Memory.MaxWaiterCount {
 		n.refusePostponedRequest(request)
 		return
 	}
-	n.earlyRequests = append(n.earlyRequests, request)
+	n.earlyRequests.Push(request, n.getDeadline(request))
 	n.scheduleTick()
 }
 
@@ -223,41 +241,35 @@ func (n *Node) refuseRequest(request *frontend.Request, reason string) {
 
 func (n *Node) startEarlyRequests() {
 	if n.isStarted {
-		requests := n.earlyRequests
-		n.earlyRequests = nil
-		for _, request := range requests {
-			n.startRequest(request)
-		}
+		n.earlyRequests.TakeAll(n.startRequest)
 	}
 }
 
 func (n *Node) scheduleTick() {
 	if !n.isTickScheduled {
 		n.isTickScheduled = true
-		n.env.After(tickInterval, n.tick)
+		dueAt := n.env.Now().Add(tickInterval)
+		n.env.After(tickInterval, func() { n.tick(dueAt) })
 	}
 }
 
-func (n *Node) tick() {
+func (n *Node) tick(dueAt clock.Instant) {
+	now := n.env.Now()
 	n.isTickScheduled = false
+	// A late timer shows a queue that the servers do not see, such as that of other nodes' fetches.
+	n.shedder.ShouldShed(now, now.Sub(dueAt), false)
 	if !n.isStarted {
 		n.updateReadiness()
 	}
-	n.earlyRequests = removeIf(n.earlyRequests, func(request **frontend.Request) bool {
-		isExpired := n.env.Now() >= n.getDeadline(*request)
-		if isExpired {
-			n.refusePostponedRequest(*request)
-		}
-		return isExpired
-	})
+	n.earlyRequests.TakeExpired(now, n.refusePostponedRequest)
 	n.tickStrictReads()
 	n.tickFills()
 	n.tickWrites()
-	n.retryParkedLookups()
+	n.server.parkedLookups.TakeExpired(now, n.continueLookup)
 	n.serveTransfers()
 	n.requestChunks()
-	pendingCount := len(n.earlyRequests) + len(n.reads.strictReads) + len(n.reads.activeFills) + len(n.writes.pending) +
-		len(n.server.parkedLookups) + len(n.donor.queue) + len(n.recipient.transfers)
+	pendingCount := n.earlyRequests.GetCount() + n.reads.strictReads.GetCount() + n.reads.timers.GetCount() + n.writes.pending.GetCount() +
+		n.server.parkedLookups.GetCount() + len(n.donor.queue) + len(n.recipient.transfers)
 	if pendingCount > 0 {
 		n.scheduleTick()
 	}

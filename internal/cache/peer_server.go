@@ -2,16 +2,21 @@ package cache
 
 import (
 	"bytes"
+	"slices"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
 // peerServer is the state of the requests that other cache nodes send.
 type peerServer struct {
-	parkedLookups []parkedLookup
+	parkedLookups flow.DeadlineQueue[parkedLookup]
+	// backlogged holds the connections whose unsent replies may exceed idlePeerBytes.
+	backlogged []rpc.Conn
 	// reply is the encoding source. As a field, it is not allocated per message.
 	reply wire.FetchReply
 }
@@ -27,6 +32,7 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Fetch:
 		n.pacing.peerFetchCount++
+		n.scheduleTick()
 		n.handleFetch(conn, message)
 	case *wire.TransferRequest:
 		n.handleTransferRequest(conn, message)
@@ -37,7 +43,9 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 }
 
 // HandleClose implements rpc.Handler. The requests of conn end by themselves.
-func (*Node) HandleClose(rpc.Conn, error) {}
+func (n *Node) HandleClose(conn rpc.Conn, _ error) {
+	n.server.backlogged = slices.DeleteFunc(n.server.backlogged, func(other rpc.Conn) bool { return other == conn })
+}
 
 func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 	now := n.env.Now()
@@ -55,24 +63,28 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 		}
 	default:
 		w.deadline = now
-		if len(n.server.parkedLookups) < n.options.Memory.MaxFillCount {
+		if n.server.parkedLookups.GetCount() < n.options.Memory.MaxFillCount {
 			w.deadline = now.Add(logWaitDuration)
 		}
 		if !n.answerLookup(&w, message.Key) {
-			n.server.parkedLookups = append(n.server.parkedLookups, parkedLookup{waiter: w, key: bytes.Clone(message.Key)})
-			n.scheduleTick()
+			n.server.parkedLookups.Push(parkedLookup{waiter: w, key: bytes.Clone(message.Key)}, w.deadline)
 		}
 	}
 }
 
 // answerLookup answers from the store, never by a fill. It reports false if the
-// lookup should wait for the log.
+// lookup should wait for the log. Another region's reads get only spare capacity (I9).
 func (n *Node) answerLookup(w *waiter, key []byte) bool {
-	switch status, o := n.judgeLookup(w, key); status {
-	case 0:
+	status, o := n.judgeLookup(w, key)
+	switch {
+	case status == 0:
 		return false
-	case wire.FetchHit:
+	case status == wire.FetchHit && n.shedder.HasSpareCapacity(n.env.Now()):
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
+	case status == wire.FetchHit:
+		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy, RefusalCode: uint8(frontend.RefusalOverloaded)}, nil)
+	case !n.hasRecentHead():
+		n.sendFetchReply(w, &wire.FetchReply{Status: status, RefusalCode: uint8(frontend.RefusalNoHead)}, nil)
 	default:
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, nil)
 	}
@@ -105,8 +117,31 @@ func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation
 	}
 }
 
+// retryParkedLookups answers, in their order, the lookups whose index the log has reached.
 func (n *Node) retryParkedLookups() {
-	n.server.parkedLookups = removeIf(n.server.parkedLookups, func(lookup *parkedLookup) bool {
-		return n.answerLookup(&lookup.waiter, lookup.key)
+	n.server.parkedLookups.TakeWhile(func(lookup parkedLookup) bool { return lookup.required <= n.log.through }, n.continueLookup)
+}
+
+// continueLookup answers a lookup that may wait no longer.
+func (n *Node) continueLookup(lookup parkedLookup) {
+	lookup.deadline = n.env.Now()
+	n.answerLookup(&lookup.waiter, lookup.key)
+}
+
+// reserveReplyBytes reports whether a reply of valueBytes fits in the memory for unsent
+// replies. Each connection has idlePeerBytes of its own, and all share limitBytes.
+func (s *peerServer) reserveReplyBytes(conn rpc.Conn, valueBytes, limitBytes int) bool {
+	if conn.GetBufferedBytes()+valueBytes <= idlePeerBytes {
+		return true
+	}
+	totalBytes := conn.GetBufferedBytes()
+	s.backlogged = slices.DeleteFunc(s.backlogged, func(other rpc.Conn) bool {
+		return other == conn || other.GetBufferedBytes() <= idlePeerBytes
 	})
+	for _, other := range s.backlogged {
+		totalBytes += other.GetBufferedBytes()
+	}
+	s.backlogged = append(s.backlogged, conn)
+	// One peer that does not read leaves half to the others.
+	return totalBytes+conn.GetBufferedBytes() <= limitBytes
 }

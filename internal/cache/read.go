@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -13,17 +14,20 @@ type reads struct {
 	admissions []*peer
 	overload   overload
 	outage     outage
-	// fills coalesces reads by key. activeFills has the same fills in a
-	// deterministic order, and finished ones until the next tick.
-	fills       fillTable
-	activeFills []*fill
+	// fills coalesces reads by key. timers holds the same fills, and the finished ones that still have a fetch.
+	fills  fillTable
+	timers flow.Wheel[*fill]
+	// rounds bounds the rounds after a fill's first.
+	rounds flow.RetryBudget
+	// awaitedPeers have had a fetch in flight since the last tick.
+	awaitedPeers []*peer
 	// fillsBehindLog wait for the log to reach an index that a waiter requires.
 	fillsBehindLog []*fill
 	fetches        fetchTable
 	forwards       forwardBatch
 	// loadSink keeps the compiler from removing the loads of prefetchFills.
 	loadSink    int
-	strictReads []strictRead
+	strictReads flow.DeadlineQueue[strictRead]
 	waiterCount int
 	// warming is read outside the turns. It is nil while no partition is warming.
 	warming atomic.Pointer[frontend.PartitionSet]
@@ -52,7 +56,7 @@ func (n *Node) startClientRead(request *frontend.Request) {
 		// Every version that a client has seen is sequenced, so a strict read
 		// also finds MinVersion or shows that it does not exist.
 		n.reads.waiterCount++
-		n.reads.strictReads = append(n.reads.strictReads, strictRead{waiter: w, firstQueryID: n.log.tracker.GetLastID() + 1})
+		n.reads.strictReads.Push(strictRead{waiter: w, firstQueryID: n.log.tracker.GetLastID() + 1}, w.deadline)
 		n.requestStrictHead()
 	}
 }
@@ -81,26 +85,18 @@ func (n *Node) answerFromMemory(w *waiter, key []byte, minVersion keyspace.Versi
 
 // startStrictReads continues the strict reads that the reply to queryID covers.
 func (n *Node) startStrictReads(queryID freshness.QueryID, head keyspace.Index) {
-	n.reads.strictReads = removeIf(n.reads.strictReads, func(read *strictRead) bool {
-		if queryID < read.firstQueryID {
-			return false
-		}
+	n.reads.strictReads.TakeWhile(func(read strictRead) bool { return queryID >= read.firstQueryID }, func(read strictRead) {
 		n.reads.waiterCount--
 		read.required = max(read.required, head)
 		if !n.answerFromMemory(&read.waiter, read.request.Key, 0) {
 			n.joinFill(&read.waiter, read.request.Key)
 		}
-		return true
 	})
 }
 
 func (n *Node) tickStrictReads() {
-	n.reads.strictReads = removeIf(n.reads.strictReads, func(read *strictRead) bool {
-		if n.env.Now() < read.deadline {
-			return false
-		}
+	n.reads.strictReads.TakeExpired(n.env.Now(), func(read strictRead) {
 		n.reads.waiterCount--
 		n.refuseWaiter(&read.waiter, n.makeRefusal(reasonNoHead, 0), nil)
-		return true
 	})
 }

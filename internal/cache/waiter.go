@@ -26,6 +26,7 @@ const (
 	reasonStarting      = "the node is starting"
 	reasonOverloaded    = "too many requests are pending on the node"
 	reasonTimeout       = "no fresh value was available within the request timeout"
+	reasonSlowOrigin    = "too many reads are waiting for the origin"
 	reasonNoHead        = frontend.ReasonNoHead
 	reasonNoAdmission   = "no admission server is reachable"
 	reasonNoOrigin      = frontend.ReasonNoOrigin
@@ -122,7 +123,7 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 		if lastKnown != nil {
 			o = &lastKnown.observation
 		}
-		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchRefused, RetryAfter: refusal.RetryAfter, Reason: refusal.Reason}, o)
+		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchRefused, RetryAfter: refusal.RetryAfter, Reason: refusal.Reason, RefusalCode: uint8(refusal.Code)}, o)
 	case lastKnown != nil && lastKnown.asOf >= w.required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
 		n.canAnswerKey(request.Key) && lastKnown.validAt >= n.getExclusiveAt(request.Key):
 		result := lastKnown.makeResult(n.log.id, w.receivedAt)
@@ -153,7 +154,7 @@ func (n *Node) sendFetchReply(w *waiter, outcome *wire.FetchReply, o *observatio
 	reply := &n.server.reply
 	*reply = *outcome
 	reply.ID = w.fetchID
-	if o != nil && w.conn.GetBufferedBytes() > n.options.Memory.PeerBytes {
+	if o != nil && !n.server.reserveReplyBytes(w.conn, len(o.Value), 2*n.options.Memory.PeerBytes) {
 		reply.Status = wire.FetchBusy
 	} else if o != nil {
 		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.source == frontend.SourceOrigin

@@ -3,6 +3,7 @@ package cache
 import (
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -24,10 +25,8 @@ const maxBatchedValueBytes = 1 << 10
 // writes is the state of the writes that were sent to the origin. All use one
 // connection, so they are applied in order, and none is resent (I1).
 type writes struct {
-	origin *rpc.Link
-	// pending[i] has the ID firstID+i. A completed write has a nil request.
-	pending []pendingWrite
-	firstID uint64
+	origin  *rpc.Link
+	pending flow.DeadlineQueue[pendingWrite]
 	// isOriginClosing refuses the writes that the origin's exit would leave unknown.
 	isOriginClosing bool
 	outage          outage
@@ -47,13 +46,13 @@ func (w *writes) isOriginSilent() bool {
 func (n *Node) startWrite(request *frontend.Request) {
 	w := &n.writes
 	message := wire.Write{
-		ID: w.firstID + uint64(len(w.pending)), Key: request.Key, Value: request.Value,
+		ID: w.pending.GetNextID(), Key: request.Key, Value: request.Value,
 		IsDelete: request.Operation == frontend.OperationDelete,
 	}
 	switch {
 	case n.env.Now() >= n.getDeadline(request):
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
-	case len(w.pending) >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
+	case w.pending.GetCount() >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case !n.canAnswerKey(request.Key):
 		n.completeWrite(request, n.makeRefusal(reasonNameExpired, 0))
@@ -62,7 +61,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):
 		n.completeWrite(request, n.makeRefusal(reasonNoOrigin, 0))
 	default:
-		w.pending = append(w.pending, pendingWrite{request: request, sentAt: n.env.Now()})
+		w.pending.Push(pendingWrite{request: request, sentAt: n.env.Now()}, n.getDeadline(request))
 		if len(request.Value) > maxBatchedValueBytes {
 			w.origin.SendBatch()
 		}
@@ -79,14 +78,13 @@ func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) 
 
 func (n *Node) handleOriginMessage(message wire.Message) {
 	reply, isWriteReply := message.(*wire.WriteReply)
-	if !isWriteReply || reply.ID-n.writes.firstID >= uint64(len(n.writes.pending)) {
+	if !isWriteReply {
 		return
 	}
-	write := &n.writes.pending[reply.ID-n.writes.firstID]
+	write, isPending := n.writes.pending.Take(reply.ID)
 	request := write.request
-	write.request = nil
 	switch {
-	case request == nil:
+	case !isPending:
 	case reply.Status == wire.WriteRefused:
 		n.writes.isOriginClosing = reply.IsClosing
 		n.completeWrite(request, n.makeRefusal(reply.Reason, reply.RetryAfter))
@@ -112,30 +110,24 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 			o.Kind, o.Value = keyspace.KindInvalidated, nil
 		}
 		n.install(p, &o, n.registerFence(p), store.PutSpeculative)
-		n.completeWrite(request, frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed})
+		n.completeWrite(request, frontend.Result{
+			Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed,
+			Evidence: frontend.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(request.ReceivedAt)},
+		})
 	}
 }
 
 // abandonWrites ends every pending write with an unknown result.
 func (n *Node) abandonWrites() {
 	n.writes.isOriginClosing = false
-	n.endWrites(reasonWriteDisconnected, func(*frontend.Request) bool { return true })
+	n.writes.pending.TakeAll(func(write pendingWrite) { n.abandonWrite(write, reasonWriteDisconnected) })
 }
 
 func (n *Node) tickWrites() {
-	n.endWrites(reasonWriteTimeout, func(request *frontend.Request) bool { return n.env.Now() >= n.getDeadline(request) })
+	n.writes.pending.TakeExpired(n.env.Now(), func(write pendingWrite) { n.abandonWrite(write, reasonWriteTimeout) })
 }
 
-func (n *Node) endWrites(reason string, isDue func(*frontend.Request) bool) {
-	w := &n.writes
-	for index := range w.pending {
-		if request := w.pending[index].request; request != nil && isDue(request) {
-			w.origin.SendBatch() // It refers to the request's key and value, which Done releases.
-			w.pending[index].request = nil
-			n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
-		}
-	}
-	for len(w.pending) > 0 && w.pending[0].request == nil {
-		w.pending, w.firstID = w.pending[1:], w.firstID+1
-	}
+func (n *Node) abandonWrite(write pendingWrite, reason string) {
+	n.writes.origin.SendBatch() // It refers to the request's key and value, which Done releases.
+	n.completeWrite(write.request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
 }

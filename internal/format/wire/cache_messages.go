@@ -88,6 +88,9 @@ const (
 	FetchRefillMiss
 )
 
+// MaxOriginWait replaces the Timeout of a FetchOrigin once its origin read has started, from Version2.
+const MaxOriginWait = 30 * time.Second
+
 // Fetch asks for one key on behalf of a fill. Each Fetch gets one FetchReply,
 // unless the connection closes.
 type Fetch struct {

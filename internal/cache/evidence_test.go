@@ -1,0 +1,35 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+)
+
+func TestHitCarriesEvidenceThatBracketsItsVersion(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	owner, head := f.nodes["r0-0"], f.backend.getHead()
+	writtenAt := f.backend.rows[priceKey].Index
+	f.stopRecords("r0-0")
+	f.write(priceKey)
+	f.run(time.Second)
+	var results [1]frontend.Result
+	owner.NewLocalReader().(frontend.EvidenceReader).ReadLocalWithEvidence(owner.process.Now(), [][]byte{[]byte(priceKey)}, results[:])
+	evidence := results[0].Evidence
+	if results[0].Version != 1 || evidence.LogID != head.LogID || evidence.AsOf != head.Index || evidence.WrittenAt < writtenAt || evidence.Age < time.Second {
+		t.Fatalf("result = %+v, expected version 1, written from %d, as of %v and at least 1s old", results[0], writtenAt, head)
+	}
+}
+
+func TestReadAboveTheAppliedOffsetWaitsForTheLog(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.stopRecords("r0-0")
+	f.write(catalogKey)
+	request := frontend.Request{Key: []byte(catalogKey), Floor: f.backend.getHead(), AllowsStale: true}
+	f.nodes["r0-0"].start(request).expectStatus(frontend.StatusRefused)
+	waiting := f.nodes["r0-0"].start(request)
+	f.stopRecords()
+	waiting.expectValue(2, false)
+	f.expectOriginReads(0)
+}

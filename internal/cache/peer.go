@@ -1,0 +1,91 @@
+package cache
+
+import (
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+// peerState says whether fills wait for a peer.
+type peerState uint8
+
+const (
+	// peerIdle: it is not among the awaited peers.
+	peerIdle peerState = iota
+	// peerAwaited: fills wait for its replies.
+	peerAwaited
+	// peerSilent: its link has stalled, and its fills have moved on.
+	peerSilent
+)
+
+// peer is a process that answers Fetch: a cache node or an admission server.
+type peer struct {
+	link *rpc.Link
+	// chunkCount is the number of transfer requests in flight to it.
+	chunkCount int
+
+	state peerState
+	// fetchCount fetches are in flight, the latest since fetchSentAt.
+	fetchCount  int
+	fetchSentAt clock.Instant
+	// The throttles count its refusals for overload, and for lack of a head.
+	overloadThrottle, headThrottle flow.Throttle
+	throttledAt                    clock.Instant
+}
+
+// isUp reports whether the peer answers, and has its link dialed if that is due.
+func (p *peer) isUp() bool {
+	p.link.Demand()
+	return p.link.GetState() == rpc.LinkUp
+}
+
+// isBrieflyStalled reports whether the peer may only be slow, or this node may be.
+func (p *peer) isBrieflyStalled() bool { return isLinkBrieflyStalled(p.link) }
+
+func isLinkBrieflyStalled(link *rpc.Link) bool {
+	state := link.GetState()
+	return (state == rpc.LinkStalled || state == rpc.LinkStarting) && link.GetSilence() < briefStallDuration
+}
+
+// recordReply counts a cache node's reply, which has this code if it is a refusal.
+func (p *peer) recordReply(code frontend.RefusalCode) {
+	switch code {
+	case frontend.RefusalOverloaded:
+		p.overloadThrottle.RecordRefused()
+	case frontend.RefusalNoHead:
+		p.headThrottle.RecordRefused()
+	default:
+		p.overloadThrottle.RecordAccepted()
+		p.headThrottle.RecordAccepted()
+	}
+}
+
+// throttleFetch returns the reason for which the cache node target would probably
+// refuse a fetch of f, or "" if the fetch should be sent (I9).
+func (n *Node) throttleFetch(f *fill, target *peer, mode wire.FetchMode) string {
+	now := n.env.Now()
+	if now.Sub(target.throttledAt) >= tickInterval {
+		target.throttledAt = now
+		target.overloadThrottle.Update(now)
+		target.headThrottle.Update(now)
+	}
+	// The rank is a hash of the turn's instant, so the keys of a page share it.
+	rank := float64(uint64(now)*0x9e3779b97f4a7c15>>11) / (1 << 53)
+	switch {
+	case target.overloadThrottle.IsRefused(rank) || target.link.GetBufferedBytes() > n.options.Memory.PeerBytes:
+		target.overloadThrottle.RecordRefused()
+		return reasonOverloaded
+	case !target.headThrottle.IsRefused(rank) || n.hasRecentHead():
+		// With a head of its own, the node has other sources after the refusal.
+		return ""
+	case mode == wire.FetchForward && n.options.MaxStaleByFamily[string(keyspace.GetFamily(f.key))] > 0:
+		// The refusal carries a marked-stale value.
+		return ""
+	default:
+		target.headThrottle.RecordRefused()
+		return reasonNoHead
+	}
+}
