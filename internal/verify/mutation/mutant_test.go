@@ -23,6 +23,8 @@ type mutant struct {
 	Test string
 	// Edits holds triples: a file, text that occurs once in it, and its replacement.
 	Edits [][3]string
+	// IsMetered adds the statement counters that a simulated CPU needs.
+	IsMetered bool `toml:"metered"`
 	// NotApplicable says why the code has no such rule. It excludes the other fields.
 	NotApplicable string `toml:"not_applicable"`
 

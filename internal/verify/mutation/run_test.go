@@ -35,6 +35,9 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			t.Parallel()
 			sources, err := m.applyEdits()
 			requireNoError(t, err)
+			if m.IsMetered {
+				overlay.AddMeter(t, internalDirectory, sources)
+			}
 			arguments := []string{"-test.failfast", "-test.run=^" + m.testName + "$"}
 			if *runsAllTests {
 				arguments = nil

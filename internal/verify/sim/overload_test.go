@@ -16,7 +16,7 @@ import (
 	"example.com/lodestar/internal/verify/overlay"
 )
 
-var overloadSeedCount = flag.Uint64("overload-seeds", 0, "number of seeds of TestOverloadEndsWithItsTrigger")
+var overloadSeedCount = flag.Uint64("overload-seeds", 16, "number of seeds of TestOverloadEndsWithItsTrigger")
 
 const (
 	// slowdown is the factor by which a simulated core is slower than a real one, so

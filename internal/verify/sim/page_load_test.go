@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -92,85 +91,4 @@ func (l *pageLoad) getFreshShare(region int, start, end time.Duration) float64 {
 		total.freshCount += sample.freshCount
 	}
 	return float64(total.freshCount) / float64(max(total.offeredCount, 1))
-}
-
-// pageConnection models the goroutine of a protocol server that serves one pipelined
-// connection on its node's CPU.
-type pageConnection struct {
-	node           *cacheNode
-	unread         [][]*call
-	pipelinedCount int
-	isRunnable     bool
-}
-
-// connectPipelinedClients returns a function that sends a page on any connection of its region.
-func connectPipelinedClients(s *simulation, connectionsPerNode int) func(int, []*call) {
-	connections := make([][]*pageConnection, s.Regions)
-	for _, m := range s.fleet.caches {
-		for range connectionsPerNode {
-			connections[m.rank%s.Regions] = append(connections[m.rank%s.Regions], &pageConnection{node: m.process.node})
-		}
-	}
-	return func(region int, reads []*call) {
-		if c := choose(s.random, connections[region]...); len(c.unread) < maxUnreadPages {
-			c.unread = append(c.unread, reads)
-			c.wakeReader()
-		}
-	}
-}
-
-func (c *pageConnection) wakeReader() {
-	if !c.isRunnable && len(c.unread) > 0 && c.pipelinedCount < maxPipelinedPages {
-		c.isRunnable = true
-		c.node.process.Schedule(0, c.readPages)
-	}
-}
-
-func (c *pageConnection) readPages() {
-	c.isRunnable = false
-	c.node.process.CPU.ChargeSocketCall(0)
-	pages := c.unread[:min(len(c.unread), maxPipelinedPages-c.pipelinedCount)]
-	c.unread = c.unread[len(pages):]
-	c.pipelinedCount += len(pages)
-	for _, reads := range pages {
-		c.servePage(reads)
-	}
-}
-
-func (c *pageConnection) servePage(reads []*call) {
-	n, cpu := c.node, c.node.process.CPU
-	cpu.Charge(time.Duration(len(reads)) * protocolCostPerKey)
-	pendingCount, replyBytes := len(reads), 0
-	finishRead := func(read *call, result *frontend.Result) {
-		n.finishCall(read, result)
-		replyBytes += len(result.Value)
-		pendingCount--
-		if pendingCount == 0 {
-			cpu.ChargeSocketCall(replyBytes)
-			c.pipelinedCount--
-			c.wakeReader()
-		}
-	}
-	keys, results, receivedAt := make([][]byte, len(reads)), make([]frontend.Result, len(reads)), n.process.Now()
-	for index, read := range reads {
-		n.sendCall(read)
-		keys[index] = read.request.Key
-	}
-	var misses []*frontend.Request
-	for len(keys) > 0 {
-		count := n.reader.ReadLocal(receivedAt, keys, results)
-		for index, read := range reads[:count] {
-			if results[index].Status != frontend.StatusPending {
-				finishRead(read, &results[index])
-				continue
-			}
-			read.request.ReceivedAt = receivedAt
-			read.request.Done = func(result frontend.Result) { finishRead(read, &result) }
-			misses = append(misses, &read.request)
-		}
-		keys, reads = keys[count:], reads[count:]
-	}
-	if len(misses) > 0 {
-		n.Submit(misses...)
-	}
 }

@@ -1,0 +1,40 @@
+# A CPU for the simulation
+
+A 4 s pause of the log stopped a real fleet for as long as its load lasted, while 100,100 seeds (commit 2cb763c, 119 million reads) had passed. A
+simulated turn took no time, so no work could starve other work.
+
+## What a turn costs
+
+| Option | Verdict |
+| --- | --- |
+| Real CPU time | A seed would not replay. |
+| A price per message and timer | Blind to the cause: a timer that visits every pending fill sends nothing. |
+| Counting calls of `Env.Now` | Sees that timer only by accident, and no longer once a state machine takes the time as an argument. |
+| Hooks in the roles | They measure what their author thought was expensive. |
+| Coverage counters | The public API can only serialise all of them, once per turn. |
+| A counter in every block, added through a build overlay | Chosen. No production code changes, and a new loop is charged without anyone's help. |
+
+Only the last was built. The counter is global, so each seed runs in its own process. `maphash.Bytes` is replaced, because its random seed changes the
+length of hash chains. Eight seeds that ran twice gave equal trace hashes.
+
+The costs are estimates, not a calibration: 3 ns per statement, 2 µs per socket call, 0.3 µs per KiB and 100 ns per key in the protocol server, all times 50.
+They give a node about 27,000 hits/s, or 1.35 million at real speed. Timers and table sizes are not scaled, so they weigh more than in production.
+
+## The unfixed node
+
+At b0437bc, `go test ./internal/verify/sim -run TestOverload -v -overload-seeds 32` fails 23 seeds. These three were 100% fresh before the trigger, at 80% utilisation.
+
+| Seed | Fleet and trigger | Fresh from 3 to 5 s after the trigger's end |
+| --- | --- | --- |
+| 0 | One node per region, 256 connections each, 63,139 keys/s; a 4 s log pause | 0% in every region, with the cores saturated |
+| 12 | Six nodes on one core, 5,487 keys/s; the same pause | 19-23%, and rising |
+| 5 | Six nodes on one core, 4 KiB catalog values, 3,967 keys/s; a fivefold spike | 0% in every region |
+
+With 16 connections instead of 256, seed 0 recovered in time: a head reply waits for one round of all runnable goroutines, and the round was shorter
+than a proof. The real fleet also collapsed at 50% utilisation; no log-pause seed among these drew that. The clients here do not resend, so the Go client's
+unbudgeted resends, which made the real six-node case permanent, are not part of seed 12.
+
+## The fix, by itself
+
+With the server modelled as one loop that yields each millisecond and asks `flow.Shedder` before it reads, all 32 seeds pass. That was before the node's fill
+timer was replaced, so this check does not show that timer's cost: shedding alone ends the overload within the 3 s.
