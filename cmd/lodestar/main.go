@@ -39,6 +39,7 @@ type commandLine struct {
 	Set        setCommand        `cmd:"" group:"Operate" help:"Write a key, and print its new version."`
 	Del        deleteCommand     `cmd:"" group:"Operate" aliases:"delete" help:"Delete a key, and print its new version."`
 	Drain      drainCommand      `cmd:"" group:"Operate" help:"Move a cache node's partitions to its region's other nodes, after which it exits."`
+	Reload     reloadCommand     `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
 	Budget     budgetCommand     `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
 	ReplaceLog replaceLogCommand `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
 	Export     exportCommand     `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`

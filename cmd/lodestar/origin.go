@@ -11,7 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -35,7 +37,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	settings := process.Fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	server, closeOrigin, err := startOrigin(process, host.Options{
+	server, closeOrigin, err := startOrigin(process, &c.FileFlags, host.Options{
 		Options: origin.Options{
 			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
@@ -63,13 +65,17 @@ func (c *originCommand) Run(ctx context.Context) error {
 }
 
 // startOrigin starts the kind of origin that the config file selects.
-func startOrigin(process *daemon.Process, options host.Options) (_ *host.Host, closeOrigin func() error, _ error) {
+func startOrigin(process *daemon.Process, files *config.FileFlags, options host.Options) (_ *host.Host, closeOrigin func() error, _ error) {
 	settings := &process.Fleet.Origin
 	if settings.Postgres != nil {
 		started, err := postgres.Start(process.Loop, options, settings.Postgres)
 		if err != nil {
 			return nil, nil, err
 		}
+		daemon.HandleOperation(process, auth.AccessAdmin, "POST "+operate.ReloadPath, func(request *struct{}, reply func(any, error)) {
+			var err error
+			process.Loop.Go(func() { err = reloadMappings(started, files) }, func() { reply(request, err) })
+		})
 		return started.Host, started.Close, nil
 	}
 	started, err := simulated.Start(process.Loop, options)

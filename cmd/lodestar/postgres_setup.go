@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"example.com/lodestar/internal/config"
@@ -22,11 +21,8 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A grant can reveal a table's own problems, which a second round solves.
-	for range 2 {
-		if err := c.solveProblems(ctx, database); err != nil {
-			return err
-		}
+	if err := c.solveProblems(ctx, database); err != nil {
+		return err
 	}
 	if err := postgres.CheckReady(ctx, database); err != nil {
 		return err
@@ -47,7 +43,7 @@ func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *conf
 	switch {
 	case len(problems) == 0:
 		return err
-	case slices.ContainsFunc(problems, func(problem postgres.Problem) bool { return problem.Statement == "" }):
+	case !problems.HasStatements():
 		return errors.New("the database is not ready: first solve each problem above that has no statement")
 	case !c.Apply:
 		return errors.New("the database is not ready: run the statements above, or repeat with --apply")

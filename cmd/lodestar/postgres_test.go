@@ -88,17 +88,19 @@ func TestBudgetHoldsAtPostgres(t *testing.T) {
 func TestPostgresQuickStart(t *testing.T) {
 	acquireFleetSlot(t)
 	server := postgrestest.StartForTest(t)
-	executeSQL(t, server, "CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
+	executeSQL(t, server, "CREATE ROLE lodestar LOGIN; CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
 	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/postgres.md"))[1]
 	path, directory := filepath.Join(t.TempDir(), "shop.toml"), t.TempDir()
-	if err := os.WriteFile(path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteral([]byte(example), []byte(server.GetURL())), 0o600); err != nil {
+	if err := os.WriteFile(path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteral([]byte(example), []byte(server.GetURLFor("lodestar"))), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	upFlags := []string{"--postgres-config", path, "--regions", "1", "--nodes-per-region", "1"}
 	startLodestar(t, append([]string{"up", "--dir", directory, "--base-port", "0"}, upFlags...)...).expectExit("see lodestar postgres-setup")
 	check := startLodestar(t, "postgres-setup", "--config", path)
 	check.expectExit("repeat with --apply")
-	executeSQL(t, server, check.stdout.String())
+	for statement := range strings.SplitSeq(strings.TrimSuffix(check.stdout.String(), ";\n"), ";\n") {
+		executeSQL(t, server, statement)
+	}
 	startLodestar(t, "postgres-setup", "--config", path, "--apply").expectExit("")
 
 	up, processes := startUp(t, directory, upFlags...)
@@ -121,6 +123,13 @@ func TestPostgresQuickStart(t *testing.T) {
 	waitForPrice("19.99")
 	executeSQL(t, server, "UPDATE products SET price = 17.5")
 	version := waitForPrice("17.50")
+	fleetPath := filepath.Join(directory, "lodestar.toml")
+	if err := os.WriteFile(fleetPath, []byte(readTextFile(t, fleetPath)+"\n[[origin.postgres.tables]]\nkeys = 'item:<id>'\ntable = 'products'\ncolumns = ['price']\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("lodestar reload")
+	startLodestar(t, "reload", "--dir", directory).expectExit("")
+	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("")
 	_, metrics := fetchText(t.Context(), http.DefaultClient, http.MethodGet, getURL("origin", "/metrics"))
 	for _, name := range regexp.MustCompile(`lodestar_postgres_\w+`).FindAllString(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1) {
 		if !strings.Contains(metrics, "\n"+name+" ") {

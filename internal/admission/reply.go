@@ -27,6 +27,7 @@ const (
 	refusalOffset
 	refusalSlowConnection
 	refusalInvalid
+	refusalInvalidKey
 	refusalDraining
 	refusalCount
 )
@@ -49,6 +50,7 @@ var refusals = [refusalCount]struct {
 	refusalOffset:            {"offset", "origin is behind the required offset or on another log", 500 * time.Millisecond},
 	refusalSlowConnection:    {"slow_connection", "too many replies to this node are unsent", 200 * time.Millisecond},
 	refusalInvalid:           {"invalid", "fetch mode is not FetchOrigin, or the key exceeds the size limit", time.Second},
+	refusalInvalidKey:        {"invalid_key", "origin rejected the read", time.Second},
 	refusalDraining:          {"draining", "admission server is shutting down", 500 * time.Millisecond},
 }
 
@@ -85,6 +87,9 @@ func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail str
 	}
 	if cause.isServerSpecific() {
 		s.reply.Status = wire.FetchDeclined
+	}
+	if cause == refusalInvalidKey {
+		s.reply.RefusalCode = uint8(frontend.RefusalInvalidKey)
 	}
 	if detail != "" {
 		s.reply.Reason += ": " + detail

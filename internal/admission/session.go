@@ -145,6 +145,10 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 	delete(s.reads, reply.ID)
 	s.permits.releasePermit(now, lease.share)
 	lease.share = nil
+	if reply.IsInvalidKey {
+		s.refuseLease(lease, refusalInvalidKey, reply.Reason)
+		return
+	}
 	if reply.Kind == 0 {
 		s.refuseLease(lease, refusalOriginError, reply.Reason)
 		return

@@ -1,10 +1,16 @@
 package cache
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
+
+// discardScanBytes bounds the copy of entries that discardFamily examines at once.
+const discardScanBytes = 64 << 10
 
 // applyDiscard handles a gap at the origin (I7): p loses its entries, and is then
 // warmed as after a cold start. The origin discards all slots in one commit, so
@@ -16,13 +22,39 @@ func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
 	if record.Index > n.log.discardedThrough {
 		n.log.discardedThrough = record.Index - keyspace.Index(record.Slot) + keyspace.SlotCount - 1
 		n.metrics.logGaps.Inc()
-		n.options.Logger.Warn("the origin met a gap; discarding all entries", "index", record.Index)
+		n.options.Logger.Warn("the origin met a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
+	}
+	if len(record.Key) > 0 {
+		n.discardFamily(p, record)
+		return
 	}
 	state := p.state
 	n.dropPartition(p)
 	n.hotCopies.Decay(math.MaxInt64)
 	p.state, p.floor = state, max(p.floor, record.Index)
 	if state == stateVisible {
+		n.startTransfer(p)
+	}
+}
+
+// discardFamily invalidates the entries of one family that precede record, and keeps the others.
+func (n *Node) discardFamily(p *partition, record *keyspace.Record) {
+	isWarming := p.transfer != nil
+	n.startEpoch(p)
+	p.floor = max(p.floor, record.Index)
+	n.hotCopies.Decay(math.MaxInt64)
+	var buffer []byte
+	var entry keyspace.Entry
+	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
+		buffer, cursor, isLast = n.store.Scan(p.id, cursor, false, discardScanBytes, buffer[:0])
+		for entries := buffer; len(entries) > 0; {
+			entries, _ = wire.ParseEntry(entries, &entry) // The store has just encoded it.
+			if entry.Version < record.Version && bytes.Equal(keyspace.GetFamily(entry.Key), record.Key) {
+				n.installRecord(p, keyspace.HashKey(entry.Key), &keyspace.Entry{Key: entry.Key, Kind: keyspace.KindInvalidated, Version: record.Version}, record.Index)
+			}
+		}
+	}
+	if isWarming {
 		n.startTransfer(p)
 	}
 }

@@ -169,6 +169,8 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	case f.isFinished:
 		return
 	case reply.Status == wire.FetchRefused && sent.Mode == wire.FetchForward && reply.Reason == reasonNoHead && n.bypassOwner(f):
+	case reply.RefusalCode == uint8(frontend.RefusalInvalidKey):
+		n.refuseFill(f, frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalInvalidKey, Reason: reply.Reason, RetryAfter: reply.RetryAfter}, nil)
 	case reply.Status == wire.FetchRefused || reply.Status == wire.FetchDeclined && !n.skipAdmission(f, sent.peer):
 		if fetched != nil && f.fence.Check(fetched.Version, fetched.asOf) != fence.Admitted {
 			fetched = nil // installing it released a later invalidation

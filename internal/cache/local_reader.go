@@ -139,7 +139,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
-		} else if kind == 0 && isNeverWritten(&n.partitions[lookup.Partition], lookup.Hash) {
+		} else if kind == 0 && n.isNeverWritten(&n.partitions[lookup.Partition], lookup.Hash, lookup.Key) {
 			kind, version, value = keyspace.KindAbsent, 0, nil
 		}
 		// A composite literal would be built on the stack and copied, which stalls store forwarding.
@@ -155,9 +155,9 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 }
 
 // isNeverWritten reports whether the partition's existence filter excludes the key.
-func isNeverWritten(p *partition, hash keyspace.Hash) bool {
+func (n *Node) isNeverWritten(p *partition, hash keyspace.Hash, key []byte) bool {
 	filter := p.filter.Load()
-	return filter != nil && !filter.MayContain(hash)
+	return filter != nil && !filter.MayContain(hash) && (n.options.IsCanonicalKey == nil || n.options.IsCanonicalKey(key))
 }
 
 // observeLocal returns what the partition's entries say about key, fresh or not.
@@ -175,7 +175,7 @@ func (n *Node) observeLocal(p *partition, hash keyspace.Hash, key []byte) (obser
 	case lookup.Kind == keyspace.KindValue || lookup.Kind == keyspace.KindAbsent:
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value
 		o.writtenAt, o.asOf = n.getFloor(p), n.getApplied(p)
-	case lookup.Kind == 0 && isNeverWritten(p, hash):
+	case lookup.Kind == 0 && n.isNeverWritten(p, hash, key):
 		o.Kind, o.asOf = keyspace.KindAbsent, n.getCompleteThrough(p)
 	default:
 		return observation{}, false

@@ -30,7 +30,9 @@ type Options struct {
 	Memory MemoryPlan
 	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
 	MaxStaleByFamily map[string]time.Duration
-	RequestTimeout   time.Duration
+	// IsCanonicalKey, unless nil, selects the keys that an existence filter may answer. The origin may reject the others as invalid.
+	IsCanonicalKey func(key []byte) bool
+	RequestTimeout time.Duration
 	// TransferRate is the most bytes per second that the node sends as a donor.
 	TransferRate int64
 

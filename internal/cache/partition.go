@@ -121,17 +121,23 @@ func (n *Node) followPartition(p *partition, state partitionState) {
 // the fills in flight from installing theirs (I4, I7).
 func (n *Node) dropPartition(p *partition) {
 	p.proof.Store(int64(clock.Never))
+	n.startEpoch(p)
+	p.state, p.isWarm = stateUnfollowed, false
+	n.store.Drop(p.id)
+	p.asOf.Store(0)
+}
+
+// startEpoch ends whatever could bring back a discarded entry or deny a new key: fills in
+// flight, the transfer, the snapshot's changes and the existence filter.
+func (n *Node) startEpoch(p *partition) {
 	for _, f := range slices.Clone(p.holders) {
 		n.releaseInvalidation(f)
 	}
 	p.floor = n.getFloor(p)
-	p.state, p.isWarm = stateUnfollowed, false
 	p.epoch++
 	p.changes = changeRecorder{}
 	n.stopTransfer(p)
 	if filter := p.filter.Swap(nil); filter != nil {
 		n.filterBytes -= int64(filter.GetBytes())
 	}
-	n.store.Drop(p.id)
-	p.asOf.Store(0)
 }

@@ -124,6 +124,8 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 			o = &lastKnown.observation
 		}
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchRefused, RetryAfter: refusal.RetryAfter, Reason: refusal.Reason, RefusalCode: uint8(refusal.Code)}, o)
+	case refusal.Code == frontend.RefusalInvalidKey:
+		request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: refusal.Reason})
 	case lastKnown != nil && lastKnown.asOf >= w.required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
 		n.canAnswerKey(request.Key) && lastKnown.validAt >= n.getExclusiveAt(request.Key):
 		result := lastKnown.makeResult(n.log.id, w.receivedAt)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/keyspace/keytemplate"
 )
 
@@ -53,6 +54,12 @@ func (t *PostgresTable) GetWrites() string { return cmp.Or(t.Writes, WritesNone)
 // HasAllColumns reports whether Columns is ["*"].
 func (t *PostgresTable) HasAllColumns() bool { return slices.Equal(t.Columns, []string{"*"}) }
 
+// HasJSONArrays reports whether arrays are JSON arrays in a JSON value.
+func (t *PostgresTable) HasJSONArrays() bool { return t.ArrayFormat == FormatJSON }
+
+// HasRFC3339Times reports whether timestamps follow RFC 3339 in a JSON value.
+func (t *PostgresTable) HasRFC3339Times() bool { return t.TimeFormat == FormatRFC3339 }
+
 // ParseKeys returns the template in Keys.
 func (t *PostgresTable) ParseKeys() (*keytemplate.Template, error) {
 	return keytemplate.Parse(t.Keys, t.KeyColumn)
@@ -85,4 +92,19 @@ func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 	checkChoice("writes", t.Writes, WritesNone, WritesUpdate, WritesAll)
 	checkChoice("array_format", t.ArrayFormat, FormatPostgres, FormatJSON)
 	checkChoice("time_format", t.TimeFormat, FormatPostgres, FormatRFC3339)
+}
+
+// BuildKeyCheck returns a function that is true only for keys that the origin cannot reject as invalid. It returns nil if c is nil.
+func (c *Postgres) BuildKeyCheck() func(key []byte) bool {
+	if c == nil {
+		return nil
+	}
+	templates := map[string]*keytemplate.Template{}
+	for _, table := range c.Tables {
+		templates[table.GetFamily()], _ = table.ParseKeys() // CheckSettings reports the error.
+	}
+	return func(key []byte) bool {
+		template := templates[string(keyspace.GetFamily(key))]
+		return template != nil && template.IsCanonicalKey(key)
+	}
 }

@@ -26,4 +26,6 @@ const (
 	RefusalTimeout
 	// RefusalNoRoute means that no node is reachable.
 	RefusalNoRoute
+	// RefusalInvalidKey means that the origin rejected the key. It travels only between processes: a client gets StatusInvalid.
+	RefusalInvalidKey
 )

@@ -71,8 +71,8 @@ const (
 	KindAbsent
 	// KindInvalidated means that the version exists and its content is unknown.
 	KindInvalidated
-	// KindDiscarded is a record without a key: any key of its slot may have
-	// changed without a record (I7).
+	// KindDiscarded is a record that says that keys of its slot may have changed without a record. Its key is
+	// their family, or empty for all families, and its version is above theirs. Earlier releases discard all families.
 	KindDiscarded
 )
 

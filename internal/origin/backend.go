@@ -47,9 +47,9 @@ type Auditor interface {
 type Write struct {
 	Key, Value []byte
 	IsDelete   bool
-	// IsOversized means that an external database holds a value above
-	// keyspace.MaxValueBytes. Value is then empty.
-	IsOversized bool
+	// IsInvalidation means that an external database holds a value that was not
+	// decoded, or that is above keyspace.MaxValueBytes. Value is then empty.
+	IsInvalidation bool
 
 	// Backend.Commit sets the remaining fields.
 	Version keyspace.Version
@@ -63,14 +63,14 @@ func (w *Write) GetKind() keyspace.Kind {
 	switch {
 	case w.IsDelete:
 		return keyspace.KindAbsent
-	case w.IsOversized:
+	case w.IsInvalidation:
 		return keyspace.KindInvalidated
 	default:
 		return keyspace.KindValue
 	}
 }
 
-// Row is the latest version of a key. KindInvalidated stands for an oversized value.
+// Row is the latest version of a key. KindInvalidated stands for the value of a write with IsInvalidation.
 type Row struct {
 	Kind    keyspace.Kind
 	Version keyspace.Version
@@ -123,11 +123,11 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 }
 
 // BuildDiscardBatch returns a KindDiscarded record for each slot, so that every
-// partition gets one whatever the partition count.
-func BuildDiscardBatch(first keyspace.Index) Batch {
+// partition gets one whatever the partition count. family is empty for all families. Entries below version are discarded.
+func BuildDiscardBatch(first keyspace.Index, family string, version keyspace.Version) Batch {
 	batch := Batch{First: first, Last: first + keyspace.SlotCount - 1}
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
-		record := keyspace.Record{Entry: keyspace.Entry{Kind: keyspace.KindDiscarded}, Index: first + keyspace.Index(slot), Slot: slot}
+		record := keyspace.Record{Entry: keyspace.Entry{Kind: keyspace.KindDiscarded, Key: []byte(family), Version: version}, Index: first + keyspace.Index(slot), Slot: slot}
 		batch.Records = wire.AppendRecord(batch.Records, &record)
 	}
 	return batch

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"example.com/lodestar/internal/format/wire"
@@ -19,14 +20,23 @@ type ExternalBackend interface {
 	// AwaitProgress returns an index that PublishCommit has been given, and that
 	// covers every transaction that the database committed before the call (I4).
 	AwaitProgress() (keyspace.Index, error)
-	// ReadRows returns a row for each key. It includes every record that
+	// ReadRows returns a result for each key. A row includes every record that
 	// PublishCommit was given, and every transaction that the database committed,
 	// before the call. The database sees at most budget key reads in any second (I6).
-	ReadRows(keys [][]byte, budget int) ([]Row, error)
+	ReadRows(keys [][]byte, budget int) []ReadResult
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.
 	ApplyWrites(writes []Write) (await func() []Outcome)
+}
+
+// ErrInvalidKey means that a key is misspelled, or of a family that an ExternalBackend does not map.
+var ErrInvalidKey = errors.New("invalid key")
+
+// ReadResult is a key's row, or the reason for which it cannot be read.
+type ReadResult struct {
+	Row Row
+	Err error
 }
 
 // Outcome is the result of one write to an ExternalBackend.
@@ -105,12 +115,10 @@ func readExternalRows(backend ExternalBackend, reads []*read, budget int) {
 	for index, current := range reads {
 		keys[index] = current.key
 	}
-	rows, err := backend.ReadRows(keys, budget)
-	for index, current := range reads {
-		if current.err = err; err != nil {
-			continue
-		}
-		if current.row = rows[index]; current.row.Kind == keyspace.KindInvalidated {
+	for index, result := range backend.ReadRows(keys, budget) {
+		current := reads[index]
+		current.row, current.err = result.Row, result.Err
+		if result.Err == nil && result.Row.Kind == keyspace.KindInvalidated {
 			current.err = fmt.Errorf("the value of %q exceeds the limit of %d bytes", current.key, keyspace.MaxValueBytes)
 		}
 	}

@@ -134,7 +134,9 @@ func (r *reader) tryReply(current *read) bool {
 	isSequenced := row.Index <= r.server.publisher.sequenced
 	switch {
 	case current.err != nil:
-		r.server.options.Logger.Error("row read failed", "error", current.err)
+		if r.server.external == nil { // An external backend logs each cause once.
+			r.server.options.Logger.Error("row read failed", "error", current.err)
+		}
 		r.refuseRead(current.requester, current.err)
 	case !isSequenced && r.server.env.Now() < current.deadline:
 		return false
@@ -155,5 +157,5 @@ func (r *reader) tryReply(current *read) bool {
 
 func (r *reader) refuseRead(client requester, cause error) {
 	r.server.metrics.refusedReads.Inc()
-	client.conn.Send(&wire.OriginReadReply{ID: client.id, Reason: cause.Error()})
+	client.conn.Send(&wire.OriginReadReply{ID: client.id, Reason: cause.Error(), IsInvalidKey: errors.Is(cause, ErrInvalidKey)})
 }

@@ -230,6 +230,8 @@ type OriginReadReply struct {
 	Value    []byte
 	Evidence Evidence
 	Reason   string
+	// IsInvalidKey marks a refusal that no retry can end, from Version2.
+	IsInvalidKey bool
 }
 
 // Type implements Message.
@@ -243,4 +245,7 @@ func (m *OriginReadReply) Code(c *Codec) {
 	Bytes(c, &m.Value)
 	m.Evidence.Code(c)
 	String(c, &m.Reason)
+	if c.HasFieldsOf(Version2) {
+		Bool(c, &m.IsInvalidKey)
+	}
 }

@@ -4,20 +4,29 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/clock"
 )
 
 func TestProgressNeedsADecodedMarker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		markers := newMarkerQueue()
-		close(markers.requestMarker().committed)
-		if index, err := markers.awaitMarker(t.Context()); !errors.Is(err, errBehind) {
-			t.Fatalf("awaitMarker = %d, %v, expected errBehind for a marker that is only committed", index, err)
+		dialed := &dial{startedAt: clock.Now().Add(time.Hour), done: make(chan struct{})}
+		close(dialed.done)
+		s := &session{ctx: t.Context(), markers: newMarkerQueue(), dials: dialHistory{latest: dialed}}
+		close(s.markers.requestMarker().committed)
+		if index, err := s.awaitEvidence(); !errors.Is(err, errBehind) {
+			t.Fatalf("awaitEvidence = %d, %v, expected errBehind for a marker that is only committed", index, err)
 		}
-		decoded := markers.requestMarker()
+		decoded := s.markers.requestMarker()
 		decoded.index = 7
 		close(decoded.applied)
-		if index, err := markers.awaitMarker(t.Context()); index != 7 || err != nil {
-			t.Fatalf("awaitMarker = %d, %v, expected index 7", index, err)
+		if index, err := s.awaitEvidence(); index != 7 || err != nil {
+			t.Fatalf("awaitEvidence = %d, %v, expected index 7", index, err)
+		}
+		dialed.err = errReadOnly
+		if index, err := s.awaitEvidence(); !errors.Is(err, errReadOnly) {
+			t.Fatalf("awaitEvidence = %d, %v, expected the error of the dial", index, err)
 		}
 	})
 }

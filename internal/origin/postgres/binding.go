@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -10,110 +9,125 @@ import (
 	"example.com/lodestar/internal/origin"
 )
 
-// errColumnsMoved ends a session, so that the next one compares tuples with the current catalogs.
-var errColumnsMoved = errors.New("a mapped column has another index in its table's rows, as after DROP COLUMN")
+// identityFlag marks the columns of the replica identity in a Relation message.
+const identityFlag = 1
 
-// binding locates the columns of one family in a relation's tuples.
+// binding locates the fields of one family in a relation's tuples, by their names.
 type binding struct {
-	*family
-	// indexes is parallel to the family's columns, or nil if the relation lacks one of them.
+	*familyView
+	// indexes is parallel to the family's fields, or nil if the relation lacks one of them.
 	indexes []int
-	// hasMoved is set if indexes differs from the schema's. Either an earlier column
-	// was dropped, or another column has taken the name of a mapped one.
-	hasMoved bool
+	// These are reused for each row.
+	oldTexts, newTexts [][]byte
 }
 
-// bindRelation serves streams too: pgoutput describes a relation again whenever its view of it has changed.
-func (d *decoder) bindRelation(relation *pglogrepl.RelationMessage) {
-	var bindings []binding
-	for _, f := range d.schema.ordered {
-		if f.tableID != relation.RelationID {
-			continue
-		}
-		bound := binding{family: f}
-		for _, expected := range f.columns {
-			index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
-				return c.Name == expected.Name && c.DataType == expected.Type
-			})
-			bound.indexes, bound.hasMoved = append(bound.indexes, index), bound.hasMoved || index != expected.tupleIndex
-		}
-		if slices.Contains(bound.indexes, -1) || f.isJSON && len(relation.Columns) != f.tupleSize {
-			bound.indexes = nil
-		}
-		bindings = append(bindings, bound)
+// bindingTable holds the bindings of one stream.
+type bindingTable struct {
+	relations map[uint32]*pglogrepl.RelationMessage
+	// byRelation caches the bindings of relations to views.
+	byRelation map[uint32][]*binding
+	views      *familyViews
+}
+
+// setRelation serves streamed transactions too: pgoutput describes a relation again whenever its view of it has changed.
+func (t *bindingTable) setRelation(relation *pglogrepl.RelationMessage) {
+	t.relations[relation.RelationID] = relation
+	delete(t.byRelation, relation.RelationID)
+}
+
+func (t *bindingTable) getBindings(relationID uint32, views *familyViews) []*binding {
+	if t.views != views {
+		t.views, t.byRelation = views, map[uint32][]*binding{}
 	}
-	d.bindings[relation.RelationID] = bindings
+	bindings, isCached := t.byRelation[relationID]
+	if isCached {
+		return bindings
+	}
+	for _, view := range *views {
+		if view.Family != nil && view.Table.ID == relationID {
+			bindings = append(bindings, &binding{familyView: view, indexes: findTupleIndexes(view, t.relations[relationID])})
+		}
+	}
+	t.byRelation[relationID] = bindings
+	return bindings
 }
 
-// checkPartition finds partitions that were attached, or changed, only between two fingerprints.
-// pgoutput names the root in a change, but describes the partition just before its first one.
-func (d *decoder) checkPartition(rootID uint32) {
-	partition := d.described
-	if d.described = nil; partition == nil || partition.RelationID == rootID {
+func findTupleIndexes(view *familyView, relation *pglogrepl.RelationMessage) (indexes []int) {
+	for _, field := range view.Fields {
+		index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
+			return c.Name == field.Name && c.DataType == field.TypeID
+		})
+		if index < 0 {
+			return nil
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// addRow adds the family's part of a change to t.
+//
+// The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
+// stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
+func (b *binding) addRow(t *transaction, row *rowMessage) {
+	addOnce(&t.evidence.bindings, b)
+	if b.indexes == nil {
 		return
 	}
-	expectedRootID, isMapped := d.schema.rootIDs[partition.RelationID]
-	if (isMapped || len(d.bindings[rootID]) > 0) && (expectedRootID != rootID || partition.ReplicaIdentity != 'f') {
-		d.current.gapCause = "table " + partition.RelationName + " had another parent or replica identity than in the catalogs"
+	hasKeys, hasValue := b.loadTexts(row)
+	if !hasKeys {
+		addOnce(&t.evidence.incompleteIDs, row.relationID)
+		return
+	}
+	keyCount := len(b.GetKeyFields())
+	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
+	if isKeyRemoved {
+		t.addChange(origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}, row.subtransactionID)
+	}
+	if len(b.newTexts) == 0 {
+		return
+	}
+	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && !hasValue && len(b.GetValueFields()) == 1
+	switch {
+	case isUnchanged && (t.write == nil || !bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))):
+		// Only a write through Lodestar gets a new version regardless.
+	case hasValue:
+		t.addChange(b.BuildWrite(b.newTexts), row.subtransactionID)
+	default:
+		t.addChange(origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}, row.subtransactionID)
 	}
 }
 
-// addRow adds the change in d.row to the current transaction.
-func (d *decoder) addRow() error {
-	row, t := &d.row, d.current
-	if d.checkPartition(row.relationID); d.isRepeated {
-		return nil
-	}
-	d.metrics.decodedRows.Inc()
-	for index := range d.bindings[row.relationID] {
-		bound := &d.bindings[row.relationID][index]
-		var isOldComplete, isNewComplete bool
-		d.oldTexts, isOldComplete = bound.appendTexts(d.oldTexts[:0], row.oldTuple, nil)
-		d.newTexts, isNewComplete = bound.appendTexts(d.newTexts[:0], row.newTuple, row.oldTuple)
-		if !row.isOldTupleComplete || !isOldComplete || !isNewComplete {
-			t.gapCause = "a change to " + bound.table + " lacks a mapped column or the old row"
-			return nil
-		}
-		if bound.hasMoved {
-			if t.hasMovedColumns = d.hasMarker; !d.hasMarker {
-				t.gapCause = "a change to " + bound.table + " has a mapped column's name at another index than the catalogs"
+func areKnownEqual(oldTexts, newTexts [][]byte) bool {
+	return slices.EqualFunc(oldTexts, newTexts, func(first, second []byte) bool { return first != nil && second != nil && bytes.Equal(first, second) })
+}
+
+// loadTexts sets oldTexts and newTexts to the fields of the row's tuples. hasValue is
+// false if the new tuple omits an unchanged TOAST value that the old one lacks too.
+func (b *binding) loadTexts(row *rowMessage) (hasKeys, hasValue bool) {
+	b.oldTexts, b.newTexts = b.oldTexts[:0], b.newTexts[:0]
+	hasKeys, hasValue = true, true
+	for fieldIndex, tupleIndex := range b.indexes {
+		field, isKey := &b.Fields[fieldIndex], fieldIndex < len(b.GetKeyFields())
+		var oldText []byte
+		if len(row.oldTuple) > 0 {
+			old := row.oldTuple[tupleIndex]
+			oldText = old.text
+			b.oldTexts = append(b.oldTexts, oldText)
+			if isKey && oldText == nil && (old.isUnchanged || field.IsNotNull || field.HasAddedDefault) {
+				hasKeys = false
 			}
-			return nil
 		}
-		if len(d.oldTexts) > 0 && (len(d.newTexts) == 0 || !isSameText(d.oldTexts[0], d.newTexts[0])) {
-			t.addChange(origin.Write{Key: bound.buildKey(d.oldTexts[0]), IsDelete: true}, row.subtransactionID)
+		if len(row.newTuple) == 0 {
+			continue
 		}
-		// A change of other columns has no record. A write through Lodestar gets a new version regardless.
-		if len(d.newTexts) > 0 && (!slices.EqualFunc(d.oldTexts, d.newTexts, isSameText) ||
-			t.write != nil && bytes.Equal(t.write.Key, bound.buildKey(d.newTexts[0]))) {
-			t.addChange(bound.buildWrite(d.newTexts), row.subtransactionID)
-		}
-	}
-	if t.byteCount >= maxTransactionBytes {
-		return t.spillChanges(d.backend)
-	}
-	return nil
-}
-
-func isSameText(first, second []byte) bool {
-	return (first == nil) == (second == nil) && bytes.Equal(first, second)
-}
-
-// appendTexts appends the family's columns of tuple, unless that is empty, and reports
-// whether it has them all. An unchanged TOAST column is only in oldTuple.
-func (b *binding) appendTexts(texts [][]byte, tuple, oldTuple []tupleColumn) ([][]byte, bool) {
-	if len(tuple) == 0 || b.indexes == nil {
-		return texts, len(tuple) == 0 && b.indexes != nil
-	}
-	for _, index := range b.indexes {
-		current := tuple[index]
-		if current.isUnchanged && len(oldTuple) > 0 {
-			current = oldTuple[index]
-		}
+		current := row.newTuple[tupleIndex]
 		if current.isUnchanged {
-			return texts, false
+			current.text = oldText
+			hasKeys = hasKeys && (oldText != nil || !isKey)
+			hasValue = hasValue && oldText != nil
 		}
-		texts = append(texts, current.text)
+		b.newTexts = append(b.newTexts, current.text)
 	}
-	return texts, true
+	return hasKeys, hasValue
 }

@@ -43,7 +43,7 @@ func TestVersionsRiseThroughEveryKindOfChange(t *testing.T) {
 }
 
 func TestOnlyTheLastStateOfATransactionIsPublished(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
+	f := startFleet(t, productsSchema+"; ALTER TABLE products REPLICA IDENTITY FULL", priceTable)
 	before := f.expectValue("price:{1}", "1.00")
 	f.execute("UPDATE products SET name = 'renamed'")
 	if after := f.expectValue("price:{1}", "1.00"); after.Version != before.Version {
@@ -90,7 +90,7 @@ func TestUnchangedToastColumnKeepsItsValue(t *testing.T) {
 		CREATE TABLE pages (id int PRIMARY KEY, views int, body text);
 		ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
 		INSERT INTO pages VALUES (1, 0, repeat('x', 100000))`,
-		config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id"}, config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+		config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id", Columns: allColumns}, config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
 	body := strings.Repeat("x", 100_000)
 	f.expectValue("body:1", body)
 	f.execute("UPDATE pages SET views = 1, id = 2")
@@ -122,9 +122,10 @@ func TestDecodedAndQueriedValuesAreEqual(t *testing.T) {
 		ALTER DATABASE postgres SET bytea_output = 'escape'; ALTER DATABASE postgres SET extra_float_digits = -3;
 		CREATE TYPE mood AS ENUM ('sad');
 		CREATE TABLE t (at timestamptz, span interval, f float8, n numeric, b bool, j jsonb, raw bytea, list int[], m mood, s text, z int,
-			id uuid UNIQUE, doubled int GENERATED ALWAYS AS (z * 2) STORED);
+			id uuid UNIQUE);
+		ALTER TABLE t REPLICA IDENTITY FULL;
 		INSERT INTO t VALUES (`+row+`, '00000000-0000-0000-0000-00000000000a')`,
-		config.PostgresTable{Keys: "row:*", Table: "t", KeyColumn: "id"}, config.PostgresTable{Keys: "raw:*", Table: "t", KeyColumn: "id", ValueColumn: "raw"})
+		config.PostgresTable{Keys: "row:*", Table: "t", KeyColumn: "id", Columns: allColumns, Writes: config.WritesAll}, config.PostgresTable{Keys: "raw:*", Table: "t", KeyColumn: "id", ValueColumn: "raw"})
 	const prefix = "00000000-0000-0000-0000-00000000000"
 	getExpected := func(id string) string {
 		return `{"id":"` + id + `","at":"2024-02-29 10:00:00+00","span":"1 day 02:00:00","f":0.30000000000000004,"n":"NaN","b":true,` +
@@ -136,7 +137,7 @@ func TestDecodedAndQueriedValuesAreEqual(t *testing.T) {
 		f.expectValue("row:"+id, getExpected(id))
 		f.expectValue("raw:"+id, "\x00\xff")
 	}
-	f.expectValue("raw:"+prefix+"A", absent)
+	f.expectInvalidKey("raw:"+prefix+"A", "raw:"+prefix+"a")
 }
 
 func TestEachRowHasOneKey(t *testing.T) {
@@ -144,15 +145,22 @@ func TestEachRowHasOneKey(t *testing.T) {
 		CREATE SCHEMA "Odd ""schema";
 		CREATE TABLE "Odd ""schema"."t; DROP TABLE products" ("the ""key" varchar(24) PRIMARY KEY, "value'" text);
 		INSERT INTO "Odd ""schema"."t; DROP TABLE products" VALUES ('NULL', 'a'), (E'"},\\'' OR true --', 'b'), ('', 'c')`,
-		priceTable, config.PostgresTable{Keys: "odd:*", Table: `"Odd ""schema"."t; DROP TABLE products"`, KeyColumn: `the "key`, ValueColumn: "value'"})
+		priceTable, config.PostgresTable{Keys: "odd:*", Table: `"Odd ""schema"."t; DROP TABLE products"`, KeyColumn: `the "key`, ValueColumn: "value'", Writes: config.WritesAll})
 	for key, expected := range map[string]string{"odd:NULL": "a", `odd:"},\' OR true --`: "b", "odd:": "c"} {
 		f.expectValue(key, expected)
 		f.write(key, "'); --", frontend.StatusOK)
 		f.expectValue(key, "'); --")
 	}
 	queriedCount := testutil.ToFloat64(f.backend.metrics.queriedKeys)
+	for key, expected := range map[string]string{
+		"price:{042}": "price:{42}", "price:{+42}": "price:{42}", "price:{ 42}": "price:{42}", "price:{-0}": "price:{0}",
+		"price:42": "price:{*}", "unmapped:1": `["odd" "price"]`, "plain": `["odd" "price"]`,
+	} {
+		f.expectInvalidKey(key, expected)
+		f.write(key, "1", frontend.StatusInvalid)
+	}
 	for _, key := range []string{
-		"price:{042}", "price:{+42}", "price:{ 42}", "price:42", "price:{-0}", "price:{9223372036854775808}", "price:{}", "unmapped:1", "plain",
+		"price:{9223372036854775808}", "price:{}",
 		"odd:\xff", "odd:a\x00", "odd:NULL" + strings.Repeat(" ", 21),
 	} {
 		f.expectValue(key, absent)
@@ -195,49 +203,13 @@ func TestReadsAreRefusedWhileDecodingIsBehind(t *testing.T) {
 	f.execute("UPDATE products SET price = 99")
 	time.Sleep(2 * time.Second)
 	f.expectRefusal("price:{1}")
-	if rows, err := f.backend.ReadRows([][]byte{[]byte("price:{2}")}, f.budget); err == nil {
+	if rows, err := f.readAtOrigin("price:{2}"); err == nil {
 		t.Fatalf("ReadRows = %+v, expected an error", rows)
 	}
 	resume()
 	f.expectValue("price:{1}", "99.00")
 	f.expectValue("price:{2}", "99.00")
 	f.expectGapCount(0)
-}
-
-// commitInvisibly commits statement, and keeps queries from seeing that until the
-// returned function is called. Its backend is stopped while it waits for a standby.
-func (f *testFleet) commitInvisibly(statement string) func() {
-	setStandbyNames := func(names string) {
-		f.execute("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'")
-		f.execute("SELECT pg_reload_conf()")
-	}
-	setStandbyNames("missing")
-	f.waitUntil("markers wait for the standby", func() bool { return f.execute("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'") != "" })
-	conn := f.connect()
-	result := conn.Exec(f.Context(), statement)
-	resume := f.pauseBackend(fmt.Sprintf("pid = %d AND wait_event = 'SyncRep'", conn.PID()))
-	setStandbyNames("")
-	return func() {
-		resume()
-		f.requireNoError(result.Close())
-	}
-}
-
-func TestCommitThatIsDecodedBeforeItIsVisible(t *testing.T) {
-	f := startFleet(t, productsSchema+"; CREATE TABLE other (id int PRIMARY KEY)", priceTable, config.PostgresTable{Keys: "other:*", Table: "other", KeyColumn: "id"})
-	f.expectValue("price:{2}", "2.00")
-	makeVisible := f.commitInvisibly("UPDATE products SET price = 10 WHERE id = 1")
-	if price := f.execute("SELECT price FROM products WHERE id = 1"); price != "1.00" {
-		t.Fatalf("a query returns %s, expected the commit to be invisible", price)
-	}
-	f.expectValue("price:{1}", "10.00")
-
-	// The gap discards the only record of that commit.
-	f.execute("TRUNCATE other")
-	time.Sleep(2 * time.Second)
-	f.expectRefusal("price:{1}")
-	makeVisible()
-	f.expectValue("price:{1}", "10.00")
 }
 
 func TestCommitThatIsVisibleBeforeItIsFlushed(t *testing.T) {

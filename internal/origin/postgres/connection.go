@@ -1,12 +1,14 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,19 +17,45 @@ import (
 	"example.com/lodestar/internal/config"
 )
 
-// statementTimeout bounds a connection attempt, and each statement that the server does not bound.
-const statementTimeout = 10 * time.Second
+const (
+	// statementTimeout bounds a connection attempt, and each statement that the server does not bound.
+	statementTimeout = 10 * time.Second
+	// defaultHostTimeout bounds the attempt on each host of a URL without connect_timeout.
+	defaultHostTimeout = 4 * time.Second
+)
 
-// sessionSettings make a value's text the same whether it is decoded, read or exported.
+// SQLSTATEs.
+const (
+	codeInsufficientPrivilege = "42501"
+	codeSlotInvalidated       = "55000"
+	codeObjectInUse           = "55006"
+	codeLockNotAvailable      = "55P03"
+	codeWALRemoved            = "58P01"
+)
+
+// sessionSettings make a value's text the same whether it is decoded, read or exported, and undo defaults that would end a session.
 var sessionSettings = map[string]string{
-	"client_encoding": "UTF8", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC",
-	"extra_float_digits": "3", "bytea_output": "hex", "row_security": "off", "jit": "off",
+	"client_encoding": "UTF8", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC",
+	"extra_float_digits": "3", "bytea_output": "hex", "array_nulls": "on", "row_security": "off", "jit": "off", "client_min_messages": "warning",
 	"default_transaction_isolation": "read committed", "idle_session_timeout": "0", "statement_timeout": "0",
 }
 
-// connect opens a connection to serverURL whose settings override sessionSettings.
-// It reads the password file each time, so that a rotation needs no restart.
-func connect(ctx context.Context, c *config.Postgres, serverURL, applicationName string, settings map[string]string) (*pgconn.PgConn, error) {
+// querySettings are for all connections but the writer's. No object that another role can create is on their path.
+var querySettings = map[string]string{"search_path": "pg_catalog, pg_temp"}
+
+// ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.
+var ignoredParameters = []string{
+	"keepalives", "keepalives_idle", "keepalives_interval", "keepalives_count", "tcp_user_timeout", "fallback_application_name", "sslcompression", "load_balance_hosts",
+}
+
+func extendQuerySettings(settings map[string]string) map[string]string {
+	maps.Copy(settings, querySettings)
+	return settings
+}
+
+// parseURL returns the options of a connection whose settings override sessionSettings. It reads the password
+// file each time, so that a rotation needs no restart. The server rejects any unknown parameter by its name.
+func parseURL(c *config.Postgres, serverURL, applicationName string, settings map[string]string) (*pgconn.Config, error) {
 	parsed, err := pgconn.ParseConfig(serverURL)
 	if err != nil {
 		return nil, err
@@ -39,21 +67,29 @@ func connect(ctx context.Context, c *config.Postgres, serverURL, applicationName
 		}
 		parsed.Password = strings.TrimRight(strings.TrimPrefix(string(content), "\ufeff"), "\r\n")
 	}
-	// Names of settings ignore case, and the environment's PGTZ arrives as "timezone".
-	maps.DeleteFunc(parsed.RuntimeParams, func(name, _ string) bool {
-		for fixedName := range sessionSettings {
-			if strings.EqualFold(name, fixedName) {
-				return true
-			}
-		}
-		return false
+	maps.DeleteFunc(parsed.RuntimeParams, func(name, value string) bool {
+		name = strings.ToLower(name)
+		return sessionSettings[name] != "" || settings[name] != "" || slices.Contains(ignoredParameters, name) || name == "gssencmode" && value != "require"
 	})
 	maps.Copy(parsed.RuntimeParams, sessionSettings)
 	maps.Copy(parsed.RuntimeParams, settings)
 	parsed.RuntimeParams["application_name"] = applicationName
-	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	parsed.ConnectTimeout = cmp.Or(parsed.ConnectTimeout, defaultHostTimeout)
+	return parsed, nil
+}
+
+// connect opens a connection to serverURL, after each of adjustments has changed its options.
+func connect(ctx context.Context, c *config.Postgres, serverURL, applicationName string, settings map[string]string, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
+	options, err := parseURL(c, serverURL, applicationName, settings)
+	if err != nil {
+		return nil, err
+	}
+	for _, adjust := range adjustments {
+		adjust(options)
+	}
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout+options.ConnectTimeout*time.Duration(len(options.Fallbacks)))
 	defer cancel()
-	return pgconn.ConnectConfig(ctx, parsed)
+	return pgconn.ConnectConfig(ctx, options)
 }
 
 func closeConnection(conn *pgconn.PgConn) {
@@ -66,24 +102,34 @@ func closeConnection(conn *pgconn.PgConn) {
 func queryText(ctx context.Context, conn *pgconn.PgConn, statement string, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	result := conn.ExecParams(ctx, statement, encodeArguments(arguments), nil, nil, nil).Read()
+	result := conn.ExecParams(ctx, statement, encodeArguments(arguments...), nil, nil, nil).Read()
 	if result.Err != nil || len(result.Rows) == 0 {
 		return "", result.Err
 	}
 	return string(result.Rows[0][0]), nil
 }
 
-// queryObject decodes a statement's first row into the fields of target that have
-// the names of its columns, and reports whether there was a row.
-func queryObject(ctx context.Context, conn *pgconn.PgConn, target any, statement string, arguments ...string) (bool, error) {
-	text, err := queryText(ctx, conn, "SELECT to_json(result) FROM ("+statement+") result", arguments...)
-	if err != nil || text == "" {
-		return false, err
+// querySimpleText returns the first value of a statement that has one. It also works on a replication connection.
+func querySimpleText(ctx context.Context, conn *pgconn.PgConn, statement string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	results, err := conn.Exec(ctx, statement).ReadAll()
+	if err != nil {
+		return "", err
 	}
-	return true, json.Unmarshal([]byte(text), target)
+	return string(results[0].Rows[0][0]), nil
 }
 
-func encodeArguments(arguments []string) [][]byte {
+// queryObject decodes a statement's first row into the fields of target that have the names of its columns.
+func queryObject(ctx context.Context, conn *pgconn.PgConn, target any, statement string, arguments ...string) error {
+	text, err := queryText(ctx, conn, "SELECT to_json(result) FROM ("+statement+") result", arguments...)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal([]byte(text), target)
+}
+
+func encodeArguments(arguments ...string) [][]byte {
 	values := make([][]byte, len(arguments))
 	for index, argument := range arguments {
 		values[index] = append([]byte{}, argument...)
@@ -99,19 +145,8 @@ func getStatementError(err error) *pgconn.PgError {
 	return nil
 }
 
-func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-
-var arrayEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-
-// formatArray returns the text of an array parameter.
-func formatArray(elements []string) string {
-	var text strings.Builder
-	text.WriteByte('{')
-	for index, element := range elements {
-		if index > 0 {
-			text.WriteByte(',')
-		}
-		text.WriteString(`"` + arrayEscaper.Replace(element) + `"`)
-	}
-	return text.String() + "}"
+// hasCode reports whether err is an error of the server whose SQLSTATE starts with one of prefixes.
+func hasCode(err error, prefixes ...string) bool {
+	failure, _ := errors.AsType[*pgconn.PgError](err)
+	return failure != nil && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }

@@ -98,3 +98,39 @@ func TestExportFromALaggingStandby(t *testing.T) {
 		t.Fatalf("export from a standby that is behind a gap returned %v, expected a refusal", err)
 	}
 }
+
+func TestExportFromAStandbyOfAnotherHistoryFails(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.createBackup()
+	standby := f.startStandby()
+	f.execute("UPDATE products SET price = 5")
+	f.waitUntil("the standby has the update", func() bool { return f.executeAt(standby, "SELECT min(price) FROM products") == "5.00" })
+	f.executeAt(standby, "SELECT pg_wal_replay_pause()")
+	f.expectValue("price:{1}", "5.00")
+	f.restoreBackup()
+	f.expectValue("price:{1}", "1.00")
+	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
+	f.backend.config.StandbyURL = standby.GetURL()
+	if err := f.export("/export", host.ExportOptions{Server: host.ServerStandby}); !errors.Is(err, host.ErrUnavailable) {
+		t.Fatalf("export returned %v, expected a refusal", err)
+	}
+}
+
+// The scan reads changes that the crash then erases, because no marker has flushed them.
+func TestExportOfUnflushedChangesFailsAfterACrash(t *testing.T) {
+	f := newFleet(t, productsSchema, "wal_writer_delay = 10s").start(priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.pauseBackend("backend_type = 'walwriter'")
+	f.pauseBackend("state = 'idle' AND query LIKE '%''marker%'")
+	f.execute("SET synchronous_commit = off; UPDATE products SET price = 5 WHERE id = 2")
+	result := make(chan error, 1)
+	go func() { result <- f.export("/export", host.ExportOptions{}) }()
+	time.Sleep(500 * time.Millisecond)
+	f.requireNoError(f.server.Stop("immediate"))
+	f.requireNoError(f.server.Resume())
+	if err := <-result; err == nil {
+		f.restartNodeFrom("/export")
+	}
+	f.expectValue("price:{2}", f.execute("SELECT price FROM products WHERE id = 2"))
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -44,8 +45,9 @@ const (
 )
 
 var (
-	priceTable   = config.PostgresTable{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "price"}
-	catalogTable = config.PostgresTable{Keys: "catalog:{*}", Table: "products", KeyColumn: "id"}
+	priceTable   = config.PostgresTable{Keys: "price:{*}", Table: "products", KeyColumn: "id", ValueColumn: "price", Writes: config.WritesAll}
+	catalogTable = config.PostgresTable{Keys: "catalog:{*}", Table: "products", KeyColumn: "id", Columns: allColumns, Writes: config.WritesAll}
+	allColumns   = []string{"*"}
 
 	logAddress, originAddress, admissionAddress = newAddress("log"), newAddress("origin"), newAddress("admission")
 	// fleetSlots bounds the servers and fleets that run at once, whatever the core count.
@@ -76,10 +78,14 @@ type testFleet struct {
 
 // newFleet starts the server and runs schema. The caller then calls start.
 func newFleet(t *testing.T, schema string, settings ...string) *testFleet {
+	return newFleetAtLeast(t, minServerVersion, schema, settings...)
+}
+
+func newFleetAtLeast(t *testing.T, minVersion int, schema string, settings ...string) *testFleet {
 	t.Parallel()
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
-	f := &testFleet{T: t, server: postgrestest.StartForTest(t, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]frontend.Result{}}
+	f := &testFleet{T: t, server: postgrestest.StartAtLeastForTest(t, minVersion, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]frontend.Result{}}
 	f.config = &config.Postgres{URL: f.server.GetURL()}
 	f.execute(schema)
 	return f
@@ -98,7 +104,7 @@ func (f *testFleet) requireNoError(err error) {
 func (f *testFleet) setUpDatabase() {
 	problems, err := FindProblems(f.Context(), f.config)
 	f.requireNoError(err)
-	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURL(), problems))
+	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURL(), problems.OmitAdvisory()))
 }
 
 func (f *testFleet) start(tables ...config.PostgresTable) *testFleet {
@@ -186,7 +192,7 @@ func (f *testFleet) startNode() {
 				Member: wire.Member{Name: "cache", Region: address.Region, RPCAddr: address.HostPort}, PartitionCount: testPartitionCount,
 				Origin: originAddress, Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
 				// The timeout lets a write finish on a busy machine.
-				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
+				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache", IsCanonicalKey: f.config.BuildKeyCheck(),
 				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
 			})
 		})
@@ -337,5 +343,19 @@ func (f *testFleet) expectOnlyAGap(key, initial, final string) {
 	f.expectGapCount(1)
 	if count := f.getCommittedIndex(); count != keyspace.SlotCount {
 		f.Fatalf("record count is %d, expected only the %d of a gap", count, keyspace.SlotCount)
+	}
+}
+
+// readAtOrigin reads key past the cache and admission.
+func (f *testFleet) readAtOrigin(key string) (origin.Row, error) {
+	result := f.backend.ReadRows([][]byte{[]byte(key)}, f.budget)[0]
+	return result.Row, result.Err
+}
+
+// expectInvalidKey checks that a read of key fails with a reason that contains expected.
+func (f *testFleet) expectInvalidKey(key, expected string) {
+	f.Helper()
+	if result := f.submitUntilAccepted(frontend.Request{Key: []byte(key)}); result.Status != frontend.StatusInvalid || !strings.Contains(result.Reason, expected) {
+		f.Fatalf("%s has status %d (%s), expected an error that names %s", key, result.Status, result.Reason, expected)
 	}
 }

@@ -90,7 +90,8 @@ func TestHiddenChangesAreGaps(t *testing.T) {
 		"replaced column":    executing("ALTER TABLE products DROP price; ALTER TABLE products ADD price numeric(10, 2) DEFAULT 7"),
 		"unpublished table":  executing("ALTER PUBLICATION lodestar DROP TABLE products; " + update + "; ALTER PUBLICATION lodestar ADD TABLE products"),
 		"unpublished action": executing("ALTER PUBLICATION lodestar SET (publish = 'insert'); " + update + "; ALTER PUBLICATION lodestar SET (publish = 'insert, update, delete, truncate')"),
-		"reduced identity":   executing("ALTER TABLE products REPLICA IDENTITY DEFAULT; DELETE FROM products WHERE id = 1; UPDATE products SET id = 1 WHERE id = 7; ALTER TABLE products REPLICA IDENTITY FULL"),
+		"reduced identity": executing(`CREATE UNIQUE INDEX names ON products (name); ALTER TABLE products REPLICA IDENTITY USING INDEX names;
+			DELETE FROM products WHERE id = 1; UPDATE products SET id = 1 WHERE id = 7; ALTER TABLE products REPLICA IDENTITY DEFAULT`),
 		"swapped table": executing(`
 			CREATE TABLE next (LIKE products INCLUDING ALL); INSERT INTO next VALUES (1, 7); ALTER TABLE next REPLICA IDENTITY FULL;
 			ALTER TABLE products RENAME TO previous; ALTER TABLE next RENAME TO products; ALTER PUBLICATION lodestar ADD TABLE products`),

@@ -1,19 +1,16 @@
 package postgres
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -21,64 +18,48 @@ const (
 	markerInterval = 10 * time.Millisecond
 	// idleMarkerInterval is the longest. Markers advance the slot while the tables are idle.
 	idleMarkerInterval = 500 * time.Millisecond
-	// markerTimeout is the age from which a marker proves nothing.
-	markerTimeout = 2 * time.Second
 	// maxUndecodedMarkers paces markers by the applier, to which each can cost a sync.
 	// A long queue of them would keep itself, and every later marker, behind.
 	maxUndecodedMarkers = 2
 )
 
-// markerStatement commits a message whose prefix is $7. It is transactional, so it
-// is decoded after every transaction that committed before it started.
-const markerStatement = `SELECT pg_logical_emit_message(true, $7::text, concat_ws(' ', 'marker', $8::text, pg_current_snapshot(), (` + fingerprintQuery + `)))`
+// anyStandbyCondition is true if the origin's stream could count as a synchronous standby.
+const anyStandbyCondition = "strpos(current_setting('synchronous_standby_names'), '*') > 0"
 
-var errBehind = errors.New("decoding of PostgreSQL's changes is behind")
+// markerQuery commits a message with the prefix $1 and the ID $2. It is transactional,
+// so it is decoded after every transaction that committed before it started.
+const markerQuery = "SELECT pg_logical_emit_message(true, $1::text, 'marker ' || $2::text) WHERE NOT (" + readOnlyCondition + " OR " + anyStandbyCondition + ")"
 
-// marker is the content of one marker's message.
+var errSettingsChanged = errors.New("default_transaction_read_only or synchronous_standby_names changed")
+
+// marker is a transaction that observes the server and then emits a logical message. The callers that wait for one share it.
 type marker struct {
-	id          uint64
-	snapshot    transactionSnapshot
-	fingerprint string
-}
-
-func parseMarker(fields []string) (_ *marker, err error) {
-	if len(fields) != 3 {
-		return nil, fmt.Errorf("marker is %q, expected an ID, a snapshot and a fingerprint", strings.Join(fields, " "))
-	}
-	m := &marker{fingerprint: fields[2]}
-	if m.id, err = strconv.ParseUint(fields[0], 10, 64); err == nil {
-		m.snapshot, err = parseSnapshot(fields[1])
-	}
-	return m, err
-}
-
-// barrier is shared by the callers that wait for one marker.
-type barrier struct {
 	id uint64
-	// committed is closed when the marker's statement has returned, so that
-	// synchronous standbys have it too. applied is closed after index is set.
+	// committed is closed once seen is set, and applied once index is.
 	committed, applied chan struct{}
+	seen               *observation
 	index              keyspace.Index
 }
 
-func newBarrier(id uint64) *barrier {
-	return &barrier{id: id, committed: make(chan struct{}), applied: make(chan struct{})}
+func newMarker(id uint64) *marker {
+	return &marker{id: id, committed: make(chan struct{}), applied: make(chan struct{})}
 }
 
-// markerQueue shares markers among callers. Each gets one whose statement starts after its call.
+// markerQueue holds the markers of one session from their request until they are applied.
 type markerQueue struct {
 	demand chan struct{}
 
 	mutex     sync.Mutex // guards the fields below
-	next      *barrier
-	undecoded []*barrier
+	next      *marker
+	undecoded []*marker
 }
 
 func newMarkerQueue() *markerQueue {
-	return &markerQueue{demand: make(chan struct{}, 1), next: newBarrier(1)}
+	return &markerQueue{demand: make(chan struct{}, 1), next: newMarker(1)}
 }
 
-func (q *markerQueue) requestMarker() *barrier {
+// requestMarker returns a marker whose transaction starts after the call.
+func (q *markerQueue) requestMarker() *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	select {
@@ -88,65 +69,37 @@ func (q *markerQueue) requestMarker() *barrier {
 	return q.next
 }
 
-// awaitMarker returns a published index that covers every transaction that committed before the call.
-func (q *markerQueue) awaitMarker(ctx context.Context) (keyspace.Index, error) {
-	awaited := q.requestMarker()
-	timeout := time.NewTimer(markerTimeout)
-	defer timeout.Stop()
-	for _, event := range []chan struct{}{awaited.committed, awaited.applied} {
-		select {
-		case <-event:
-		case <-timeout.C:
-			return 0, errBehind
-		case <-ctx.Done():
-			return 0, errDisconnected
-		}
-	}
-	return awaited.index, nil
-}
-
-// takeNext returns the barrier of the marker to emit now, or nil if too many are undecoded.
-func (q *markerQueue) takeNext() *barrier {
+// takeNext returns the marker to emit now, or nil if too many are undecoded.
+func (q *markerQueue) takeNext() *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.undecoded) >= maxUndecodedMarkers {
 		return nil
 	}
 	taken := q.next
-	q.undecoded, q.next = append(q.undecoded, taken), newBarrier(taken.id+1)
+	q.undecoded = append(q.undecoded, taken)
+	q.next = newMarker(taken.id + 1)
 	return taken
 }
 
-// removeThrough removes and returns the barriers up to the marker id.
-func (q *markerQueue) removeThrough(id uint64) []*barrier {
+// takeDecoded removes the marker id. It returns nil if a new stream has repeated the marker.
+func (q *markerQueue) takeDecoded(id uint64) *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := 0
-	for count < len(q.undecoded) && q.undecoded[count].id <= id {
-		count++
+	index := slices.IndexFunc(q.undecoded, func(m *marker) bool { return m.id == id })
+	if index < 0 {
+		return nil
 	}
-	removed := q.undecoded[:count]
-	q.undecoded = q.undecoded[count:]
-	return removed
+	taken := q.undecoded[index]
+	q.undecoded = q.undecoded[index+1:]
+	return taken
 }
 
-func (s *session) emitMarkers(conn *pgconn.PgConn) error {
-	const name = "marker"
-	if _, err := conn.Prepare(s.ctx, name, markerStatement, nil); err != nil {
-		return fmt.Errorf("prepare the marker: %w", err)
-	}
+func (s *session) emitMarkers(catalog *catalogReader) error {
 	for {
 		startedAt := time.Now()
-		if next := s.markers.takeNext(); next != nil {
-			arguments := slices.Concat(s.schema.fingerprintArguments, []string{s.token, strconv.FormatUint(next.id, 10)})
-			ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
-			_, err := conn.ExecPrepared(ctx, name, encodeArguments(arguments), nil, nil).Close()
-			if cancel(); err != nil {
-				return fmt.Errorf("commit a marker: %w", err)
-			}
-			close(next.committed)
-		} else {
-			s.markers.requestMarker()
+		if err := s.emitNextMarker(catalog); err != nil {
+			return fmt.Errorf("commit a marker: %w", err)
 		}
 		if err := clock.Sleep(s.ctx, markerInterval-time.Since(startedAt)); err != nil {
 			return err
@@ -158,4 +111,25 @@ func (s *session) emitMarkers(conn *pgconn.PgConn) error {
 			return nil
 		}
 	}
+}
+
+func (s *session) emitNextMarker(catalog *catalogReader) error {
+	next := s.markers.takeNext()
+	if next == nil {
+		s.markers.requestMarker()
+		// A server that shuts down waits for the stream to end, and only this connection shows the shutdown.
+		_, err := queryText(s.ctx, catalog.conn, "SELECT 'marker'")
+		return err
+	}
+	statement := &mapping.Statement{Text: markerQuery, Arguments: encodeArguments(s.token, strconv.FormatUint(next.id, 10))}
+	seen, rows, err := catalog.observeTables(s.ctx, s.mappings.Load(), statement)
+	if err != nil {
+		return err
+	}
+	if len(rows) == 0 {
+		return errSettingsChanged
+	}
+	next.seen = seen
+	close(next.committed)
+	return nil
 }

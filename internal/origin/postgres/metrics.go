@@ -11,11 +11,15 @@ import (
 	"example.com/lodestar/internal/clock"
 )
 
-const slotPollInterval = time.Second
+const (
+	slotPollInterval       = time.Second
+	monitorApplicationName = "lodestar-monitor"
+)
 
-// slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk.
+// slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk. It also estimates the rows of the tables $2.
 const slotLagQuery = `
-SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0) AS retainedBytes`
+SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0) AS retainedBytes,
+	(SELECT sum(greatest(reltuples, 0)::int8) FROM unnest($2::oid[]) AS id JOIN pg_class ON oid = id WHERE relkind = 'r') AS keyCount`
 
 type metrics struct {
 	decodedRows, queriedKeys, gaps prometheus.Counter
@@ -32,25 +36,29 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m := &metrics{
 		decodedRows:  newCounter("decoded_rows_total", "Row changes received from the replication slot."),
 		queriedKeys:  newCounter("queried_keys_total", "Keys read from the database, exports excluded."),
-		gaps:         newCounter("gaps_total", "Gaps in the database's changes. Each discards every cached entry."),
+		gaps:         newCounter("gaps_total", "Gaps in the database's changes. Each discards the cached entries of one or more families."),
 		slotLagBytes: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
 	}
 	m.recordMarker()
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "progress_age_seconds", Help: "Time since a progress marker was last decoded."},
-		func() float64 { return time.Since(*m.markerAppliedAt.Load()).Seconds() })
+		func() float64 { return m.getProgressAge().Seconds() })
 	return m
 }
 
 func (m *metrics) recordMarker() { m.markerAppliedAt.Store(new(time.Now())) }
 
+func (m *metrics) getProgressAge() time.Duration { return time.Since(*m.markerAppliedAt.Load()) }
+
 // monitorSlot has a connection of its own, because the slot grows most while no session can run.
 func (b *backend) monitorSlot(ctx context.Context) {
 	for ctx.Err() == nil {
-		if conn, err := connect(ctx, b.config, b.config.URL, "lodestar-monitor", nil); err == nil {
-			for err == nil {
-				var slot struct{ RetainedBytes float64 }
-				if _, err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.GetSlot()); err == nil {
-					b.metrics.slotLagBytes.Set(slot.RetainedBytes)
+		if conn, err := connect(ctx, b.config, b.config.URL, monitorApplicationName, querySettings, requirePrimary); err == nil {
+			// A new session may be on another server.
+			for s := b.session.Load(); err == nil && s == b.session.Load(); {
+				var slot struct{ RetainedBytes, KeyCount uint64 }
+				if err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.GetSlot(), b.getViews().formatMemberIDs()); err == nil {
+					b.metrics.slotLagBytes.Set(float64(slot.RetainedBytes))
+					b.keyCount.Store(slot.KeyCount)
 					err = clock.Sleep(ctx, slotPollInterval)
 				}
 			}

@@ -1,12 +1,12 @@
 // Package postgres is an origin in front of PostgreSQL tables that applications
 // also write with plain SQL. It needs no trigger and no version column.
 //
-// Logical decoding turns each commit into rows and records of a rowstore.Store,
+// Logical decoding turns each visible commit into rows and records of a rowstore.Store,
 // which assigns the versions. A marker, which is a logical message that the origin
 // commits and then waits to decode, shows that the store has every earlier commit.
 // Heads wait for a marker (I4), and so does each read: it queries the database,
-// waits for a marker, and then prefers the store's row. Whatever can hide a change
-// from decoding is a gap, which discards the store and every cache entry (I7).
+// waits for a marker, and then prefers the store's row. Whatever is not known to leave
+// a family's keys unchanged is a gap, which discards the family's entries (I7).
 package postgres
 
 import (
@@ -22,7 +22,6 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
@@ -34,13 +33,12 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 	pollInterval  = 5 * time.Millisecond
-	// maxUnsequencedBytes is the backlog of records at which decoding waits for the log.
-	maxUnsequencedBytes = 32 << 20
+	// sessionTimeout is how long a request waits for the first session of the process.
+	sessionTimeout = time.Second
 )
 
 var (
 	errDisconnected = errors.New("the origin is not following PostgreSQL")
-	errRecovering   = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
 	// errStore marks a failure of the origin's own disk, which ends the process.
 	errStore = errors.New("write the origin's store")
 )
@@ -65,11 +63,20 @@ type backend struct {
 	// scratchDirectory holds large transactions and exports in progress.
 	scratchDirectory string
 	applier          *applier
+	permits          permitGate
+	history          markerHistory
+	readFailures     familyFailures
+	writeFailures    familyFailures
 
 	// session is nil while there is none.
 	session atomic.Pointer[session]
-	// readable is nil from a gap until the next generation can be read.
-	readable atomic.Pointer[generation]
+	// mappings replaces config.Tables.
+	mappings atomic.Pointer[mappingSet]
+	views    atomic.Pointer[familyViews]
+	// keyCount is an estimate from the tables' statistics.
+	keyCount atomic.Uint64
+	// silentStreamCount counts the streams that were silent since the last marker.
+	silentStreamCount atomic.Int32
 	// failure is why there is no session.
 	failure atomic.Pointer[error]
 }
@@ -87,12 +94,14 @@ func Start(env rpc.Env, options host.Options, settings *config.Postgres) (*Origi
 		Store: store, config: settings, env: env, fs: options.FS, logger: options.Logger, metrics: newMetrics(options.Registerer),
 		scratchDirectory: options.FS.PathJoin(options.Directory, "scratch"),
 	}
+	b.mappings.Store(newMappingSet(settings.Tables))
 	if b.applier, err = newApplier(b); err == nil {
 		err = b.fs.RemoveAll(b.scratchDirectory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	options.CountKeys = b.keyCount.Load
 	if b.host, err = host.Start(env, options, store, b, b.export); err != nil {
 		return nil, err
 	}
@@ -102,6 +111,8 @@ func Start(env rpc.Env, options host.Options, settings *config.Postgres) (*Origi
 	o.goroutines.Go(func() {
 		if err := b.runSessions(ctx); errors.Is(err, errStore) {
 			env.Do(func() { b.host.Fail(err) })
+		} else if err := b.applier.saveUsedPermits(); err != nil {
+			b.logger.Warn("cannot record the clean shutdown; the next start delays its first queries by a second", "error", err)
 		}
 	})
 	return o, nil
@@ -151,45 +162,40 @@ func (b *backend) waitInTurns(ctx context.Context, condition func() bool) error 
 	}
 }
 
-// getCurrent returns the session and the generation that a read or write may use.
-func (b *backend) getCurrent() (*session, *generation, error) {
-	switch s, g := b.session.Load(), b.readable.Load(); {
-	case s == nil:
-		return nil, nil, errDisconnected
-	case g == nil:
-		return nil, nil, errRecovering
-	default:
-		return s, g, nil
+func (b *backend) getViews() familyViews { return *b.views.Load() }
+
+// awaitSession returns the current session. It waits for one unless the last attempt has failed.
+func (b *backend) awaitSession() (*session, error) {
+	for deadline := time.Now().Add(sessionTimeout); ; time.Sleep(pollInterval) {
+		if s := b.session.Load(); s != nil {
+			return s, nil
+		}
+		if b.failure.Load() != nil || time.Now().After(deadline) {
+			return nil, errDisconnected
+		}
 	}
 }
 
 // CheckAvailable implements origin.ExternalBackend.
 func (b *backend) CheckAvailable() error {
-	_, _, err := b.getCurrent()
-	if failure := b.failure.Load(); errors.Is(err, errDisconnected) && failure != nil {
-		return fmt.Errorf("%w: %w", err, *failure)
+	s, failure := b.session.Load(), b.failure.Load()
+	switch {
+	case s == nil && failure == nil:
+		return errDisconnected
+	case failure != nil:
+		return fmt.Errorf("%w: %w", errDisconnected, *failure)
+	case b.metrics.getProgressAge() > evidenceTimeout:
+		return errBehind
+	default:
+		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), b.readFailures.joinRecent(), b.writeFailures.joinRecent())
 	}
-	return err
 }
 
 // AwaitProgress implements origin.ExternalBackend.
 func (b *backend) AwaitProgress() (keyspace.Index, error) {
-	s := b.session.Load()
-	if s == nil {
-		return 0, errDisconnected
+	s, err := b.awaitSession()
+	if err != nil {
+		return 0, err
 	}
-	return s.markers.awaitMarker(s.ctx)
-}
-
-// ApplyWrites implements origin.ExternalBackend.
-func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
-	s, g, err := b.getCurrent()
-	if err == nil {
-		return s.applyWrites(g, writes)
-	}
-	outcomes := make([]origin.Outcome, len(writes))
-	for index := range outcomes {
-		outcomes[index] = origin.Outcome{Status: wire.WriteRefused, Reason: err.Error()}
-	}
-	return func() []origin.Outcome { return outcomes }
+	return s.awaitEvidence()
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/origin"
 )
@@ -19,90 +17,56 @@ const (
 	maxQueryKeys = 512
 )
 
+// A query that waits for its table's lock delays the other families' keys in its batch.
+var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms"})
+
 var errReadTimeout = errors.New("PostgreSQL's read connections are busy")
 
-// readRequest holds the keys of one ReadRows that have no row in the store.
+// readRequest holds the keys that one caller needs from the database.
 type readRequest struct {
-	keys     []keyRead
+	reads []*keyRead
+	// done is closed once each of reads has a state or an error.
+	done chan struct{}
+}
+
+// keyRead is one key's query.
+type keyRead struct {
+	family *familyView
+	// texts holds the key columns.
+	texts    []string
 	budget   int
 	deadline time.Time
-	// done is closed once err, or the state of each key, is set.
-	done chan struct{}
-	err  error
-}
-
-type keyRead struct {
-	request *readRequest
-	family  *family
-	text    string
 	// state is that of an absent key until the query finds its row.
-	state *origin.Write
+	state origin.Write
+	err   error
 }
 
-// ReadRows implements origin.ExternalBackend.
-//
-// A change can be decoded before queries see it, or the other way round. Either
-// way, if the query saw or missed a change that committed before the marker, the
-// store has the key's row after the marker. If it has none, the key has not changed.
-func (b *backend) ReadRows(keys [][]byte, budget int) ([]origin.Row, error) {
-	s, g, err := b.getCurrent()
-	if err != nil {
-		return nil, err
+// queryKeys sets the state or the error of each of reads.
+func (s *session) queryKeys(reads []*keyRead) {
+	if len(reads) == 0 {
+		return
 	}
-	states, err := s.queryUnchangedKeys(keys, budget)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := s.markers.awaitMarker(s.ctx); err != nil {
-		return nil, err
-	}
-	rows := make([]origin.Row, len(keys))
-	for index, key := range keys {
-		if rows[index], err = b.ReadRow(key); err != nil {
-			return nil, err
-		}
-		if rows[index].Kind == 0 {
-			rows[index] = g.buildBaseRow(&states[index])
-		}
-	}
-	if b.readable.Load() != g {
-		return nil, errRecovering
-	}
-	return rows, nil
-}
-
-// queryUnchangedKeys returns the database's state of each key that has no row in the store.
-func (s *session) queryUnchangedKeys(keys [][]byte, budget int) ([]origin.Write, error) {
-	states := make([]origin.Write, len(keys))
-	request := &readRequest{budget: budget, deadline: time.Now().Add(readTimeout), done: make(chan struct{})}
-	for index, key := range keys {
-		states[index] = origin.Write{Key: key, IsDelete: true}
-		row, err := s.ReadRow(key)
-		if err != nil {
-			return nil, err
-		}
-		if f, text, err := s.schema.locateKey(key); err == nil && row.Kind == 0 {
-			request.keys = append(request.keys, keyRead{request: request, family: f, text: text, state: &states[index]})
-		}
-	}
-	if len(request.keys) == 0 {
-		return states, nil
-	}
+	request := &readRequest{reads: reads, done: make(chan struct{})}
 	timeout := time.NewTimer(readTimeout)
 	defer timeout.Stop()
 	select {
 	case s.reads <- request:
 		<-request.done
-		return states, request.err
 	case <-timeout.C:
-		return nil, errReadTimeout
+		failReads(reads, errReadTimeout)
 	case <-s.ctx.Done():
-		return nil, errDisconnected
+		failReads(reads, errDisconnected)
 	}
 }
 
-// serveReads answers requests on conn. Those that wait share its next queries.
-func (s *session) serveReads(conn *pgconn.PgConn) error {
+func failReads(reads []*keyRead, cause error) {
+	for _, read := range reads {
+		read.err = cause
+	}
+}
+
+// serveReads answers requests on one connection. Those that wait share its next queries.
+func (s *session) serveReads(catalog *catalogReader) error {
 	for {
 		var requests []*readRequest
 		select {
@@ -111,18 +75,18 @@ func (s *session) serveReads(conn *pgconn.PgConn) error {
 		case <-s.ctx.Done():
 			return nil
 		}
-		for keyCount, isDrained := len(requests[0].keys), false; keyCount < maxQueryKeys && !isDrained; {
+		for keyCount, isDrained := len(requests[0].reads), false; keyCount < maxQueryKeys && !isDrained; {
 			select {
 			case next := <-s.reads:
-				requests, keyCount = append(requests, next), keyCount+len(next.keys)
+				requests, keyCount = append(requests, next), keyCount+len(next.reads)
 			default:
 				isDrained = true
 			}
 		}
-		err := s.answerRequests(conn, requests)
+		err := s.answerRequests(catalog, requests)
 		for _, request := range requests {
 			if err != nil {
-				request.err = errDisconnected
+				failReads(request.reads, errDisconnected)
 			}
 			close(request.done)
 		}
@@ -133,77 +97,68 @@ func (s *session) serveReads(conn *pgconn.PgConn) error {
 }
 
 // answerRequests returns an error only if the connection is unusable.
-func (s *session) answerRequests(conn *pgconn.PgConn, requests []*readRequest) error {
-	keysByFamily := map[*family][]keyRead{}
+func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest) error {
+	readsByFamily := map[*familyView][]*keyRead{}
 	for _, request := range requests {
-		for _, key := range request.keys {
-			keysByFamily[key.family] = append(keysByFamily[key.family], key)
+		for _, read := range request.reads {
+			readsByFamily[read.family] = append(readsByFamily[read.family], read)
 		}
 	}
-	for _, keys := range keysByFamily {
-		for len(keys) > 0 {
-			count, err := s.awaitPermits(keys)
+	for family, reads := range readsByFamily {
+		for len(reads) > 0 {
+			count, err := s.awaitPermits(reads)
 			if err != nil {
-				return err
-			}
-			if count == 0 {
-				failReads(keys, errReadTimeout)
+				failReads(reads, err)
 				break
 			}
-			if err := s.queryKeys(conn, keys[:count]); getStatementError(err) != nil {
-				failReads(keys[:count], fmt.Errorf("query %s: %w", keys[0].family.table, err))
-			} else if err != nil {
-				return err // The query may still run, so its permits are never released.
+			err = s.queryFamily(catalog, reads[:count])
+			if err != nil && getStatementError(err) == nil && !errors.Is(err, errSchemaChanged) {
+				return err // The query may still run, so its permits stay in use.
 			}
 			s.permits.releasePermits(count)
-			keys = keys[count:]
+			if err != nil {
+				failReads(reads[:count], s.readFailures.recordFailure(family, err))
+			}
+			reads = reads[count:]
 		}
 	}
 	return nil
 }
 
-// awaitPermits returns the number of keys that may be read now, or 0 at the first one's deadline.
-func (s *session) awaitPermits(keys []keyRead) (int, error) {
-	for request := keys[0].request; time.Now().Before(request.deadline); {
-		if count := s.permits.takePermits(min(len(keys), maxQueryKeys), request.budget); count > 0 {
+// awaitPermits returns how many of reads, which are of one family, may be queried now.
+func (s *session) awaitPermits(reads []*keyRead) (int, error) {
+	if err := s.readFailures.checkUnlocked(reads[0].family); err != nil {
+		return 0, err
+	}
+	for time.Now().Before(reads[0].deadline) {
+		if count := s.permits.takePermits(min(len(reads), maxQueryKeys), reads[0].budget); count > 0 {
 			return count, nil
 		}
-		if err := clock.Sleep(s.ctx, pollInterval); err != nil {
-			return 0, err
+		if clock.Sleep(s.ctx, pollInterval) != nil {
+			return 0, errDisconnected
 		}
 	}
-	return 0, nil
+	return 0, errReadTimeout
 }
 
-func failReads(keys []keyRead, cause error) {
-	for _, key := range keys {
-		key.request.err = cause
+// queryFamily reads keys of one family.
+func (s *session) queryFamily(catalog *catalogReader, reads []*keyRead) error {
+	f, keys := reads[0].family.Family, make([][]string, len(reads))
+	for index, read := range reads {
+		keys[index] = read.texts
 	}
-}
-
-// queryKeys reads keys of one family.
-func (s *session) queryKeys(conn *pgconn.PgConn, keys []keyRead) error {
-	f, texts := keys[0].family, make([]string, len(keys))
-	for index, key := range keys {
-		texts[index] = key.text
-	}
-	s.metrics.queriedKeys.Add(float64(len(keys)))
+	s.metrics.queriedKeys.Add(float64(len(reads)))
 	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
 	defer cancel()
-	result := conn.ExecParams(ctx, f.buildSelect("= ANY ($1)"), encodeArguments([]string{formatArray(texts)}), nil, nil, nil)
-	if err := f.checkFields(result.FieldDescriptions()); err != nil {
-		return err
-	}
-	statesByKey := make(map[string]origin.Write, len(keys))
-	for result.NextRow() {
-		state := f.buildWrite(result.Values())
+	statesByKey := make(map[string]origin.Write, len(reads))
+	err := catalog.queryRows(ctx, f, f.BuildLookup(keys), func(texts [][]byte) {
+		state := f.BuildWrite(texts)
 		statesByKey[string(state.Key)] = state
-	}
-	for _, key := range keys {
-		if state, isFound := statesByKey[string(key.state.Key)]; isFound {
-			*key.state = state
+	})
+	for _, read := range reads {
+		if state, isFound := statesByKey[string(read.state.Key)]; isFound {
+			read.state = state
 		}
 	}
-	_, err := result.Close()
 	return err
 }

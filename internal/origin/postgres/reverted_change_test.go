@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin"
 )
 
 // Each transaction restores the names and types in the catalogs, so no marker sees its schema.
 func TestRevertedSchemaChangesAreGaps(t *testing.T) {
 	const schema = `CREATE TYPE mood AS ENUM ('sad', 'glad');
 		CREATE TABLE moods (earlier mood DEFAULT 'sad', id int PRIMARY KEY, value mood, later mood DEFAULT 'sad');
+		ALTER TABLE moods REPLICA IDENTITY FULL;
 		INSERT INTO moods (id, value) VALUES (1, 'sad')`
 	swapWith := func(column string) string {
 		return fmt.Sprintf(`ALTER TABLE moods RENAME value TO kept; ALTER TABLE moods RENAME %[1]s TO value; UPDATE moods SET kept = 'glad';
@@ -66,6 +66,7 @@ func TestRevertedPartitionChangesAreGaps(t *testing.T) {
 	const schema = `
 		CREATE TABLE items (id int UNIQUE, value text, serial int) PARTITION BY RANGE (id);
 		CREATE TABLE low PARTITION OF items (PRIMARY KEY (serial)) FOR VALUES FROM (0) TO (10);
+		ALTER TABLE items REPLICA IDENTITY FULL; ALTER TABLE low REPLICA IDENTITY FULL;
 		INSERT INTO items VALUES (1, 'first', 1);
 		CREATE TABLE notes (id int PRIMARY KEY, value text); INSERT INTO notes VALUES (1, 'first');
 		CREATE TABLE unmapped (LIKE notes) PARTITION BY RANGE (id);
@@ -101,7 +102,9 @@ func TestQueryRejectsRenamedTablesAndColumns(t *testing.T) {
 	} {
 		conn := f.connect()
 		f.executeOn(conn, "BEGIN; "+statements)
-		if err := s.queryKeys(conn, []keyRead{{family: s.schema.ordered[0], text: "1", state: &origin.Write{}}}); !errors.Is(err, expected) {
+		catalog, err := newCatalogReader(t.Context(), conn, s.searchPath, f.config.GetSlot())
+		f.requireNoError(err)
+		if err := s.queryFamily(catalog, []*keyRead{{family: s.getViews()["price"], texts: []string{"1"}}}); !errors.Is(err, expected) {
 			t.Errorf("query after %s = %v, expected %v", statements, err, expected)
 		}
 		closeConnection(conn)

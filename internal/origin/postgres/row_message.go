@@ -24,24 +24,22 @@ type rowMessage struct {
 	relationID       uint32
 	// oldTuple or newTuple is empty if the message has none.
 	oldTuple, newTuple []tupleColumn
-	// isOldTupleComplete is false if the table's replica identity left out the old row, or some of it.
-	isOldTupleComplete bool
 }
 
 // parse replaces m with the message in data. The columns alias data.
 func (m *rowMessage) parse(data []byte, isInStream bool) error {
 	r := messageReader{data: data}
 	messageType := pglogrepl.MessageType(r.readByte())
-	*m = rowMessage{oldTuple: m.oldTuple[:0], newTuple: m.newTuple[:0], isOldTupleComplete: messageType == pglogrepl.MessageTypeInsert}
+	*m = rowMessage{oldTuple: m.oldTuple[:0], newTuple: m.newTuple[:0]}
 	if isInStream {
 		m.subtransactionID = transactionID(r.readUint32())
 	}
 	m.relationID = r.readUint32()
 	for len(r.data) > 0 {
-		if tupleType := r.readByte(); tupleType == newTupleType {
+		if r.readByte() == newTupleType {
 			m.newTuple = r.appendTuple(m.newTuple)
 		} else {
-			m.oldTuple, m.isOldTupleComplete = r.appendTuple(m.oldTuple), tupleType == pglogrepl.UpdateMessageTupleTypeOld
+			m.oldTuple = r.appendTuple(m.oldTuple)
 		}
 	}
 	if r.isMalformed {

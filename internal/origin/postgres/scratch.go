@@ -72,7 +72,7 @@ func (s *scratch) scanWrites(first, last keyspace.Slot, isOmitted func(*origin.W
 		index, size := binary.Uvarint(value[1:])
 		write = origin.Write{
 			Key: rowstore.ParseRowKey(rowKey[:len(rowKey)-sequenceBytes])[keyLengthBytes:], Value: value[1+size:], Index: keyspace.Index(index),
-			IsDelete: kind == keyspace.KindAbsent, IsOversized: kind == keyspace.KindInvalidated,
+			IsDelete: kind == keyspace.KindAbsent, IsInvalidation: kind == keyspace.KindInvalidated,
 		}
 		if bytes.Equal(write.Key, visitedKey) || isOmitted != nil && isOmitted(&write) {
 			return nil

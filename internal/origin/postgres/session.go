@@ -3,37 +3,31 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 )
 
-// terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited.
+// terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited. Writers
+// have another name: ending one that waits for a synchronous standby would make its commit visible.
 const terminateQuery = `
 SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
 WHERE application_name = $1 AND usename = session_user AND datname = current_database() AND pid <> pg_backend_pid()`
 
-const serverStartQuery = "SELECT pg_postmaster_start_time()"
-
-var (
-	// The catalogs are reached by index whatever their statistics, and a marker is never planned twice.
-	markerSettings = map[string]string{"synchronous_commit": "on", "enable_seqscan": "off", "plan_cache_mode": "force_generic_plan"}
-	// Markers are decoded between the blocks of a stream, so those are small.
-	replicationSettings = map[string]string{"replication": "database", "logical_decoding_work_mem": "4MB"}
-	readSettings        = map[string]string{"statement_timeout": "1500ms", "default_transaction_read_only": "on"}
-	// The marker that follows a write makes it durable.
-	writeSettings = map[string]string{"synchronous_commit": "off", "lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
-)
+// A marker must be flushed to be decoded. It waits for no standby, whose outage would then stop all reads.
+var markerSettings = extendQuerySettings(map[string]string{"synchronous_commit": "local"})
 
 // session is a set of connections to one run of one server. They fail together,
 // so a marker says something about the server that a query or a write reached.
@@ -43,18 +37,15 @@ type session struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	// token is the prefix of the session's logical messages. Any role can emit those, so it is random.
-	token   string
-	schema  *schema
-	markers *markerQueue
-	reads   chan *readRequest
-	permits *permitGate
-	writer  writer
-	// catalogCheck and firstMarkerID belong to the applier.
-	catalogCheck catalogCheck
-	// firstMarkerID is the first marker whose snapshot includes the cause of the last gap.
-	firstMarkerID uint64
-	// queuedBytes bounds the transactions between the decoder and the applier.
-	queuedBytes *semaphore.Weighted
+	token string
+	// lockKey is that of the advisory lock that identifies the server, which is at serverAddress.
+	lockKey       string
+	serverAddress atomic.Value
+	searchPath    string
+	markers       *markerQueue
+	dials         dialHistory
+	reads         chan *readRequest
+	writer        *writer
 
 	mutex       sync.Mutex // guards connections
 	connections []*pgconn.PgConn
@@ -62,135 +53,124 @@ type session struct {
 
 // runSession returns what ended the session.
 func (b *backend) runSession(ctx context.Context) error {
-	s := &session{backend: b, token: "lodestar " + rand.Text(), markers: newMarkerQueue(), reads: make(chan *readRequest)}
-	s.writer.prepared, s.writer.lockedUntil = map[string]*pgconn.StatementDescription{}, map[string]time.Time{}
+	s := &session{
+		backend: b, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10),
+		markers: newMarkerQueue(), reads: make(chan *readRequest),
+	}
+	s.writer = newWriter(s)
 	s.ctx, s.fail = context.WithCancelCause(ctx)
-	defer func() {
-		s.fail(nil)
-		s.writer.mutex.Lock()
-		s.writer.isClosed = true
-		s.writer.mutex.Unlock()
-		for _, conn := range s.connections {
-			closeConnection(conn)
-		}
-	}()
-	control, err := s.openConnection(markerSettings)
+	defer s.close()
+	control, err := s.openControlConnection()
 	if err != nil {
 		return err
 	}
-	if err := s.terminateEarlierSessions(control); err != nil {
-		return err
+	// No query of a lost connection or of a killed origin is still to run when its permits' window starts (I6).
+	if err := pollUntilZero(s.ctx, control, terminateQuery, s.getApplicationName()); err != nil {
+		return fmt.Errorf("terminate the backends of an earlier session: %w", err)
 	}
-	if s.schema, err = loadSchema(s.ctx, control, b.config); err != nil {
-		return err
-	}
-	if err := joinProblems(s.schema.problems); err != nil {
-		return errors.Join(err, b.applier.beginGap("the schema is incompatible"))
-	}
-	start, err := s.prepareSlot(control)
+	b.permits.releaseAll()
+	startLSN, err := s.prepareSlot(control)
 	if err != nil {
 		return err
 	}
-	return s.serve(control, start)
+	return s.serve(control, startLSN)
+}
+
+func (s *session) close() {
+	s.fail(nil)
+	s.writer.close()
+	for _, conn := range s.connections {
+		closeConnection(conn)
+	}
 }
 
 func (s *session) getApplicationName() string { return "lodestar " + s.config.GetSlot() }
 
-func (s *session) openConnection(settings map[string]string) (*pgconn.PgConn, error) {
-	conn, err := connect(s.ctx, s.config, s.config.URL, s.getApplicationName(), settings)
-	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.connections = append(s.connections, conn)
+// openControlConnection opens the connection that selects the session's server, and later carries the markers.
+func (s *session) openControlConnection() (*pgconn.PgConn, error) {
+	conn, err := connect(s.ctx, s.config, s.config.URL, s.getApplicationName(), markerSettings, requirePrimary, s.recordAddress)
+	if err != nil {
+		return nil, err
 	}
+	s.connections = append(s.connections, conn)
+	_, problems, err := checkServer(s.ctx, conn, s.config.GetSlot())
+	if err := cmp.Or(err, problems.OmitAdvisory().BuildError()); err != nil {
+		return nil, err
+	}
+	if s.searchPath, err = loadSearchPath(s.ctx, s.config); err != nil {
+		return nil, err
+	}
+	_, err = queryText(s.ctx, conn, "SELECT pg_advisory_lock($1)", s.lockKey)
 	return conn, err
 }
 
-// terminateEarlierSessions makes sure that no query of a lost connection or of a
-// killed origin is still to run, and only then starts the first window (I6).
-func (s *session) terminateEarlierSessions(control *pgconn.PgConn) error {
+// openConnection opens another connection to the session's server.
+func (s *session) openConnection(applicationName string, settings map[string]string, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
+	conn, err := connect(s.ctx, s.config, s.config.URL, applicationName, settings, append(adjustments, requirePrimary)...)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	s.connections = append(s.connections, conn)
+	s.mutex.Unlock()
+	return conn, s.checkSameServer(s.ctx, conn)
+}
+
+// pollUntilZero repeats a query until it returns 0, for at most statementTimeout.
+func pollUntilZero(ctx context.Context, conn *pgconn.PgConn, query, argument string) error {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
 	for {
-		remainingCount, err := queryText(s.ctx, control, terminateQuery, s.getApplicationName())
-		if err != nil {
-			return fmt.Errorf("terminate the backends of an earlier session: %w", err)
+		count, err := queryText(ctx, conn, query, argument)
+		if err != nil || count == "0" {
+			return err
 		}
-		if remainingCount == "0" {
-			s.permits = newPermitGate()
-			return nil
-		}
-		if err := clock.Sleep(s.ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
 }
 
 // serve opens the other connections, and runs the session until any of them fails.
-func (s *session) serve(control *pgconn.PgConn, start pglogrepl.LSN) error {
-	serverStart, err := queryText(s.ctx, control, serverStartQuery)
-	if err != nil {
-		return err
-	}
-	var stream *pgconn.PgConn
-	readers := make([]*pgconn.PgConn, cmp.Or(s.config.ReadConnections, config.DefaultReadConnections))
+func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
+	var applierCatalog *catalogReader
+	readers := make([]*catalogReader, cmp.Or(s.config.ReadConnections, config.DefaultReadConnections))
 	var opening errgroup.Group
-	open := func(target **pgconn.PgConn, settings map[string]string) {
-		opening.Go(func() (err error) {
-			*target, err = s.openConnectionTo(serverStart, settings)
+	openCatalogReader := func(target **catalogReader, settings map[string]string) {
+		opening.Go(func() error {
+			conn, err := s.openConnection(s.getApplicationName(), settings)
+			if err == nil {
+				*target, err = newCatalogReader(s.ctx, conn, s.searchPath, s.config.GetSlot())
+			}
 			return err
 		})
 	}
-	open(&s.writer.conn, writeSettings)
-	open(&s.catalogCheck.conn, markerSettings)
+	openCatalogReader(&applierCatalog, querySettings)
 	for index := range readers {
-		open(&readers[index], readSettings)
+		openCatalogReader(&readers[index], readSettings)
 	}
-	// The markers show that the stream is from the same server.
-	opening.Go(func() (err error) {
-		stream, err = s.openConnection(replicationSettings)
-		return err
-	})
-	if err := opening.Wait(); err != nil {
+	opening.Go(s.writer.open)
+	markerCatalog, err := newCatalogReader(s.ctx, control, s.searchPath, s.config.GetSlot())
+	if err := cmp.Or(err, opening.Wait()); err != nil {
 		return err
 	}
+	if err := s.applier.beginSession(s, applierCatalog); err != nil {
+		return err
+	}
+	markerCatalog.known = maps.Clone(applierCatalog.known) // The first marker must check the tables' types too.
 
 	var goroutines sync.WaitGroup
-	transactions := make(chan *transaction, maxQueuedTransactions)
-	var decodeErr, applyErr error
-	decoder := newDecoder(s, stream, transactions)
-	goroutines.Go(func() {
-		decodeErr = decoder.run(start)
-		s.fail(decodeErr)
-		close(transactions)
-	})
-	goroutines.Go(func() {
-		applyErr = s.applier.run(s, transactions)
-		s.fail(applyErr)
-	})
-	goroutines.Go(func() { s.fail(s.emitMarkers(control)) })
-	for _, conn := range readers {
-		goroutines.Go(func() { s.fail(s.serveReads(conn)) })
+	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
+	for _, reader := range readers {
+		goroutines.Go(func() { s.fail(s.serveReads(reader)) })
 	}
 	s.session.Store(s)
-	<-s.ctx.Done()
+	err = s.followStreams(startLSN)
 	s.session.Store(nil)
+	s.fail(err)
 	goroutines.Wait()
-	for unapplied := range transactions {
-		unapplied.release()
+	if errors.Is(err, errStore) {
+		return err
 	}
-	if errors.Is(applyErr, errStore) {
-		return applyErr
-	}
-	return errors.Join(context.Cause(s.ctx), s.applier.handleStreamError(decodeErr))
-}
-
-func (s *session) openConnectionTo(serverStart string, settings map[string]string) (*pgconn.PgConn, error) {
-	conn, err := s.openConnection(settings)
-	if err != nil {
-		return nil, err
-	}
-	reached, err := queryText(s.ctx, conn, serverStartQuery)
-	if err == nil && reached != serverStart {
-		err = fmt.Errorf("a connection reached a server that started at %s, expected the one that started at %s", reached, serverStart)
-	}
-	return conn, err
+	return context.Cause(s.ctx)
 }

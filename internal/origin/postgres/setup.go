@@ -6,52 +6,155 @@ import (
 	"fmt"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const setupApplicationName = "lodestar-setup"
 
+// accessQuery describes who uses the table $1. $2 lists the columns to read, or none for all, $3 the
+// privileges to write, $4 the table and its partitions, and $5 is the origin's publication.
+const accessQuery = `
+SELECT has_schema_privilege(relnamespace, 'USAGE') AS canUseSchema,
+	NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+		AND (cardinality($2::name[]) = 0 OR attname = ANY ($2::name[])) AND NOT has_column_privilege(c.oid, attnum, 'SELECT')) AS canSelect,
+	(SELECT string_agg(privilege, ', ') FROM unnest($3::text[]) AS privilege
+		WHERE NOT CASE privilege WHEN 'DELETE' THEN has_table_privilege(c.oid, privilege) ELSE has_any_column_privilege(c.oid, privilege) END) AS missingPrivileges,
+	(SELECT min(pubname) FROM pg_publication, pg_get_publication_tables(pubname::text)
+		WHERE pubname <> $5 AND relid = ANY ($4::oid[])) AS otherPublication
+FROM pg_class c WHERE c.oid = $1`
+
+var writePrivileges = map[string][]string{config.WritesUpdate: {"UPDATE"}, config.WritesAll: {"INSERT", "UPDATE", "DELETE"}}
+
+type accessFacts struct {
+	CanUseSchema, CanSelect             bool
+	MissingPrivileges, OtherPublication string
+}
+
 // FindProblems checks the server's settings, the mapped tables and the role's privileges.
-func FindProblems(ctx context.Context, settings *config.Postgres) ([]Problem, error) {
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, nil)
+func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Problems, error) {
+	searchPath, err := loadSearchPath(ctx, settings)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, querySettings, requirePrimary)
 	if err != nil {
 		return nil, err
 	}
 	defer closeConnection(conn)
-	loaded, err := loadSchema(ctx, conn, settings)
+	server, problems, err := checkServer(ctx, conn, settings.GetSlot())
 	if err != nil {
 		return nil, err
 	}
-	return loaded.problems, nil
+	if server.HasWALSenders {
+		checkReplicationLogin(ctx, settings, &server, &problems)
+	}
+	catalog, err := newCatalogReader(ctx, conn, searchPath, settings.GetSlot())
+	if err != nil {
+		return nil, err
+	}
+	seen, _, err := catalog.observeTables(ctx, newMappingSet(settings.Tables), nil)
+	if err != nil {
+		return nil, fmt.Errorf("look up the tables: %w", err)
+	}
+	for _, family := range settings.Tables {
+		if err := checkFamily(ctx, catalog, seen, &family, server.Role, &problems); err != nil {
+			return nil, fmt.Errorf("check table %q: %w", family.Table, err)
+		}
+	}
+	return problems, nil
 }
 
-// CheckReady returns an error that lists the results of FindProblems, if there are any.
+// checkReplicationLogin tries a connection, because managed services allow replication by other means than the role's attribute.
+func checkReplicationLogin(ctx context.Context, settings *config.Postgres, server *serverFacts, problems *mapping.Problems) {
+	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, replicationSettings, requirePrimary)
+	switch {
+	case err == nil:
+		closeConnection(conn)
+	case !hasCode(err, codeInsufficientPrivilege):
+		problems.Require(false, "", "a replication connection failed: %v", err)
+	case server.ReplicationRole != "":
+		problems.Require(false, "GRANT "+server.ReplicationRole+" TO "+server.Role, "role %s may not replicate", server.Role)
+	default:
+		problems.Require(false, "ALTER ROLE "+server.Role+" REPLICATION", "role %s lacks the REPLICATION attribute", server.Role)
+	}
+}
+
+func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation, family *config.PostgresTable, role string, problems *mapping.Problems) error {
+	table, setup := seen.tables[family.Table], mapping.Setup{Publication: catalog.publication}
+	var readColumns []string
+	for _, other := range seen.mappings.families {
+		template, err := other.ParseKeys()
+		if err != nil {
+			return err
+		}
+		if seen.tables[other.Table].ID == table.ID {
+			setup.KeyColumns = append(setup.KeyColumns, template.Columns...)
+		}
+		if other.Keys == family.Keys && !family.HasAllColumns() {
+			readColumns = append(append(template.Columns, family.Columns...), family.ValueColumn)
+		}
+	}
+	var access accessFacts
+	root := table.FindMember(table.ID)
+	if root != nil {
+		err := queryObject(ctx, catalog.conn, &access, accessQuery, fmt.Sprint(table.ID), mapping.FormatArray(readColumns),
+			mapping.FormatArray(writePrivileges[family.GetWrites()]), mapping.FormatNumbers(table.ListMemberIDs()), catalog.publication)
+		if err != nil {
+			return err
+		}
+		name := root.GetQualifiedName()
+		problems.Require(access.CanUseSchema, "GRANT USAGE ON SCHEMA "+root.Schema+" TO "+role, "role %s may not use schema %s", role, root.Schema)
+		problems.Require(access.CanSelect, "GRANT SELECT ON "+name+" TO "+role, "role %s may not read %s", role, name)
+		if access.MissingPrivileges != "" {
+			problems.Add(mapping.Problem{
+				Description: fmt.Sprintf("role %s may not write %s as writes = %q allows", role, name, family.Writes),
+				Statement:   "GRANT " + access.MissingPrivileges + " ON " + name + " TO " + role, IsAdvisory: true,
+			})
+		}
+	}
+	setup.OtherPublication = access.OtherPublication
+	_, tableProblems := mapping.NewFamily(family, table, setup)
+	problems.Add(tableProblems...)
+	return nil
+}
+
+// CheckReady returns an error that lists the problems that keep the origin from serving reads, if there are any.
 func CheckReady(ctx context.Context, settings *config.Postgres) error {
 	problems, err := FindProblems(ctx, settings)
-	return cmp.Or(err, joinProblems(problems))
+	return cmp.Or(err, problems.OmitAdvisory().BuildError())
 }
 
-// ApplyStatements runs the statements of problems in one transaction, as the role
-// of adminURL, or of config if that is empty.
-func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL string, problems []Problem) error {
+// ApplyStatements runs the statements of problems as the role of adminURL, or of settings if that
+// is empty. Those that are not advisory run first, in one transaction.
+func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL string, problems mapping.Problems) error {
 	if adminURL != "" {
 		settings = &config.Postgres{URL: adminURL}
 	}
+	required, advisory := []string{"BEGIN"}, []string(nil)
+	for _, problem := range problems {
+		switch {
+		case problem.Statement == "":
+			return fmt.Errorf("%s; no statement was run", problem.Description)
+		case problem.IsAdvisory:
+			advisory = append(advisory, problem.Statement)
+		default:
+			required = append(required, problem.Statement)
+		}
+	}
 	// A statement that waits for a table's lock blocks every later query of the table.
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, map[string]string{"lock_timeout": "2s"})
+	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, extendQuerySettings(map[string]string{"lock_timeout": "2s"}), requirePrimary)
 	if err != nil {
 		return err
 	}
 	defer closeConnection(conn)
-	statements := []string{"BEGIN"}
-	for _, problem := range problems {
-		if problem.Statement == "" {
-			return fmt.Errorf("%s; no statement was run", problem.Description)
-		}
-		statements = append(statements, problem.Statement)
-	}
-	for _, statement := range append(statements, "COMMIT") {
+	for _, statement := range append(required, "COMMIT") {
 		if _, err := queryText(ctx, conn, statement); err != nil {
 			return fmt.Errorf("%s: %w; the transaction was rolled back", statement, err)
+		}
+	}
+	for _, statement := range advisory {
+		if _, err := queryText(ctx, conn, statement); err != nil {
+			return fmt.Errorf("%s: %w; on a managed service, change a server setting in its console", statement, err)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
 func TestUnusableTablesAreNamed(t *testing.T) {
@@ -22,50 +23,69 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 		CREATE TABLE partial (id int); CREATE UNIQUE INDEX ON partial (id) WHERE id > 0;
 		CREATE TABLE pair (id int, other int, PRIMARY KEY (id, other));
 		CREATE DOMAIN names AS regclass[]; CREATE TABLE naming (id int PRIMARY KEY, value names);
-		CREATE TABLE padded (id char(4) PRIMARY KEY);
+		CREATE TABLE fractional (id numeric PRIMARY KEY);
 		CREATE TABLE computed (source int, id int GENERATED ALWAYS AS (source) STORED UNIQUE)`, "wal_level = replica")
 	for table, expected := range map[string]string{
 		"products": "wal_level is replica", "missing": "does not exist", "a_view": "not a logged table", "unlogged": "not a logged table",
 		"secured": "row security", "parent": "inheritance children", "part": "is a partition", "deferred": "no unique index", "partial": "no unique index",
-		"pair": "no unique index", "padded": "has type character(4)", "computed": `no column "id" that is not generated`, "products; SELECT 1": `"products; SELECT 1"`,
+		"pair": "no unique index", "fractional": "has type numeric", "computed": `no column "id" that is not generated`, "products; SELECT 1": `"products; SELECT 1"`,
 		"naming": "regclass",
 	} {
-		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: table, KeyColumn: "id"}}
+		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: table, KeyColumn: "id", Columns: allColumns}}
 		if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("CheckReady of %s = %v, expected %q", table, err, expected)
 		}
 	}
 }
 
-// PostgreSQL rejects the updates of a table whose replica identity has a column that one of its publications lacks.
+// PostgreSQL rejects the updates of a published table without a replica identity, or whose identity has a column that a publication lacks.
 func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
-	f := newFleet(t, "SELECT 1")
-	for _, test := range []struct {
-		minVersion                   int
-		table, schema, expectedError string
-	}{
-		{14, "stored", "CREATE TABLE stored (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY)", ""},
-		{15, "listed", "CREATE TABLE listed (id int PRIMARY KEY, value int); CREATE PUBLICATION narrow FOR TABLE listed (id)", "publication narrow lacks columns"},
-		{18, "virtual", "CREATE TABLE virtual (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (id * 2))", "virtual generated column"},
-		{18, "shared", "CREATE TABLE shared (LIKE stored INCLUDING ALL); CREATE PUBLICATION other FOR TABLE shared", "publication other lacks columns"},
-		{18, "later", "CREATE TABLE later (LIKE stored INCLUDING ALL); ALTER PUBLICATION lodestar SET (publish_generated_columns = none)", ""},
+	t.Parallel()
+	f := &testFleet{T: t, server: postgrestest.StartAtLeastForTest(t, 18)}
+	for _, test := range []struct{ table, schema, expectedError string }{
+		{"stored", "(doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY)", ""},
+		{"listed", "(id int PRIMARY KEY, value int); CREATE PUBLICATION narrow FOR TABLE listed (id)", ""},
+		{"virtual", "(id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (id * 2))", ""},
+		{"shared", "(LIKE stored INCLUDING ALL); CREATE PUBLICATION other FOR TABLE shared", ""},
+		{"indexed", "(serial int PRIMARY KEY, id int NOT NULL UNIQUE)", ""},
+		{"nullable", "(id int UNIQUE)", "unique index of NOT NULL columns"},
+		{"replicated", "(LIKE indexed INCLUDING ALL); ALTER PUBLICATION narrow ADD TABLE replicated (serial)", "publication narrow depends on it"},
+		{"computed", "(id int UNIQUE, doubled int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (id, doubled))", "has a generated column"},
+		{"split", "(id int NOT NULL UNIQUE) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF split DEFAULT", "add a primary key"},
 	} {
-		if f.execute(fmt.Sprint("SELECT current_setting('server_version_num')::int / 10000 >= ", test.minVersion)) != "t" {
-			continue
-		}
-		f.execute(test.schema)
-		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: test.table, KeyColumn: "id"}}
+		f.execute("CREATE TABLE " + test.table + " " + test.schema)
+		f.config = &config.Postgres{URL: f.server.GetURL(), Tables: []config.PostgresTable{{Keys: "k:<id>", Table: test.table, Columns: allColumns}}}
 		problems, err := FindProblems(t.Context(), f.config)
 		f.requireNoError(err)
 		if err := ApplyStatements(t.Context(), f.config, "", problems); (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("set-up of %s = %v, expected %q", test.table, err, test.expectedError)
 		}
-		f.execute("UPDATE " + test.table + " SET id = 1")
+		f.execute(fmt.Sprintf("UPDATE %[1]s SET id = 1; ALTER TABLE %[1]s ADD later_%[1]s int GENERATED ALWAYS AS (id); UPDATE %[1]s SET id = 1", test.table))
+	}
+}
+
+func TestSetUpNamesUnsafeServerSettings(t *testing.T) {
+	for expected, test := range map[string]struct{ setting, statement string }{
+		"ALTER SYSTEM SET max_slot_wal_keep_size": {"max_slot_wal_keep_size = -1", ""},
+		"also suits the other slots":              {"max_slot_wal_keep_size = -1", "SELECT pg_create_physical_replication_slot('standby')"},
+		"ALTER SYSTEM SET max_wal_senders":        {"max_wal_senders = 0", ""},
+		"GRANT rds_replication TO reader":         {"", "CREATE ROLE rds_replication"},
+		"GRANT EXECUTE ON FUNCTION pg_catalog.pg_logical_emit_message": {"", `DO $$BEGIN EXECUTE (
+			SELECT 'REVOKE ALL ON FUNCTION ' || string_agg(oid::regprocedure::text, ',') || ' FROM PUBLIC' FROM pg_proc WHERE proname = 'pg_logical_emit_message'); END$$`},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			f := newFleet(t, "CREATE ROLE reader LOGIN;"+productsSchema, test.setting)
+			f.execute(test.statement)
+			f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{priceTable}
+			if problems, err := FindProblems(t.Context(), f.config); !strings.Contains(fmt.Sprint(problems), expected) {
+				t.Fatalf("problems are %v (%v), expected %q", problems, err, expected)
+			}
+		})
 	}
 }
 
 func TestGeneratedColumnsAreNotInTheValue(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE items (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, value int)", config.PostgresTable{Keys: "item:*", Table: "items", KeyColumn: "id"})
+	f := startFleet(t, "CREATE TABLE items (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY, value int)", config.PostgresTable{Keys: "item:*", Table: "items", KeyColumn: "id", Columns: allColumns, Writes: config.WritesAll})
 	f.write("item:1", `{"value": 1}`, frontend.StatusOK)
 	f.expectValue("item:1", `{"id":1,"value":1}`)
 	f.execute("ALTER TABLE items ADD tripled int GENERATED ALWAYS AS (id * 3) STORED")
@@ -113,11 +133,10 @@ func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
 
 func TestSetUpGrantsTheUseOfASchema(t *testing.T) {
 	f := newFleet(t, "CREATE ROLE reader LOGIN; CREATE SCHEMA shop; CREATE TABLE shop.items (id int PRIMARY KEY)")
-	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{{Keys: "k:*", Table: "Shop.items", KeyColumn: "id"}}
+	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{{Keys: "k:*", Table: "Shop.items", KeyColumn: "id", Columns: allColumns}}
 	if err := CheckReady(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "may not use schema shop") {
 		t.Fatalf("CheckReady = %v, expected it to name the schema", err)
 	}
-	f.setUpDatabase()
 	f.setUpDatabase()
 	f.requireNoError(CheckReady(t.Context(), f.config))
 }

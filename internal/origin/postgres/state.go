@@ -1,18 +1,20 @@
 package postgres
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
 const (
 	storeKind          = "PostgreSQL"
-	stateFormatVersion = 2
+	stateFormatVersion = 3
 )
 
 // Create creates the origin's data directory, without contacting the database.
@@ -28,52 +30,73 @@ type position struct {
 	commitUnixMicro int64
 }
 
-// generation is a stretch of the database's history without a gap. The row store
-// has every key that changed during it. Any other key still has the value with
-// which the generation began, so the database may be read for it at any time.
-type generation struct {
-	// baseIndex is that of the last record that discarded the previous generation, or 0.
-	baseIndex keyspace.Index
-	// startLSN is past the commit of every transaction that precedes the generation.
-	startLSN pglogrepl.LSN
+func codePosition(c *wire.Codec, p *position) {
+	wire.Int(c, &p.commitLSN)
+	wire.Int(c, &p.commitUnixMicro)
 }
 
-// buildBaseRow returns the row of a key that has not changed during the generation.
-func (g *generation) buildBaseRow(state *origin.Write) origin.Row {
-	row := origin.Row{Kind: state.GetKind(), Value: state.Value, Index: g.baseIndex, Version: rowstore.GetVersion(g.baseIndex)}
-	if state.IsDelete && g.baseIndex == 0 {
-		row.Version = 0 // never written
+// cursor says which transactions the store includes. It is zero while the origin follows no history.
+type cursor struct {
+	// anchor is the last marker, or transaction with a record. A stream continues the history only if it repeats it.
+	anchor position
+	// unapplied lists the transactions up to anchor that the store lacks, wholly or in part, in the order of their commits.
+	unapplied []position
+}
+
+// getStartLSN returns the LSN from which a stream must start.
+func (c *cursor) getStartLSN() pglogrepl.LSN {
+	if len(c.unapplied) > 0 {
+		return c.unapplied[0].commitLSN
 	}
-	return row
+	return c.anchor.commitLSN
+}
+
+func (c *cursor) includes(committed position) bool {
+	return committed.commitLSN <= c.anchor.commitLSN && !slices.Contains(c.unapplied, committed)
 }
 
 // state is committed together with the rows.
 type state struct {
-	generation
-	// applied is the last marker, or transaction with a change, that the rows include.
-	applied position
-	// isPartial is set if the rows include only some changes of applied.
-	isPartial bool
-	// fingerprint is that of the generation's schema. It is empty from a gap until
-	// the next generation can be read.
-	fingerprint string
+	cursor cursor
+	// discardIndex is that of the last record that discarded any entries, or 0.
+	discardIndex keyspace.Index
+	families     []savedFamily
 	// hasBeenReadable is set once any version may have been returned.
 	hasBeenReadable bool
+	// usedPermitCount is the number of permits in use at a clean shutdown, and otherwise allPermits.
+	usedPermitCount int
+	// legacy is set if the state was read from an earlier format.
+	legacy *legacyGeneration
+}
+
+type savedFamily struct {
+	name string
+	// generation and definition are zero unless isReadable is set.
+	isReadable bool
+	generation generation
+	definition mapping.Definition
 }
 
 // Code implements wire.Coder.
 func (s *state) Code(c *wire.Codec) {
 	version := stateFormatVersion
-	if wire.Int(c, &version); version < 1 || version > stateFormatVersion {
+	wire.Int(c, &version)
+	if version < 1 || version > stateFormatVersion {
 		c.Fail("format version is %d, expected 1 to %d", version, stateFormatVersion)
 	}
-	wire.Int(c, &s.baseIndex)
-	wire.Int(c, &s.startLSN)
-	wire.Int(c, &s.applied.commitLSN)
-	wire.Int(c, &s.applied.commitUnixMicro)
-	wire.String(c, &s.fingerprint)
-	wire.Bool(c, &s.hasBeenReadable)
-	if version >= 2 {
-		wire.Bool(c, &s.isPartial)
+	if version < stateFormatVersion {
+		s.decodeLegacy(c, version)
+		return
 	}
+	codePosition(c, &s.cursor.anchor)
+	wire.Slice(c, &s.cursor.unapplied, codePosition)
+	wire.Int(c, &s.discardIndex)
+	wire.Bool(c, &s.hasBeenReadable)
+	wire.Int(c, &s.usedPermitCount)
+	wire.Slice(c, &s.families, func(c *wire.Codec, family *savedFamily) {
+		wire.String(c, &family.name)
+		wire.Bool(c, &family.isReadable)
+		family.generation.Code(c)
+		family.definition.Code(c)
+	})
 }

@@ -3,9 +3,11 @@ package postgres
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
@@ -36,13 +38,16 @@ type transaction struct {
 	// spilling writes to spilled, so that the server need not wait for the decoder meanwhile.
 	spilling errgroup.Group
 
-	// marker and write are set for the session's own transactions.
-	marker *marker
-	write  *pendingWrite
-	// gapCause, unless empty, says why the changes are incomplete.
-	gapCause string
-	// hasMovedColumns is set if the session's schema cannot decode the changes, and a newer one may.
-	hasMovedColumns bool
+	evidence rowEvidence
+	// reservation, unless nil, holds reservedBytes for the transaction.
+	reservation   *semaphore.Weighted
+	reservedBytes int64
+	isApplied     bool
+
+	// markerID or write is set for the session's own transactions. existed is set if the write's key had a value.
+	markerID uint64
+	write    *pendingWrite
+	existed  bool
 }
 
 func (t *transaction) addChange(change origin.Write, subtransactionID transactionID) {
@@ -61,8 +66,19 @@ func (t *transaction) getQueuedBytes() int64 {
 	if t.spilled != nil {
 		return maxTransactionBytes
 	}
-	return int64(min(t.byteCount, maxQueuedBytes))
+	return int64(min(changeOverheadBytes+t.byteCount, maxQueuedBytes))
 }
+
+func (t *transaction) reserveBytes(ctx context.Context, queuedBytes *semaphore.Weighted) error {
+	if err := queuedBytes.Acquire(ctx, t.getQueuedBytes()); err != nil {
+		return err
+	}
+	t.reservation, t.reservedBytes = queuedBytes, t.getQueuedBytes()
+	return nil
+}
+
+// isLarge reports whether reading the store for each change would delay the next marker.
+func (t *transaction) isLarge() bool { return t.spilled != nil || len(t.changes) > maxGroupChanges }
 
 func (t *transaction) spillChanges(b *backend) (err error) {
 	if t.spilled == nil {
@@ -104,9 +120,16 @@ func (t *transaction) scanChanges(b *backend, aborted map[transactionID]bool, vi
 	return nil
 }
 
-// release frees the transaction's disk space.
+// release frees the transaction's reservation and disk space.
 func (t *transaction) release() {
-	if t != nil && t.spilled != nil {
+	if t == nil {
+		return
+	}
+	if t.reservation != nil {
+		t.reservation.Release(t.reservedBytes)
+		t.reservation = nil
+	}
+	if t.spilled != nil {
 		_ = t.spilling.Wait() // The changes are no longer needed.
 		t.spilled.remove()
 		t.spilled = nil

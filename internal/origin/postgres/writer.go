@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
-	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -22,158 +21,171 @@ const (
 	maxPreparedStatements = 256
 	// A write that waits for a lock delays all later ones. After one has timed
 	// out, the writes of its key are refused unsent for lockedKeyDelay.
-	lockTimeout          = 100 * time.Millisecond
-	lockedKeyDelay       = time.Second
-	codeLockNotAvailable = "55P03"
+	lockTimeout    = 100 * time.Millisecond
+	lockedKeyDelay = time.Second
 	// groupLockTimeout bounds the sum of one group's lock waits, by a lower lock_timeout for a large group.
 	groupLockTimeout = 2 * time.Second
 )
 
-const (
-	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
-	reasonLocked      = "the key's row is locked in PostgreSQL"
-	reasonUnconfirmed = "PostgreSQL did not confirm the write"
-)
+var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
 
-// transientClasses are the SQLSTATE classes after which the same write may succeed.
-var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
+var errRowLocked = errors.New("the key's row is locked in PostgreSQL")
 
 // writer holds the one connection that carries writes, which keeps them in order.
 type writer struct {
-	mutex       sync.Mutex // guards the fields below, except pending
+	session *session
+	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
+	pending sync.Map
+
+	mutex sync.Mutex // guards the fields below
+	// conn is nil unless the writer is open.
 	conn        *pgconn.PgConn
-	isClosed    bool
 	prepared    map[string]*pgconn.StatementDescription
 	lastID      uint64
 	lockedUntil map[string]time.Time
-	// lockTimeoutReduction is how far the connection's lock_timeout is below lockTimeout.
-	lockTimeoutReduction time.Duration
-	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
-	pending sync.Map
+	// lockTimeout is the connection's lock_timeout.
+	lockTimeout time.Duration
+	// warningCount counts the server's notices.
+	warningCount int
 }
 
-// pendingWrite is one transaction: a message that names it, and then its change.
-type pendingWrite struct {
-	origin.Write
-	id         string
-	generation *generation
-	statements []statement
-	// rejection, if its status is set, means that the write was not applied.
-	rejection origin.Outcome
-	isLocked  bool
-
-	// The decoder sets existed and the applier outcome, before any later marker is applied.
-	existed bool
-	outcome origin.Outcome
+func newWriter(s *session) *writer {
+	return &writer{session: s, prepared: map[string]*pgconn.StatementDescription{}, lockedUntil: map[string]time.Time{}, lockTimeout: lockTimeout}
 }
 
-type statement struct {
-	text      string
-	arguments [][]byte
-	types     []uint32
-	// prepared is nil if the connection has too many prepared statements.
-	prepared *pgconn.StatementDescription
+func (w *writer) open() (err error) {
+	w.conn, err = w.session.openConnection("lodestar-writer "+w.session.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
+		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { w.warningCount++ }
+	})
+	return err
 }
 
-// takeWrite returns the write that a message names by its ID and existence flag, or nil.
-func (w *writer) takeWrite(fields []string) *pendingWrite {
-	found, isFound := w.pending.LoadAndDelete(fields[0])
-	if !isFound {
-		return nil
-	}
-	write := found.(*pendingWrite)
-	write.existed = fields[1] == "t"
+// close waits until the connection is unused. The session must have ended.
+func (w *writer) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.conn = nil
+}
+
+// findWrite returns the write that a message names, or nil.
+func (w *writer) findWrite(id uint64) *pendingWrite {
+	found, _ := w.pending.Load(id)
+	write, _ := found.(*pendingWrite)
 	return write
-}
-
-// applyWrites implements origin.ExternalBackend.ApplyWrites.
-func (s *session) applyWrites(g *generation, writes []origin.Write) func() []origin.Outcome {
-	pending := make([]*pendingWrite, len(writes))
-	for index, write := range writes {
-		pending[index] = &pendingWrite{Write: write, generation: g}
-	}
-	err := s.sendWrites(pending)
-	if err != nil {
-		s.fail(fmt.Errorf("write rows: %w", err))
-	}
-	return func() []origin.Outcome {
-		if err == nil {
-			_, err = s.markers.awaitMarker(s.ctx)
-		}
-		outcomes := make([]origin.Outcome, len(pending))
-		for index, write := range pending {
-			s.writer.pending.Delete(write.id)
-			switch {
-			case write.rejection.Status != 0:
-				outcomes[index] = write.rejection
-			case err != nil:
-				outcomes[index] = origin.Outcome{Status: wire.WriteUnknown, Reason: reasonUnconfirmed}
-			case write.outcome.Status == 0:
-				outcomes[index] = origin.Outcome{Status: wire.WriteUnknown, Reason: reasonNoChange}
-			default:
-				outcomes[index] = write.outcome
-			}
-		}
-		return outcomes
-	}
 }
 
 // sendWrites pipelines a transaction per write, so that a rejected one fails alone.
 // It returns an error only if the connection is unusable.
-func (s *session) sendWrites(writes []*pendingWrite) error {
-	w := &s.writer
+func (w *writer) sendWrites(writes []*pendingWrite) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isClosed {
+	if w.conn == nil {
 		return errDisconnected
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout+groupLockTimeout)
+	ctx, cancel := context.WithCancel(w.session.ctx)
 	defer cancel()
+	processID := w.conn.PID()
+	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
 	if err := w.setLockTimeout(ctx, len(writes)); err != nil {
 		return err
 	}
 	defer w.recordLockedKeys(writes)
 	var accepted []*pendingWrite
+	probedFamilies := map[*familyView]bool{}
 	for _, write := range writes {
-		w.lastID++
-		write.id = strconv.FormatUint(w.lastID, 10)
-		if time.Now().Before(w.lockedUntil[string(write.Key)]) {
-			write.rejection = origin.Outcome{Status: wire.WriteRefused, Reason: reasonLocked}
-		} else if err := s.buildStatements(write); err != nil {
-			write.rejection = origin.Outcome{Status: wire.WriteInvalid, Reason: err.Error()}
-		} else if err := write.recordError(w.prepareStatements(ctx, write.statements)); err != nil {
+		if err := w.prepareWrite(ctx, write, probedFamilies); err != nil {
 			return err
 		}
-		if write.rejection.Status == 0 {
+		if write.rejection == nil {
 			accepted = append(accepted, write)
 			w.pending.Store(write.id, write)
 		}
 	}
 	pipeline := w.conn.StartPipeline(ctx)
 	for _, write := range accepted {
-		for _, current := range write.statements {
-			if current.prepared != nil {
-				pipeline.SendQueryStatement(current.prepared, current.arguments, nil, nil)
-			} else {
-				pipeline.SendQueryParams(current.text, current.arguments, current.types, nil, nil)
-			}
-		}
-		pipeline.SendPipelineSync()
+		write.sendStatements(pipeline)
 	}
 	err := pipeline.Flush()
 	for index := 0; index < len(accepted) && err == nil; index++ {
-		err = accepted[index].readResults(pipeline)
+		err = accepted[index].readResults(pipeline, &w.warningCount)
 	}
 	return errors.Join(err, pipeline.Close())
 }
 
-func (w *writer) setLockTimeout(ctx context.Context, writeCount int) error {
-	timeout := min(max(groupLockTimeout/time.Duration(writeCount), time.Millisecond), lockTimeout)
-	if lockTimeout-timeout == w.lockTimeoutReduction {
+// cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
+func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
+	defer cancel()
+	conn, err := connect(ctx, w.session.config, w.session.config.URL, monitorApplicationName, querySettings, requirePrimary)
+	if err != nil {
+		return
+	}
+	defer closeConnection(conn)
+	for {
+		event, _ := queryText(ctx, conn, "SELECT wait_event FROM pg_stat_activity WHERE pid = $1::int8", fmt.Sprint(processID))
+		if event != "SyncRep" || clock.Sleep(ctx, statementTimeout) != nil {
+			break
+		}
+	}
+	_ = clock.Sleep(ctx, groupLockTimeout) // If the standby has just returned, the group's other writes still run.
+}
+
+// prepareWrite sets the write's statements or its rejection. It returns an error only if the connection is unusable.
+func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*familyView]bool) error {
+	w.lastID++
+	write.id = w.lastID
+	if !write.buildStatements(w.session.getViews(), w.session.token) {
 		return nil
 	}
-	w.lockTimeoutReduction = lockTimeout - timeout
-	_, err := queryText(ctx, w.conn, "SELECT set_config('lock_timeout', $1, false)", strconv.FormatInt(timeout.Milliseconds(), 10))
+	if time.Now().Before(w.lockedUntil[string(write.Key)]) {
+		write.reject(wire.WriteRefused, errRowLocked)
+		return nil
+	}
+	failures := &w.session.writeFailures
+	if !probedFamilies[write.family] && failures.checkUnlocked(write.family) == nil {
+		probedFamilies[write.family] = true
+		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
+		change := &write.statements[len(write.statements)-1]
+		_, err := w.conn.Prepare(ctx, "", change.Text, change.Types)
+		if hasCode(err, codeLockNotAvailable) {
+			_ = failures.recordFailure(write.family, err) // checkUnlocked returns it.
+		} else if err != nil {
+			return write.recordError(err)
+		}
+	}
+	if err := failures.checkUnlocked(write.family); err != nil {
+		write.reject(wire.WriteRefused, err)
+		return nil
+	}
+	for index := range write.statements {
+		prepared, err := w.prepareStatement(ctx, &write.statements[index].Statement)
+		if err != nil {
+			return write.recordError(err)
+		}
+		write.statements[index].prepared = prepared
+	}
+	return nil
+}
+
+// prepareStatement returns nil if the connection has too many prepared statements.
+func (w *writer) prepareStatement(ctx context.Context, statement *mapping.Statement) (*pgconn.StatementDescription, error) {
+	key := statement.Text + mapping.FormatNumbers(statement.Types)
+	if prepared := w.prepared[key]; prepared != nil || len(w.prepared) >= maxPreparedStatements {
+		return prepared, nil
+	}
+	prepared, err := w.conn.Prepare(ctx, fmt.Sprint("write", len(w.prepared)), statement.Text, statement.Types)
+	if err == nil {
+		w.prepared[key] = prepared
+	}
+	return prepared, err
+}
+
+func (w *writer) setLockTimeout(ctx context.Context, writeCount int) error {
+	timeout := min(max(groupLockTimeout/time.Duration(writeCount), time.Millisecond), lockTimeout)
+	if timeout == w.lockTimeout {
+		return nil
+	}
+	w.lockTimeout = timeout
+	_, err := queryText(ctx, w.conn, "SELECT pg_catalog.set_config('lock_timeout', $1, false)", strconv.FormatInt(timeout.Milliseconds(), 10))
 	return err
 }
 
@@ -185,53 +197,4 @@ func (w *writer) recordLockedKeys(writes []*pendingWrite) {
 			w.lockedUntil[string(write.Key)] = now.Add(lockedKeyDelay)
 		}
 	}
-}
-
-func (w *writer) prepareStatements(ctx context.Context, statements []statement) error {
-	for index := range statements {
-		current := &statements[index]
-		if current.prepared = w.prepared[current.text]; current.prepared != nil || len(w.prepared) >= maxPreparedStatements {
-			continue
-		}
-		prepared, err := w.conn.Prepare(ctx, fmt.Sprint("write", len(w.prepared)), current.text, current.types)
-		if err != nil {
-			return err
-		}
-		current.prepared, w.prepared[current.text] = prepared, prepared
-	}
-	return nil
-}
-
-// readResults reads through the end of the write's transaction.
-func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline) error {
-	for {
-		result, err := pipeline.GetResults()
-		switch result := result.(type) {
-		case *pgconn.PipelineSync:
-			return nil
-		case *pgconn.ResultReader:
-			_, err = result.Close()
-		default:
-			if err == nil {
-				return fmt.Errorf("result is %T, expected that of a write", result)
-			}
-		}
-		if err := w.recordError(err); err != nil {
-			return err
-		}
-	}
-}
-
-// recordError rejects the write if the server rejected its statement, and returns any other error.
-func (w *pendingWrite) recordError(err error) error {
-	failure := getStatementError(err)
-	if failure == nil {
-		return err
-	}
-	w.isLocked = failure.Code == codeLockNotAvailable
-	w.rejection = origin.Outcome{Status: wire.WriteInvalid, Reason: fmt.Sprintf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code)}
-	if slices.ContainsFunc(transientClasses, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
-		w.rejection.Status = wire.WriteRefused
-	}
-	return nil
 }

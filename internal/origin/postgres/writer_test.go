@@ -47,7 +47,7 @@ func TestWritesReachTheTable(t *testing.T) {
 
 // Without values in records, only the acknowledgement could put the client's bytes in the cache.
 func TestRewrittenValueIsNeverServed(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body jsonb)", config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body"})
+	f := startFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body jsonb)", config.PostgresTable{Keys: "body:*", Table: "pages", KeyColumn: "id", ValueColumn: "body", Writes: config.WritesAll})
 	large := strings.Repeat("x", 5000)
 	f.write("body:1", `[1,"`+large+`"]`, frontend.StatusOK)
 	f.expectValue("body:1", `[1, "`+large+`"]`)
@@ -113,4 +113,42 @@ func TestDeleteThatATriggerSkipsPublishesNoTombstone(t *testing.T) {
 		CREATE TRIGGER skip BEFORE DELETE ON products FOR EACH ROW EXECUTE FUNCTION skip()`, catalogTable)
 	f.write("catalog:{1}", absent, frontend.StatusUnknown)
 	f.expectValue("catalog:{1}", `{"id":1,"price":1.00,"name":"item 1"}`)
+}
+
+func TestWriteNeverChangesARowWithAnotherKey(t *testing.T) {
+	// Some builds of earlier versions lack ICU.
+	f := newFleetAtLeast(t, 17, `
+		CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+		CREATE TABLE users (name text NOT NULL, email text); CREATE UNIQUE INDEX ON users (name COLLATE folded);
+		INSERT INTO users VALUES ('alice', 'kept')`).start(
+		config.PostgresTable{Keys: "email:*", Table: "users", KeyColumn: "name", ValueColumn: "email", Writes: config.WritesAll})
+	f.write("email:ALICE", "replaced", frontend.StatusInvalid)
+	f.expectValue("email:alice", "kept")
+}
+
+func TestWritingARowBackKeepsItsNulls(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE products (id int PRIMARY KEY, a jsonb, b json, c jsonb NOT NULL); INSERT INTO products VALUES (1, 'null', NULL, 'null')", catalogTable)
+	const row = `{"id":1,"a":null,"b":null,"c":null}`
+	f.expectValue("catalog:{1}", row)
+	f.write("catalog:{1}", row, frontend.StatusOK)
+	if stored := f.execute("SELECT products FROM products"); stored != "(1,null,,null)" {
+		t.Fatalf("row is %s, expected it unchanged", stored)
+	}
+}
+
+func TestWritesSettingLimitsWrites(t *testing.T) {
+	readOnly, updatable := catalogTable, priceTable
+	readOnly.Writes, updatable.Writes = "", config.WritesUpdate
+	f := startFleet(t, productsSchema, readOnly, updatable)
+	for _, write := range []struct{ key, value, expectedReason string }{
+		{"catalog:{1}", `{"price": 5}`, `writes = "update"`}, {"catalog:{1}", absent, `writes = "all"`},
+		{"price:{1}", absent, `writes = "all"`}, {"price:{200}", "5", `writes = "all"`},
+	} {
+		if result := f.write(write.key, write.value, frontend.StatusInvalid); !strings.Contains(result.Reason, write.expectedReason) {
+			t.Errorf("reason for %s is %q, expected %s", write.key, result.Reason, write.expectedReason)
+		}
+	}
+	f.expectValue("price:{1}", "1.00")
+	f.expectValue("price:{200}", absent)
+	f.write("price:{1}", "5", frontend.StatusOK)
 }

@@ -25,7 +25,7 @@ type CommitOptions struct {
 
 // Commit durably applies writes in order, together with their outbox records. It
 // sets their indexes and versions and returns the new records. After an error the
-// outcome is unknown. Calls of Commit and Reset must not overlap.
+// outcome is unknown. Calls of Commit and Discard must not overlap.
 func (s *Store) Commit(writes []origin.Write, options CommitOptions) ([]origin.Batch, error) {
 	for index := range writes {
 		s.committed++
@@ -50,17 +50,26 @@ func addOutboxBatches(batch *pebble.Batch, outboxBatches []origin.Batch) (err er
 	return err
 }
 
-// GetResetIndex returns the index of the last record of a Reset that is the next commit.
-func (s *Store) GetResetIndex() keyspace.Index { return s.committed + keyspace.SlotCount }
+// GetDiscardIndex returns the index of the last record of a Discard of families that is the next commit.
+func (s *Store) GetDiscardIndex(families []string) keyspace.Index {
+	return s.committed + keyspace.SlotCount*keyspace.Index(max(len(families), 1))
+}
 
-// Reset is a commit that removes every row, and whose records make the cache
-// nodes discard every entry (I7).
-func (s *Store) Reset(state []byte) ([]origin.Batch, error) {
-	records := origin.BuildDiscardBatch(s.committed + 1)
-	s.committed = records.Last
+// Discard is a commit whose records make the cache nodes discard the entries of families (I7).
+// Their rows remain. Without families, it applies to every entry and removes every row.
+func (s *Store) Discard(families []string, state []byte) (_ []origin.Batch, err error) {
 	batch := s.pebble.NewBatch()
-	lower, upper := GetRowKeyBounds(0, keyspace.SlotCount-1)
-	return s.commitRecords(batch, []origin.Batch{records}, state, batch.DeleteRange(lower, upper, nil))
+	if len(families) == 0 {
+		families = []string{""}
+		lower, upper := GetRowKeyBounds(0, keyspace.SlotCount-1)
+		err = batch.DeleteRange(lower, upper, nil)
+	}
+	outboxBatches := make([]origin.Batch, len(families))
+	for index, family := range families {
+		outboxBatches[index] = origin.BuildDiscardBatch(s.committed+1, family, GetVersion(s.committed+1))
+		s.committed = outboxBatches[index].Last
+	}
+	return s.commitRecords(batch, outboxBatches, state, err)
 }
 
 // LoadState returns the last state that a commit carried, or nil.

@@ -25,7 +25,7 @@ func FuzzParseRow(f *testing.F) {
 			}
 			return
 		}
-		again, err := parseRow(appendRow(nil, &origin.Write{Index: row.Index, Value: row.Value, IsDelete: row.Kind == keyspace.KindAbsent, IsOversized: row.Kind == keyspace.KindInvalidated}))
+		again, err := parseRow(appendRow(nil, &origin.Write{Index: row.Index, Value: row.Value, IsDelete: row.Kind == keyspace.KindAbsent, IsInvalidation: row.Kind == keyspace.KindInvalidated}))
 		if err != nil || again.Kind != row.Kind || again.Index != row.Index || again.Version != row.Version || !bytes.Equal(again.Value, row.Value) {
 			t.Fatalf("second decoding = %+v, %v, expected %+v", again, err, row)
 		}

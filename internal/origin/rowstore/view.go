@@ -12,8 +12,10 @@ import (
 
 // ReadRow returns a row that includes every commit that has returned, and
 // possibly the one in progress. Its Kind is 0 if the key has no row.
-func (s *Store) ReadRow(key []byte) (origin.Row, error) {
-	encoded, err := readValue(s.pebble, AppendRowKey(nil, keyspace.GetSlot(key), key))
+func (s *Store) ReadRow(key []byte) (origin.Row, error) { return readRow(s.pebble, key) }
+
+func readRow(reader pebble.Reader, key []byte) (origin.Row, error) {
+	encoded, err := readValue(reader, AppendRowKey(nil, keyspace.GetSlot(key), key))
 	if err != nil {
 		return origin.Row{}, fmt.Errorf("read the row of %q: %w", key, err)
 	}
@@ -58,11 +60,8 @@ func (v *View) ScanRows(first, last keyspace.Slot, visit func(key []byte, row or
 	})
 }
 
-// HasRow reports whether key has a row.
-func (v *View) HasRow(key []byte) (bool, error) {
-	encoded, err := readValue(v.snapshot, AppendRowKey(nil, keyspace.GetSlot(key), key))
-	return encoded != nil, err
-}
+// ReadRow returns the row of key. Its Kind is 0 if the key has no row.
+func (v *View) ReadRow(key []byte) (origin.Row, error) { return readRow(v.snapshot, key) }
 
 // ScanRange visits the Pebble keys from lower up to, and excluding, upper.
 func ScanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) error) error {

@@ -105,7 +105,7 @@ func (t *Tables) setUp(ctx context.Context, base dataset.Dataset) error {
 	if err != nil {
 		return err
 	}
-	return postgres.ApplyStatements(ctx, t.Config, "", problems)
+	return postgres.ApplyStatements(ctx, t.Config, "", problems.OmitAdvisory())
 }
 
 func writeBaseRows(output io.Writer, base dataset.Dataset, familyIndex int) error {

@@ -80,9 +80,10 @@ func TestRolledBackSubtransactionsOfAStreamAreOmitted(t *testing.T) {
 
 // A stream's commit is sent even if it has no change. After a reconnect it would not be, so it cannot be the position.
 func TestStreamWithoutChangesIsNotThePosition(t *testing.T) {
-	a := &applier{state: state{applied: position{1, 1}}}
-	if err := a.applyTransaction(&session{}, &transaction{position: position{2, 2}}); err != nil || a.state.applied != (position{1, 1}) {
-		t.Fatalf("applied position is %v (%v), expected it to be unchanged", a.state.applied, err)
+	a := &applier{backend: new(backend), catalog: new(catalogReader), state: state{cursor: cursor{anchor: position{1, 1}}}}
+	a.publishViews()
+	if err := a.applyTransaction(&session{}, &transaction{position: position{2, 2}}); err != nil || a.state.cursor.anchor != (position{1, 1}) {
+		t.Fatalf("applied position is %v (%v), expected it to be unchanged", a.state.cursor.anchor, err)
 	}
 }
 
@@ -108,7 +109,7 @@ func TestStreamWithSchemaChanges(t *testing.T) {
 func TestTruncatedRowMessageIsAnError(t *testing.T) {
 	const update = "U\x00\x00\x00\x09\x00\x00\x00\x07O\x00\x02t\x00\x00\x00\x011nN\x00\x02ut\x00\x00\x00\x00"
 	var row rowMessage
-	if err := row.parse([]byte(update), true); err != nil || fmt.Sprint(row) != "{9 7 [{[49] false} {[] false}] [{[] true} {[] false}] true}" ||
+	if err := row.parse([]byte(update), true); err != nil || fmt.Sprint(row) != "{9 7 [{[49] false} {[] false}] [{[] true} {[] false}]}" ||
 		row.oldTuple[1].text != nil || row.newTuple[1].text == nil {
 		t.Fatalf("message is %v (%v), expected the rows ('1', NULL) and (unchanged, '')", row, err)
 	}

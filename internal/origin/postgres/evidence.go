@@ -1,0 +1,104 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres/mapping"
+)
+
+// This file holds the two gates through which results leave the origin. Each proof, fill,
+// acknowledgement and export passes awaitEvidence, and each row of a query comes from
+// queryRows. docs/guarantees.md lists the facts that they establish.
+
+// evidenceTimeout is the age from which evidence proves nothing.
+const evidenceTimeout = 2 * time.Second
+
+var (
+	errBehind        = errors.New("decoding of PostgreSQL's changes is behind")
+	errSchemaChanged = errors.New("the table's definition differs from the one that the origin follows")
+)
+
+// awaitEvidence returns a published index, once it is known that:
+//   - the session's server takes writes, and new connections to the URL reach it;
+//   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
+func (s *session) awaitEvidence() (keyspace.Index, error) {
+	marker, dialed := s.markers.requestMarker(), s.requestDial()
+	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {
+		return 0, err
+	}
+	return marker.index, dialed.err
+}
+
+func awaitEvents(ctx context.Context, events ...chan struct{}) error {
+	timeout := time.NewTimer(evidenceTimeout)
+	defer timeout.Stop()
+	for _, event := range events {
+		select {
+		case <-event:
+		case <-timeout.C:
+			return errBehind
+		case <-ctx.Done():
+			return errDisconnected
+		}
+	}
+	return nil
+}
+
+// queryRows visits the rows of a query for the fields of f. They are valid only if it returns nil.
+//
+// It reads the catalogs after the rows, in the same transaction. DDL that the query saw cannot
+// be undone without a trace by then, because the transaction still holds the query's locks.
+func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query mapping.Statement, visit func(texts [][]byte)) error {
+	batch := new(pgconn.Batch)
+	batch.ExecParams(query.Text, query.Arguments, query.Types, nil, nil)
+	names := []string{f.Settings.Table}
+	c.addRequest(batch, names)
+	results := c.conn.ExecBatch(ctx, batch)
+	isExpectedSource := false
+	if results.NextResult() {
+		rows := results.ResultReader()
+		isExpectedSource = areFieldsOf(f, rows.FieldDescriptions())
+		for isExpectedSource && rows.NextRow() {
+			visit(rows.Values())
+		}
+		_, _ = rows.Close() // ReadAll returns its error.
+	}
+	remaining, err := results.ReadAll()
+	if err != nil {
+		return err
+	}
+	seen, err := c.parseResult(names, remaining[len(remaining)-1])
+	if err != nil {
+		return err
+	}
+	if !isExpectedSource || !isInterchangeable(f, seen.tables[f.Settings.Table]) {
+		return fmt.Errorf("%w: %s", errSchemaChanged, f.TableName)
+	}
+	return nil
+}
+
+// areFieldsOf reports whether the names in a query resolved to the table, columns and types of f.
+func areFieldsOf(f *mapping.Family, descriptions []pgconn.FieldDescription) bool {
+	for index, description := range descriptions {
+		field := &f.Fields[index]
+		if description.TableOID != f.Table.ID || description.TableAttributeNumber != field.Number || description.DataTypeOID != field.GetBaseTypeID() {
+			return false
+		}
+	}
+	return true
+}
+
+// isInterchangeable reports whether table, which on a standby may be older than f, differs from it only by decoded changes.
+func isInterchangeable(f *mapping.Family, table *mapping.Table) bool {
+	if table.Stamp == f.Table.Stamp {
+		return true
+	}
+	other, _ := mapping.NewFamily(f.Settings, table, mapping.Setup{})
+	return other != nil && (other.Definition.Continues(&f.Definition) || f.Definition.Continues(&other.Definition))
+}

@@ -1,0 +1,125 @@
+// Package mapping relates key families to PostgreSQL tables, without I/O. It decides from
+// a table's catalog rows whether a family can be served, and whether two states of those
+// rows give every key the same value. Only differences that are known to be harmless do.
+package mapping
+
+// CatalogQuery describes tables as of its own snapshot, and takes no lock on them.
+//
+// It returns a row for each name in $1: the snapshot, a stamp, and a Table as JSON unless the stamp equals
+// the one in $2. $3 holds each table's GetTypeIDs, $4 the schemas to search, and $5 the publication.
+const CatalogQuery = `
+SELECT pg_current_snapshot(), stamp, CASE WHEN stamp <> request.known_stamp THEN (` + descriptionQuery + `) END
+FROM unnest($1::text[], $2::text[], $3::text[]) WITH ORDINALITY AS request(name, known_stamp, types, number),
+	LATERAL (SELECT (` + rootQuery + `) AS id OFFSET 0) root,
+	LATERAL (SELECT ARRAY(
+		WITH RECURSIVE tree(id) AS (SELECT root.id UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM tree)
+		TABLE tree) AS ids OFFSET 0) members,
+	LATERAL (` + alterationQuery + `) alteration,
+	LATERAL (` + stampQuery + `) stamps
+ORDER BY request.number`
+
+// rootQuery resolves a name. to_regclass would use a later snapshot than the statement's.
+const rootQuery = `
+SELECT id FROM parse_ident(request.name) AS parts,
+	unnest(CASE cardinality(parts) WHEN 1 THEN $4::text[] ELSE ARRAY[parts[cardinality(parts) - 1]] END) WITH ORDINALITY AS path(schema, rank),
+	LATERAL (SELECT (SELECT oid FROM pg_class WHERE relname = parts[cardinality(parts)]::name
+		AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = path.schema::name)) AS id OFFSET 0) found
+WHERE id IS NOT NULL ORDER BY rank LIMIT 1`
+
+// StatusExpression is the status of the transaction whose 32-bit ID is id. It widens that to the nearest 64-bit one.
+const StatusExpression = `(SELECT pg_xact_status((base + ((id - base + 2147483648) & 4294967295) - 2147483648)::text::xid8)
+	FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) AS base)`
+
+// alterationQuery finds DDL that the snapshot does not show, and that excludes no writer. Decoding follows
+// such DDL from its commit record on, even while it waits for a synchronous standby and others overtake it.
+const alterationQuery = `
+SELECT EXISTS (SELECT FROM (
+		SELECT xmax FROM pg_publication WHERE pubname = $5::name
+		UNION ALL SELECT xmax FROM pg_publication_rel WHERE prrelid = root.id
+		UNION ALL SELECT xmax FROM pg_inherits WHERE inhrelid = ANY (members.ids)
+		UNION ALL SELECT xmax FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])
+		UNION ALL SELECT xmax FROM pg_class WHERE oid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))
+	) replaced, CAST(xmax::text AS int8) AS id WHERE CASE WHEN id <> 0 THEN ` + StatusExpression + ` <> 'aborted' END) AS is_being_altered OFFSET 0`
+
+// stampQuery hashes the version of each catalog row that a Definition depends on.
+const stampQuery = `
+SELECT encode(sha256(convert_to(ROW(
+	request.types, is_being_altered, current_setting('lc_monetary'),
+	ARRAY(SELECT ROW(oid, xmin) FROM pg_class WHERE oid = ANY (members.ids)),
+	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (members.ids)),
+	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = ANY (members.ids)),
+	ARRAY(SELECT xmin FROM pg_attribute WHERE attnum > 0
+		AND attrelid = ANY (root.id || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))),
+	ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])),
+	ARRAY(SELECT ROW(oid, xmin) FROM pg_publication_rel WHERE prrelid = root.id),
+	(SELECT xmin FROM pg_publication WHERE pubname = $5::name),
+	(SELECT xmin FROM pg_namespace WHERE oid = (SELECT relnamespace FROM pg_class WHERE oid = root.id))
+)::text, 'UTF8')), 'hex') AS stamp OFFSET 0`
+
+// A definition is the whole catalog row without these fields, so a field that a later
+// release adds counts as harmful. Each decoded change is checked for its replica identity.
+const (
+	harmlessTableFields = `'{relname,relnamespace,relowner,relacl,reloptions,relpages,reltuples,relallvisible,relallfrozen,relfrozenxid,relminmxid,
+		relnatts,relchecks,reltoastrelid,relhasindex,relhasrules,relhastriggers,relhassubclass,relreplident}'::text[]`
+	harmlessColumnFields = `'{attacl,attoptions,attstattarget,attnotnull,atthasdef,attidentity,attstorage,attcompression}'::text[]`
+)
+
+const descriptionQuery = `
+SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered,
+	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
+	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
+	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
+	(SELECT to_json(p) FROM (` + publicationQuery + `) p) AS publication) description`
+
+// ATTACH PARTITION and DETACH PARTITION update the row of each user column. A row that the
+// command that created the table wrote, and that is inherited, thus shows that neither has run.
+const membersQuery = `
+SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
+	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity,
+	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition,
+	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
+	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
+	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
+		WHERE created.attrelid = c.oid AND created.attnum = -1 AND inherited.attrelid = c.oid AND inherited.attinhcount > 0
+		AND inherited.xmin = created.xmin AND inherited.cmin = created.cmin AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
+	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + `) i) AS indexes
+FROM pg_class c WHERE c.oid = ANY (members.ids)`
+
+// A constraint's OID, unlike its index's, survives REINDEX CONCURRENTLY.
+const indexesQuery = `
+SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
+	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary,
+	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
+	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns
+FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
+
+const columnsQuery = `
+SELECT attname AS name, attnum AS number, xmin::text AS version, atttypid::int8 AS typeID, atttypmod AS modifier, format_type(atttypid, atttypmod) AS typeName,
+	attgenerated AS generation, attnotnull AS isNotNull, (to_jsonb(a) - ` + harmlessColumnFields + `)::text AS definition,
+	EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (members.ids) AND attname = a.attname AND atthasmissing) AS hasAddedDefault,
+	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS isDeterministic
+FROM pg_attribute a WHERE attrelid = root.id AND attnum > 0 AND NOT attisdropped`
+
+const typeParts = `array_remove(ARRAY[t.typelem, t.typbasetype]
+	|| ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
+	|| ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid OR rngmultitypid = t.oid), 0::oid)`
+
+// A label's xmin shows a rename that was reverted.
+const typesQuery = `
+SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementID, typarray::int8 AS arrayID, typtypmod AS modifier, typname AS name, typdelim AS delimiter,
+	` + typeParts + `::int8[] AS partIDs,
+	(SELECT proname FROM pg_proc WHERE oid = typoutput) AS output, (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typoutput) AS isImmutable,
+	ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
+	ROW(ARRAY(SELECT ROW(oid, xmin) FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
+		ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 ORDER BY attnum),
+		CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary') END)::text AS definition
+FROM pg_type t WHERE t.oid = ANY (ARRAY(
+	WITH RECURSIVE used(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = root.id AND attnum > 0
+		UNION SELECT unnest((SELECT ` + typeParts + ` FROM pg_type t WHERE t.oid = used.id)) FROM used)
+	TABLE used))`
+
+const publicationQuery = `
+SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot AS isComplete, to_jsonb(p) ->> 'pubgencols' = 's' AS hasGeneratedColumns,
+	r.oid IS NOT NULL AS hasTable, coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL AS isFiltered,
+	ROW(p.oid, p.xmin, r.oid)::text AS definition
+FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = root.id WHERE pubname = $5::name`

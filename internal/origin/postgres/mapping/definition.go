@@ -1,0 +1,114 @@
+package mapping
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"example.com/lodestar/internal/format/wire"
+)
+
+// Definition summarizes what, besides decoded changes, the values of a family's keys depend on.
+type Definition struct {
+	// content covers the mapping, its columns and their types, and the key's index.
+	content uint64
+	// publication covers the table's membership in the publication.
+	publication uint64
+	members     []memberDefinition
+	Layout      Layout
+}
+
+type memberDefinition struct {
+	id             uint32
+	content, link  uint64
+	isCreatedEmpty bool
+}
+
+// Layout summarizes where the mapped columns are in a decoded row. No later DDL restores a part that has changed.
+type Layout struct {
+	// names changes when a mapped column is altered, which includes a rename.
+	names uint64
+	// indexes changes when a column before a mapped one leaves or joins the decoded rows.
+	indexes uint64
+}
+
+func hashFacts(facts ...any) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", facts))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (f *Family) setDefinition() {
+	settings, table := f.Settings, f.Table
+	var published []uint16
+	for _, column := range table.Columns {
+		if column.Generation == "" || column.Generation == generationStored && table.Publication.HasGeneratedColumns {
+			published = append(published, column.Number)
+		}
+	}
+	content := []any{f.template.Literals, f.objectIndexes, settings.HasJSONArrays(), settings.HasRFC3339Times(), f.findKeyIndex().ID}
+	var versions []string
+	lastIndex := 0
+	for index := range f.Fields {
+		field := &f.Fields[index]
+		field.TupleIndex = slices.Index(published, field.Number)
+		lastIndex = max(lastIndex, field.TupleIndex)
+		content = append(content, field.Definition)
+		versions = append(versions, field.Version)
+	}
+	for _, used := range f.ListTypes() {
+		content = append(content, used.ID, used.Definition)
+	}
+	f.Definition = Definition{
+		content: hashFacts(content...), publication: hashFacts(table.Publication.Definition),
+		Layout: Layout{names: hashFacts(versions), indexes: hashFacts(published[:lastIndex])},
+	}
+	for _, member := range table.Members {
+		f.Definition.members = append(f.Definition.members, memberDefinition{member.ID, hashFacts(member.Definition), hashFacts(member.Link), member.IsCreatedEmpty})
+	}
+}
+
+// hasMembersOf reports whether each member of earlier has a match in d, and whether d's other members were created empty.
+func (d *Definition) hasMembersOf(earlier *Definition, isMatch func(first, second memberDefinition) bool) bool {
+	remaining := earlier.members
+	for _, member := range d.members {
+		if len(remaining) > 0 && remaining[0].id == member.id && isMatch(remaining[0], member) {
+			remaining = remaining[1:]
+		} else if !member.isCreatedEmpty {
+			return false
+		}
+	}
+	return len(remaining) == 0
+}
+
+// Continues reports whether only decoded changes can have changed a value since earlier.
+func (d *Definition) Continues(earlier *Definition) bool {
+	return d.content == earlier.content && d.IsPublishedLike(earlier) &&
+		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.content == second.content })
+}
+
+// IsPublishedLike reports whether no existing table has joined or left the family's publication since earlier.
+func (d *Definition) IsPublishedLike(earlier *Definition) bool {
+	return d.publication == earlier.publication && d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.link == second.link })
+}
+
+// AcceptsIndexes reports whether the columns that had the fields' names, at tupleIndexes, in a change made since
+// earlier are the mapped ones. Either no mapped column was renamed meanwhile, or none has moved.
+func (f *Family) AcceptsIndexes(tupleIndexes []int, earlier Layout) bool {
+	current := f.Definition.Layout
+	return current.names == earlier.names ||
+		current.indexes == earlier.indexes && slices.EqualFunc(f.Fields, tupleIndexes, func(field Field, index int) bool { return field.TupleIndex == index })
+}
+
+// Code implements wire.Coder.
+func (d *Definition) Code(c *wire.Codec) {
+	for _, hash := range []*uint64{&d.content, &d.publication, &d.Layout.names, &d.Layout.indexes} {
+		wire.Int(c, hash)
+	}
+	wire.Slice(c, &d.members, func(c *wire.Codec, member *memberDefinition) {
+		wire.Int(c, &member.id)
+		wire.Int(c, &member.content)
+		wire.Int(c, &member.link)
+		wire.Bool(c, &member.isCreatedEmpty)
+	})
+}

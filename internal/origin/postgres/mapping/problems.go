@@ -1,0 +1,168 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const publicationOptions = "publish = 'insert, update, delete, truncate', publish_via_partition_root = true"
+
+// settingDependentOutputs are not immutable, but depend only on what the origin's sessions set, or on what a Definition includes.
+var settingDependentOutputs = []string{
+	"array_out", "record_out", "range_out", "multirange_out", "enum_out", "date_out", "timestamp_out", "timestamptz_out", "interval_out", "cash_out",
+}
+
+// Problem is a reason for which the database is not ready.
+type Problem struct {
+	Description string
+	// Statement, unless empty, solves the problem.
+	Statement string
+	// IsAdvisory is set if the origin serves reads in spite of the problem.
+	IsAdvisory bool
+}
+
+// Problems is in an order in which the statements can run.
+type Problems []Problem
+
+// Require adds a problem, once, unless isValid is set.
+func (p *Problems) Require(isValid bool, statement, format string, arguments ...any) {
+	if !isValid {
+		p.Add(Problem{Description: fmt.Sprintf(format, arguments...), Statement: statement})
+	}
+}
+
+// Add adds those of problems that p lacks.
+func (p *Problems) Add(problems ...Problem) {
+	for _, problem := range problems {
+		if !slices.Contains(*p, problem) {
+			*p = append(*p, problem)
+		}
+	}
+}
+
+// HasStatements reports whether each problem has a statement.
+func (p Problems) HasStatements() bool {
+	return !slices.ContainsFunc(p, func(problem Problem) bool { return problem.Statement == "" })
+}
+
+// OmitAdvisory returns the problems that are not advisory.
+func (p Problems) OmitAdvisory() Problems {
+	return slices.DeleteFunc(slices.Clone(p), func(problem Problem) bool { return problem.IsAdvisory })
+}
+
+// BuildError returns an error that lists the problems and names the repair, or nil if there are none.
+func (p Problems) BuildError() error {
+	if len(p) == 0 {
+		return nil
+	}
+	repair := "; see lodestar postgres-setup"
+	if p.HasStatements() {
+		repair += ", which repairs this with --apply"
+	}
+	return errors.New(joinFormatted(p, "; ", func(_ int, problem Problem) string { return problem.Description }) + repair)
+}
+
+// Setup holds what the statements of a table's problems depend on, beyond the table.
+type Setup struct {
+	Publication string
+	// KeyColumns lists the key columns of all families of the table.
+	KeyColumns []string
+	// OtherPublication, unless empty, also publishes the table.
+	OtherPublication string
+}
+
+func (f *Family) checkTable(problems *Problems) {
+	root := f.Table.FindMember(f.Table.ID)
+	problems.Require(!f.Table.IsBeingAltered, "", "an open transaction alters the publication, a type or a partition of %s, expected it to end", f.TableName)
+	problems.Require(!root.IsPartition, "", "%s is a partition, expected its partitioned table", f.TableName)
+	problems.Require(!root.HasRowSecurity, "", "%s has row security, which decoding would bypass, expected none", f.TableName)
+	problems.Require(root.Kind == kindPartitioned || len(f.Table.Members) == 1, "", "%s has inheritance children, whose keys need not be unique, expected none", f.TableName)
+	for _, member := range f.Table.Members {
+		problems.Require((member.Kind == kindOrdinary || member.Kind == kindPartitioned) && member.Persistence == persistencePermanent, "",
+			"%s is not a logged table, so its changes cannot be decoded", member.GetQualifiedName())
+	}
+}
+
+func (f *Family) checkFields(problems *Problems) {
+	keyFields := f.GetKeyFields()
+	for index, field := range keyFields {
+		problems.Require(field.isKeyType(), "", "key column %q of %s has type %s, expected %s", field.Name, f.TableName, field.TypeName, keyTypeNames)
+		problems.Require(field.IsDeterministic, "", "key column %q of %s has a nondeterministic collation, so a row would have several keys", field.Name, f.TableName)
+		separator := f.template.Literals[index+1]
+		problems.Require(index == len(keyFields)-1 || !field.usuallyContains(separator), "",
+			"values of key column %q of %s contain %q, expected another separator after it in keys", field.Name, f.TableName, separator)
+	}
+	problems.Require(f.findKeyIndex() != nil, "", "%s has no unique index on exactly (%s) that is neither partial nor deferrable", f.TableName, QuoteIdentifiers(f.template.Columns))
+	for _, used := range f.ListTypes() {
+		problems.Require(used.IsImmutable || slices.Contains(settingDependentOutputs, used.Output), "",
+			"a mapped column of %s has values of type %s, whose text can change while the row does not", f.TableName, used.Name)
+	}
+}
+
+// findKeyIndex returns the oldest index that makes the key unique, or nil.
+func (f *Family) findKeyIndex() *Index {
+	for _, index := range f.Table.FindMember(f.Table.ID).Indexes {
+		if len(index.Columns) == len(f.template.Columns) && containsAll(index.Columns, f.template.Columns) {
+			return &index
+		}
+	}
+	return nil
+}
+
+// checkReplication lists the identities before the table's publication: a published table without one rejects updates.
+func (f *Family) checkReplication(problems *Problems, setup *Setup) {
+	name, publication := QuoteIdentifier(setup.Publication), f.Table.Publication
+	problems.Require(publication != nil, "CREATE PUBLICATION "+name+" WITH ("+publicationOptions+")", "publication %s does not exist", setup.Publication)
+	if publication == nil {
+		publication = &Publication{IsComplete: true}
+	}
+	problems.Require(publication.IsComplete, "ALTER PUBLICATION "+name+" SET ("+publicationOptions+")",
+		"publication %s omits some changes, or does not publish via the partition root", setup.Publication)
+	for _, member := range f.Table.Members {
+		if member.Kind == kindOrdinary {
+			f.checkIdentity(problems, &member, setup, publication.HasTable)
+		}
+	}
+	problems.Require(publication.HasTable, "ALTER PUBLICATION "+name+" ADD TABLE "+f.TableName, "%s is not in publication %s", f.TableName, setup.Publication)
+	problems.Require(!publication.IsFiltered, "", "%s has a row filter or column list in publication %s, expected neither", f.TableName, setup.Publication)
+}
+
+func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup, isPublished bool) {
+	name, identity := member.GetQualifiedName(), f.listIdentityColumns(member)
+	if containsAll(identity, f.template.Columns) {
+		problems.Require(isPublished || containsAll(f.Table.listStoredNames(), identity), "",
+			"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
+		return
+	}
+	description := fmt.Sprintf("the replica identity of %s lacks a key column", name)
+	candidate := slices.IndexFunc(member.Indexes, func(index Index) bool {
+		return containsAll(index.Columns, setup.KeyColumns) && containsAll(index.Columns, f.template.Columns) && f.canBeIdentity(&index)
+	})
+	switch {
+	case setup.OtherPublication != "":
+		problems.Require(false, "", "%s, and publication %s depends on it: change it yourself", description, setup.OtherPublication)
+	case member.IsPartition && !slices.ContainsFunc(f.Table.FindMember(f.Table.ID).Indexes, func(index Index) bool { return index.IsPrimary }):
+		problems.Require(false, "", "%s: add a primary key to %s, without which each new partition would reject updates", description, f.TableName)
+	case candidate < 0:
+		problems.Require(false, "", "%s: create a unique index of NOT NULL columns that has the key columns of all its families, or set REPLICA IDENTITY FULL", description)
+	default:
+		problems.Require(false, "ALTER TABLE "+name+" REPLICA IDENTITY USING INDEX "+member.Indexes[candidate].Name, "%s", description)
+	}
+}
+
+func (f *Family) listIdentityColumns(member *Member) (names []string) {
+	for _, column := range f.Table.Columns {
+		if member.HasFullIdentity || slices.ContainsFunc(member.Indexes, func(index Index) bool { return index.IsIdentity && slices.Contains(index.Columns, column.Name) }) {
+			names = append(names, column.Name)
+		}
+	}
+	return names
+}
+
+func (f *Family) canBeIdentity(index *Index) bool {
+	return !slices.ContainsFunc(index.Columns, func(name string) bool {
+		column := f.Table.findColumn(name)
+		return !column.IsNotNull || column.Generation != ""
+	})
+}

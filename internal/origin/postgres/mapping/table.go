@@ -1,0 +1,153 @@
+package mapping
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// The values of Member.Kind and Member.Persistence that can be decoded.
+const (
+	kindOrdinary         = "r"
+	kindPartitioned      = "p"
+	persistencePermanent = "p"
+)
+
+// generationStored is the Column.Generation of a stored generated column.
+const generationStored = "s"
+
+// Table is one result of CatalogQuery. It is immutable.
+type Table struct {
+	// Stamp is the same for two results only if no catalog row of the table has changed between them.
+	Stamp string
+	// ID is 0 if there is no such table.
+	ID uint32
+	// IsBeingAltered is set while an unfinished transaction changes how the rows are published or printed.
+	IsBeingAltered bool
+	// Members holds the table and its descendants, in the order of their IDs.
+	Members []Member
+	Columns []Column
+	// Types holds the columns' types, and those that they are built from.
+	Types map[uint32]*Type
+	// Publication is nil if there is none.
+	Publication *Publication
+}
+
+// Member is a table or one of its partitions. Schema and Name are quoted.
+type Member struct {
+	ID                                           uint32
+	Schema, Name, Kind, Persistence              string
+	IsPartition, HasRowSecurity, HasFullIdentity bool
+	// Link changes when the member is attached or detached.
+	Definition, Link string
+	// CreatorID is the transaction or subtransaction that created the member.
+	CreatorID uint32
+	// IsCreatedEmpty is set for a partition that has been one, with one file, since it was created. Each of its rows was decoded.
+	IsCreatedEmpty bool
+	Indexes        []Index
+}
+
+// Index is a unique index on columns that holds for all rows, also within a statement.
+type Index struct {
+	ID                    uint32
+	Name                  string
+	IsPrimary, IsIdentity bool
+	Columns               []string
+}
+
+// Column is a column of a table.
+type Column struct {
+	// Version changes with each update of the column's catalog row.
+	Name, TypeName, Definition, Version string
+	// Generation is empty unless the column is generated.
+	Generation                 string
+	Number                     uint16
+	TypeID                     uint32
+	Modifier                   int
+	IsNotNull, IsDeterministic bool
+	// HasAddedDefault is set if rows that predate the column take its value from the catalogs.
+	HasAddedDefault bool
+}
+
+// Type is a data type.
+type Type struct {
+	ID, BaseID, ElementID, ArrayID uint32
+	Modifier                       int
+	PartIDs                        []uint32
+	// Output names the output function. IsImmutable is set if its result depends on the value alone.
+	Name, Output, Delimiter, Definition string
+	IsImmutable                         bool
+	Labels                              []string
+}
+
+// Publication is the origin's publication, as it concerns one table.
+type Publication struct {
+	IsComplete, HasGeneratedColumns, HasTable, IsFiltered bool
+	Definition                                            string
+}
+
+// GetTypeIDs returns the keys of Types as an array parameter.
+func (t *Table) GetTypeIDs() string { return FormatNumbers(slices.Sorted(maps.Keys(t.Types))) }
+
+// ListMemberIDs returns the IDs of Members.
+func (t *Table) ListMemberIDs() []uint32 {
+	ids := make([]uint32, len(t.Members))
+	for index, member := range t.Members {
+		ids[index] = member.ID
+	}
+	return ids
+}
+
+// FindMember returns the member with the OID id, or nil.
+func (t *Table) FindMember(id uint32) *Member {
+	index, isFound := slices.BinarySearchFunc(t.Members, id, func(m Member, id uint32) int { return cmp.Compare(m.ID, id) })
+	if !isFound {
+		return nil
+	}
+	return &t.Members[index]
+}
+
+func (t *Table) findColumn(name string) *Column {
+	index := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &t.Columns[index]
+}
+
+// listStoredNames returns the names of the columns that are not generated.
+func (t *Table) listStoredNames() (names []string) {
+	for _, column := range t.Columns {
+		if column.Generation == "" {
+			names = append(names, column.Name)
+		}
+	}
+	return names
+}
+
+// getBaseType resolves domains.
+func (t *Table) getBaseType(id uint32) *Type {
+	if baseID := t.Types[id].BaseID; baseID != 0 {
+		return t.getBaseType(baseID)
+	}
+	return t.Types[id]
+}
+
+// appendTypes appends the type id and those that it is built from.
+func (t *Table) appendTypes(types []*Type, id uint32) []*Type {
+	if slices.Contains(types, t.Types[id]) {
+		return types
+	}
+	types = append(types, t.Types[id])
+	for _, partID := range t.Types[id].PartIDs {
+		types = t.appendTypes(types, partID)
+	}
+	return types
+}
+
+// GetQualifiedName returns the member's name for a statement.
+func (m *Member) GetQualifiedName() string { return m.Schema + "." + m.Name }
+
+func containsAll(names, required []string) bool {
+	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
+}

@@ -1,0 +1,151 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/clock"
+)
+
+const (
+	// maxDialAge is how long a connection attempt shows where the URL leads. A cache node's evidence expires so much before the staleness bound.
+	maxDialAge = 100 * time.Millisecond
+	// otherHostTimeout bounds an attempt's wait for each address that precedes the session's.
+	otherHostTimeout = 250 * time.Millisecond
+	// maxDialOutage is how long attempts may fail before the session ends, so that the next one tries each address in full.
+	maxDialOutage = 3 * time.Second
+)
+
+// readOnlyCondition is true on a standby, and on a primary that was made read-only for a switchover.
+const readOnlyCondition = "pg_catalog.current_setting('transaction_read_only')::boolean"
+
+var (
+	errReadOnly    = errors.New("the server is a standby or has default_transaction_read_only on, expected the primary that takes writes")
+	errOtherServer = errors.New("the connection leads to another server or database than the one that the origin follows")
+)
+
+// requirePrimary makes a connection attempt skip each host that takes no writes.
+func requirePrimary(options *pgconn.Config) {
+	validateAttributes := options.ValidateConnect
+	options.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if validateAttributes != nil {
+			if err := validateAttributes(ctx, conn); err != nil {
+				// Wrapping would let prefer-standby fall back to a host without validation.
+				return errors.New("target_session_attrs: " + err.Error())
+			}
+		}
+		isReadOnly, err := querySimpleText(ctx, conn, "SELECT "+readOnlyCondition)
+		if err == nil && isReadOnly != "f" {
+			return errReadOnly
+		}
+		return err
+	}
+}
+
+// checkSameServer returns an error unless conn sees the advisory lock of the session's marker
+// connection. No restart, standby or copy of the server has that lock.
+func (s *session) checkSameServer(ctx context.Context, conn *pgconn.PgConn) error {
+	isFree, err := queryText(ctx, conn, "SELECT pg_catalog.pg_try_advisory_xact_lock_shared($1)", s.lockKey)
+	if err == nil && isFree != "f" {
+		return errOtherServer
+	}
+	return err
+}
+
+// dial is one attempt to reach the session's server by a new connection to the URL.
+type dial struct {
+	startedAt clock.Instant
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// dialHistory shares dials among callers.
+type dialHistory struct {
+	mutex  sync.Mutex // guards the fields below
+	latest *dial
+	// failure is that of the last dial to end. Dials have failed since failingSince.
+	failure      error
+	failingSince time.Time
+}
+
+// requestDial returns a dial that started at most maxDialAge ago.
+func (s *session) requestDial() *dial {
+	s.dials.mutex.Lock()
+	defer s.dials.mutex.Unlock()
+	if now := clock.Now(); s.dials.latest == nil || now.Sub(s.dials.latest.startedAt) >= maxDialAge {
+		started := &dial{startedAt: now, done: make(chan struct{})}
+		s.dials.latest = started
+		go func() {
+			defer close(started.done)
+			started.err = s.dialPrimary()
+			if s.dials.recordResult(started.err) > maxDialOutage || errors.Is(started.err, errOtherServer) {
+				s.fail(started.err)
+			}
+		}()
+	}
+	return s.dials.latest
+}
+
+func (s *session) dialPrimary() error {
+	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
+	defer cancel()
+	conn, err := connect(ctx, s.config, s.config.URL, "lodestar-probe", querySettings, requirePrimary, s.limitOtherHosts)
+	if err == nil {
+		err = s.checkSameServer(ctx, conn)
+		closeConnection(conn)
+	}
+	if err != nil {
+		return fmt.Errorf("check by a new connection that url still leads to the primary: %w", err)
+	}
+	return nil
+}
+
+// recordAddress sets serverAddress to the last address that a connection attempt tries.
+func (s *session) recordAddress(options *pgconn.Config) {
+	dialAddress := options.DialFunc
+	options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		s.serverAddress.Store(address)
+		return dialAddress(ctx, network, address)
+	}
+}
+
+// limitOtherHosts keeps an unreachable former primary in the URL from delaying each dial by its whole timeout.
+func (s *session) limitOtherHosts(options *pgconn.Config) {
+	dialAddress := options.DialFunc
+	options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == s.serverAddress.Load() {
+			return dialAddress(ctx, network, address)
+		}
+		ctx, cancel := context.WithTimeout(ctx, otherHostTimeout)
+		defer cancel()
+		conn, err := dialAddress(ctx, network, address)
+		if err == nil {
+			time.AfterFunc(otherHostTimeout, func() { _ = conn.Close() })
+		}
+		return conn, err
+	}
+}
+
+// recordResult returns for how long dials have failed.
+func (h *dialHistory) recordResult(err error) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err == nil || h.failure == nil {
+		h.failingSince = time.Now()
+	}
+	h.failure = err
+	return time.Since(h.failingSince)
+}
+
+func (h *dialHistory) getFailure() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.failure
+}

@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"example.com/lodestar/internal/config"
+)
+
+// Reload replaces the mappings with those of settings. Only a family that is added, changed or removed has a gap.
+// It changes nothing if the database is not ready for them. It is called outside the turns.
+func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
+	return o.backend.reloadMappings(ctx, settings)
+}
+
+func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres) error {
+	expected := *b.config
+	expected.Tables = settings.Tables
+	if !reflect.DeepEqual(&expected, settings) {
+		return errors.New("a setting of origin.postgres other than tables changed, which needs a restart of the origin; nothing was reloaded")
+	}
+	if err := CheckReady(ctx, settings); err != nil {
+		return fmt.Errorf("%w; nothing was reloaded", err)
+	}
+	b.mappings.Store(newMappingSet(settings.Tables))
+	if _, err := b.AwaitProgress(); err != nil {
+		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/postgres/mapping"
+)
+
+// phase is the state of one family. A gap leads from any phase to phaseRestarted, and the later ones follow in order.
+type phase int
+
+const (
+	// phaseUnknown: the store has no record of the family, so caches may hold anything about its keys.
+	phaseUnknown phase = iota
+	// phaseBlocked: the table cannot serve the family. From here until phaseReadable, no cache has an entry of it.
+	phaseBlocked
+	// phaseRestarted: the decoder gets a new definition.
+	phaseRestarted
+	// phaseAwaitingWriters: transactions that may have written under another definition are still open.
+	phaseAwaitingWriters
+	// phaseAwaitingStream: the stream must be replaced by one that starts after those transactions.
+	phaseAwaitingStream
+	// phaseReadable: a generation is running.
+	phaseReadable
+)
+
+// gapScope says what a recovery must wait for.
+type gapScope int
+
+const (
+	// scopeTable waits for the table's open writers.
+	scopeTable gapScope = iota
+	// scopePublication is for a table that may have joined the publication, which waits for no transaction.
+	// It waits for all open writers, and then for a new stream: some releases of PostgreSQL that have
+	// decoded an earlier change of such a table go on omitting it.
+	scopePublication
+)
+
+var errRecovering = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
+
+// tracker follows one family through its generations. It does no I/O.
+type tracker struct {
+	name  string
+	phase phase
+	epoch uint64
+	// settings and table are those that were last checked. family is nil, and problem set, if they do not fit.
+	settings *config.PostgresTable
+	table    *mapping.Table
+	family   *mapping.Family
+	problem  error
+	// definition is the latest, except for its layout, which is from before each transaction that is not yet applied.
+	definition mapping.Definition
+	generation generation
+
+	// The remaining fields describe a recovery.
+	scope gapScope
+	// firstMarkerID is the first marker that started after writers was listed.
+	firstMarkerID uint64
+	writers       []transactionID
+	// writersEndLSN is past their commits.
+	writersEndLSN pglogrepl.LSN
+}
+
+// mayBeCached reports whether a gap must discard the family's entries.
+func (t *tracker) mayBeCached() bool { return t.phase == phaseUnknown || t.phase == phaseReadable }
+
+// restart begins a recovery. The scope of an unfinished one carries over.
+func (t *tracker) restart(scope gapScope, epoch uint64) {
+	if t.phase != phaseReadable {
+		scope = max(scope, t.scope)
+	}
+	t.phase, t.scope, t.epoch = phaseRestarted, scope, epoch
+	if t.family == nil {
+		t.phase, t.scope = phaseBlocked, scopePublication
+	} else {
+		t.definition = t.family.Definition
+	}
+}
+
+// checkTable takes the latest settings and table. If they do not continue the earlier ones, it returns the gap.
+func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Table, publication string) *gap {
+	if t.settings == settings && t.table.Stamp == table.Stamp {
+		return nil
+	}
+	family, problems := mapping.NewFamily(settings, table, mapping.Setup{Publication: publication})
+	t.settings, t.table, t.family, t.problem = settings, table, family, problems.BuildError()
+	switch {
+	case family == nil:
+		return &gap{t, scopePublication, t.problem.Error()}
+	case t.phase <= phaseBlocked:
+		return &gap{t, scopePublication, "the family is new or repaired"}
+	case !family.Definition.IsPublishedLike(&t.definition):
+		return &gap{t, scopePublication, "the publication or the partitions of " + family.TableName + " changed"}
+	case !family.Definition.Continues(&t.definition):
+		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, or its mapping or mapped columns changed"}
+	}
+	layout := t.definition.Layout
+	t.definition = family.Definition
+	t.definition.Layout = layout
+	return nil
+}
+
+// advanceLayout is called once every transaction that has ended in seen is applied. DDL on
+// a column excludes writers, so each other transaction writes after any such DDL in seen.
+func (t *tracker) advanceLayout(seen *observation) (hasChanged bool) {
+	if t.family == nil || t.definition.Layout == t.family.Definition.Layout {
+		return false
+	}
+	if table := seen.tables[t.settings.Table]; table == nil || table.Stamp != t.table.Stamp {
+		return false
+	}
+	t.definition.Layout = t.family.Definition.Layout
+	return true
+}
+
+// advanceRecovery takes a marker at markerLSN of a stream that started at streamLSN, and reports whether a generation can start there.
+func (t *tracker) advanceRecovery(m *marker, markerLSN, streamLSN pglogrepl.LSN) bool {
+	if t.phase == phaseAwaitingWriters && m.id >= t.firstMarkerID {
+		t.writers = slices.DeleteFunc(t.writers, m.seen.snapshot.hasEnded)
+		if len(t.writers) == 0 {
+			t.phase, t.writersEndLSN = phaseAwaitingStream, markerLSN
+		}
+	}
+	return t.phase == phaseAwaitingStream && (t.scope == scopeTable || streamLSN >= t.writersEndLSN)
+}
+
+func (t *tracker) buildView() *familyView {
+	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation}
+	switch {
+	case t.problem != nil:
+		view.failure = fmt.Errorf("family %q: %w", t.name, t.problem)
+	case t.family == nil:
+		view.failure = errDisconnected
+	case t.phase == phaseAwaitingWriters && len(t.writers) > 0:
+		view.failure = fmt.Errorf("family %q of %s: %w: transaction %d", t.name, t.family.TableName, errRecovering, t.writers[0])
+	case t.phase != phaseReadable:
+		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errRecovering)
+	}
+	return view
+}

@@ -1,0 +1,175 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
+)
+
+// commitModeExpression makes a write wait for the synchronous standbys, if there are any, before it
+// becomes visible. Without them it does not wait: the marker that follows flushes a whole group.
+const commitModeExpression = `pg_catalog.set_config('synchronous_commit', CASE
+	WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.=) '' THEN 'off'
+	WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)`
+
+const (
+	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
+	reasonUnconfirmed = "PostgreSQL did not confirm the write, or warned at its commit"
+)
+
+// transientClasses are the SQLSTATE classes after which the same write may succeed.
+var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
+
+// pendingWrite is one transaction: a message that names it, and then its change.
+type pendingWrite struct {
+	origin.Write
+	id         uint64
+	family     *familyView
+	statements []writeStatement
+	// rejection, unless nil, means that the write was not applied.
+	rejection *origin.Outcome
+	isLocked  bool
+	// existed and rowCount are the results of the statements.
+	existed  bool
+	rowCount int64
+	// isDurable is set once the commit has returned without a warning. A cancelled wait for a standby only warns.
+	isDurable bool
+	// outcome is set by the applier, before any later marker is applied.
+	outcome atomic.Pointer[origin.Outcome]
+}
+
+type writeStatement struct {
+	mapping.Statement
+	// prepared may be nil.
+	prepared *pgconn.StatementDescription
+}
+
+// ApplyWrites implements origin.ExternalBackend.
+func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
+	outcomes, pending := make([]origin.Outcome, len(writes)), make([]*pendingWrite, len(writes))
+	s, err := b.awaitSession()
+	if err != nil {
+		for index := range outcomes {
+			outcomes[index] = origin.Outcome{Status: wire.WriteRefused, Reason: err.Error()}
+		}
+		return func() []origin.Outcome { return outcomes }
+	}
+	for index, write := range writes {
+		pending[index] = &pendingWrite{Write: write}
+	}
+	err = s.writer.sendWrites(pending)
+	if err != nil {
+		s.fail(fmt.Errorf("write rows: %w", err))
+	}
+	return func() []origin.Outcome {
+		if err == nil {
+			_, err = s.awaitEvidence()
+		}
+		for index, write := range pending {
+			s.writer.pending.Delete(write.id)
+			outcomes[index] = write.getOutcome(err == nil)
+		}
+		return outcomes
+	}
+}
+
+func (w *pendingWrite) getOutcome(hasEvidence bool) origin.Outcome {
+	switch applied := w.outcome.Load(); {
+	case w.rejection != nil:
+		return *w.rejection
+	case !hasEvidence || !w.isDurable:
+		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonUnconfirmed}
+	case applied != nil:
+		return *applied
+	case !w.IsDelete && !w.existed && w.rowCount == 0:
+		return origin.Outcome{Status: wire.WriteInvalid, Reason: w.family.ExplainUnwrittenKey()}
+	default:
+		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonNoChange}
+	}
+}
+
+func (w *pendingWrite) reject(status wire.WriteStatus, cause error) {
+	w.rejection = &origin.Outcome{Status: status, Reason: cause.Error()}
+}
+
+// buildStatements rejects the write, and returns false, if no statement can apply it now.
+func (w *pendingWrite) buildStatements(views familyViews, token string) bool {
+	family, err := views.findReadable(w.Key)
+	if err != nil && !errors.Is(err, origin.ErrInvalidKey) {
+		w.reject(wire.WriteRefused, err)
+		return false
+	}
+	var built *mapping.WriteStatements
+	if err == nil {
+		built, err = family.BuildWriteStatements(&w.Write)
+	}
+	if err != nil {
+		w.reject(wire.WriteInvalid, err)
+		return false
+	}
+	message := &built.Existence
+	prefix, name := message.AddText(token), message.AddText(fmt.Sprintf("write %d ", w.id))
+	message.Text = fmt.Sprintf("SELECT existed, pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, existed)), %s FROM (SELECT %s AS existed OFFSET 0) previous",
+		prefix, name, commitModeExpression, message.Text)
+	w.family, w.statements = family, []writeStatement{{Statement: *message}, {Statement: built.Change}}
+	return true
+}
+
+func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline) {
+	for _, current := range w.statements {
+		if current.prepared != nil {
+			pipeline.SendQueryStatement(current.prepared, current.Arguments, nil, nil)
+		} else {
+			pipeline.SendQueryParams(current.Text, current.Arguments, current.Types, nil, nil)
+		}
+	}
+	pipeline.SendPipelineSync()
+}
+
+// readResults reads through the end of the write's transaction. Reading raises warningCount.
+func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int) error {
+	for resultIndex := 0; ; resultIndex++ {
+		earlierWarningCount := *warningCount
+		result, err := pipeline.GetResults()
+		switch result := result.(type) {
+		case *pgconn.PipelineSync:
+			w.isDurable = *warningCount == earlierWarningCount
+			return nil
+		case *pgconn.ResultReader:
+			if resultIndex == 0 && result.NextRow() {
+				w.existed = string(result.Values()[0]) == "t"
+			}
+			var tag pgconn.CommandTag
+			tag, err = result.Close()
+			w.rowCount = tag.RowsAffected()
+		default:
+			if err == nil {
+				return fmt.Errorf("result is %T, expected that of a write", result)
+			}
+		}
+		if err := w.recordError(err); err != nil {
+			return err
+		}
+	}
+}
+
+// recordError rejects the write if the server rejected its statement, and returns any other error.
+func (w *pendingWrite) recordError(err error) error {
+	failure := getStatementError(err)
+	if failure == nil {
+		return err
+	}
+	status := wire.WriteInvalid
+	if hasCode(err, transientClasses...) {
+		status = wire.WriteRefused
+	}
+	w.isLocked = failure.Code == codeLockNotAvailable
+	w.reject(status, fmt.Errorf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code))
+	return nil
+}
