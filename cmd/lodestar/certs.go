@@ -73,7 +73,7 @@ func (c *renewCertsCommand) Run(ctx context.Context, fleet *config.Fleet) error 
 }
 
 type issueCertsCommand struct {
-	Role         pki.Role `required:"" enum:"origin,log,admission,cache" help:"One of ${enum}."`
+	Role         pki.Role `required:"" enum:"origin,log,admission,cache,gateway" help:"One of ${enum}."`
 	Host         []string `help:"Further host names or addresses that clients use for this machine."`
 	Output       string   `required:"" placeholder:"DIR" help:"Directory to write."`
 	validityFlag `embed:""`

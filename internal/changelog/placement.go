@@ -29,11 +29,9 @@ func (r *Replica) tickController() {
 }
 
 func (r *Replica) handleHeartbeat(c *client, heartbeat *wire.Heartbeat) {
-	if !c.isCacheNode {
-		c.isCacheNode, r.cacheNodes = true, append(r.cacheNodes, c)
-	}
+	c.isCacheNode = true
 	c.reportedMapEpoch, c.heartbeatAt = heartbeat.MapEpoch, r.env.Now()
-	r.sendPlacement(c)
+	r.followPlacement(c)
 	r.recordHeartbeat(heartbeat)
 	if leader := r.findPeer(memberID(r.election.leader).getRank()); leader != nil && r.election.leader != 0 {
 		sendIfWritable(leader.controlLink, &wire.RelayedHeartbeat{Heartbeat: *heartbeat})
@@ -46,9 +44,18 @@ func (r *Replica) recordHeartbeat(heartbeat *wire.Heartbeat) {
 	}
 }
 
-// lacksPlacement reports whether c is a cache node that has not been sent the applied map.
+// followPlacement sends c the applied map if it lacks it, and every later one.
+func (r *Replica) followPlacement(c *client) {
+	if !c.isMapFollower {
+		c.isMapFollower = true
+		r.mapFollowers = append(r.mapFollowers, c)
+	}
+	r.sendPlacement(c)
+}
+
+// lacksPlacement reports whether c follows the maps and has not been sent the applied map.
 func (r *Replica) lacksPlacement(c *client) bool {
-	return c.isCacheNode && r.storage.applied.mapEpoch > max(c.reportedMapEpoch, c.sentMapEpoch)
+	return c.isMapFollower && r.storage.applied.mapEpoch > max(c.reportedMapEpoch, c.sentMapEpoch)
 }
 
 // sendPlacement skips a congested connection; its next heartbeat gets the latest map.

@@ -82,7 +82,7 @@ func (r *Replica) flush() {
 	}
 	if r.storage.applied.mapEpoch != r.announcedMapEpoch {
 		r.announcedMapEpoch = r.storage.applied.mapEpoch
-		for _, c := range r.cacheNodes {
+		for _, c := range r.mapFollowers {
 			r.sendPlacement(c)
 		}
 	}

@@ -64,16 +64,18 @@ type Replica struct {
 	clients       map[rpc.Conn]*client
 	subscriptions []*subscription
 	publishers    []*client
-	cacheNodes    []*client
+	mapFollowers  []*client
+	gateways      gatewayList
 }
 
 // client is the state of one connection from the origin or a cache node.
 type client struct {
-	conn         rpc.Conn
-	subscription *subscription
-	isPublisher  bool
-	isCacheNode  bool
-	heartbeatAt  clock.Instant
+	conn          rpc.Conn
+	subscription  *subscription
+	isPublisher   bool
+	isCacheNode   bool
+	isMapFollower bool
+	heartbeatAt   clock.Instant
 
 	reportedMapEpoch, sentMapEpoch uint64
 }
@@ -151,6 +153,9 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 		err = r.handlePublish(r.getClient(conn), message)
 	case *wire.Heartbeat:
 		r.handleHeartbeat(r.getClient(conn), message)
+	case *wire.GatewayHeartbeat:
+		r.gateways.recordHeartbeat(r.env.Now(), message)
+		r.followPlacement(r.getClient(conn))
 	case *wire.RelayedHeartbeat:
 		r.recordHeartbeat(&message.Heartbeat)
 	case *wire.RaftMessage:
@@ -182,7 +187,7 @@ func (r *Replica) HandleClose(conn rpc.Conn, _ error) {
 	r.endSubscription(closed)
 	isClosed := func(c *client) bool { return c == closed }
 	r.publishers = slices.DeleteFunc(r.publishers, isClosed)
-	r.cacheNodes = slices.DeleteFunc(r.cacheNodes, isClosed)
+	r.mapFollowers = slices.DeleteFunc(r.mapFollowers, isClosed)
 }
 
 func (r *Replica) rejectConnection(conn rpc.Conn, cause error) {

@@ -20,6 +20,7 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 	}
 	if committed := new(placement.Map); needsPlacement && r.storage.applied.mapEpoch > 0 && wire.Decode(r.storage.applied.encodedMap, committed) == nil {
 		process.Placement = status.NewPlacement(committed)
+		process.Placement.Gateways = r.gateways.listMembers(r.env.Now().Add(-r.options.FailureGrace))
 	}
 	return process
 }

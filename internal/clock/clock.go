@@ -17,6 +17,9 @@ type Instant int64
 // Never is earlier than any reading. Subtracting it from a reading does not overflow.
 const Never Instant = math.MinInt64 / 2
 
+// FreshnessBound is the 2 s staleness bound less a margin for clock drift (I4).
+const FreshnessBound = 1900 * time.Millisecond
+
 // Now reads the clock with a system call: call it once per batch, not per key.
 func Now() Instant {
 	var reading unix.Timespec

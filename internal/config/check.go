@@ -92,9 +92,14 @@ func (c *checker) checkTopology() {
 		c.checkAddress(process.setting+".http_port", process.HTTPAddr)
 		c.checkAddress(process.setting+".rpc_port", process.RPCAddr)
 	}
-	for index, host := range c.Cache.Hosts {
+	c.checkHosts("cache.hosts", c.Cache.Hosts)
+	c.checkHosts("gateway.hosts", c.Gateway.Hosts)
+}
+
+func (c *checker) checkHosts(listSetting string, hosts []string) {
+	for index, host := range hosts {
 		if err := pki.CheckHost(host); err != nil {
-			setting := fmt.Sprintf("cache.hosts[%d]", index)
+			setting := fmt.Sprintf("%s[%d]", listSetting, index)
 			c.problems = append(c.problems, problem{c.lines.findLine(setting), setting + ": " + err.Error()})
 		}
 	}
@@ -154,6 +159,9 @@ func (c *checker) checkLimits() {
 	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, MinRequestTimeout)
 	c.require(c.Cache.InitialNodes >= 0, "cache.initial_nodes", c.Cache.InitialNodes, "at least 0")
 	c.require(c.Cache.FailureGrace.Duration > 0, "cache.failure_grace", c.Cache.FailureGrace, "more than 0")
+
+	c.require(c.Gateway.GetMemory() >= MinGatewayMemory, "gateway.memory", c.Gateway.Memory, "at least %dMiB", MinGatewayMemory>>20)
+	c.require(c.Gateway.MaxConnections >= 0, "gateway.max_connections", c.Gateway.MaxConnections, "at least 1")
 
 	// A shorter timeout would close the connection of a client that waits for its reply.
 	c.require(c.Clients.IdleTimeout.Duration >= 2*c.Cache.RequestTimeout.Duration, "clients.idle_timeout", c.Clients.IdleTimeout,

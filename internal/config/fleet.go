@@ -3,10 +3,12 @@
 package config
 
 import (
+	"cmp"
 	"path/filepath"
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
 )
 
@@ -23,6 +25,7 @@ type Fleet struct {
 	Log              Log               `toml:"log"`
 	Admission        Admission         `toml:"admission"`
 	Cache            Cache             `toml:"cache"`
+	Gateway          Gateway           `toml:"gateway,omitempty"`
 	Clients          Clients           `toml:"clients"`
 	Families         map[string]Family `toml:"families"`
 	Emulation        Emulation         `toml:"emulation"`
@@ -77,6 +80,25 @@ type Cache struct {
 	RequestTimeout Duration `toml:"request_timeout"`
 	InitialNodes   int      `toml:"initial_nodes"`
 	FailureGrace   Duration `toml:"failure_grace"`
+}
+
+// Gateway holds the settings of the gateways. A zero value is the default, and is
+// not saved, because builds without gateways reject the table.
+type Gateway struct {
+	Hosts          []string `toml:"hosts,omitempty"`
+	Memory         ByteSize `toml:"memory,omitempty"`
+	MaxConnections int      `toml:"max_connections,omitempty"`
+}
+
+// GetMemory returns the limit on a gateway's resident memory.
+func (g Gateway) GetMemory() ByteSize { return cmp.Or(g.Memory, 1<<30) }
+
+// GetMaxConnections returns the limit on each client port of a role that serves keys.
+func (f *Fleet) GetMaxConnections(role pki.Role) int {
+	if role == pki.RoleGateway {
+		return cmp.Or(f.Gateway.MaxConnections, 50000)
+	}
+	return f.Clients.MaxConnections
 }
 
 // Clients holds the settings of the RESP and HTTP ports.

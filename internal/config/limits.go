@@ -6,6 +6,8 @@ import "time"
 const (
 	// MinCacheMemory is the smallest cache.memory, in bytes.
 	MinCacheMemory = 60 << 20
+	// MinGatewayMemory is the smallest gateway.memory, in bytes.
+	MinGatewayMemory = 96 << 20
 	// MinRequestTimeout is the shortest cache.request_timeout.
 	MinRequestTimeout = 100 * time.Millisecond
 	// MinTransferRate is the lowest cache.transfer_rate, in bytes per second.

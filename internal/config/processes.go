@@ -91,7 +91,7 @@ func (f *Fleet) ListRPCAddresses(role pki.Role) (addresses []rpc.Address) {
 
 // ListCertificateHosts returns the hosts that each role's server certificate names.
 func (f *Fleet) ListCertificateHosts() secrets.Hosts {
-	hosts := secrets.Hosts{pki.RoleCache: slices.Clone(f.Cache.Hosts)}
+	hosts := secrets.Hosts{pki.RoleCache: slices.Clone(f.Cache.Hosts), pki.RoleGateway: slices.Clone(f.Gateway.Hosts)}
 	for _, process := range f.ListServers() {
 		hosts[process.Role] = append(hosts[process.Role], process.Host)
 	}

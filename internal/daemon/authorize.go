@@ -22,13 +22,15 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 	case *wire.RaftMessage, *wire.ReplicaStatus, *wire.Confirmation, *wire.RelayedHeartbeat:
 		return sender == pki.RoleLog && receiver == pki.RoleLog
 	case *wire.HeadQuery:
-		return (sender == pki.RoleCache || sender == pki.RoleOrigin) && receiver == pki.RoleLog
+		return (sender == pki.RoleCache || sender == pki.RoleOrigin || sender == pki.RoleGateway) && receiver == pki.RoleLog
+	case *wire.GatewayHeartbeat:
+		return sender == pki.RoleGateway && receiver == pki.RoleLog
 	case *wire.Subscribe, *wire.Heartbeat:
 		return sender == pki.RoleCache && receiver == pki.RoleLog
 	case *wire.OriginRead, *wire.ShareQuery:
 		return sender == pki.RoleAdmission && receiver == pki.RoleOrigin
 	case *wire.Write:
-		return sender == pki.RoleCache && receiver == pki.RoleOrigin
+		return (sender == pki.RoleCache || sender == pki.RoleGateway) && receiver == pki.RoleOrigin
 	case *wire.Fetch:
 		return sender == pki.RoleCache && (receiver == pki.RoleCache || receiver == pki.RoleAdmission)
 	default:
@@ -39,8 +41,8 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 
 // callersByRole lists the roles that may connect to each role.
 var callersByRole = map[pki.Role][]pki.Role{
-	pki.RoleOrigin:    {pki.RoleAdmission, pki.RoleCache},
-	pki.RoleLog:       {pki.RoleOrigin, pki.RoleLog, pki.RoleCache},
+	pki.RoleOrigin:    {pki.RoleAdmission, pki.RoleCache, pki.RoleGateway},
+	pki.RoleLog:       {pki.RoleOrigin, pki.RoleLog, pki.RoleCache, pki.RoleGateway},
 	pki.RoleAdmission: {pki.RoleCache},
 	pki.RoleCache:     {pki.RoleCache},
 }

@@ -29,6 +29,7 @@ func TestOnlyOneRoleMaySendEachPrivilegedMessage(t *testing.T) {
 		{&wire.Publish{}, pki.RoleOrigin, pki.RoleLog},
 		{&wire.RaftMessage{}, pki.RoleLog, pki.RoleLog},
 		{&wire.Subscribe{}, pki.RoleCache, pki.RoleLog},
+		{&wire.GatewayHeartbeat{}, pki.RoleGateway, pki.RoleLog},
 		{&wire.OriginRead{}, pki.RoleAdmission, pki.RoleOrigin},
 		{&wire.Write{}, pki.RoleCache, pki.RoleOrigin},
 		{&wire.Fetch{}, pki.RoleCache, pki.RoleAdmission},
@@ -37,7 +38,8 @@ func TestOnlyOneRoleMaySendEachPrivilegedMessage(t *testing.T) {
 		for _, sender := range pki.Roles {
 			r := new(recorder)
 			(&authorizingHandler{r, sender, test.receiver, slog.New(slog.DiscardHandler)}).HandleMessage(r, test.message)
-			isAllowed := sender == test.sender
+			_, isWrite := test.message.(*wire.Write)
+			isAllowed := sender == test.sender || isWrite && sender == pki.RoleGateway
 			if r.isDelivered != isAllowed || r.isClosed == isAllowed || errors.Is(r.cause, errUnauthorized) == isAllowed {
 				t.Errorf("%T from %s: %+v, expected delivery to be %v", test.message, sender, r, isAllowed)
 			}

@@ -199,11 +199,11 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 	return err
 }
 
-// stopHTTPServer lets a cache node answer its clients. Another role has none, and
+// stopHTTPServer lets a cache node or a gateway answer its clients. Another role has none, and
 // an idle connection must not delay its restart.
 func (p *Process) stopHTTPServer() {
 	timeout := 20 * time.Millisecond
-	if p.Self.Role == pki.RoleCache {
+	if p.Self.Role.ServesKeys() {
 		timeout = 2 * time.Second
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)

@@ -76,8 +76,8 @@ func (p *Process) listenRPC() (net.Listener, error) {
 // listenHTTP sets no idle timeout, because the HTTP server has its own.
 func (p *Process) listenHTTP() (net.Listener, error) {
 	options := transport.Options{MaxConnectionCount: maxAdminConnectionCount, PlaintextReply: httpPlaintextReply}
-	if p.Self.Role == pki.RoleCache {
-		options.MaxConnectionCount = p.Fleet.Clients.MaxConnections
+	if p.Self.Role.ServesKeys() {
+		options.MaxConnectionCount = p.Fleet.GetMaxConnections(p.Self.Role)
 	}
 	return p.listenForClients("http", p.Self.HTTPAddr, options)
 }
@@ -85,7 +85,7 @@ func (p *Process) listenHTTP() (net.Listener, error) {
 // ListenRESP returns the listener of the RESP port that is advertised as address.
 func (p *Process) ListenRESP(address string) (net.Listener, error) {
 	return p.listenForClients("resp", address, transport.Options{
-		MaxConnectionCount: p.Fleet.Clients.MaxConnections, IdleTimeout: p.Fleet.Clients.IdleTimeout.Duration, PlaintextReply: respPlaintextReply,
+		MaxConnectionCount: p.Fleet.GetMaxConnections(p.Self.Role), IdleTimeout: p.Fleet.Clients.IdleTimeout.Duration, PlaintextReply: respPlaintextReply,
 	})
 }
 
@@ -146,4 +146,9 @@ func (p *Process) dialTLS(ctx context.Context, region, hostPort string, config *
 		return nil, err
 	}
 	return p.rpcHandshaker.SecureClient(ctx, stream, config)
+}
+
+// DialStream opens a byte stream without TLS to hostPort in region, through the emulated network if there is one.
+func (p *Process) DialStream(ctx context.Context, region, hostPort string) (net.Conn, error) {
+	return p.network.Dial(ctx, region, hostPort)
 }

@@ -11,7 +11,7 @@ import (
 // their map. They stand in for the log replicas when those are all down.
 const maxPlacementCacheSeeds = 3
 
-// Collect returns the status of the seeds and of every cache node that one of
+// Collect returns the status of the seeds and of every cache node and gateway that one of
 // them lists. Each process is asked once, as soon as its address is known, so
 // unreachable processes delay the result by one timeout together.
 func Collect(ctx context.Context, client *Client) *Fleet {
@@ -42,6 +42,11 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			latest = *process.Placement
 			for _, node := range latest.Nodes {
 				startFetch(node, false)
+			}
+		}
+		if process.Placement != nil {
+			for _, gateway := range process.Placement.Gateways {
+				startFetch(gateway, false)
 			}
 		}
 		process.Placement = nil

@@ -87,6 +87,8 @@ type Placement struct {
 	OwnedPartitions map[string]int `json:"owned_partitions"`
 	// Lost lists the nodes that left the map by failing, until they return or an operator removes them.
 	Lost []Member `json:"lost,omitempty"`
+	// Gateways lists those that a log replica has heard from within the failure grace.
+	Gateways []Member `json:"gateways,omitempty"`
 }
 
 // Cache is the status of a cache node.

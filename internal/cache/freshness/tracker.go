@@ -3,14 +3,12 @@
 package freshness
 
 import (
-	"time"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 )
 
 // Bound is the 2 s staleness bound less a margin for clock drift.
-const Bound = 1900 * time.Millisecond
+const Bound = clock.FreshnessBound
 
 // IsFresh reports whether a version that was current at validAt may answer a
 // read that was received at receivedAt.

@@ -23,6 +23,7 @@ const (
 	typeStartupQuery
 	typeProgressQuery
 	typeProgressReply
+	typeGatewayHeartbeat
 )
 
 func newLogMessage(messageType Type) Message {
@@ -59,6 +60,8 @@ func newLogMessage(messageType Type) Message {
 		return new(ProgressQuery)
 	case typeProgressReply:
 		return new(ProgressReply)
+	case typeGatewayHeartbeat:
+		return new(GatewayHeartbeat)
 	default:
 		return nil
 	}
@@ -197,6 +200,23 @@ func (m *Heartbeat) Code(c *Codec) {
 	Int(c, &m.MapEpoch)
 	Slice(c, &m.WarmPartitions, Int)
 	Bool(c, &m.IsLeaving)
+	Bool(c, &m.IsStopping)
+}
+
+// GatewayHeartbeat announces a gateway to one replica, which lists it to operators.
+// From then on the replica sends each new Placement on this connection.
+type GatewayHeartbeat struct {
+	Member Member
+	// IsStopping removes the gateway from the list.
+	IsStopping bool
+}
+
+// Type implements Message.
+func (*GatewayHeartbeat) Type() Type { return typeGatewayHeartbeat }
+
+// Code implements Coder.
+func (m *GatewayHeartbeat) Code(c *Codec) {
+	m.Member.Code(c)
 	Bool(c, &m.IsStopping)
 }
 

@@ -16,10 +16,11 @@ const (
 	RoleLog       Role = "log"
 	RoleAdmission Role = "admission"
 	RoleCache     Role = "cache"
+	RoleGateway   Role = "gateway"
 )
 
 // Roles lists every role.
-var Roles = []Role{RoleOrigin, RoleLog, RoleAdmission, RoleCache}
+var Roles = []Role{RoleOrigin, RoleLog, RoleAdmission, RoleCache, RoleGateway}
 
 // ServerName is in every server certificate, so a client that sets it can reach
 // a process by any address.
@@ -44,3 +45,6 @@ func GetCertificateRole(certificate *x509.Certificate) Role {
 	}
 	return ""
 }
+
+// ServesKeys reports whether clients read and write keys at a process of the role.
+func (r Role) ServesKeys() bool { return r == RoleCache || r == RoleGateway }

@@ -15,6 +15,9 @@ import (
 // RenewCertificates gives every role new keys and certificates, from the newest authority.
 func (d Directory) RenewCertificates(hosts Hosts, validity time.Duration) error {
 	return d.runLocked(func() error {
+		if err := d.prepareGateway(); err != nil {
+			return err
+		}
 		for _, role := range pki.Roles {
 			if err := d.writeCertificates(role, hosts[role], validity, d.GetRolePath(role)); err != nil {
 				return err
@@ -42,7 +45,7 @@ func (d Directory) GetSigner() (name string, needsRenewal bool, err error) {
 func (d Directory) checkSigner(authority *pki.Authority) error {
 	trust := x509.NewCertPool()
 	trust.AppendCertsFromPEM(authority.GetCertificatePEM())
-	for _, role := range pki.Roles {
+	for _, role := range d.listRoles() {
 		if _, err := pki.LoadIdentityWithTrust(d.GetRolePath(role), role, trust); err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ func (d Directory) Create(hosts Hosts) error {
 	if err := os.RemoveAll(string(staging)); err != nil {
 		return err
 	}
-	for _, name := range append(listRoleNames(), authorityDirectoryName, operatorDirectoryName) {
+	for _, name := range append(staging.listRoleNames(), authorityDirectoryName, operatorDirectoryName) {
 		if err := os.MkdirAll(staging.getPath(name), 0o700); err != nil {
 			return err
 		}
@@ -69,8 +69,8 @@ func (d Directory) Create(hosts Hosts) error {
 	}
 	token := rand.Text()
 	if err := errors.Join(
-		staging.RenewCertificates(hosts, pki.DefaultValidity),
 		staging.writeCredentials([]auth.Credential{auth.NewCredential(OperatorUser, auth.AccessAdmin, token)}),
+		staging.RenewCertificates(hosts, pki.DefaultValidity),
 		fileutil.WriteFile(staging.GetTokenPath(), []byte(token+"\n")),
 	); err != nil {
 		return err
@@ -85,12 +85,19 @@ func (d Directory) IssueRoleDirectory(role pki.Role, hosts []string, validity ti
 		if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 			return err
 		}
-		for _, name := range []string{pki.TrustFileName, auth.FileName} {
-			content, err := os.ReadFile(d.getPath(authorityDirectoryName, name))
+		paths := []string{d.getPath(authorityDirectoryName, pki.TrustFileName), d.getPath(authorityDirectoryName, auth.FileName)}
+		if role == pki.RoleGateway {
+			if _, err := d.ReadGatewayToken(); err != nil {
+				return err
+			}
+			paths = append(paths, d.getGatewayTokenPath())
+		}
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
 			if err != nil {
 				return err
 			}
-			if err := fileutil.WriteFile(filepath.Join(outputDirectory, name), content); err != nil {
+			if err := fileutil.WriteFile(filepath.Join(outputDirectory, filepath.Base(path)), content); err != nil {
 				return err
 			}
 		}
@@ -113,7 +120,7 @@ func (d Directory) runLocked(change func() error) error {
 
 // writeCopies writes a file to the authority's directory, to each role's, and to otherDirectoryNames.
 func (d Directory) writeCopies(fileName string, content []byte, otherDirectoryNames ...string) error {
-	for _, name := range append(append(otherDirectoryNames, listRoleNames()...), authorityDirectoryName) {
+	for _, name := range append(append(otherDirectoryNames, d.listRoleNames()...), authorityDirectoryName) {
 		if err := fileutil.WriteFile(d.getPath(name, fileName), content); err != nil {
 			return err
 		}
@@ -121,8 +128,8 @@ func (d Directory) writeCopies(fileName string, content []byte, otherDirectoryNa
 	return nil
 }
 
-func listRoleNames() (names []string) {
-	for _, role := range pki.Roles {
+func (d Directory) listRoleNames() (names []string) {
+	for _, role := range d.listRoles() {
 		names = append(names, string(role))
 	}
 	return names

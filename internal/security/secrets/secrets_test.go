@@ -92,8 +92,8 @@ func TestCredentialsRotateAndAnAdministratorRemains(t *testing.T) {
 	expectError(t, directory.RemoveCredentials(OperatorUser, 0), "last credential with admin access")
 	expectError(t, directory.RemoveCredentials("app", 1), "")
 	credentials, err := auth.LoadCredentials(filepath.Join(directory.GetRolePath(pki.RoleCache), auth.FileName))
-	if err != nil || len(credentials) != 2 || credentials[1] != second {
-		t.Fatalf("credentials = %v, %v, expected the operator's and the second", credentials, err)
+	if err != nil || len(credentials) != 3 || credentials[1].User != GatewayUser || credentials[2] != second {
+		t.Fatalf("credentials = %v, %v, expected the operator's, the gateways' and the second", credentials, err)
 	}
 }
 

@@ -33,6 +33,8 @@ type Config struct {
 	OriginSlowShare   float64         `toml:"origin_slow_share" default:"0" help:"Share of origin replies that use --origin-slow-latency instead."`
 	OriginSlowLatency config.Duration `toml:"origin_slow_latency" default:"0ms" help:"Delay of slow origin replies."`
 	StaleFamilies     string          `toml:"stale_families" default:"catalog" help:"Comma-separated key families that allow marked-stale replies; empty for none."`
+	GatewaysPerRegion int             `toml:"gateways_per_region" default:"0" help:"Gateways in each region. Their ports follow all others."`
+	GatewayMemory     config.ByteSize `toml:"gateway_memory" default:"1GiB" help:"Limit on the resident memory of each gateway."`
 	CacheMemory       config.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
 	TransferRate      config.ByteSize `toml:"transfer_rate" default:"64MiB" help:"The most bytes per second that each cache node sends as a donor."`
 	LogRetention      config.Duration `toml:"log_retention" default:"15m" help:"Age at which log records are trimmed."`
@@ -68,6 +70,8 @@ func (c *Config) Check() error {
 	maxNodesPerRegion := maxCacheNodeCount / min(max(c.Regions, 1), maxCacheNodeCount)
 	require(c.NodesPerRegion >= 1 && c.NodesPerRegion <= maxNodesPerRegion, "nodes-per-region", c.NodesPerRegion,
 		fmt.Sprintf("1 to %d", maxNodesPerRegion))
+	require(c.GatewaysPerRegion >= 0 && c.GatewaysPerRegion <= maxNodesPerRegion, "gateways-per-region", c.GatewaysPerRegion,
+		fmt.Sprintf("0 to %d", maxNodesPerRegion))
 	require(c.Preload >= 0 && c.Preload <= 1, "preload", c.Preload, "0 to 1")
 	require(!strings.ContainsAny(c.StaleFamilies, ": "), "stale-families", strconv.Quote(c.StaleFamilies),
 		"comma-separated names without colons or spaces")

@@ -161,7 +161,7 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 			return err
 		}
 	}
-	if err := f.startRoles(pki.RoleCache); err != nil {
+	if err := f.startRoles(pki.RoleCache, pki.RoleGateway); err != nil {
 		return err
 	}
 	if err := f.waitForStart(ctx); err != nil {
@@ -245,10 +245,10 @@ func (f *Fleet) BlockRoutes(routes []netem.Route) error {
 }
 
 // Close stops every process, removes cluster.json and releases the directory.
-// Cache nodes stop first, so that their last writes reach the origin and the log.
+// Gateways and cache nodes stop first, so that their last writes reach the origin and the log.
 func (f *Fleet) Close() error {
 	manifestError := f.removeManifest()
-	stopProcesses(f.GetProcesses(pki.RoleCache))
+	stopProcesses(f.GetProcesses(pki.RoleGateway, pki.RoleCache))
 	stopProcesses(f.GetProcesses(pki.RoleAdmission, pki.RoleOrigin, pki.RoleLog))
 	f.ports.releaseBlocks()
 	return errors.Join(manifestError, f.lock.Close())

@@ -62,7 +62,7 @@ var flagNamesBySetting = map[string]string{
 	"origin.simulated.items": "items", "origin.simulated.latency": "origin-latency",
 	"origin.simulated.slow_share": "origin-slow-share", "origin.simulated.slow_latency": "origin-slow-latency",
 	"log.retention": "log-retention", "cache.memory": "cache-memory", "cache.transfer_rate": "transfer-rate",
-	"cache.failure_grace": "failure-grace", "emulation.region_rtt": "region-rtt",
+	"cache.failure_grace": "failure-grace", "gateway.memory": "gateway-memory", "emulation.region_rtt": "region-rtt",
 }
 
 // buildLimits returns the default settings with the flags whose range the config file checks.
@@ -73,6 +73,9 @@ func (c *Config) buildLimits(directory string) *config.Fleet {
 		BaseData: c.BaseData, Latency: c.OriginLatency, SlowShare: c.OriginSlowShare, SlowLatency: c.OriginSlowLatency,
 	}}
 	settings.Cache.Memory, settings.Cache.TransferRate, settings.Cache.FailureGrace = c.CacheMemory, c.TransferRate, c.FailureGrace
+	if c.GatewaysPerRegion > 0 {
+		settings.Gateway.Memory = c.GatewayMemory
+	}
 	return settings
 }
 

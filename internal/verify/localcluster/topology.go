@@ -23,15 +23,15 @@ type Member struct {
 // ListMembers returns a fleet's processes, with one more cache node for each
 // element of addedNodeRegions. Cache nodes come first, so that the first node's
 // RESP address is the base port.
-func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
-	regions := l.GetRegionNames()
+func (c Config) ListMembers(addedNodeRegions []string) (members []Member) {
+	regions := c.GetRegionNames()
 	nodeCounts := map[string]int{}
 	addNode := func(region string) {
 		members = append(members, Member{pki.RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region})
 		nodeCounts[region]++
 	}
 	for _, region := range regions {
-		for range l.NodesPerRegion {
+		for range c.NodesPerRegion {
 			addNode(region)
 		}
 	}
@@ -42,6 +42,11 @@ func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
 	for index := range admissionCount {
 		members = append(members, Member{pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]})
 	}
+	for _, region := range regions {
+		for index := range c.GatewaysPerRegion {
+			members = append(members, Member{pki.RoleGateway, fmt.Sprintf("gateway-%s-%d", region, index), region})
+		}
+	}
 	for _, region := range addedNodeRegions {
 		addNode(region)
 	}
@@ -50,8 +55,8 @@ func (l Layout) ListMembers(addedNodeRegions []string) (members []Member) {
 
 // GetProcessNames returns the names that a fleet has after a call of
 // AddCacheNode for each element of addedNodeRegions.
-func (l Layout) GetProcessNames(addedNodeRegions []string) (names []string) {
-	for _, next := range l.ListMembers(addedNodeRegions) {
+func (c Config) GetProcessNames(addedNodeRegions []string) (names []string) {
+	for _, next := range c.ListMembers(addedNodeRegions) {
 		names = append(names, next.Name)
 	}
 	return names
@@ -93,7 +98,7 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}
 	addresses := []*string{&process.HTTPAddr, &process.RPCAddr}
-	if next.Role == pki.RoleCache {
+	if next.Role.ServesKeys() {
 		addresses = slices.Insert(addresses, 0, &process.RESPAddr)
 	}
 	for _, address := range addresses {
@@ -113,7 +118,7 @@ func (f *Fleet) buildArgv(process *Process) []string {
 	if process.Role != pki.RoleOrigin {
 		argv = append(argv, "--name", process.Name)
 	}
-	if process.Role == pki.RoleCache {
+	if process.Role.ServesKeys() {
 		argv = append(argv, "--region", process.Region, "--host", loopbackHost, "--drain-delay", "0s")
 		addPort := func(flagName, address string) { argv = append(argv, flagName, strconv.Itoa(getPort(address))) }
 		addPort("--resp-port", process.RESPAddr)
