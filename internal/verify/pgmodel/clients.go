@@ -117,7 +117,11 @@ func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) erro
 	default:
 		c.oracle.recordUnknownWrite(t.listKeys(ordinal, ordinal+1), effects...)
 	}
-	return cmp.Or(err, t.sampleCommittedLocked(ctx))
+	sampleErr := t.sampleCommittedLocked(ctx)
+	if sampleErr != nil && !t.refusedTokens[token] {
+		c.oracle.recordUnsampledWrite(t.listKeys(ordinal, ordinal+1), effects...)
+	}
+	return cmp.Or(err, sampleErr)
 }
 
 func isErrorReply(err error, prefix string) bool {

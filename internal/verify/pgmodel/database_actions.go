@@ -179,6 +179,7 @@ func restoreBeforeNested(r *stepRun) error {
 		return err
 	}
 	if r.random.IntN(2) == 0 { // The new history overtakes the lost one.
+		r.sleepPastBound()
 		r.runAdminSQL("{bulk}; SELECT pg_switch_wal()", "{bulk}")
 	}
 	return r.runNested()

@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ type keyHistory struct {
 	sampledAt time.Time
 	// unknownWrites holds, for each write to the key's row with an unknown outcome, the texts that show its effect.
 	unknownWrites []string
+	// unsampledWrites holds such texts for the writes that a crash followed, with the time in which they may have been visible.
+	unsampledWrites []period
 	// lastRead is the latest checked read.
 	lastRead *read
 }
@@ -84,6 +87,9 @@ func (o *oracle) recordValues(keys, values []string, startedAt, endedAt time.Tim
 			}
 			h.periods = append(h.periods, period{value: values[index], earliest: h.sampledAt})
 		}
+		for index := range h.unsampledWrites {
+			h.unsampledWrites[index].latest = cmp.Or(h.unsampledWrites[index].latest, endedAt)
+		}
 		h.sampledAt = startedAt
 	}
 }
@@ -98,7 +104,19 @@ func (o *oracle) recordUnknownWrite(keys []string, effects ...string) {
 	}
 }
 
-// isFromUnknownWrite reports whether such a write can have given key its value.
+// recordUnsampledWrite notes a write whose effects may have been visible, and lost again, before the next sample.
+func (o *oracle) recordUnsampledWrite(keys []string, effects ...string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, key := range keys {
+		h := o.getHistory(key)
+		for _, effect := range effects {
+			h.unsampledWrites = append(h.unsampledWrites, period{value: effect, earliest: h.sampledAt})
+		}
+	}
+}
+
+// isFromUnknownWrite reports whether a write with an unknown outcome can have given key its value.
 func (o *oracle) isFromUnknownWrite(key, value string) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -139,23 +157,28 @@ func (o *oracle) checkReads(sampledAt time.Time) (checkedCount int, err error) {
 	return checkedCount, nil
 }
 
-func (h *keyHistory) checkValue(r *read) error {
+// isAllowedFor reports whether r may return what the key had during p.
+func (p *period) isAllowedFor(r *read) bool {
 	oldest := r.sentAt.Add(-stalenessBound)
 	if r.isStrict {
 		oldest = r.sentAt
 	}
+	return !p.earliest.After(r.repliedAt) && (p.latest.IsZero() || !p.latest.Before(oldest))
+}
+
+func (h *keyHistory) checkValue(r *read) error {
 	var allowed []period
 	for _, p := range slices.Backward(h.periods) {
-		if !p.latest.IsZero() && p.latest.Before(oldest) {
-			break
-		}
-		if p.earliest.After(r.repliedAt) {
+		if !p.isAllowedFor(r) {
 			continue
 		}
 		if p.value == r.value {
 			return nil
 		}
 		allowed = append(allowed, p)
+	}
+	if slices.ContainsFunc(h.unsampledWrites, func(p period) bool { return p.isAllowedFor(r) && strings.Contains(r.value, p.value) }) {
+		return nil
 	}
 	// A late write that the next transaction overwrites at once appears in no sample.
 	if len(allowed) > 1 && h.isFromUnknownWrite(r.value) {

@@ -22,6 +22,8 @@ func TestOracleAcceptsOnlyValuesWithinTheBound(t *testing.T) {
 		{[]read{newRead("old", 1, 10_011, true)}, "was replaced"},
 		{[]read{newRead("new", 2, 8990, false)}, "had not shown"},
 		{[]read{newRead("other", 2, 10_000, false)}, "had not shown"},
+		{[]read{newRead("unsampled", 2, 12_010, false)}, "<nil>"},
+		{[]read{newRead("unsampled", 2, 12_011, false)}, "had not shown"},
 		{[]read{newRead("unknown", 2, 10_000, false)}, "<nil>"},
 		{[]read{newRead("unknown", 2, 12_011, false)}, "had not shown"},
 		{[]read{newRead("new", 2, 10_000, false), newRead("old", 1, 10_100, false)}, "version decreased"},
@@ -32,6 +34,7 @@ func TestOracleAcceptsOnlyValuesWithinTheBound(t *testing.T) {
 		keys := []string{"key"}
 		o.recordUnknownWrite(keys, "unknown")
 		o.recordValues(keys, []string{"old"}, time.UnixMilli(9000), time.UnixMilli(9010))
+		o.recordUnsampledWrite(keys, "unsampled")
 		o.recordValues(keys, []string{"new"}, time.UnixMilli(10_000), time.UnixMilli(10_010))
 		for _, r := range test.reads {
 			o.recordRead(r)

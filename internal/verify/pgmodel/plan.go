@@ -29,6 +29,7 @@ const (
 
 // action is a production of the grammar.
 type action struct {
+	// name contains "partition" if the action needs the partitioned table.
 	name  string
 	scope scope
 	// weight is the action's relative frequency. The default is 1.
@@ -131,7 +132,12 @@ func parsePlan(text string) (plan, error) {
 	return stack[0], nil
 }
 
-func (s *step) getTableIndex() int { return int(s.seed % tableCount) }
+func (s *step) getTableIndex() int {
+	if strings.Contains(s.action.name, "partition") {
+		return partitionedTableIndex
+	}
+	return int(s.seed % tableCount)
+}
 
 // mayAffect reports whether a step has an effect of at least minScope on a table.
 func (p plan) mayAffect(tableIndex int, minScope scope) bool {

@@ -95,7 +95,7 @@ func (s *sample) findColumns(names []string) (indexes []int) {
 func (s *sample) listValues(f family) []string {
 	indexes := s.findColumns([]string{f.valueColumn})
 	if f.valueColumn == "" {
-		indexes = s.findColumns(append(s.table.listKeyNames(), f.columns...))
+		indexes = s.findColumns(f.columns)
 	}
 	values := make([]string, rowCount)
 	for ordinal := range values {

@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	tableCount = 2
+	tableCount            = 2
+	partitionedTableIndex = 1
 	// settleTime is the staleness bound, and time for the clients to read every key.
 	settleTime = stalenessBound + 400*time.Millisecond
 	// recoveryTimeout only separates slow from stuck, on a busy machine too.
@@ -132,7 +133,7 @@ func (s *schedule) start() (err error) {
 	}
 	s.client = newClient(s.fleet.cache.RESPAddr, &s.oracle, &s.tokenSource)
 	for index := range tableCount {
-		if err := s.createTable(random, fmt.Sprint("t", index)); err != nil {
+		if err := s.createTable(random, index); err != nil {
 			return err
 		}
 	}
@@ -150,8 +151,8 @@ func (s *schedule) start() (err error) {
 	return s.checkRecovery()
 }
 
-func (s *schedule) createTable(random *rand.Rand, name string) error {
-	schema := drawTableSchema(random, name, !s.options.IsFirstRelease)
+func (s *schedule) createTable(random *rand.Rand, index int) error {
+	schema := drawTableSchema(random, index, !s.options.IsFirstRelease)
 	if s.options.IsFirstRelease {
 		schema.families[1].columns, schema.families[1].hasJSONFormats = []string{"*"}, false
 	}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9/logging"
@@ -65,13 +67,17 @@ func TestSchedules(t *testing.T) {
 	logging.Disable()
 	templates, executable, statistics := createTemplates(t), findExecutable(t), &Statistics{}
 	t.Cleanup(func() { t.Log(statistics) })
+	// PostgreSQL would outlive an interrupted test.
+	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
+	t.Cleanup(stop)
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		template := templates[seed%uint64(len(templates))]
 		t.Run(fmt.Sprintf("seed=%d,version=%d", seed, template.Version), func(t *testing.T) {
 			t.Parallel()
+			requireNoError(t, ctx.Err())
 			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
 			requireNoError(t, err)
-			err = RunSchedule(t.Context(), Options{
+			err = RunSchedule(ctx, Options{
 				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
 				Plan: *planText, Without: strings.Split(*withoutList, ","), Statistics: statistics,
 			})

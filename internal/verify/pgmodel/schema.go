@@ -101,10 +101,11 @@ type tableSchema struct {
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func drawTableSchema(random *rand.Rand, name string, allowsCompositeKey bool) *tableSchema {
+func drawTableSchema(random *rand.Rand, index int, allowsCompositeKey bool) *tableSchema {
+	name := fmt.Sprint("t", index)
 	first, second := pickOne(random, firstKeyColumns...), pickOne(random, secondKeyColumns...)
 	t := &tableSchema{
-		name: name, keyColumns: []keyColumn{first}, isPartitioned: random.IntN(2) == 0,
+		name: name, keyColumns: []keyColumn{first}, isPartitioned: index == partitionedTableIndex,
 		tokenType: pickOne(random, tokenTypes...), extraType: pickOne(random, extraTypes...),
 	}
 	if t.isPartitioned && random.IntN(3) > 0 {

@@ -102,11 +102,11 @@ func newReversibleAction(name, apply, change, revert string) action {
 var reversibleActions = []action{
 	newReversibleAction("set-unlogged", "ALTER TABLE {leaf} SET UNLOGGED", "{update}", "ALTER TABLE {leaf} SET LOGGED").withWeight(2),
 	newReversibleAction("detach-partition", "ALTER TABLE {name} DETACH PARTITION {leaf}", "UPDATE {leaf} SET a = '{token}'", "ALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
-	newReversibleAction("detach-concurrently", "ALTER TABLE {name} DETACH PARTITION {leaf} CONCURRENTLY", "UPDATE {leaf} SET a = '{token}'",
+	newReversibleAction("detach-partition-concurrently", "ALTER TABLE {name} DETACH PARTITION {leaf} CONCURRENTLY", "UPDATE {leaf} SET a = '{token}'",
 		"ALTER TABLE {name} DETACH PARTITION {leaf} FINALIZE\nALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
 	newReversibleAction("attach-to-parent", "CREATE TABLE {new} (LIKE {name} INCLUDING GENERATED) PARTITION BY LIST (id); ALTER PUBLICATION lodestar ADD TABLE {new}; ALTER TABLE {new} ATTACH PARTITION {name} DEFAULT",
 		"{update}", "ALTER TABLE {new} DETACH PARTITION {name}"),
-	{name: "attach-briefly", run: attachBriefly},
+	{name: "attach-partition-briefly", run: attachBriefly},
 	newReversibleAction("inherit", "CREATE TABLE {new} () INHERITS ({name}); INSERT INTO {new} ({key}, a) VALUES ({any_key}, '{token}'), ({any_key}, '{token}'), ({any_key}, '{token}')", "{update}", "DROP TABLE {new}"),
 	newReversibleAction("rename-column", "ALTER TABLE {name} RENAME a TO {new}", "UPDATE {name} SET {new} = '{token}' WHERE {rows}", "ALTER TABLE {name} RENAME {new} TO a"),
 	newReversibleAction("rename-table", "ALTER TABLE {name} RENAME TO {new}", "UPDATE {new} SET a = '{token}' WHERE {rows}", "ALTER TABLE {new} RENAME TO {name}"),
