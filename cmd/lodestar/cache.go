@@ -69,6 +69,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		process.Logger.Warn("the live heap needs more than its share of cache.memory; raise cache.memory, or set cache.initial_nodes to the size of a region",
 			"share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
 	})()
+	var lock wire.DirectoryLock
 	switch unlock, err := lockDataDirectory(process.DataDirectory); {
 	case errors.Is(err, errDirectoryInUse):
 		return err
@@ -77,6 +78,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		process.Logger.Warn("cannot lock the data directory", "error", err)
 	default:
 		defer unlock()
+		lock = describeDirectoryLock(process.DataDirectory)
 	}
 	if !process.IsHostInCertificate() {
 		process.Logger.Warn("cluster clients will reject this node's certificate; change --host, or add it to cache.hosts and run lodestar certs renew", "host", c.Host)
@@ -96,6 +98,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	var node *cache.Node
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
+		options.DirectoryLock = lock
 		options.OnFatal = func(cause error) { closeClients(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
 		node, err = cache.New(process.Loop, options)
 	})

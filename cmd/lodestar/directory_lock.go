@@ -5,6 +5,11 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 )
 
 var errDirectoryInUse = errors.New("another process is using it; stop that process, or choose another --data-dir")
@@ -27,4 +32,15 @@ func lockDataDirectory(path string) (unlock func(), err error) {
 		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
 	}
 	return func() { _ = directory.Close() }, nil
+}
+
+// describeDirectoryLock identifies the lock that this process holds on path. Without
+// Linux's boot ID it returns the zero value, which shows nothing about earlier processes.
+func describeDirectoryLock(path string) wire.DirectoryLock {
+	var directory syscall.Stat_t
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if errors.Join(err, syscall.Stat(path, &directory)) != nil {
+		return wire.DirectoryLock{}
+	}
+	return wire.DirectoryLock{ID: xxh3.Hash(fmt.Append(bootID, directory.Dev, directory.Ino)), AcquiredAt: int64(clock.Now())}
 }

@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 )
 
@@ -43,5 +45,8 @@ func (c *logCommand) Run(ctx context.Context) error {
 		return err
 	}
 	process.HandleLogReplicas(replica.SetLogReplicas)
+	daemon.HandleOperation(process, auth.AccessAdmin, "POST "+status.RemovalPath, func(removal *status.Removal, reply func(any, error)) {
+		reply(struct{}{}, replica.RemoveNodes(removal))
+	})
 	return errors.Join(process.Serve(ctx, replica, replica.CheckReady), replica.Close())
 }

@@ -33,16 +33,19 @@ type commandLine struct {
 	ExportShare   exportShareCommand   `cmd:"" group:"Set-up" help:"Compute one node's share of a new simulated origin's export, as its snapshot."`
 	InstallExport installExportCommand `cmd:"" group:"Set-up" help:"Make an export the snapshot of a stopped cache node."`
 
-	Status     statusCommand     `cmd:"" group:"Operate" help:"Show each region's nodes, proof age, log lag and warm-up, and the budget's use."`
-	Explain    explainCommand    `cmd:"" group:"Operate" help:"Show a key's owners and versions, and what a read of it would do."`
-	Get        getCommand        `cmd:"" group:"Operate" help:"Print a key's value."`
-	Set        setCommand        `cmd:"" group:"Operate" help:"Write a key, and print its new version."`
-	Del        deleteCommand     `cmd:"" group:"Operate" aliases:"delete" help:"Delete a key, and print its new version."`
-	Drain      drainCommand      `cmd:"" group:"Operate" help:"Move a cache node's partitions to its region's other nodes, after which it exits."`
-	Reload     reloadCommand     `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
-	Budget     budgetCommand     `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
-	ReplaceLog replaceLogCommand `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
-	Export     exportCommand     `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`
+	Status       statusCommand       `cmd:"" group:"Operate" help:"Show each region's nodes, proof age, log lag and warm-up, and the budget's use."`
+	Explain      explainCommand      `cmd:"" group:"Operate" help:"Show a key's owners and versions, and what a read of it would do."`
+	Get          getCommand          `cmd:"" group:"Operate" help:"Print a key's value."`
+	Set          setCommand          `cmd:"" group:"Operate" help:"Write a key, and print its new version."`
+	Del          deleteCommand       `cmd:"" group:"Operate" aliases:"delete" help:"Delete a key, and print its new version."`
+	Drain        drainCommand        `cmd:"" group:"Operate" help:"Move a cache node's partitions to its region's other nodes, after which it exits."`
+	RemoveNode   removeNodeCommand   `cmd:"" group:"Operate" help:"Remove a dead cache node, and move its partitions at once."`
+	RemoveRegion removeRegionCommand `cmd:"" group:"Operate" help:"Remove a region whose cache nodes are all dead."`
+	ReleaseName  releaseNameCommand  `cmd:"" group:"Operate" help:"Confirm that a moved node's former process has stopped, so that the node need not wait for its lease."`
+	Reload       reloadCommand       `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
+	Budget       budgetCommand       `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
+	ReplaceLog   replaceLogCommand   `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
+	Export       exportCommand       `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`
 
 	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the origin, simulated or in front of PostgreSQL."`
 	Log       logCommand       `cmd:"" group:"Roles" help:"Run a log replica."`

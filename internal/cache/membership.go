@@ -62,7 +62,7 @@ func (n *Node) getPeerLinks() *rpc.LinkGroup {
 
 func (n *Node) sendHeartbeat() {
 	m := &n.membership
-	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining}
+	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
 	hasMap := m.region != nil && m.mapLogID == n.log.id
 	if hasMap {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch

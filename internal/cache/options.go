@@ -38,6 +38,8 @@ type Options struct {
 
 	FS            vfs.FS
 	DataDirectory string
+	// DirectoryLock is the zero value unless the process has locked DataDirectory.
+	DirectoryLock wire.DirectoryLock
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 	// OnFatal reports an error after which the node cannot serve. It runs in a turn.

@@ -58,21 +58,6 @@ func (r *regionState) listReceivers() []*member {
 	return slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.canReceive() })
 }
 
-// hasMassFailure reports whether more than a third of the owners are dead. With
-// countsReplacements, each live node that owns nothing offsets one dead owner.
-func (r *regionState) hasMassFailure(countsReplacements bool) bool {
-	aliveCount, ownerCount := 0, 0
-	for _, m := range r.members {
-		if m.IsAlive && (m.ownedCount > 0 || countsReplacements) {
-			aliveCount++
-		}
-		if m.ownedCount > 0 {
-			ownerCount++
-		}
-	}
-	return 3*aliveCount < 2*ownerCount
-}
-
 func (r *regionState) createAssignment(count int) {
 	r.owners, r.successors, r.order = make([]*member, count), make([]*member, count), make([]keyspace.Partition, count)
 	ranks := make([]uint64, count)
@@ -83,7 +68,7 @@ func (r *regionState) createAssignment(count int) {
 }
 
 // restoreAssignment loads a committed assignment, whose indexes refer to members.
-func (r *regionState) restoreAssignment(assignment Region, members []*member) {
+func (r *regionState) restoreAssignment(assignment Region, members []*member, now clock.Instant) {
 	r.createAssignment(len(assignment.Owners))
 	for partition, owner := range assignment.Owners {
 		if owner != NoNode {
@@ -91,6 +76,12 @@ func (r *regionState) restoreAssignment(assignment Region, members []*member) {
 		}
 		if successor := assignment.Successors[partition]; successor != NoNode {
 			r.successors[partition] = members[successor]
+		}
+	}
+	// A map has no join times, but a node that is below its share has not finished joining.
+	for _, m := range r.members {
+		if m.ownedCount < len(r.owners)/len(r.members) {
+			m.addedAt = now
 		}
 	}
 }
@@ -124,8 +115,7 @@ func (r *regionState) rebalance() bool {
 	if receivers := r.listReceivers(); len(receivers) > 0 {
 		r.countPlannedPartitions()
 		r.reassignOrphans(receivers)
-		// A replacement that took partitions now would stop counting as one.
-		if !r.hasMassFailure(false) {
+		if !r.hasMassFailure() {
 			r.computeQuotas()
 			r.cancelSurplusMoves()
 			r.startMoves(receivers)

@@ -71,6 +71,15 @@ type member struct {
 	region      *regionState
 	heartbeatAt clock.Instant
 	isLeaving   bool
+	// aliveAt is the time of the last heartbeat that was not from a stopping process.
+	aliveAt clock.Instant
+	// addedAt is when the node enlarged an assigned region. It is clock.Never for
+	// the region's first nodes, and once the node has replaced a dead one.
+	addedAt clock.Instant
+	// lock is that of the process at this address. Before lockChangedAt, one there had another.
+	lock          wire.DirectoryLock
+	lockChangedAt clock.Instant
+	hasReported   bool
 	// isExpired means dead for longer than the failure grace.
 	isExpired  bool
 	ownedCount int
@@ -98,10 +107,10 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 		members[index] = c.addMember(node, now)
 	}
 	for _, holder := range committed.FormerHolders {
-		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now})
+		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now, lease: c.getLongestLease()})
 	}
 	for _, assignment := range committed.Regions {
-		c.ensureRegion(assignment.Name).restoreAssignment(assignment, members)
+		c.ensureRegion(assignment.Name).restoreAssignment(assignment, members, now)
 	}
 	return c
 }
@@ -114,7 +123,8 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 		c.recordStop(heartbeat)
 	}
 	// A name belongs to one process until that stops or is dead.
-	if m != nil && m.IsAlive && m.RPCAddr != node.RPCAddr {
+	hasHolderExited := m != nil && c.hasPassedLock(now, m, heartbeat.Lock)
+	if m != nil && m.IsAlive && m.RPCAddr != node.RPCAddr && !hasHolderExited {
 		return
 	}
 	if m != nil && m.Region != node.Region {
@@ -128,9 +138,15 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 		m, c.hasChanges = c.addMember(node, now), true
 	}
 	if m.RPCAddr != node.RPCAddr {
-		c.addFormerHolder(m)
+		if !hasHolderExited {
+			c.addFormerHolder(m)
+		}
 		c.removeFormerHolder(node.Member)
 		m.hasStopped, m.aliveEpoch = false, c.epoch
+	}
+	m.recordLock(now, heartbeat.Lock)
+	if node.IsAlive {
+		m.aliveAt = now
 	}
 	m.hasStopped = m.hasStopped && !node.IsAlive
 	if m.Node != node || m.isLeaving != heartbeat.IsLeaving {
@@ -173,6 +189,8 @@ func (c *Controller) updateRegion(now clock.Instant, region *regionState) {
 	hasAllReports := now.Sub(c.listeningSince) > heartbeatTimeout
 	if hasAllReports {
 		c.detectFailures(now, region)
+		c.removeReplacedMembers(region)
+		c.expireMembers(now, region)
 	}
 	switch {
 	case !region.isAssigned():
@@ -184,7 +202,8 @@ func (c *Controller) updateRegion(now clock.Instant, region *regionState) {
 		c.hasChanges = region.rebalance() || c.hasChanges
 	}
 	for _, m := range slices.Backward(region.members) {
-		if !m.IsAlive && m.ownedCount == 0 {
+		// Any other dead node stays listed, so that the operator sees it.
+		if !m.IsAlive && m.ownedCount == 0 && (m.isLeaving || !region.isAssigned()) {
 			c.removeMember(m)
 		}
 	}
@@ -196,7 +215,10 @@ func (c *Controller) detectFailures(now clock.Instant, region *regionState) {
 			m.IsAlive, region.needsRebalance, c.hasChanges = false, true, true
 		}
 	}
-	if region.hasMassFailure(true) {
+}
+
+func (c *Controller) expireMembers(now clock.Instant, region *regionState) {
+	if region.hasUnreplacedMassFailure(now) {
 		region.massFailureAt = now
 	}
 	for _, m := range region.members {
@@ -226,7 +248,10 @@ func (c *Controller) ensureRegion(name string) *regionState {
 }
 
 func (c *Controller) addMember(node Node, now clock.Instant) *member {
-	m := &member{Node: node, region: c.ensureRegion(node.Region), heartbeatAt: now, aliveEpoch: c.epoch}
+	m := &member{Node: node, region: c.ensureRegion(node.Region), heartbeatAt: now, aliveAt: now, aliveEpoch: c.epoch, addedAt: clock.Never, lockChangedAt: clock.Never}
+	if m.region.isAssigned() {
+		m.addedAt = now
+	}
 	c.members[node.Name] = m
 	c.removeFormerHolder(node.Member)
 	m.region.addMember(m, now)

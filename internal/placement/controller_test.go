@@ -22,6 +22,7 @@ const (
 type testNode struct {
 	wire.Member
 	isStopped, isLeaving, isCold bool
+	lock                         wire.DirectoryLock
 }
 
 // testFleet drives a controller with nodes that warm within one heartbeat.
@@ -74,7 +75,7 @@ func (f *testFleet) run(duration time.Duration) {
 
 func (f *testFleet) sendHeartbeats() {
 	for _, node := range f.nodes {
-		heartbeat := &wire.Heartbeat{Member: node.Member, IsLeaving: node.isLeaving}
+		heartbeat := &wire.Heartbeat{Member: node.Member, IsLeaving: node.isLeaving, Lock: node.lock}
 		if !node.isCold {
 			heartbeat.WarmPartitions = f.listIncoming(node)
 		}
@@ -230,8 +231,8 @@ func TestDeadNodeIsReplacedAfterGrace(t *testing.T) {
 	f.run(testGrace + 2*time.Second)
 	f.checkBalance("r0")
 	f.checkMoveCount(64)
-	if len(f.current.Nodes) != 3 {
-		t.Fatalf("map has %d nodes, expected 3", len(f.current.Nodes))
+	if len(f.current.Nodes) != 4 || f.current.Nodes[1].IsAlive {
+		t.Fatalf("nodes = %v, expected 4 of which the second is dead", f.current.Nodes)
 	}
 }
 
@@ -298,8 +299,8 @@ func TestDeadSuccessorIsCancelled(t *testing.T) {
 	f.run(2 * time.Second)
 	f.checkBalance("r0")
 	f.checkMoveCount(0)
-	if f.current.FindNode(node.Name) != NoNode {
-		t.Fatal("the dead successor is still in the map")
+	if f.current.Nodes[f.current.FindNode(node.Name)].IsAlive {
+		t.Fatal("the dead successor is listed as alive")
 	}
 }
 

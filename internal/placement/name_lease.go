@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,7 +52,8 @@ type formerHolder struct {
 	FormerHolder
 	// committedAt is clock.Never until the map of Epoch is known to be committed.
 	committedAt clock.Instant
-	hasStopped  bool
+	// lease is how long the process may answer from committedAt.
+	lease time.Duration
 }
 
 // HandleCommit records that the map of epoch is committed, from which moment no
@@ -64,19 +66,19 @@ func (c *Controller) HandleCommit(now clock.Instant, epoch uint64) {
 		if holder.committedAt == clock.Never {
 			holder.committedAt = now
 		}
-		lease := NameLease
-		if !holder.hasStopped {
-			lease = max(lease, c.options.MaxStale)
-		}
-		isExpired := now.Sub(holder.committedAt) > AddClockDrift(lease+FormerHolderMargin)
+		isExpired := now.Sub(holder.committedAt) > AddClockDrift(holder.lease+FormerHolderMargin)
 		c.hasChanges = c.hasChanges || isExpired
 		return isExpired
 	})
 }
 
 func (c *Controller) addFormerHolder(m *member) {
+	lease := c.getLongestLease()
+	if m.hasStopped {
+		lease = NameLease
+	}
 	c.formerHolders = append(c.formerHolders, &formerHolder{
-		FormerHolder: FormerHolder{Name: m.Name, RPCAddr: m.RPCAddr, Epoch: c.epoch + 1}, committedAt: clock.Never, hasStopped: m.hasStopped,
+		FormerHolder: FormerHolder{Name: m.Name, RPCAddr: m.RPCAddr, Epoch: c.epoch + 1}, committedAt: clock.Never, lease: lease,
 	})
 }
 
@@ -99,7 +101,38 @@ func (c *Controller) recordStop(heartbeat *wire.Heartbeat) {
 	}
 	for _, holder := range c.formerHolders {
 		if holder.Name == sender.Name && holder.RPCAddr == sender.RPCAddr && heartbeat.MapEpoch >= holder.Epoch {
-			holder.hasStopped = true
+			holder.lease = min(holder.lease, NameLease)
 		}
 	}
+}
+
+func (c *Controller) getLongestLease() time.Duration { return max(NameLease, c.options.MaxStale) }
+
+func (m *member) recordLock(now clock.Instant, lock wire.DirectoryLock) {
+	if m.hasReported && lock.ID != m.lock.ID {
+		m.lockChangedAt = now
+	}
+	if lock.ID != m.lock.ID || lock.AcquiredAt > m.lock.AcquiredAt {
+		m.lock = lock
+	}
+	m.hasReported = true
+}
+
+// hasPassedLock reports whether the sender of next has acquired the lock that every
+// process at m's address held. All of them have then exited, and their leases are void.
+func (c *Controller) hasPassedLock(now clock.Instant, m *member, next wire.DirectoryLock) bool {
+	isOnlyLock := now.Sub(m.lockChangedAt) > AddClockDrift(c.getLongestLease()+FormerHolderMargin)
+	return isOnlyLock && next.ID != 0 && next.ID == m.lock.ID && next.AcquiredAt > m.lock.AcquiredAt
+}
+
+// ReleaseName ends the leases of name's former holders, which the operator has stopped.
+func (c *Controller) ReleaseName(name string) error {
+	err := fmt.Errorf("name is %q, expected one that a former address may still hold", name)
+	for _, holder := range c.formerHolders {
+		if holder.Name == name {
+			holder.committedAt, holder.lease = clock.Never, 0
+			err = nil
+		}
+	}
+	return err
 }

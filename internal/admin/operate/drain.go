@@ -19,7 +19,7 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 		return 0, err
 	}
 	if process := o.Client.FetchProcess(ctx, node, false); process.State == status.StateUnreachable {
-		return 0, fmt.Errorf("%s; a dead node needs no drain, and leaves the fleet after cache.failure_grace", describeState(&process))
+		return 0, fmt.Errorf("%s; a dead node needs no drain: use lodestar remove-node", describeState(&process))
 	}
 	others := slices.DeleteFunc(slices.Clone(placement.Nodes), func(other status.Member) bool { return other.Name == name || other.Region != node.Region })
 	if _, err := o.findFirst(ctx, others, false, func(other *status.Process) bool {

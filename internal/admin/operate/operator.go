@@ -64,12 +64,17 @@ func (o *Operator) fetchPlacement(ctx context.Context) (*status.Placement, error
 	return latest, nil
 }
 
+func listNodes(placement *status.Placement) []status.Member {
+	return slices.Concat(placement.Nodes, placement.Lost)
+}
+
 func findNode(placement *status.Placement, name string) (status.Member, error) {
-	index := slices.IndexFunc(placement.Nodes, func(node status.Member) bool { return node.Name == name })
+	nodes := listNodes(placement)
+	index := slices.IndexFunc(nodes, func(node status.Member) bool { return node.Name == name })
 	if index < 0 {
 		return status.Member{}, fmt.Errorf("the fleet has no cache node named %q; lodestar status --nodes lists them", name)
 	}
-	return placement.Nodes[index], nil
+	return nodes[index], nil
 }
 
 func describeState(process *status.Process) string {

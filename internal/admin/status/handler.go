@@ -58,7 +58,12 @@ func NewPlacement(current *placement.Map) *Placement {
 		}
 	}
 	for _, node := range current.Nodes {
-		listed.Nodes = append(listed.Nodes, Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr})
+		member := Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr}
+		if node.IsAlive || listed.OwnedPartitions[node.Name] > 0 {
+			listed.Nodes = append(listed.Nodes, member)
+		} else {
+			listed.Lost = append(listed.Lost, member)
+		}
 	}
 	return listed
 }

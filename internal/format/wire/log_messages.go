@@ -189,6 +189,8 @@ type Heartbeat struct {
 	IsLeaving bool
 	// IsStopping asks the controller to list the node as dead at once.
 	IsStopping bool
+	// Lock is sent from Version2.
+	Lock DirectoryLock
 }
 
 // Type implements Message.
@@ -201,6 +203,10 @@ func (m *Heartbeat) Code(c *Codec) {
 	Slice(c, &m.WarmPartitions, Int)
 	Bool(c, &m.IsLeaving)
 	Bool(c, &m.IsStopping)
+	if c.HasFieldsOf(Version2) {
+		Int(c, &m.Lock.ID)
+		Int(c, &m.Lock.AcquiredAt)
+	}
 }
 
 // GatewayHeartbeat announces a gateway to one replica, which lists it to operators.

@@ -66,6 +66,7 @@ var actions = map[string]action{
 	"fill_disk":    newProcessAction(func(p *process) error { return p.SetDiskFull(true) }),
 	"free_disk":    newProcessAction(func(p *process) error { return p.SetDiskFull(false) }),
 
+	"move":            {required: "on", perform: (*invocation).moveProcesses},
 	"copy_disk":       {required: "on", perform: (*invocation).copyDisks},
 	"restore_disk":    {required: "on", perform: (*invocation).restoreDisks},
 	"export":          {perform: (*invocation).exportOrigin},
@@ -138,6 +139,10 @@ func (i *invocation) endProcess(ctx context.Context, p *process, end func(*proce
 		}
 	}
 	return end(p, ctx)
+}
+
+func (i *invocation) moveProcesses(context.Context) error {
+	return i.fleet.MoveRPCAddresses(i.processes)
 }
 
 func (i *invocation) getCopyDirectory(p *process) string {

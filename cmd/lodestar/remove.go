@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/admin/operate"
+)
+
+type removalFlags struct {
+	fleetFlags `embed:""`
+	Timeout    time.Duration `default:"30s" help:"Stop waiting for the log after this long."`
+}
+
+// runRemoval prints the text that remove returns, if it succeeds.
+func (f *removalFlags) runRemoval(ctx context.Context, remove func(context.Context, *operate.Operator) (string, error)) error {
+	operator, err := f.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, f.Timeout)
+	defer cancel()
+	text, err := remove(ctx, operator)
+	if err == nil {
+		fmt.Println(text)
+	}
+	return err
+}
+
+type removeNodeCommand struct {
+	removalFlags `embed:""`
+	Node         string `arg:"" help:"Name of the dead cache node."`
+}
+
+func (c *removeNodeCommand) Run(ctx context.Context) error {
+	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		return c.Node + " is removed.", operator.RemoveNode(ctx, c.Node)
+	})
+}
+
+type removeRegionCommand struct {
+	removalFlags `embed:""`
+	Region       string `arg:"" help:"Name of a region whose cache nodes are all dead."`
+}
+
+func (c *removeRegionCommand) Run(ctx context.Context) error {
+	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		nodeCount, err := operator.RemoveRegion(ctx, c.Region)
+		return fmt.Sprintf("Region %s and its %d cache nodes are removed.", c.Region, nodeCount), err
+	})
+}
+
+type releaseNameCommand struct {
+	removalFlags `embed:""`
+	Node         string `arg:"" help:"Name that has moved. If its former process still runs, reads under the name can go backwards."`
+}
+
+func (c *releaseNameCommand) Run(ctx context.Context) error {
+	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		return c.Node + " is released, and answers every family within 5 s unless the log's leader changes.", operator.ReleaseName(ctx, c.Node)
+	})
+}

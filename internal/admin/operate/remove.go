@@ -1,0 +1,86 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
+)
+
+// RemoveNode removes a dead cache node from the fleet.
+func (o *Operator) RemoveNode(ctx context.Context, name string) error {
+	placement, err := o.fetchPlacement(ctx)
+	if err != nil {
+		return err
+	}
+	node, err := findNode(placement, name)
+	if err != nil {
+		return err
+	}
+	return o.removeNodes(ctx, []status.Member{node})
+}
+
+// RemoveRegion removes all cache nodes of a region, which must be dead, and returns their count.
+func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount int, err error) {
+	placement, err := o.fetchPlacement(ctx)
+	if err != nil {
+		return 0, err
+	}
+	nodes := slices.DeleteFunc(listNodes(placement), func(node status.Member) bool { return node.Region != region })
+	if len(nodes) == 0 {
+		return 0, fmt.Errorf("the fleet has no cache node in region %q; lodestar status lists the regions", region)
+	}
+	return len(nodes), o.removeNodes(ctx, nodes)
+}
+
+// ReleaseName tells the log that no process runs under name at a former address.
+func (o *Operator) ReleaseName(ctx context.Context, name string) error {
+	return o.sendRemoval(ctx, status.Removal{ReleasedName: name})
+}
+
+// removeNodes repeats its request until a committed map lacks the nodes.
+func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error {
+	isRunning := func(process *status.Process) bool {
+		return process.State != status.StateUnreachable && slices.Contains(nodes, process.Member)
+	}
+	if running, err := o.findFirst(ctx, nodes, false, isRunning); err == nil {
+		return fmt.Errorf("%s, expected a dead node: drain or stop it first", describeState(&running))
+	}
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return o.waitWithText(ctx, func() (string, error) {
+		if err := o.sendRemoval(ctx, status.Removal{Names: names}); err != nil {
+			return classifyRemovalError(err)
+		}
+		placement, err := o.fetchPlacement(ctx)
+		if err == nil && !slices.ContainsFunc(listNodes(placement), func(node status.Member) bool { return slices.Contains(names, node.Name) }) {
+			return "", nil
+		}
+		return "the log has not yet committed the removal", nil
+	})
+}
+
+// classifyRemovalError waits through a change of leader, and until the log notices that a node is dead.
+func classifyRemovalError(cause error) (waitReason string, err error) {
+	if reply, isReply := errors.AsType[*status.ReplyError](cause); isReply && reply.StatusCode != http.StatusConflict {
+		return "", cause
+	}
+	return cause.Error(), nil
+}
+
+func (o *Operator) sendRemoval(ctx context.Context, removal status.Removal) error {
+	leader, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
+	if err != nil {
+		return fmt.Errorf("find the log's leader: %w", err)
+	}
+	if err := o.Client.Call(ctx, http.MethodPost, leader.HTTPAddr, status.RemovalPath, removal, new(struct{})); err != nil {
+		return fmt.Errorf("%s: %w", leader.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+package changelog
+
+import (
+	"errors"
+
+	"example.com/lodestar/internal/admin/status"
+)
+
+// RemoveNodes applies removal to the next map, which a change of leader can lose.
+func (r *Replica) RemoveNodes(removal *status.Removal) error {
+	if !r.isServingLeader() {
+		return errors.New("this replica is not the log's leader")
+	}
+	if removal.ReleasedName != "" {
+		if err := r.leadership.controller.ReleaseName(removal.ReleasedName); err != nil {
+			return err
+		}
+	}
+	return r.leadership.controller.RemoveNodes(removal.Names)
+}
