@@ -45,9 +45,8 @@ const (
 // entries, which share the machine's network queue with them. Followers and
 // subscriptions have separate rates, so that neither starves the other.
 type catchUp struct {
+	env                      rpc.Env
 	followers, subscriptions catchUpRate
-	// queue holds the subscriptions that wait for their rate, in turn order.
-	queue []*subscription
 	// isQuorumCurrent means that entries commit without the followers that are behind.
 	isQuorumCurrent bool
 	// isFollowerBehind is set from a read of an old entry until no follower is behind.
@@ -68,30 +67,28 @@ type catchUpRate struct {
 	usedAt, congestedAt clock.Instant
 }
 
-func (r *Replica) startCatchUp() {
-	r.catchUp = catchUp{
-		followers:     catchUpRate{gainWeight: followerGainWeight, resume: r.resumeReplication, usedAt: clock.Never, congestedAt: clock.Never},
-		subscriptions: catchUpRate{gainWeight: subscriptionGainWeight, resume: r.deliverToQueue, usedAt: clock.Never, congestedAt: clock.Never},
-		sampledAt:     r.env.Now(), writtenAt: clock.Never,
+func newCatchUp(env rpc.Env, resumeFollowers, resumeSubscriptions func()) *catchUp {
+	return &catchUp{
+		env: env, sampledAt: env.Now(), writtenAt: clock.Never,
+		followers:     catchUpRate{gainWeight: followerGainWeight, resume: resumeFollowers, usedAt: clock.Never, congestedAt: clock.Never},
+		subscriptions: catchUpRate{gainWeight: subscriptionGainWeight, resume: resumeSubscriptions, usedAt: clock.Never, congestedAt: clock.Never},
 	}
-	r.storage.readForFollower = r.readForFollower
-	rpc.Repeat(r.env, flow.SampleInterval, r.sampleCatchUp)
 }
 
 // mustWait reports whether rate allows nothing now, and then schedules its resume.
-func (r *Replica) mustWait(rate *catchUpRate) bool {
-	now := r.env.Now()
+func (c *catchUp) mustWait(rate *catchUpRate) bool {
+	now := c.env.Now()
 	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
 		rate.controller = flow.NewController(now, flow.Limits{
 			MinRate: rate.gainWeight * gainUnitRate, MaxRate: flow.Unlimited, TargetDelay: catchUpTargetDelay, MaxCredit: maxCatchUpCredit,
 		})
-		rate.controller.RecordSample(now, 0, r.mustYield(rate))
+		rate.controller.RecordSample(now, 0, c.mustYield(rate))
 	}
 	rate.usedAt = now
 	wait := rate.controller.GetWait(now)
 	if wait > 0 && !rate.isResumeScheduled {
 		rate.isResumeScheduled = true
-		r.env.After(wait, func() {
+		c.env.After(wait, func() {
 			rate.isResumeScheduled = false
 			rate.resume()
 		})
@@ -99,61 +96,55 @@ func (r *Replica) mustWait(rate *catchUpRate) bool {
 	return wait > 0
 }
 
-func (r *Replica) mustYield(rate *catchUpRate) bool {
-	now := r.env.Now()
-	return now.Sub(r.catchUp.writtenAt) < writeIdleTimeout || now.Sub(rate.congestedAt) < catchUpIdleTimeout
+func (c *catchUp) mustYield(rate *catchUpRate) bool {
+	now := c.env.Now()
+	return now.Sub(c.writtenAt) < writeIdleTimeout || now.Sub(rate.congestedAt) < catchUpIdleTimeout
 }
 
-func (r *Replica) getEntryAge(index uint64) time.Duration {
-	return r.env.Now().Sub(r.storage.getInfo(index).storedAt)
+// adjustRate records a sample. share is the multiple of the written bytes that the rate's readers need.
+func (c *catchUp) adjustRate(rate *catchUpRate, share float64, queueDelay time.Duration) {
+	now := c.env.Now()
+	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
+		return
+	}
+	if queueDelay > maxIdleQueueDelay {
+		rate.congestedAt = now
+	}
+	neededRate := share * c.writeRate
+	rate.controller.SetMinRate(neededRate + rate.gainWeight*(gainUnitRate+gainUnitFraction*neededRate))
+	rate.controller.RecordSample(now, queueDelay, c.mustYield(rate))
 }
 
 // readForFollower returns the applied entries from low on that a follower may be sent now.
-func (r *Replica) readForFollower(low, high, maxSize uint64) []*raftpb.Entry {
-	c := &r.catchUp
+func (r *raftDriver) readForFollower(low, high, maxSize uint64) []*raftpb.Entry {
+	c := r.catchUp
 	if c.isQuorumCurrent && r.isServingLeader() {
-		c.isFollowerBehind = c.isFollowerBehind || r.getEntryAge(low) > backlogAge
+		c.isFollowerBehind = c.isFollowerBehind || r.storage.GetEntryAge(low) > backlogAge
 	} else {
 		c.isFollowerBehind = false
 	}
 	if !c.isFollowerBehind {
-		entries, _ := r.storage.readEntries(low, high, maxSize)
+		entries, _ := r.storage.ReadEntries(low, high, maxSize)
 		return entries
 	}
-	if r.mustWait(&c.followers) {
+	if c.mustWait(&c.followers) {
 		return nil
 	}
-	entries, size := r.storage.readEntries(low, high, min(maxSize, maxPacedAppendBytes))
+	entries, size := r.storage.ReadEntries(low, high, min(maxSize, maxPacedAppendBytes))
 	c.followers.controller.ChargeBytes(r.env.Now(), size)
 	r.metrics.pacedBytes.Add(float64(size))
 	return entries
 }
 
-// hasBacklog reports whether the next entry of s is older than backlogAge.
-func (r *Replica) hasBacklog(s *subscription) bool {
-	return s.through < r.storage.applied.head && r.getEntryAge(r.storage.findEntry(s.through)) > backlogAge
-}
-
-// deliverToQueue sends one frame to each waiting subscription, as far as their rate allows.
-func (r *Replica) deliverToQueue() {
-	for c := &r.catchUp; len(c.queue) > 0 && !r.mustWait(&c.subscriptions); {
-		s := c.queue[0]
-		c.queue[0], c.queue = nil, c.queue[1:]
-		if s.state = subscriptionLive; r.hasVerifiedLog() && r.validateSubscription(s) && s.through <= r.storage.applied.head {
-			r.sendFrame(s, true)
-		}
-	}
-}
-
 // sampleCatchUp adjusts both rates. The least delay to any peer is this replica's
 // own. A follower's rate also yields to the queues on its path and at its end.
-func (r *Replica) sampleCatchUp() {
-	c, now := &r.catchUp, r.env.Now()
+func (r *raftDriver) sampleCatchUp(subscribedShare float64) {
+	c, now := r.catchUp, r.env.Now()
 	if elapsed := now.Sub(c.sampledAt); elapsed > 0 {
 		c.writeRate += (float64(c.writtenBytes)/elapsed.Seconds() - c.writeRate) / writeRateSmoothing
 		c.writtenBytes, c.sampledAt = 0, now
 	}
-	hasPendingEntry := r.storage.getLastIndex() > r.storage.applied.index
+	hasPendingEntry := r.storage.GetLastIndex() > r.storage.Applied.Index
 	if hasPendingEntry || r.election.leader == raft.None {
 		c.writtenAt = now // the writes are stalled, not absent
 	}
@@ -165,7 +156,8 @@ func (r *Replica) sampleCatchUp() {
 			continue
 		}
 		delay := p.controlLink.GetQueueDelay()
-		if linkCount++; linkCount == 1 || delay < ownDelay {
+		linkCount++
+		if linkCount == 1 || delay < ownDelay {
 			ownDelay = delay
 		}
 		if now.Sub(c.subscriptions.usedAt) <= catchUpIdleTimeout {
@@ -174,36 +166,16 @@ func (r *Replica) sampleCatchUp() {
 		if !r.isServingLeader() {
 			continue
 		}
-		peerMember := r.storage.applied.members[p.rank]
-		if progress := r.getProgress(peerMember.id); progress.State != tracker.StateReplicate || progress.Next <= r.storage.applied.index {
+		peerMember := r.storage.Applied.Members[p.rank]
+		if progress := r.getProgress(peerMember.ID); progress.State != tracker.StateReplicate || progress.Next <= r.storage.Applied.Index {
 			behindCount, followerDelay = behindCount+1, max(followerDelay, delay)
-		} else if peerMember.isVoter {
+		} else if peerMember.IsVoter {
 			currentCount++
 		}
 	}
-	isCommitStalled := hasPendingEntry && r.getEntryAge(r.storage.applied.index+1) > maxCommitDelay
+	isCommitStalled := hasPendingEntry && r.storage.GetEntryAge(r.storage.Applied.Index+1) > maxCommitDelay
 	c.isQuorumCurrent = currentCount > len(r.options.Replicas)/2 && !isCommitStalled
 	c.isFollowerBehind = c.isFollowerBehind && behindCount > 0
-	var subscribedShare float64
-	for _, s := range r.subscriptions {
-		if s.isBehind && s.congestionDelay == 0 {
-			subscribedShare += s.share
-		}
-	}
-	r.adjustRate(&c.followers, float64(behindCount), followerDelay)
-	r.adjustRate(&c.subscriptions, subscribedShare, ownDelay)
-}
-
-// adjustRate records a sample. share is the multiple of the written bytes that the rate's readers need.
-func (r *Replica) adjustRate(rate *catchUpRate, share float64, queueDelay time.Duration) {
-	now := r.env.Now()
-	if now.Sub(rate.usedAt) > catchUpIdleTimeout {
-		return
-	}
-	if queueDelay > maxIdleQueueDelay {
-		rate.congestedAt = now
-	}
-	neededRate := share * r.catchUp.writeRate
-	rate.controller.SetMinRate(neededRate + rate.gainWeight*(gainUnitRate+gainUnitFraction*neededRate))
-	rate.controller.RecordSample(now, queueDelay, r.mustYield(rate))
+	c.adjustRate(&c.followers, float64(behindCount), followerDelay)
+	c.adjustRate(&c.subscriptions, subscribedShare, ownDelay)
 }

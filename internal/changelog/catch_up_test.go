@@ -63,13 +63,13 @@ func TestCatchUpKeepsTheLeadersQueueShort(t *testing.T) {
 	for range 4 {
 		consumers = append(consumers, c.startConsumer(0))
 	}
-	queue, term := c.limitSendRate(0, 110e6), c.servers[0].storage.term
+	queue, term := c.limitSendRate(0, 110e6), c.servers[0].storage.CurrentTerm
 	c.setIsolated(2, false)
 	for index, consumer := range consumers {
 		consumer.subscribe(0, listPartitions(1)[4*index:][:4])
 	}
 	c.waitUntil("all readers have caught up", 5*time.Second, func() bool {
-		isCurrent := c.isCurrent(c.servers[2].storage.applied.head)
+		isCurrent := c.isCurrent(c.servers[2].storage.Applied.Head)
 		for _, consumer := range consumers {
 			isCurrent = isCurrent && c.isCurrent(consumer.through)
 		}
@@ -77,10 +77,10 @@ func TestCatchUpKeepsTheLeadersQueueShort(t *testing.T) {
 	})
 	c.Run(500 * time.Millisecond)
 	t.Logf("longest queue delay %v at %v", queue.maxDelay, c.GetElapsed())
-	if queue.maxDelay > 100*time.Millisecond || c.servers[0].storage.term != term {
-		t.Fatalf("the longest queue delay is %v and the term %d, expected at most 100ms and %d", queue.maxDelay, c.servers[0].storage.term, term)
+	if queue.maxDelay > 100*time.Millisecond || c.servers[0].storage.CurrentTerm != term {
+		t.Fatalf("the longest queue delay is %v and the term %d, expected at most 100ms and %d", queue.maxDelay, c.servers[0].storage.CurrentTerm, term)
 	}
-	if c.servers[0].catchUp.isFollowerBehind || c.servers[0].subscriptions[0].isBehind {
+	if c.servers[0].catchUp.isFollowerBehind || c.servers[0].delivery.subscriptions[0].isBehind {
 		t.Fatal("a reader that has caught up is still paced")
 	}
 }
@@ -110,9 +110,9 @@ func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 	consumer := c.startConsumer(0)
 	consumer.subscribe(0, listPartitions(1))
 	c.Run(100 * time.Millisecond)
-	starts := []keyspace.Index{c.servers[2].storage.applied.head, consumer.through}
+	starts := []keyspace.Index{c.servers[2].storage.Applied.Head, consumer.through}
 	c.Run(time.Second)
-	for index, end := range []keyspace.Index{c.servers[2].storage.applied.head, consumer.through} {
+	for index, end := range []keyspace.Index{c.servers[2].storage.Applied.Head, consumer.through} {
 		// The least rates are 1.25 times the writes plus 4 MiB/s, and 1.5 times plus 8 MiB/s.
 		expected := []float64{1.47, 1.94}[index]
 		if factor := float64(end-starts[index]) / (100 * recordsPerTick); factor < expected-0.2 || factor > expected+0.2 {
@@ -120,7 +120,7 @@ func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 		}
 	}
 	c.waitUntil("both readers have caught up", 8*time.Second, func() bool {
-		return c.isCurrent(c.servers[2].storage.applied.head) && c.isCurrent(consumer.through)
+		return c.isCurrent(c.servers[2].storage.Applied.Head) && c.isCurrent(consumer.through)
 	})
 }
 
@@ -174,4 +174,20 @@ func TestLeadershipReturnsOnlyToAReplicaWithoutABacklogInTransit(t *testing.T) {
 	}
 	c.setDiskLatency(0, time.Millisecond)
 	c.waitUntil("replica 0 leads", 2*time.Second, c.servers[0].isServingLeader)
+}
+
+func TestLiveFrameRateIsBoundedWithManySubscriptions(t *testing.T) {
+	const consumerCount, duration = 135, time.Second
+	c := startCluster(t, nil)
+	var consumers []*testConsumer
+	for range consumerCount {
+		consumers = append(consumers, c.startConsumer(0))
+		consumers[len(consumers)-1].subscribe(0, listPartitions(1))
+	}
+	rpc.Repeat(c.origin.process, time.Millisecond, func() { c.origin.writeRecords(1) })
+	c.Run(duration)
+	limit := int(duration/(consumerCount*deliveryIntervalPerSubscription)) + 2
+	if first := consumers[0]; first.frameCount > limit || first.through < 900 {
+		t.Fatalf("frameCount = %d through %d, expected at most %d frames and 900 records or more", first.frameCount, first.through, limit)
+	}
 }

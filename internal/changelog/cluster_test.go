@@ -3,14 +3,14 @@ package changelog
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"log/slog"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/changelog/storage/storagetest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -20,7 +20,7 @@ import (
 const (
 	testLogID          keyspace.LogID          = 0xabc
 	testPartitionCount keyspace.PartitionCount = 16
-	testDirectory                              = "/data/log"
+	testDirectory                              = storagetest.Directory
 	// roundTrip is rpctest's default between regions.
 	roundTrip = 60 * time.Millisecond
 )
@@ -134,18 +134,16 @@ func (c *testCluster) killReplica(rank int) {
 }
 
 func (c *testCluster) tearWrite(server *testServer) {
-	writer := &server.storage.writer
-	if writer.inProgress == nil || writer.inProgress.writes[0].segment == 0 {
+	name, durableBytes, data := server.storage.Writer.GetAppendInProgress()
+	if data == nil {
 		return
 	}
-	write := writer.inProgress.writes[0]
-	name := write.segment.getFileName()
 	var durable []byte
 	if _, err := server.disk.Stat(server.disk.PathJoin(testDirectory, name)); err == nil {
-		durable = readFile(c.t, server.disk, name)
+		durable = storagetest.ReadFile(c.t, server.disk, name)
 	}
-	if isUnwritten := len(durable) == 0 || writer.durableEnd == (diskPosition{write.segment, uint32(len(durable))}); isUnwritten {
-		writeFile(c.t, server.disk, name, append(durable, write.data[:c.Random().IntN(len(write.data))]...))
+	if isUnwritten := len(durable) == 0 || durableBytes == len(durable); isUnwritten {
+		storagetest.WriteFile(c.t, server.disk, name, append(durable, data[:c.Random().IntN(len(data))]...))
 	}
 }
 
@@ -175,7 +173,7 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, condi
 	c.t.Helper()
 	if !c.RunUntil(timeout, condition) {
 		for rank, server := range c.servers {
-			c.t.Logf("replica %d: ready: %v, applied: %+v", rank, server.CheckReady(), server.storage.applied)
+			c.t.Logf("replica %d: ready: %v, applied: %+v", rank, server.CheckReady(), server.storage.Applied)
 		}
 		c.t.Fatalf("timeout after %v waiting until %s", timeout, description)
 	}
@@ -188,7 +186,7 @@ func (c *testCluster) areAllReady() bool {
 			return false
 		}
 		for rank, other := range c.servers {
-			if server.storage.applied.members[rank] != (member{id: other.storage.memberID, isVoter: true}) {
+			if server.storage.Applied.Members[rank] != (storage.Member{ID: other.storage.MemberID, IsVoter: true}) {
 				return false
 			}
 		}
@@ -225,27 +223,8 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func readFile(t testing.TB, fs vfs.FS, name string) []byte {
-	file, err := fs.Open(fs.PathJoin(testDirectory, name))
-	requireNoError(t, err)
-	data, err := io.ReadAll(file)
-	requireNoError(t, err)
-	requireNoError(t, file.Close())
-	return data
-}
-
-func writeFile(t testing.TB, fs vfs.FS, name string, data []byte) {
-	requireNoError(t, fs.MkdirAll(testDirectory, os.ModePerm))
-	file, err := fs.Create(fs.PathJoin(testDirectory, name), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
-	_, err = file.Write(append([]byte(nil), data...))
-	requireNoError(t, err)
-	requireNoError(t, syncAndClose(file, nil))
-	requireNoError(t, syncAndClose(fs.OpenDir(testDirectory)))
-}
-
 func flipMiddleByte(t testing.TB, fs vfs.FS, name string) {
-	data := readFile(t, fs, name)
+	data := storagetest.ReadFile(t, fs, name)
 	data[len(data)/2] ^= 0xff
-	writeFile(t, fs, name, data)
+	storagetest.WriteFile(t, fs, name, data)
 }

@@ -3,10 +3,10 @@ package changelog
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -31,25 +31,7 @@ func Create(fs vfs.FS, directory string, options CreateOptions) error {
 	if err := errors.Join(options.PartitionCount.Validate(), validateReplicaIndex(options.ReplicaIndex, options.ReplicaCount)); err != nil {
 		return err
 	}
-	if err := createDirectory(fs, directory); err != nil {
-		return err
-	}
-	if _, err := fs.Stat(fs.PathJoin(directory, checkpointFileName)); err == nil {
-		return fmt.Errorf("directory %s already holds a log: %w", directory, os.ErrExist)
-	}
-	if err := removeLogFiles(fs, directory); err != nil {
-		return err
-	}
-	members := make(membership, options.ReplicaCount)
-	for rank := range members {
-		members[rank] = member{id: newMemberID(rank, 1), isVoter: true}
-	}
-	return writeCheckpoint(fs, directory, appendFrame(nil, &checkpoint{
-		identity:     identity{logID: options.LogID, partitionCount: options.PartitionCount, memberID: members[options.ReplicaIndex].id},
-		term:         1,
-		base:         appliedState{logPosition: logPosition{term: 1, index: 1}, head: options.Start, members: members},
-		firstSegment: 1,
-	}))
+	return storage.Create(fs, directory, storage.Identity{LogID: options.LogID, PartitionCount: options.PartitionCount, MemberID: storage.NewMemberID(options.ReplicaIndex, 1)}, options.ReplicaCount, options.Start)
 }
 
 func validateReplicaIndex(index, count int) error {

@@ -11,15 +11,15 @@ const handoverTimeout = 3 * time.Second
 
 // BeginDrain makes the replica report that it is not healthy, so that no leader
 // hands over to it, and makes it hand over if it leads.
-func (r *Replica) BeginDrain() {
+func (r *raftDriver) BeginDrain() {
 	r.isDraining, r.drainStartedAt = true, r.env.Now()
 	r.broadcastStatus()
 	r.handOverLeadership()
 }
 
 // IsDrained reports whether the replica's exit would cause no election that it can prevent.
-func (r *Replica) IsDrained() bool {
-	if r.node == nil || r.findSuccessor() == nil || r.env.Now().Sub(r.drainStartedAt) > handoverTimeout {
+func (r *raftDriver) IsDrained() bool {
+	if !r.recovery.isVerified() || r.findSuccessor() == nil || r.env.Now().Sub(r.drainStartedAt) > handoverTimeout {
 		return true
 	}
 	status := r.node.BasicStatus()
@@ -28,9 +28,9 @@ func (r *Replica) IsDrained() bool {
 
 // findSuccessor returns the healthy voter of the best rank, preferring one that
 // the origin reaches, or nil. A voter that is campaigning counts too.
-func (r *Replica) findSuccessor() (best *peer) {
+func (r *raftDriver) findSuccessor() (best *peer) {
 	for _, p := range r.peers {
-		isCandidate := p.isResponsive() && (p.status.IsHealthy || p.rank == r.successorRank) && r.storage.applied.members[p.rank].isVoter
+		isCandidate := p.isResponsive() && (p.status.IsHealthy || p.rank == r.successorRank) && r.storage.Applied.Members[p.rank].IsVoter
 		if isCandidate && (best == nil || p.status.HasOrigin && !best.status.HasOrigin) {
 			best = p
 		}
@@ -38,13 +38,13 @@ func (r *Replica) findSuccessor() (best *peer) {
 	return best
 }
 
-func (r *Replica) handOverLeadership() {
+func (r *raftDriver) handOverLeadership() {
 	r.successorRank = -1
 	if successor := r.findSuccessor(); successor != nil && r.isServingLeader() {
 		r.options.Logger.Info("handing over leadership before shutdown", "replica_index", successor.rank)
 		r.successorRank = successor.rank
 		r.submitProposals()
-		r.node.TransferLeader(uint64(r.storage.applied.members[successor.rank].id))
+		r.node.TransferLeader(uint64(r.storage.Applied.Members[successor.rank].ID))
 		r.scheduleFlush()
 	}
 }

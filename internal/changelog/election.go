@@ -3,6 +3,8 @@ package changelog
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/lodestar/internal/changelog/storage"
 )
 
 // Timers, in ticks of tickInterval.
@@ -39,16 +41,18 @@ type election struct {
 	hasYielded bool
 }
 
-func (r *Replica) tickElection() {
+func (r *raftDriver) tickElection() {
 	switch status := r.node.BasicStatus(); {
 	case status.RaftState == raft.StateLeader:
 		r.node.Tick()
 	case status.Lead != raft.None:
-		if r.election.silentTicks++; r.election.silentTicks >= leaderTimeoutTicks {
-			r.suspectLeader(memberID(status.Lead).getRank())
+		r.election.silentTicks++
+		if r.election.silentTicks >= leaderTimeoutTicks {
+			r.suspectLeader(storage.MemberID(status.Lead).GetRank())
 		}
 	default:
-		if r.election.ticksToCampaign--; r.election.ticksToCampaign <= 0 {
+		r.election.ticksToCampaign--
+		if r.election.ticksToCampaign <= 0 {
 			r.startCampaign()
 		}
 	}
@@ -56,18 +60,18 @@ func (r *Replica) tickElection() {
 
 // suspectLeader forgets the leader if it has this rank. A wrong suspicion is
 // harmless: replicas that still hear the leader ignore pre-votes.
-func (r *Replica) suspectLeader(rank int) {
-	if r.node == nil {
+func (r *raftDriver) suspectLeader(rank int) {
+	if !r.recovery.isVerified() {
 		return
 	}
-	if leader := r.node.BasicStatus().Lead; leader != raft.None && memberID(leader).getRank() == rank {
+	if leader := r.node.BasicStatus().Lead; leader != raft.None && storage.MemberID(leader).GetRank() == rank {
 		_ = r.node.ForgetLeader() // fails only with leases
 		r.observeLeader()
 	}
 }
 
 // scheduleCampaign adds to delayTicks a stagger for each better rank but the former leader's.
-func (r *Replica) scheduleCampaign(delayTicks int) {
+func (r *raftDriver) scheduleCampaign(delayTicks int) {
 	position := r.options.ReplicaIndex
 	if former := r.election.formerLeaderRank; former >= 0 && former < position {
 		position--
@@ -77,15 +81,15 @@ func (r *Replica) scheduleCampaign(delayTicks int) {
 	r.election.ticksToCampaign = delayTicks + position*staggerTicks
 }
 
-func (r *Replica) startCampaign() {
-	if r.recovery.isCaughtUp && r.isVoter() {
+func (r *raftDriver) startCampaign() {
+	if r.recovery.isCaughtUp() && r.isVoter() {
 		_ = r.node.Campaign() // Raft ignores it while a membership change is unapplied
 		r.election.ticksToCampaign = preVoteRetryTicks + r.options.ReplicaIndex
 	}
 }
 
 // observeMessage updates the timers after Raft has received message.
-func (r *Replica) observeMessage(message *raftpb.Message) {
+func (r *raftDriver) observeMessage(message *raftpb.Message) {
 	status := r.node.BasicStatus()
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
@@ -97,7 +101,7 @@ func (r *Replica) observeMessage(message *raftpb.Message) {
 			return
 		}
 		r.election.hasYielded = true
-		if (logPosition{term: message.GetLogTerm(), index: message.GetIndex()}).compare(r.storage.getLastPosition()) < 0 {
+		if (storage.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}).Compare(r.storage.GetLastPosition()) < 0 {
 			r.startCampaign() // the candidate cannot get this replica's vote
 		} else {
 			r.election.ticksToCampaign = max(r.election.ticksToCampaign, yieldTicks)
@@ -107,7 +111,7 @@ func (r *Replica) observeMessage(message *raftpb.Message) {
 }
 
 // observeLeader restarts the timers after a change of leader or term.
-func (r *Replica) observeLeader() {
+func (r *raftDriver) observeLeader() {
 	status := r.node.BasicStatus()
 	previous := r.election
 	if status.Lead == previous.leader && status.GetTerm() == previous.term {
@@ -116,9 +120,9 @@ func (r *Replica) observeLeader() {
 	r.election.leader, r.election.term = status.Lead, status.GetTerm()
 	switch {
 	case status.Lead != raft.None:
-		r.election = election{leader: status.Lead, term: status.GetTerm(), formerLeaderRank: memberID(status.Lead).getRank()}
+		r.election = election{leader: status.Lead, term: status.GetTerm(), formerLeaderRank: storage.MemberID(status.Lead).GetRank()}
 		r.options.Logger.Info("leader known", "replica_index", r.election.formerLeaderRank, "term", status.GetTerm())
-		r.repeatHeadRound()
+		r.heads.repeatReadRound()
 	case status.GetTerm() == previous.term:
 		r.options.Logger.Warn("leader lost", "replica_index", previous.formerLeaderRank, "term", previous.term)
 		r.scheduleCampaign(campaignDelayTicks)

@@ -75,7 +75,7 @@ func TestLeadershipReturnsWithoutDroppingHeads(t *testing.T) {
 func TestStallsDoNotChangeLeader(t *testing.T) {
 	c := startCluster(t, nil)
 	c.origin.startLoad(1)
-	term := c.servers[0].storage.term
+	term := c.servers[0].storage.CurrentTerm
 	for _, stall := range []struct {
 		ranks    []int
 		duration time.Duration
@@ -88,13 +88,13 @@ func TestStallsDoNotChangeLeader(t *testing.T) {
 			c.servers[rank].process.Resume()
 		}
 		c.Run(time.Second)
-		if c.servers[0].storage.term != term || !c.areAllReady() {
+		if c.servers[0].storage.CurrentTerm != term || !c.areAllReady() {
 			t.Fatalf("stall %+v caused an election", stall)
 		}
 	}
 	c.setBlocked(0, 1, true)
 	c.Run(3 * time.Second)
-	if c.servers[0].storage.term != term || !c.servers[0].isServingLeader() {
+	if c.servers[0].storage.CurrentTerm != term || !c.servers[0].isServingLeader() {
 		t.Fatal("a follower that only the leader cannot reach deposed it")
 	}
 }
@@ -120,12 +120,12 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 func TestLeadershipFollowsTheOrigin(t *testing.T) {
 	c := startCluster(t, nil)
 	c.Run(3 * time.Second)
-	term := c.servers[0].storage.term
+	term := c.servers[0].storage.CurrentTerm
 	c.origin.process.Pause()
 	c.Run(5 * time.Second)
 	c.origin.process.Resume()
 	c.Run(5 * time.Second)
-	if c.servers[0].storage.term != term {
+	if c.servers[0].storage.CurrentTerm != term {
 		t.Fatal("an origin that reached no replica caused an election")
 	}
 
@@ -172,9 +172,9 @@ func TestSplitVoteDoesNotRepeat(t *testing.T) {
 	for rank, formerLeaderRank := range []int{-1, 0} {
 		server := c.servers[rank]
 		server.process.Do(func() {
-			server.storage.term, server.storage.vote = server.storage.term+1, uint64(server.storage.memberID)
+			server.storage.CurrentTerm, server.storage.Vote = server.storage.CurrentTerm+1, uint64(server.storage.MemberID)
 			server.startNode()
-			server.election = election{term: server.storage.term - 1, formerLeaderRank: formerLeaderRank}
+			server.election = election{term: server.storage.CurrentTerm - 1, formerLeaderRank: formerLeaderRank}
 		})
 	}
 	c.waitUntil("a replica leads", 3*time.Second, func() bool { return c.servers[0].isServingLeader() || c.servers[1].isServingLeader() })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -154,12 +155,12 @@ func (f *faultInjector) isRepaired() bool {
 	}
 	for _, server := range f.servers {
 		s := server.storage
-		required := s.findEntry(f.repairIndex - 1)
-		if count := len(s.membershipChanges); count > 0 {
-			required = max(required, s.membershipChanges[count-1].index)
+		required := s.FindEntry(f.repairIndex - 1)
+		if count := len(s.MembershipChanges); count > 0 {
+			required = max(required, s.MembershipChanges[count-1].Index)
 		}
 		// An entry written well after required carries a commit index past it.
-		if required += 100; required > s.applied.index || required > s.base.index && !s.isReleasable(required) {
+		if required += 100; required > s.Applied.Index || required > s.Base.Index && !s.IsReleasable(required) {
 			return false
 		}
 	}
@@ -173,5 +174,29 @@ func (f *faultInjector) endFaults() {
 	for rank, server := range f.servers {
 		server.process.Resume()
 		f.setDiskLatency(rank, time.Millisecond)
+	}
+}
+
+func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
+	var failure error
+	isFailing := false
+	c := newCluster(t, 1, 1, func(options *Options) {
+		options.OnFailure = func(err error) { failure = err }
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFailing && op.Kind == errorfs.OpFileWrite {
+				isFailing = false
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+	})
+	c.startAll()
+	c.origin = c.startOrigin()
+	c.publishRecords(1)
+	isFailing = true
+	c.origin.startLoad(1)
+	c.Run(time.Second)
+	if failure == nil || c.origin.committed != 1 {
+		t.Fatalf("failure = %v and committed = %d, expected an error and 1", failure, c.origin.committed)
 	}
 }

@@ -1,13 +1,11 @@
 package changelog
 
 import (
-	"encoding/binary"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -18,107 +16,101 @@ const (
 	// headRetryInterval is the time after which waiting queries get another
 	// round, since Raft drops a round silently.
 	headRetryInterval = 100 * time.Millisecond
-	// headQueryTimeout is past the age at which a head could still prove anything.
-	headQueryTimeout = 3 * time.Second
-	maxHeadQueries   = 1 << 16
+	// progressRoundInterval is the least time between the queries that a replica sends to the origin.
+	progressRoundInterval = 10 * time.Millisecond
 )
 
-// headQueue shares ReadIndex rounds among queries. Rounds overlap, and each one
-// serves every query that arrived before it started (I4).
-type headQueue struct {
-	rounds    pacer
-	lastRound uint64
-	// queries is in arrival order. The first confirmedCount have a read index.
-	queries        []headQuery
-	confirmedCount int
+// headService answers a head query once the replica has applied everything that was
+// committed before the query arrived (I4).
+type headService struct {
+	env     rpc.Env
+	storage *storage.Log
+	source  headSource
+	// reads waits for ReadIndex rounds. progress waits for an origin that is also written
+	// directly to report what its database has committed.
+	reads, progress roundQueue
 }
 
-type headQuery struct {
-	arrivedAt clock.Instant
-	// firstRound is the first round that starts after the query's arrival.
-	firstRound uint64
-	readIndex  uint64
-	answer     func()
+// headSource starts the rounds of a headService.
+type headSource interface {
+	// requestReadIndex reports whether it has started the round.
+	requestReadIndex(round uint64) bool
+	requestProgress(round uint64)
+	countSubscriptions() int
 }
 
-func (r *Replica) handleHeadQuery(c *client, id uint64) {
-	r.awaitHead(r.requireProgress(func() { r.sendHead(c, id) }))
-}
-
-func (r *Replica) sendHead(c *client, id uint64) {
-	// A head renews the lease of the node's name, so the map must precede it (I5).
-	if r.sendPlacement(c); r.lacksPlacement(c) {
-		return
-	}
-	if c.subscription != nil && c.subscription.state == subscriptionLive {
-		r.deliverRecords(c.subscription, true)
-	}
-	r.metrics.headQueries.Inc()
-	c.conn.Send(&wire.HeadReply{ID: id, Head: r.getOffset(r.storage.applied.head), TrimPoint: r.storage.base.head, Retention: r.options.Retention})
+func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headService {
+	h := &headService{env: env, storage: log, source: source}
+	h.reads.rounds = newPacer(env, headRoundInterval, h.startReadRound)
+	h.progress.rounds = newPacer(env, progressRoundInterval, h.startProgressRound)
+	return h
 }
 
 // awaitHead runs answer once the replica has applied everything that was
 // committed before this call. Without a quorum it never does.
-func (r *Replica) awaitHead(answer func()) {
-	h := &r.heads
-	for len(h.queries) >= maxHeadQueries {
-		h.removeFirst()
-	}
-	h.queries = append(h.queries, headQuery{arrivedAt: r.env.Now(), firstRound: h.lastRound + 1, answer: answer})
-	h.rounds.request()
-}
+func (h *headService) awaitHead(answer func()) { h.reads.addWaiter(h.env.Now(), answer) }
 
-func (h *headQueue) removeFirst() {
-	h.queries[0] = headQuery{}
-	h.queries, h.confirmedCount = h.queries[1:], max(h.confirmedCount-1, 0)
-}
-
-func (r *Replica) startHeadRound() {
-	// Raft gives a sole voter its commit index at once, even before it has committed
-	// an entry of its term. After a restart that index may be behind.
-	if r.node == nil || len(r.peers) == 0 && r.storage.applied.term != r.storage.term {
+// awaitHeadAndProgress is awaitHead that also waits for the origin's progress, if the log needs that.
+func (h *headService) awaitHeadAndProgress(answer func()) {
+	if !h.storage.LogID.NeedsProgress() {
+		h.awaitHead(func() {
+			// A replica with an empty disk learns its log's ID while the query waits.
+			if !h.storage.LogID.NeedsProgress() {
+				answer()
+			}
+		})
 		return
 	}
-	r.heads.lastRound++
-	r.heads.rounds.interval = min(max(time.Duration(len(r.subscriptions))*headRoundIntervalPerSubscription, headRoundInterval), 2*headRoundInterval)
-	// The run ID keeps a reply to an earlier run from confirming a round of this one.
-	requestContext := binary.LittleEndian.AppendUint64(nil, r.recovery.runID)
-	r.node.ReadIndex(binary.LittleEndian.AppendUint64(requestContext, r.heads.lastRound))
-	r.scheduleFlush()
+	remainingCount := 2
+	release := func() {
+		remainingCount--
+		if remainingCount == 0 {
+			answer()
+		}
+	}
+	h.progress.expireWaiters(h.env.Now())
+	h.progress.addWaiter(h.env.Now(), release)
+	h.awaitHead(release)
 }
 
-func (r *Replica) confirmHeadRound(state raft.ReadState) {
-	if len(state.RequestCtx) != 16 || binary.LittleEndian.Uint64(state.RequestCtx) != r.recovery.runID {
+func (h *headService) startReadRound() {
+	if h.source.requestReadIndex(h.reads.lastRound + 1) {
+		h.reads.lastRound++
+		h.reads.rounds.interval = min(max(time.Duration(h.source.countSubscriptions())*headRoundIntervalPerSubscription, headRoundInterval), 2*headRoundInterval)
+	}
+}
+
+func (h *headService) startProgressRound() {
+	h.progress.lastRound++
+	h.source.requestProgress(h.progress.lastRound)
+}
+
+func (h *headService) handleReadIndex(round, readIndex uint64) {
+	h.reads.confirmRound(round, readIndex)
+}
+
+func (h *headService) handleProgressReply(reply *wire.ProgressReply) {
+	if reply.Committed.LogID != h.storage.LogID {
 		return
 	}
-	h, round := &r.heads, binary.LittleEndian.Uint64(state.RequestCtx[8:])
-	for ; h.confirmedCount < len(h.queries) && h.queries[h.confirmedCount].firstRound <= round; h.confirmedCount++ {
-		h.queries[h.confirmedCount].readIndex = state.Index
+	h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index))
+}
+
+func (h *headService) answerQueries() {
+	h.reads.releaseWaiters(h.storage.Applied.Index)
+	h.progress.releaseWaiters(uint64(h.storage.Applied.Head))
+}
+
+// repeatReadRound starts a round if a query lacks a read index.
+func (h *headService) repeatReadRound() {
+	if h.reads.confirmedCount < len(h.reads.waiters) {
+		h.reads.rounds.request()
 	}
 }
 
-func (r *Replica) answerHeadQueries() {
-	for h := &r.heads; h.confirmedCount > 0 && h.queries[0].readIndex <= r.storage.applied.index; {
-		answer := h.queries[0].answer
-		h.removeFirst()
-		answer()
-	}
-	r.releaseProgressWaiters()
-}
-
-// repeatHeadRound starts a round if a query lacks a read index.
-func (r *Replica) repeatHeadRound() {
-	if r.heads.confirmedCount < len(r.heads.queries) {
-		r.heads.rounds.request()
-	}
-}
-
-func (r *Replica) retryHeadQueries() {
-	h, now := &r.heads, r.env.Now()
-	for len(h.queries) > 0 && now.Sub(h.queries[0].arrivedAt) > headQueryTimeout {
-		h.removeFirst()
-	}
-	if now.Sub(h.rounds.ranAt) >= headRetryInterval {
-		r.repeatHeadRound()
+func (h *headService) retryQueries() {
+	h.reads.expireWaiters(h.env.Now())
+	if h.env.Now().Sub(h.reads.rounds.ranAt) >= headRetryInterval {
+		h.repeatReadRound()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
@@ -41,88 +42,88 @@ type leadership struct {
 	nextTransferAt clock.Instant
 }
 
-func (r *Replica) isServingLeader() bool { return r.leadership.controller != nil }
+func (r *raftDriver) isServingLeader() bool { return r.leadership.controller != nil }
 
-func (r *Replica) updateLeadership() {
+func (r *raftDriver) updateLeadership() {
 	var term uint64
 	if status := r.node.BasicStatus(); status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
 		term = status.GetTerm()
 	}
 	wasServing := r.isServingLeader()
 	if term != r.leadership.term {
-		r.leadership = leadership{term: term, barrierIndex: r.storage.getLastIndex(), nextTransferAt: r.leadership.nextTransferAt}
+		r.leadership = leadership{term: term, barrierIndex: r.storage.GetLastIndex(), nextTransferAt: r.leadership.nextTransferAt}
 	}
-	if term != 0 && !r.isServingLeader() && r.storage.applied.index >= r.leadership.barrierIndex {
-		r.leadership.proposedHead = r.storage.applied.head
+	if term != 0 && !r.isServingLeader() && r.storage.Applied.Index >= r.leadership.barrierIndex {
+		r.leadership.proposedHead = r.storage.Applied.Head
 		r.startController()
 	}
 	if wasServing != r.isServingLeader() {
-		r.broadcastPublishState(false)
+		r.listener.broadcastPublishState(false)
 	}
 }
 
 // repairMembership takes one step towards making each peer a voter under the
 // member ID that it reports: remove the old member, add a learner, promote it.
-func (r *Replica) repairMembership() {
-	if r.storage.applied.index < r.leadership.membershipIndex {
+func (r *raftDriver) repairMembership() {
+	if r.storage.Applied.Index < r.leadership.membershipIndex {
 		return
 	}
 	for _, p := range r.peers {
-		if !p.isResponsive() || !p.status.IsVerified || p.status.LogID != r.storage.logID {
+		if !p.isResponsive() || !p.status.IsVerified || p.status.LogID != r.storage.LogID {
 			continue
 		}
-		current, id := r.storage.applied.members[p.rank], memberID(p.status.MemberID)
+		current, id := r.storage.Applied.Members[p.rank], storage.MemberID(p.status.MemberID)
 		var changeType raftpb.ConfChangeType
 		switch {
-		case current.id == 0:
+		case current.ID == 0:
 			changeType = raftpb.ConfChangeAddLearnerNode
-		case current.id != id:
-			changeType, id = raftpb.ConfChangeRemoveNode, current.id
-		case !current.isVoter && p.status.IsCaughtUp && r.isReplicatingTo(id):
+		case current.ID != id:
+			changeType, id = raftpb.ConfChangeRemoveNode, current.ID
+		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id):
 			changeType = raftpb.ConfChangeAddNode
 		default:
 			continue
 		}
 		if r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))}) == nil {
-			r.leadership.membershipIndex = r.storage.getLastIndex() + 1
+			r.leadership.membershipIndex = r.storage.GetLastIndex() + 1
 		}
 		return
 	}
 }
 
 // isReplicatingTo reports whether a member has been sent every applied entry.
-func (r *Replica) isReplicatingTo(id memberID) bool {
+func (r *raftDriver) isReplicatingTo(id storage.MemberID) bool {
 	progress := r.getProgress(id)
-	return progress.State == tracker.StateReplicate && progress.Next > r.storage.applied.index
+	return progress.State == tracker.StateReplicate && progress.Next > r.storage.Applied.Index
 }
 
 // isAcknowledgingPromptly reports whether p has no backlog in transit. Writes
 // stop during a handover until it has acknowledged every entry.
-func (r *Replica) isAcknowledgingPromptly(p *peer) bool {
-	next := r.getProgress(r.storage.applied.members[p.rank].id).Match + 1
-	return next > r.storage.getLastIndex() || next > r.storage.base.index && r.getEntryAge(next) <= p.controlLink.GetRoundTrip()+maxHandoverLag
+func (r *raftDriver) isAcknowledgingPromptly(p *peer) bool {
+	next := r.getProgress(r.storage.Applied.Members[p.rank].ID).Match + 1
+	return next > r.storage.GetLastIndex() || next > r.storage.Base.Index && r.storage.GetEntryAge(next) <= p.controlLink.GetRoundTrip()+maxHandoverLag
 }
 
 // transferLeadership hands over to the first healthy replica if that has a
 // better rank, if this replica's disk is slow, or if the origin reaches that
 // replica and not this one. It never hands over away from the origin.
-func (r *Replica) transferLeadership() {
-	if r.env.Now() < r.leadership.nextTransferAt || r.storage.applied.index < r.leadership.membershipIndex {
+func (r *raftDriver) transferLeadership() {
+	if r.env.Now() < r.leadership.nextTransferAt || r.storage.Applied.Index < r.leadership.membershipIndex {
 		return
 	}
 	for _, p := range r.peers {
-		target := r.storage.applied.members[p.rank]
+		target := r.storage.Applied.Members[p.rank]
 		isPreferred := p.rank < r.options.ReplicaIndex && r.isAcknowledgingPromptly(p) || r.isDiskSlow()
 		if hasOrigin := p.isResponsive() && p.status.HasOrigin; r.origin.isLost() {
 			isPreferred = isPreferred || hasOrigin
 		} else {
 			isPreferred = isPreferred && hasOrigin
 		}
-		if isPreferred && target.isVoter && p.isResponsive() && p.healthyCount >= minHealthyCount && r.isReplicatingTo(target.id) {
+		if isPreferred && target.IsVoter && p.isResponsive() && p.healthyCount >= minHealthyCount && r.isReplicatingTo(target.ID) {
 			r.options.Logger.Info("transferring leadership", "replica_index", p.rank)
 			r.leadership.nextTransferAt = r.env.Now().Add(transferInterval)
 			r.submitProposals()
-			r.node.TransferLeader(uint64(target.id))
+			r.node.TransferLeader(uint64(target.ID))
 			return
 		}
 	}

@@ -39,9 +39,9 @@ func (r *Replica) updateGauges() {
 		isLeader = 1
 	}
 	r.metrics.isLeader.Set(isLeader)
-	r.metrics.term.Set(float64(r.storage.term))
-	r.metrics.head.Set(float64(r.storage.applied.head))
-	r.metrics.trimPoint.Set(float64(r.storage.base.head))
-	r.metrics.retainedBytes.Set(float64(r.storage.retainedBytes))
-	r.metrics.subscriptions.Set(float64(len(r.subscriptions)))
+	r.metrics.term.Set(float64(r.storage.CurrentTerm))
+	r.metrics.head.Set(float64(r.storage.Applied.Head))
+	r.metrics.trimPoint.Set(float64(r.storage.Base.Head))
+	r.metrics.retainedBytes.Set(float64(r.storage.RetainedBytes))
+	r.metrics.subscriptions.Set(float64(r.countSubscriptions()))
 }

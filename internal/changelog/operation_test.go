@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -51,7 +52,9 @@ func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
 
 	c.servers[2], c.addresses = oldServer, oldAddresses
 	c.startReplica(2)
-	isOldHeard := func() bool { return memberID(c.servers[0].findPeer(2).status.MemberID) != newServer.storage.memberID }
+	isOldHeard := func() bool {
+		return storage.MemberID(c.servers[0].findPeer(2).status.MemberID) != newServer.storage.MemberID
+	}
 	if c.RunUntil(5*time.Second, isOldHeard) || oldServer.node != nil || newServer.CheckReady() != nil {
 		t.Fatalf("the old host was heard or verified, or the new one is not ready: %v", newServer.CheckReady())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -59,4 +60,11 @@ func (o *Options) validateAndSetDefaults() error {
 	o.TailBytes = cmp.Or(o.TailBytes, 64<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return validateReplicaIndex(o.ReplicaIndex, len(o.Replicas))
+}
+
+func (o *Options) getStorageOptions() *storage.Options {
+	return &storage.Options{
+		FS: o.FS, Directory: o.Directory, ReplicaIndex: o.ReplicaIndex, ReplicaCount: len(o.Replicas), GetWallTime: o.GetWallTime,
+		OnFailure: o.OnFailure, Retention: o.Retention, RetentionBytes: o.RetentionBytes, TailBytes: o.TailBytes, Logger: o.Logger,
+	}
 }

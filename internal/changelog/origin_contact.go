@@ -20,7 +20,8 @@ type originContact struct {
 
 func (o *originContact) handleTick() {
 	o.steadyTicks++
-	if o.silentTicks++; o.silentTicks > originSilenceTicks {
+	o.silentTicks++
+	if o.silentTicks > originSilenceTicks {
 		o.steadyTicks = 0
 	}
 }

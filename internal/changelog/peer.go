@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -36,16 +37,16 @@ type peer struct {
 	// healthyCount is the number of consecutive statuses that reported health.
 	healthyCount int
 	// leastPosition is the least last position that the peer has reported.
-	leastPosition logPosition
+	leastPosition storage.LogPosition
 }
 
-func (r *Replica) newPeer(rank int) *peer {
+func (r *raftDriver) newPeer(rank int) *peer {
 	p := &peer{rank: rank}
 	ignoreMessage := func(wire.Message) {}
 	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: r.broadcastStatus})
 	p.entryLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnDisconnect: func() {
-		if r.node != nil {
-			r.node.ReportUnreachable(uint64(r.storage.applied.members[rank].id))
+		if r.recovery.isVerified() {
+			r.node.ReportUnreachable(uint64(r.storage.Applied.Members[rank].ID))
 		}
 	}})
 	return p
@@ -53,7 +54,7 @@ func (r *Replica) newPeer(rank int) *peer {
 
 func (p *peer) isResponsive() bool { return p.status != nil && p.silentTicks <= peerTimeoutTicks }
 
-func (r *Replica) hasResponsiveQuorum() bool {
+func (r *raftDriver) hasResponsiveQuorum() bool {
 	count := 1
 	for _, p := range r.peers {
 		if p.isResponsive() {
@@ -64,7 +65,7 @@ func (r *Replica) hasResponsiveQuorum() bool {
 }
 
 // findPeer returns nil for this replica's rank and for a rank out of range.
-func (r *Replica) findPeer(rank int) *peer {
+func (r *raftDriver) findPeer(rank int) *peer {
 	for _, p := range r.peers {
 		if p.rank == rank {
 			return p
@@ -78,8 +79,8 @@ func sendIfWritable(link *rpc.Link, message wire.Message) bool {
 	return link.GetBufferedBytes() <= maxPeerBufferedBytes && link.Send(message)
 }
 
-func (r *Replica) sendRaftMessage(message *raftpb.Message) {
-	p := r.findPeer(memberID(message.GetTo()).getRank())
+func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
+	p := r.findPeer(storage.MemberID(message.GetTo()).GetRank())
 	if p == nil {
 		return
 	}
@@ -97,7 +98,7 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	// A leader that can send but not receive would hold off an election until its quorum check.
 	isMuted := r.isServingLeader() && !r.hasResponsiveQuorum()
-	isSent := !isMuted && sendIfWritable(link, &wire.RaftMessage{LogID: r.storage.logID, Message: r.buffer})
+	isSent := !isMuted && sendIfWritable(link, &wire.RaftMessage{LogID: r.storage.LogID, Message: r.buffer})
 	switch {
 	case message.GetType() == raftpb.MsgSnap && isSent:
 		r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
@@ -108,20 +109,20 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
-func (r *Replica) isDiskSlow() bool {
-	return r.storage.writer.inProgress != nil && r.env.Now().Sub(r.storage.writer.startedAt) > slowWriteDuration
+func (r *raftDriver) isDiskSlow() bool {
+	return r.storage.Writer.GetBatchDuration() > slowWriteDuration
 }
 
-func (r *Replica) broadcastStatus() {
-	last := r.storage.getLastPosition()
+func (r *raftDriver) broadcastStatus() {
+	last := r.storage.GetLastPosition()
 	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: len(r.options.Replicas), RunID: r.recovery.runID,
 		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort, ReplicaList: r.formatReplicaList(),
-		LogID: r.storage.logID, MemberID: uint64(r.storage.memberID),
-		Term: r.storage.term, LastTerm: last.term, LastIndex: last.index,
-		IsVerified: r.node != nil, IsCaughtUp: r.recovery.isCaughtUp, IsVoter: r.isVoter(),
+		LogID: r.storage.LogID, MemberID: uint64(r.storage.MemberID),
+		Term: r.storage.CurrentTerm, LastTerm: last.Term, LastIndex: last.Index,
+		IsVerified: r.recovery.isVerified(), IsCaughtUp: r.recovery.isCaughtUp(), IsVoter: r.isVoter(),
 		IsHealthy: r.CheckReady() == nil && !r.isDiskSlow(),
-		IsLeader:  r.node != nil && r.node.BasicStatus().RaftState == raft.StateLeader,
+		IsLeader:  r.recovery.isVerified() && r.node.BasicStatus().RaftState == raft.StateLeader,
 		HasOrigin: r.origin.isSteady(),
 	}
 	for _, p := range r.peers {
@@ -129,9 +130,9 @@ func (r *Replica) broadcastStatus() {
 	}
 }
 
-func (r *Replica) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error {
+func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error {
 	p := r.findPeer(status.ReplicaIndex)
-	if p == nil || status.ReplicaCount != len(r.options.Replicas) || status.MemberID != 0 && memberID(status.MemberID).getRank() != p.rank {
+	if p == nil || status.ReplicaCount != len(r.options.Replicas) || status.MemberID != 0 && storage.MemberID(status.MemberID).GetRank() != p.rank {
 		return fmt.Errorf("replica lists differ: a peer has index %d of %d, and this replica has index %d of %d",
 			status.ReplicaIndex, status.ReplicaCount, r.options.ReplicaIndex, len(r.options.Replicas))
 	}
@@ -140,11 +141,11 @@ func (r *Replica) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error 
 		return fmt.Errorf("replica %d runs at %q, expected %q: stop the replaced one, or run lodestar replace-log", p.rank, status.HostPort, expected)
 	}
 	// A learner's entries count towards no commit, and it could not be elected to spread them.
-	var position logPosition
-	if status.LogID == r.storage.logID && status.IsVoter {
-		position = logPosition{term: status.LastTerm, index: status.LastIndex}
+	var position storage.LogPosition
+	if status.LogID == r.storage.LogID && status.IsVoter {
+		position = storage.LogPosition{Term: status.LastTerm, Index: status.LastIndex}
 	}
-	if p.status == nil || position.compare(p.leastPosition) < 0 {
+	if p.status == nil || position.Compare(p.leastPosition) < 0 {
 		p.leastPosition = position
 	}
 	if !p.isResponsive() || !status.IsHealthy {
@@ -154,7 +155,7 @@ func (r *Replica) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error 
 		p.healthyCount++
 	}
 	p.status, p.controlConn, p.silentTicks = status, conn, 0
-	if !status.IsLeader && (status.Term >= r.storage.term || !status.IsVerified) {
+	if !status.IsLeader && (status.Term >= r.storage.CurrentTerm || !status.IsVerified) {
 		r.suspectLeader(p.rank)
 	}
 	if !status.IsVerified && r.isServingLeader() {

@@ -3,8 +3,7 @@ package changelog
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -24,15 +23,15 @@ func (r *Replica) handlePublish(c *client, publish *wire.Publish) error {
 	if !c.isPublisher {
 		c.isPublisher, r.publishers = true, append(r.publishers, c)
 	}
-	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.logID && publish.First.Index <= r.leadership.proposedHead+1 &&
-		max(r.storage.unappliedBytes, r.storage.writer.getPendingBytes()) < maxBacklogBytes
+	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.LogID && publish.First.Index <= r.leadership.proposedHead+1 &&
+		max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxBacklogBytes
 	if publish.Count == 0 || !isAcceptable {
 		r.sendPublishState(c, publish.Count > 0)
 		return nil
 	}
 	commands, err := splitPublish(publish)
 	for _, next := range commands {
-		if last := next.getLastRecord(); last > r.leadership.proposedHead {
+		if last := next.GetLastRecord(); last > r.leadership.proposedHead {
 			r.leadership.proposedHead = last
 			r.propose(next)
 		}
@@ -41,8 +40,8 @@ func (r *Replica) handlePublish(c *client, publish *wire.Publish) error {
 }
 
 // splitPublish validates publish and divides it into commands, which alias it.
-func splitPublish(publish *wire.Publish) ([]command, error) {
-	var commands []command
+func splitPublish(publish *wire.Publish) ([]storage.Command, error) {
+	var commands []storage.Command
 	var record keyspace.Record
 	var start int // of the last command
 	expectedIndex := publish.First.Index
@@ -56,32 +55,15 @@ func splitPublish(publish *wire.Publish) ([]command, error) {
 		}
 		end := len(publish.Records) - len(remainder)
 		if commands == nil || end-start > maxEntryBytes {
-			commands, start = append(commands, command{kind: commandRecords, first: record.Index}), offset
+			commands, start = append(commands, storage.Command{Kind: storage.CommandRecords, First: record.Index}), offset
 		}
 		last := &commands[len(commands)-1]
-		last.payload, last.count, offset = publish.Records[start:end], last.count+1, end
+		last.Payload, last.Count, offset = publish.Records[start:end], last.Count+1, end
 	}
 	if count := expectedIndex - publish.First.Index; count != keyspace.Index(publish.Count) {
 		return nil, fmt.Errorf("publish has %d records, expected Count = %d", count, publish.Count)
 	}
 	return commands, nil
-}
-
-// propose queues next, so that the proposals of a turn share one message per follower.
-func (r *Replica) propose(next command) {
-	const maxHeaderBytes = 48
-	data := wire.Append(make([]byte, 0, maxHeaderBytes+len(next.payload)), &next)
-	r.leadership.proposals = append(r.leadership.proposals, &raftpb.Entry{Data: data})
-	r.scheduleFlush()
-}
-
-// submitProposals needs no error path. Raft drops proposals only when
-// leadership ends, and updateLeadership reports that.
-func (r *Replica) submitProposals() {
-	if proposals := r.leadership.proposals; len(proposals) > 0 {
-		r.leadership.proposals = nil
-		r.stepNode(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.storage.memberID)), Entries: proposals})
-	}
 }
 
 func (r *Replica) broadcastPublishState(isRejected bool) {
@@ -94,5 +76,11 @@ func (r *Replica) sendPublishState(c *client, isRejected bool) {
 	if isRejected {
 		r.metrics.rejectedPublishes.Inc()
 	}
-	c.conn.Send(&wire.PublishState{Committed: r.getOffset(r.storage.applied.head), IsLeader: r.isServingLeader(), IsRejected: isRejected})
+	c.conn.Send(&wire.PublishState{Committed: r.getOffset(r.storage.Applied.Head), IsLeader: r.isServingLeader(), IsRejected: isRejected})
+}
+
+func (r *Replica) requestProgress(round uint64) {
+	for _, c := range r.publishers {
+		c.conn.Send(&wire.ProgressQuery{ID: round})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -24,11 +25,11 @@ const (
 )
 
 // startNode creates the Raft node from the storage, replacing any earlier one.
-func (r *Replica) startNode() {
+func (r *raftDriver) startNode() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.storage.memberID),
+		ID:                        uint64(r.storage.MemberID),
 		Storage:                   r.storage,
-		Applied:                   r.storage.applied.index,
+		Applied:                   r.storage.Applied.Index,
 		HeartbeatTick:             heartbeatTicks,
 		ElectionTick:              quorumCheckTicks,
 		AsyncStorageWrites:        true,
@@ -52,12 +53,12 @@ func (r *Replica) startNode() {
 }
 
 // stepNode ignores Raft's errors, which all mean that it dropped the message.
-func (r *Replica) stepNode(message *raftpb.Message) {
+func (r *raftDriver) stepNode(message *raftpb.Message) {
 	_ = r.node.Step(message)
 	r.scheduleFlush()
 }
 
-func (r *Replica) scheduleFlush() {
+func (r *raftDriver) scheduleFlush() {
 	if !r.isFlushScheduled {
 		r.isFlushScheduled = true
 		r.env.Defer(r.flush)
@@ -65,41 +66,28 @@ func (r *Replica) scheduleFlush() {
 }
 
 // flush carries out everything that this turn made Raft decide.
-func (r *Replica) flush() {
-	if r.node != nil {
+func (r *raftDriver) flush() {
+	if r.recovery.isVerified() {
 		r.processReadyStates()
 		r.observeLeader()
 		r.updateLeadership()
 		r.advanceRecovery()
-		r.answerHeadQueries()
+		r.heads.answerQueries()
 	}
-	if r.storage.applied.head != r.announcedHead {
-		r.announcedHead = r.storage.applied.head
-		r.delivery.request()
-		if r.isServingLeader() {
-			r.broadcastPublishState(false)
-		}
-	}
-	if r.storage.applied.mapEpoch != r.announcedMapEpoch {
-		r.announcedMapEpoch = r.storage.applied.mapEpoch
-		for _, c := range r.mapFollowers {
-			r.sendPlacement(c)
-		}
-	}
-	r.storage.writer.startBatch()
-	r.updateGauges()
+	r.listener.announceAppliedState()
+	r.storage.Writer.StartBatch()
 	r.isFlushScheduled = false
-	if r.node != nil && r.node.HasReady() {
+	if r.recovery.isVerified() && r.node.HasReady() {
 		r.scheduleFlush()
 	}
 }
 
-func (r *Replica) processReadyStates() {
+func (r *raftDriver) processReadyStates() {
 	r.submitProposals()
 	for r.node.HasReady() {
 		ready := r.node.Ready()
 		for _, state := range ready.ReadStates {
-			r.confirmHeadRound(state)
+			r.handleReadState(state)
 		}
 		// Entries are saved first, so that outgoing messages can refer to the storage.
 		for _, message := range ready.Messages {
@@ -120,8 +108,8 @@ func (r *Replica) processReadyStates() {
 // saveEntries tells Raft at once that the storage has the entries, so that a
 // slow local disk delays neither applying what a quorum has committed nor
 // heads. Votes and acknowledgements, the node's own included, wait for the disk.
-func (r *Replica) saveEntries(message *raftpb.Message) {
-	if err := r.storage.save(message); err != nil {
+func (r *raftDriver) saveEntries(message *raftpb.Message) {
+	if err := r.storage.Save(message); err != nil {
 		panic(fmt.Sprintf("the leader sent invalid data: %v", err))
 	}
 	for _, response := range message.GetResponses() {
@@ -129,8 +117,8 @@ func (r *Replica) saveEntries(message *raftpb.Message) {
 			r.stepNode(response)
 			continue
 		}
-		r.storage.writer.runWhenDurable(func() {
-			if memberID(response.GetTo()) == r.storage.memberID {
+		r.storage.Writer.RunWhenDurable(func() {
+			if storage.MemberID(response.GetTo()) == r.storage.MemberID {
 				r.stepNode(response)
 			} else {
 				r.sendRaftMessage(response)
@@ -139,21 +127,21 @@ func (r *Replica) saveEntries(message *raftpb.Message) {
 	}
 }
 
-func (r *Replica) applyEntries(message *raftpb.Message) {
+func (r *raftDriver) applyEntries(message *raftpb.Message) {
 	hasRejection := false
 	for _, committed := range message.GetEntries() {
-		entry, isRejected := r.storage.applyNextEntry()
+		entry, isRejected := r.storage.ApplyNextEntry()
 		if entry.GetIndex() != committed.GetIndex() {
 			panic(fmt.Sprintf("applied entry %d, expected %d", entry.GetIndex(), committed.GetIndex()))
 		}
 		hasRejection = hasRejection || isRejected
-		if entry.kind == commandRecords {
+		if entry.Kind == storage.CommandRecords {
 			r.catchUp.writtenBytes, r.catchUp.writtenAt = r.catchUp.writtenBytes+len(entry.GetData()), r.env.Now()
 		}
-		if change := entry.confChange; change != nil {
+		if change := entry.ConfChange; change != nil {
 			r.node.ApplyConfChange(change)
 			// Without the commit index, a restart would return to the previous membership.
-			r.storage.saveHardState()
+			r.storage.SaveHardState()
 			r.options.Logger.Info("membership changed", "change", change.GetType(), "member", fmt.Sprintf("%x", change.GetNodeId()))
 		}
 	}
@@ -161,24 +149,24 @@ func (r *Replica) applyEntries(message *raftpb.Message) {
 		r.stepNode(response)
 	}
 	if hasRejection && r.isServingLeader() {
-		r.broadcastPublishState(true)
+		r.listener.broadcastPublishState(true)
 	}
 }
 
-func (r *Replica) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage) error {
-	if r.node == nil || envelope.LogID != r.storage.logID {
+func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage) error {
+	if !r.recovery.isVerified() || envelope.LogID != r.storage.LogID {
 		return nil
 	}
 	message := new(raftpb.Message)
 	if err := proto.Unmarshal(envelope.Message, message); err != nil {
 		return fmt.Errorf("decode Raft message: %w", err)
 	}
-	if memberID(message.GetTo()) != r.storage.memberID {
+	if storage.MemberID(message.GetTo()) != r.storage.MemberID {
 		return nil
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if p := r.findPeer(memberID(message.GetFrom()).getRank()); p != nil {
+		if p := r.findPeer(storage.MemberID(message.GetFrom()).GetRank()); p != nil {
 			p.entryConn = conn
 		}
 	case raftpb.MsgHeartbeat:
@@ -192,7 +180,7 @@ func (r *Replica) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage) e
 			return nil
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.recovery.isCaughtUp {
+		if !r.recovery.isCaughtUp() {
 			return nil
 		}
 	default:
@@ -205,17 +193,17 @@ func (r *Replica) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage) e
 // addSelfToSnapshot lets a new member restore a snapshot from before it was
 // added, which Raft would refuse. The entry that adds it as a learner follows
 // in the log, and applying that a second time changes nothing.
-func (r *Replica) addSelfToSnapshot(snapshot *raftpb.Snapshot) {
-	id, state := uint64(r.storage.memberID), snapshot.GetMetadata().GetConfState()
+func (r *raftDriver) addSelfToSnapshot(snapshot *raftpb.Snapshot) {
+	id, state := uint64(r.storage.MemberID), snapshot.GetMetadata().GetConfState()
 	if state != nil && !slices.Contains(state.GetVoters(), id) && !slices.Contains(state.GetLearners(), id) {
 		state.Learners = append(state.Learners, id)
 	}
 }
 
 // getProgress returns the leader's view of a member, or the zero value.
-func (r *Replica) getProgress(id memberID) (progress tracker.Progress) {
+func (r *raftDriver) getProgress(id storage.MemberID) (progress tracker.Progress) {
 	r.node.WithProgress(func(visitedID uint64, _ raft.ProgressType, visited tracker.Progress) {
-		if memberID(visitedID) == id {
+		if storage.MemberID(visitedID) == id {
 			progress = visited
 		}
 	})
@@ -224,24 +212,24 @@ func (r *Replica) getProgress(id memberID) (progress tracker.Progress) {
 
 // resumeReplication prompts Raft to send the entries that waited for a load or for their rate.
 // A heartbeat response without a context does that, and confirms no read.
-func (r *Replica) resumeReplication() {
+func (r *raftDriver) resumeReplication() {
 	if !r.isServingLeader() {
 		return
 	}
 	for _, p := range r.peers {
-		id := r.storage.applied.members[p.rank].id
+		id := r.storage.Applied.Members[p.rank].ID
 		for previousNext := uint64(0); p.isResponsive(); {
 			progress := r.getProgress(id)
 			next := progress.Next
 			if progress.State != tracker.StateReplicate || progress.MsgAppFlowPaused || next == previousNext ||
-				next <= r.storage.base.index || next > r.storage.applied.index || r.storage.getInfo(next).isLoading {
+				next <= r.storage.Base.Index || next > r.storage.Applied.Index || r.storage.GetInfo(next).IsLoading {
 				break
 			}
-			if r.catchUp.isFollowerBehind && r.mustWait(&r.catchUp.followers) {
+			if r.catchUp.isFollowerBehind && r.catchUp.mustWait(&r.catchUp.followers) {
 				return
 			}
 			previousNext = next
-			r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(id)), Term: new(r.storage.term)})
+			r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(id)), Term: new(r.storage.CurrentTerm)})
 		}
 	}
 }

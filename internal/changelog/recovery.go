@@ -5,139 +5,152 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 )
 
-// recovery enforces I8. A replica cannot tell whether its disk is old, so every
-// start passes through three phases:
-//
-//  1. Unverified: it takes no part in Raft. Even an acknowledgement could give a
-//     deposed leader a quorum. It learns the highest term and log position that
-//     it could have promised, from every other replica or from a leader that
-//     has a quorum without it.
-//  2. Verified: it follows leaders of that term or later. It does not campaign,
-//     and it votes only for a candidate whose log reaches that position.
-//  3. Caught up: its own log reaches that position, so Raft's rules suffice.
+// recoveryPhase is how far a replica trusts its disk. It cannot tell whether that is
+// old (I8), so every start passes through all the phases, in order.
+type recoveryPhase uint8
+
+const (
+	// phaseUnverified takes no part in Raft: even an acknowledgement could give a deposed
+	// leader a quorum. The replica learns the highest term and log position that it could
+	// have promised, from every other replica or from a leader that has a quorum without it.
+	phaseUnverified recoveryPhase = iota
+	// phaseVerified follows leaders of that term or later. It does not campaign, and it
+	// votes only for a candidate whose log reaches that position.
+	phaseVerified
+	// In phaseCaughtUp the replica's own log reaches that position, so Raft's rules suffice.
+	phaseCaughtUp
+)
+
+// recovery enforces I8.
 type recovery struct {
+	phase recoveryPhase
 	// runID tells this run's confirmations and reads from those of earlier runs.
 	runID uint64
 	// confirmedPosition is the leader's last position in a Confirmation, or nil.
-	confirmedPosition *logPosition
-	isCaughtUp        bool
+	confirmedPosition *storage.LogPosition
 }
+
+func (r *recovery) isVerified() bool { return r.phase != phaseUnverified }
+
+func (r *recovery) isCaughtUp() bool { return r.phase == phaseCaughtUp }
 
 // getRequiredPosition returns a position that covers every committed entry that
 // this replica may have acknowledged before it started, if one is known. The
 // position falls when a peer turns out to have lost entries that were never
 // durable, since no log could reach it otherwise.
-func (r *Replica) getRequiredPosition() (required logPosition, isKnown bool) {
+func (r *raftDriver) getRequiredPosition() (required storage.LogPosition, isKnown bool) {
 	confirmed := r.recovery.confirmedPosition
 	sameLogCount := 1
-	isKnown = r.storage.logID != 0
+	isKnown = r.storage.LogID != 0
 	for _, p := range r.peers {
 		if p.status == nil {
 			isKnown = false
-		} else if p.status.LogID == r.storage.logID {
+		} else if p.status.LogID == r.storage.LogID {
 			sameLogCount++
 		}
-		if p.leastPosition.compare(required) > 0 {
+		if p.leastPosition.Compare(required) > 0 {
 			required = p.leastPosition
 		}
 	}
 	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2 && r.doPeersShareList() && r.findReplacedPeer() == nil
-	if confirmed != nil && (!isKnown || confirmed.compare(required) < 0) {
+	if confirmed != nil && (!isKnown || confirmed.Compare(required) < 0) {
 		return *confirmed, true
 	}
 	return required, isKnown
 }
 
-func (r *Replica) advanceRecovery() {
-	if r.recovery.isCaughtUp {
+func (r *raftDriver) advanceRecovery() {
+	if r.recovery.isCaughtUp() {
 		return
 	}
 	required, isKnown := r.getRequiredPosition()
 	if !isKnown {
 		return
 	}
-	if r.node == nil {
+	if !r.recovery.isVerified() {
 		var term uint64
 		for _, p := range r.peers {
-			if p.status.LogID == r.storage.logID {
+			if p.status.LogID == r.storage.LogID {
 				term = max(term, p.status.Term)
 			}
 		}
 		r.finishVerification(term)
 	}
-	if r.storage.getLastPosition().compare(required) >= 0 {
-		r.recovery.isCaughtUp = true
-		r.options.Logger.Info("caught up", "term", r.storage.term, "head", r.storage.applied.head)
+	if r.storage.GetLastPosition().Compare(required) >= 0 {
+		r.recovery.phase = phaseCaughtUp
+		r.options.Logger.Info("caught up", "term", r.storage.CurrentTerm, "head", r.storage.Applied.Head)
 	}
 }
 
 // finishVerification starts Raft. The replica may have lost a vote in any term
 // through highestTerm, so it treats its vote in that term as cast.
-func (r *Replica) finishVerification(highestTerm uint64) {
-	r.storage.term = max(r.storage.term, highestTerm)
-	r.storage.vote = uint64(r.storage.memberID)
-	r.storage.saveHardState()
+func (r *raftDriver) finishVerification(highestTerm uint64) {
+	r.storage.CurrentTerm = max(r.storage.CurrentTerm, highestTerm)
+	r.storage.Vote = uint64(r.storage.MemberID)
+	r.storage.SaveHardState()
+	r.recovery.phase = phaseVerified
 	r.startNode()
 	r.broadcastStatus()
-	r.delivery.request()
+	r.listener.requestDelivery()
 }
 
-func (r *Replica) canVoteFor(request *raftpb.Message) bool {
-	if r.recovery.isCaughtUp {
+func (r *raftDriver) canVoteFor(request *raftpb.Message) bool {
+	if r.recovery.isCaughtUp() {
 		return true
 	}
 	required, isKnown := r.getRequiredPosition()
-	return isKnown && logPosition{term: request.GetLogTerm(), index: request.GetIndex()}.compare(required) >= 0
+	return isKnown && storage.LogPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(required) >= 0
 }
 
 // confirmLeadership runs a ReadIndex round for an unverified peer, which takes no part in it.
-func (r *Replica) confirmLeadership(p *peer, runID uint64) {
-	r.awaitHead(func() {
-		if last := r.storage.getLastPosition(); r.isServingLeader() {
+func (r *raftDriver) confirmLeadership(p *peer, runID uint64) {
+	r.heads.awaitHead(func() {
+		if last := r.storage.GetLastPosition(); r.isServingLeader() {
 			sendIfWritable(p.controlLink, &wire.Confirmation{
-				RunID: runID, LogID: r.storage.logID, PartitionCount: r.storage.partitionCount, Term: last.term, LastIndex: last.index,
+				RunID: runID, LogID: r.storage.LogID, PartitionCount: r.storage.PartitionCount, Term: last.Term, LastIndex: last.Index,
 			})
 		}
 	})
 }
 
-func (r *Replica) handleConfirmation(confirmation *wire.Confirmation) error {
-	if r.node != nil || confirmation.RunID != r.recovery.runID {
+func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {
+	if r.recovery.isVerified() || confirmation.RunID != r.recovery.runID {
 		return nil
 	}
 	if err := confirmation.PartitionCount.Validate(); err != nil {
 		return err
 	}
-	if confirmation.LogID != r.storage.logID {
-		r.storage.identity = identity{logID: confirmation.LogID, partitionCount: confirmation.PartitionCount}
-		r.storage.term, r.storage.vote = 0, 0
-		r.storage.resetTo(appliedState{members: make(membership, len(r.options.Replicas))})
+	if confirmation.LogID != r.storage.LogID {
+		r.storage.Identity = storage.Identity{LogID: confirmation.LogID, PartitionCount: confirmation.PartitionCount}
+		r.storage.CurrentTerm, r.storage.Vote = 0, 0
+		r.storage.ResetTo(storage.AppliedState{Members: make(storage.Membership, len(r.options.Replicas))})
 		r.replaceMemberID("the directory does not hold the leader's log")
 		for _, p := range r.peers {
 			p.status = nil // its position was judged against another log
 		}
 	}
-	r.recovery.confirmedPosition = &logPosition{term: confirmation.Term, index: confirmation.LastIndex}
+	r.recovery.confirmedPosition = &storage.LogPosition{Term: confirmation.Term, Index: confirmation.LastIndex}
 	r.finishVerification(confirmation.Term)
 	return nil
 }
 
 // replaceMemberID makes the leader replace this replica's member (repairMembership).
-func (r *Replica) replaceMemberID(reason string) {
+func (r *raftDriver) replaceMemberID(reason string) {
 	rank := r.options.ReplicaIndex
-	r.storage.memberID = newRejoinedMemberID(rank, r.options.Replicas[rank].HostPort, r.env.Random().Uint32())
-	r.storage.saveCheckpoint()
+	r.storage.MemberID = storage.NewRejoinedMemberID(rank, r.options.Replicas[rank].HostPort, r.env.Random().Uint32())
+	r.storage.SaveCheckpoint()
 	r.metrics.rejoins.Inc()
-	r.options.Logger.Warn("rejoining as a new member", "reason", reason, "member", fmt.Sprintf("%x", r.storage.memberID))
+	r.options.Logger.Warn("rejoining as a new member", "reason", reason, "member", fmt.Sprintf("%x", r.storage.MemberID))
 }
 
 // addAcknowledgedPosition puts the last entry that the recipient acknowledged
 // into two fields that a heartbeat does not use. LogTerm is 0 if it is trimmed.
-func (r *Replica) addAcknowledgedPosition(heartbeat *raftpb.Message) {
-	index := r.getProgress(memberID(heartbeat.GetTo())).Match
+func (r *raftDriver) addAcknowledgedPosition(heartbeat *raftpb.Message) {
+	index := r.getProgress(storage.MemberID(heartbeat.GetTo())).Match
 	term, _ := r.storage.Term(index)
 	heartbeat.Index, heartbeat.LogTerm = new(index), new(term)
 }
@@ -146,15 +159,15 @@ func (r *Replica) addAcknowledgedPosition(heartbeat *raftpb.Message) {
 // replica has lost an entry that it acknowledged, the heartbeat would commit a
 // missing or different entry and the leader would never send the right one, so
 // the replica rejoins. It keeps its log, which the leader then extends or corrects.
-func (r *Replica) checkAcknowledgedEntries(heartbeat *raftpb.Message) bool {
+func (r *raftDriver) checkAcknowledgedEntries(heartbeat *raftpb.Message) bool {
 	r.processReadyStates() // brings the storage up to date with this turn's messages
 	index := heartbeat.GetIndex()
-	if heartbeat.GetTerm() < r.storage.term || max(index, heartbeat.GetCommit()) <= r.storage.commit {
+	if heartbeat.GetTerm() < r.storage.CurrentTerm || max(index, heartbeat.GetCommit()) <= r.storage.Commit {
 		return true
 	}
 	term, err := r.storage.Term(index)
 	switch {
-	case index <= r.storage.commit || err == nil && heartbeat.GetLogTerm() == 0:
+	case index <= r.storage.Commit || err == nil && heartbeat.GetLogTerm() == 0:
 		heartbeat.Commit = nil // the entries that it would commit cannot be checked
 	case err != nil || term != heartbeat.GetLogTerm():
 		r.replaceMemberID(fmt.Sprintf("acknowledged entry %d is missing", index))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -20,11 +21,11 @@ func TestReplicaRejoinsUnderNewMemberID(t *testing.T) {
 		"earlier log": func(c *testCluster, rank int, _ *vfs.MemFS) *vfs.MemFS { return createDisk(c.t, testLogID+1, rank, 3) },
 		"missing segment": func(c *testCluster, rank int, _ *vfs.MemFS) *vfs.MemFS {
 			disk := c.copyDisk(rank)
-			requireNoError(c.t, disk.Remove(disk.PathJoin(testDirectory, segmentNumber(2).getFileName())))
+			requireNoError(c.t, disk.Remove(disk.PathJoin(testDirectory, storage.SegmentNumber(2).GetFileName())))
 			return disk
 		},
 	}
-	for _, name := range []string{checkpointFileName, segmentNumber(1).getFileName()} {
+	for _, name := range []string{storage.CheckpointFileName, storage.SegmentNumber(1).GetFileName()} {
 		damages["corrupt "+name] = func(c *testCluster, rank int, _ *vfs.MemFS) *vfs.MemFS {
 			disk := c.copyDisk(rank)
 			flipMiddleByte(c.t, disk, name)
@@ -36,7 +37,7 @@ func TestReplicaRejoinsUnderNewMemberID(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/replica %d", name, rank), func(t *testing.T) {
 				c := startCluster(t, useSmallFiles)
 				c.publishRecords(1000)
-				old, id := c.copyDisk(rank), c.servers[rank].storage.memberID
+				old, id := c.copyDisk(rank), c.servers[rank].storage.MemberID
 				c.publishRecords(5000)
 				c.Run(roundTrip)
 				consumer := c.startConsumer(1).startFollowing()
@@ -44,7 +45,7 @@ func TestReplicaRejoinsUnderNewMemberID(t *testing.T) {
 				c.restartReplica(rank, damageDisk(c, rank, old))
 				c.waitUntilReady()
 				// A new leader has no record of what the old leader's disk held.
-				if isIDReusable := name == "old" && rank == 0; !isIDReusable && c.servers[rank].storage.memberID == id {
+				if isIDReusable := name == "old" && rank == 0; !isIDReusable && c.servers[rank].storage.MemberID == id {
 					t.Fatalf("member ID is still %x", id)
 				}
 				stopLoad()
@@ -69,7 +70,7 @@ func TestEmptyDirectoriesNeverCreateLog(t *testing.T) {
 		c.startAll()
 		consumer := c.startConsumer(0).startFollowing()
 		c.Run(10 * time.Second)
-		if consumer.replyCount+consumer.frameCount > 0 || c.servers[0].CheckReady() == nil || c.servers[2].storage.logID != 0 {
+		if consumer.replyCount+consumer.frameCount > 0 || c.servers[0].CheckReady() == nil || c.servers[2].storage.LogID != 0 {
 			t.Fatalf("a log with %d intact disks is in service", intactCount)
 		}
 	}
@@ -190,7 +191,7 @@ func TestLearnerWithLongestLogDoesNotBlockElection(t *testing.T) {
 	c.restartReplica(2, vfs.NewCrashableMem())
 	c.waitUntil("replica 2 is a learner", time.Second, func() bool {
 		learner := c.servers[2].storage
-		return learner.logID != 0 && learner.applied.members[2] == member{id: learner.memberID}
+		return learner.LogID != 0 && learner.Applied.Members[2] == storage.Member{ID: learner.MemberID}
 	})
 	c.killReplica(1)
 	c.setDiskLatency(0, time.Hour)

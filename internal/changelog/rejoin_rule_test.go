@@ -9,14 +9,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 )
 
 // injectRaftMessage delivers message from one replica to another, in the recipient's term.
 func (c *testCluster) injectRaftMessage(from, to int, message *raftpb.Message) {
 	recipient := c.servers[to]
-	message.From, message.To = new(uint64(c.servers[from].storage.memberID)), new(uint64(recipient.storage.memberID))
-	message.Term = new(recipient.storage.term)
+	message.From, message.To = new(uint64(c.servers[from].storage.MemberID)), new(uint64(recipient.storage.MemberID))
+	message.Term = new(recipient.storage.CurrentTerm)
 	encoded, err := proto.Marshal(message)
 	requireNoError(c.t, err)
 	recipient.process.Do(func() {
@@ -30,9 +31,9 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 	c.restartReplica(2, createDisk(t, testLogID, 2, 3))
 	restarted := c.servers[2]
 	c.waitUntil("replica 2 is verified", time.Second, func() bool { return restarted.node != nil })
-	c.injectRaftMessage(1, 2, &raftpb.Message{Type: raftpb.MsgVote.Enum(), LogTerm: new(restarted.storage.term), Index: new(uint64(1000))})
-	if term := c.servers[0].storage.term; restarted.storage.term != term || memberID(restarted.storage.vote) == c.servers[1].storage.memberID {
-		t.Fatalf("replica 2 has vote %x in term %d, expected no second vote in term %d", restarted.storage.vote, restarted.storage.term, term)
+	c.injectRaftMessage(1, 2, &raftpb.Message{Type: raftpb.MsgVote.Enum(), LogTerm: new(restarted.storage.CurrentTerm), Index: new(uint64(1000))})
+	if term := c.servers[0].storage.CurrentTerm; restarted.storage.CurrentTerm != term || storage.MemberID(restarted.storage.Vote) == c.servers[1].storage.MemberID {
+		t.Fatalf("replica 2 has vote %x in term %d, expected no second vote in term %d", restarted.storage.Vote, restarted.storage.CurrentTerm, term)
 	}
 }
 
@@ -42,10 +43,10 @@ func TestReplicaThatIsBehindIgnoresLeadershipTransfer(t *testing.T) {
 	restarted := c.servers[2]
 	c.startReplica(1)
 	c.waitUntil("replica 2 is verified", time.Second, func() bool { return restarted.node != nil })
-	term := restarted.storage.term
+	term := restarted.storage.CurrentTerm
 	c.injectRaftMessage(0, 2, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
-	if restarted.recovery.isCaughtUp || restarted.storage.term != term {
-		t.Fatalf("isCaughtUp = %v in term %d, expected false and no campaign after term %d", restarted.recovery.isCaughtUp, restarted.storage.term, term)
+	if restarted.recovery.isCaughtUp() || restarted.storage.CurrentTerm != term {
+		t.Fatalf("isCaughtUp = %v in term %d, expected false and no campaign after term %d", restarted.recovery.isCaughtUp(), restarted.storage.CurrentTerm, term)
 	}
 }
 
@@ -79,7 +80,7 @@ func TestResumedLeaderReturnsNoStaleHeadWithDuplicateMessages(t *testing.T) {
 				c.publishRecords(10)
 				if replacesMember {
 					c.restartReplica(2, vfs.NewCrashableMem())
-					c.waitUntil("the promotion is in progress", 5*time.Second, func() bool { return c.servers[2].storage.logID != 0 && c.servers[2].isVoter() })
+					c.waitUntil("the promotion is in progress", 5*time.Second, func() bool { return c.servers[2].storage.LogID != 0 && c.servers[2].isVoter() })
 				}
 				// The acknowledgements of this round wait for the leader until it is deposed.
 				consumer.queryHead()
@@ -110,17 +111,17 @@ func TestFollowerOnOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 	c.publishRecords(5000)
 	c.Run(time.Second)
 	leader, follower := c.servers[0], c.servers[2]
-	term, acknowledged := leader.storage.term, follower.storage.getLastPosition()
+	term, acknowledged := leader.storage.CurrentTerm, follower.storage.GetLastPosition()
 	c.restartReplica(2, old)
-	shortLog := &raftpb.Message{LogTerm: new(term), Index: new(follower.storage.getLastIndex())}
+	shortLog := &raftpb.Message{LogTerm: new(term), Index: new(follower.storage.GetLastIndex())}
 	c.waitUntil("the follower has rejoined", 15*time.Second, func() bool {
-		if follower.storage.getLastPosition().compare(acknowledged) < 0 && follower.node != nil && follower.canVoteFor(shortLog) {
+		if follower.storage.GetLastPosition().Compare(acknowledged) < 0 && follower.node != nil && follower.canVoteFor(shortLog) {
 			t.Fatal("the follower would vote for a log that lacks entries that it has acknowledged")
 		}
 		return c.areAllReady()
 	})
-	if !leader.isServingLeader() || leader.storage.term != term {
-		t.Fatalf("replica 0 is in term %d, expected it to lead term %d throughout", leader.storage.term, term)
+	if !leader.isServingLeader() || leader.storage.CurrentTerm != term {
+		t.Fatalf("replica 0 is in term %d, expected it to lead term %d throughout", leader.storage.CurrentTerm, term)
 	}
 	c.checkAllRecords()
 }

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/network/rpc"
 )
 
 // SetLogReplicas replaces the addresses of Options.Replicas with as many others.
 // A replica at a new address joins as one with an empty disk does, and the one at
 // the old address is no longer heard (I8).
-func (r *Replica) SetLogReplicas(addresses []rpc.Address) error {
+func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 	if own := r.options.Replicas[r.options.ReplicaIndex]; addresses[r.options.ReplicaIndex] != own {
 		return fmt.Errorf("this replica runs at %v, and cannot move to %v: stop it instead", own, addresses[r.options.ReplicaIndex])
 	}
@@ -27,7 +28,7 @@ func (r *Replica) SetLogReplicas(addresses []rpc.Address) error {
 	return nil
 }
 
-func (r *Replica) formatReplicaList() string {
+func (r *raftDriver) formatReplicaList() string {
 	hostPorts := make([]string, len(r.options.Replicas))
 	for rank, address := range r.options.Replicas {
 		hostPorts[rank] = address.HostPort
@@ -38,7 +39,7 @@ func (r *Replica) formatReplicaList() string {
 // doPeersShareList reports whether every status names this replica's addresses.
 // Otherwise one may come from a host that was replaced since this replica's config
 // file was written, and lack the replacement's acknowledgements (I8).
-func (r *Replica) doPeersShareList() bool {
+func (r *raftDriver) doPeersShareList() bool {
 	list := r.formatReplicaList()
 	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.status != nil && p.status.ReplicaList != list })
 }
@@ -46,12 +47,12 @@ func (r *Replica) doPeersShareList() bool {
 // findReplacedPeer returns a peer that is a former member at a former address, by
 // this replica's own disk, or nil. That shows a replaced host even if every config
 // file is old. Such a peer lacks its replacement's acknowledgements (I8).
-func (r *Replica) findReplacedPeer() *peer {
+func (r *raftDriver) findReplacedPeer() *peer {
 	for _, p := range r.peers {
-		if p.status == nil || p.status.LogID != r.storage.logID || !p.status.IsVoter {
+		if p.status == nil || p.status.LogID != r.storage.LogID || !p.status.IsVoter {
 			continue
 		}
-		if current := r.storage.applied.members[p.rank].id; current != memberID(p.status.MemberID) && current.hasJoinedElsewhere(p.status.HostPort) {
+		if current := r.storage.Applied.Members[p.rank].ID; current != storage.MemberID(p.status.MemberID) && current.HasJoinedElsewhere(p.status.HostPort) {
 			return p
 		}
 	}

@@ -8,14 +8,13 @@
 package changelog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -32,40 +31,17 @@ const (
 // Replica is one log server. It implements rpc.Handler, and its methods are
 // called in turns of its Env.
 type Replica struct {
-	env     rpc.Env
-	options Options
-	metrics metrics
-	storage *storage
-	// node is nil until the replica has verified its disk against its peers.
-	node *raft.RawNode
-	// peers holds the other replicas, by ascending rank.
-	peers            []*peer
-	isFlushScheduled bool
-	// buffer is scratch space for one outgoing message.
-	buffer []byte
-	// The last head and map that flush told the clients about.
+	*raftDriver
+	delivery *delivery
+
+	// The last head and map that the clients were told about.
 	announcedHead     keyspace.Index
 	announcedMapEpoch uint64
 
-	isDraining     bool
-	drainStartedAt clock.Instant
-	// successorRank is the peer to which a draining leader last handed over, or -1.
-	successorRank int
-
-	recovery   recovery
-	election   election
-	leadership leadership
-	origin     originContact
-	heads      headQueue
-	progress   progressQueue
-	delivery   pacer
-	catchUp    catchUp
-
-	clients       map[rpc.Conn]*client
-	subscriptions []*subscription
-	publishers    []*client
-	mapFollowers  []*client
-	gateways      gatewayList
+	clients      map[rpc.Conn]*client
+	publishers   []*client
+	mapFollowers []*client
+	gateways     gatewayList
 }
 
 // client is the state of one connection from the origin or a cache node.
@@ -86,23 +62,26 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 	if err := options.validateAndSetDefaults(); err != nil {
 		return nil, err
 	}
-	r := &Replica{env: env, options: options, clients: map[rpc.Conn]*client{}}
-	var err error
-	if r.storage, err = openStorage(env, &r.options); err != nil {
+	log, err := storage.Open(env, options.getStorageOptions())
+	if err != nil {
 		return nil, fmt.Errorf("open log in %s: %w", options.Directory, err)
 	}
-	r.metrics = newMetrics(options.Registerer)
-	r.storage.onLoad = r.handleBlockLoad
-	r.recovery.runID = env.Random().Uint64()
-	r.heads.rounds = newPacer(env, headRoundInterval, r.startHeadRound)
-	r.progress.rounds = newPacer(env, progressRoundInterval, r.startProgressRound)
-	r.delivery = newPacer(env, deliveryInterval, r.deliverToAll)
+	r := &Replica{clients: map[rpc.Conn]*client{}}
+	r.raftDriver = &raftDriver{
+		env: env, options: options, metrics: newMetrics(options.Registerer), storage: log,
+		heads: newHeadService(env, log, r), listener: r, recovery: recovery{runID: env.Random().Uint64()},
+	}
+	r.delivery = &delivery{env: env, storage: log, metrics: &r.metrics, hasVerifiedLog: r.hasVerifiedLog, rejectConnection: r.rejectConnection}
+	r.delivery.frames = newPacer(env, deliveryInterval, r.delivery.deliverToAll)
+	r.catchUp = newCatchUp(env, r.resumeReplication, r.delivery.deliverToQueue)
+	r.delivery.catchUp = r.catchUp
+	log.OnLoad, log.ReadForFollower = r.handleBlockLoad, r.readForFollower
 	for rank := range options.Replicas {
 		if rank != options.ReplicaIndex {
 			r.peers = append(r.peers, r.newPeer(rank))
 		}
 	}
-	r.startCatchUp()
+	rpc.Repeat(env, flow.SampleInterval, func() { r.sampleCatchUp(r.delivery.getBacklogShare()) })
 	rpc.Repeat(env, tickInterval, r.handleTick)
 	rpc.Repeat(env, maintenanceInterval, r.performMaintenance)
 	rpc.Repeat(env, trimInterval, r.trimLog)
@@ -111,44 +90,20 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 	return r, nil
 }
 
-// Close releases the open segment. Call it after the Env has stopped.
-func (r *Replica) Close() error { return r.storage.writer.closeFile() }
-
-// CheckReady returns nil if the replica is a caught-up voter with a leader.
-func (r *Replica) CheckReady() error {
-	switch {
-	case r.isDraining:
-		return errors.New("the replica is shutting down")
-	case r.storage.logID == 0:
-		return errors.New("the directory holds no log; waiting to join an existing one")
-	case r.node == nil && r.findReplacedPeer() != nil:
-		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or empty its directory to move back", r.findReplacedPeer().status.HostPort)
-	case r.node == nil:
-		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
-	case r.node.BasicStatus().Lead == raft.None:
-		return errors.New("the log has no leader")
-	case !r.recovery.isCaughtUp || r.storage.applied.term != r.storage.term:
-		return errors.New("catching up with the leader")
-	case !r.isVoter():
-		return errors.New("waiting to become a voter")
-	default:
-		return nil
-	}
-}
-
 // HandleMessage implements rpc.Handler.
 func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	var err error
 	switch message := message.(type) {
 	case *wire.HeadQuery:
-		r.handleHeadQuery(r.getClient(conn), message.ID)
+		c, id := r.getClient(conn), message.ID
+		r.heads.awaitHeadAndProgress(func() { r.sendHead(c, id) })
 	case *wire.StartupQuery:
 		c := r.getClient(conn)
-		r.awaitHead(func() { r.sendHead(c, 0) })
+		r.heads.awaitHead(func() { r.sendHead(c, 0) })
 	case *wire.ProgressReply:
-		r.handleProgressReply(message)
+		r.heads.handleProgressReply(message)
 	case *wire.Subscribe:
-		r.handleSubscribe(r.getClient(conn), message)
+		r.delivery.handleSubscribe(r.getClient(conn), message)
 	case *wire.Publish:
 		err = r.handlePublish(r.getClient(conn), message)
 	case *wire.Heartbeat:
@@ -184,7 +139,7 @@ func (r *Replica) HandleClose(conn rpc.Conn, _ error) {
 		return
 	}
 	delete(r.clients, conn)
-	r.endSubscription(closed)
+	r.delivery.endSubscription(closed)
 	isClosed := func(c *client) bool { return c == closed }
 	r.publishers = slices.DeleteFunc(r.publishers, isClosed)
 	r.mapFollowers = slices.DeleteFunc(r.mapFollowers, isClosed)
@@ -204,50 +159,45 @@ func (r *Replica) getClient(conn rpc.Conn) *client {
 }
 
 func (r *Replica) getOffset(index keyspace.Index) keyspace.Offset {
-	return keyspace.Offset{LogID: r.storage.logID, Index: index}
-}
-
-func (r *Replica) isVoter() bool {
-	return r.storage.applied.members[r.options.ReplicaIndex] == member{id: r.storage.memberID, isVoter: true}
-}
-
-// hasVerifiedLog reports whether the replica holds a prefix of the fleet's log.
-func (r *Replica) hasVerifiedLog() bool { return r.node != nil && r.storage.applied.index > 0 }
-
-func (r *Replica) handleTick() {
-	r.origin.handleTick()
-	for _, p := range r.peers {
-		p.silentTicks++
-	}
-	if r.node != nil {
-		r.tickElection()
-		r.retryHeadQueries()
-		r.scheduleFlush()
-	}
-}
-
-func (r *Replica) performMaintenance() {
-	r.broadcastStatus()
-	r.delivery.request()
-	if r.isServingLeader() && r.isDraining {
-		r.handOverLeadership()
-	} else if r.isServingLeader() {
-		r.tickController()
-		r.repairMembership()
-		r.transferLeadership()
-		r.scheduleFlush()
-	}
-}
-
-func (r *Replica) trimLog() {
-	r.storage.trimExpiredEntries()
-	r.scheduleFlush()
+	return keyspace.Offset{LogID: r.storage.LogID, Index: index}
 }
 
 // handleBlockLoad resumes the consumers and followers that waited for the disk.
 func (r *Replica) handleBlockLoad() {
-	r.delivery.request()
-	r.resumeSubscriptions()
+	r.requestDelivery()
+	r.delivery.resumeSubscriptions()
 	r.resumeReplication()
 	r.scheduleFlush()
+}
+
+func (r *Replica) sendHead(c *client, id uint64) {
+	// A head renews the lease of the node's name, so the map must precede it (I5).
+	r.sendPlacement(c)
+	if r.lacksPlacement(c) {
+		return
+	}
+	r.delivery.deliverBeforeHead(c)
+	r.metrics.headQueries.Inc()
+	c.conn.Send(&wire.HeadReply{ID: id, Head: r.getOffset(r.storage.Applied.Head), TrimPoint: r.storage.Base.Head, Retention: r.options.Retention})
+}
+
+func (r *Replica) countSubscriptions() int { return len(r.delivery.subscriptions) }
+
+func (r *Replica) requestDelivery() { r.delivery.frames.request() }
+
+func (r *Replica) announceAppliedState() {
+	if r.storage.Applied.Head != r.announcedHead {
+		r.announcedHead = r.storage.Applied.Head
+		r.delivery.frames.request()
+		if r.isServingLeader() {
+			r.broadcastPublishState(false)
+		}
+	}
+	if r.storage.Applied.MapEpoch != r.announcedMapEpoch {
+		r.announcedMapEpoch = r.storage.Applied.MapEpoch
+		for _, c := range r.mapFollowers {
+			r.sendPlacement(c)
+		}
+	}
+	r.updateGauges()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -98,7 +99,7 @@ func TestResentRecordsTakeNoSpace(t *testing.T) {
 		publisher.link.Send(buildPublish(200, 100))
 		c.Run(roundTrip / 4)
 	}
-	if size := c.servers[0].storage.retainedBytes; size < int64(len(publish.Records)) || size >= 2*int64(len(publish.Records)) {
+	if size := c.servers[0].storage.RetainedBytes; size < int64(len(publish.Records)) || size >= 2*int64(len(publish.Records)) {
 		t.Fatalf("retainedBytes = %d, expected one copy of %d bytes", size, len(publish.Records))
 	}
 }
@@ -108,10 +109,10 @@ func TestApplyDropsDuplicatesAndRejectsGaps(t *testing.T) {
 		first, expectedHead keyspace.Index
 		expectedRejected    bool
 	}{{1, 10, false}, {6, 10, false}, {7, 11, false}, {11, 15, false}, {12, 10, true}} {
-		state := appliedState{head: 10}
-		isRejected := state.apply(&cachedEntry{command: command{kind: commandRecords, first: test.first, count: 5}})
-		if state.head != test.expectedHead || isRejected != test.expectedRejected {
-			t.Errorf("head = %d and isRejected = %v, expected %+v", state.head, isRejected, test)
+		state := storage.AppliedState{Head: 10}
+		isRejected := state.Apply(&storage.CachedEntry{Command: storage.Command{Kind: storage.CommandRecords, First: test.first, Count: 5}})
+		if state.Head != test.expectedHead || isRejected != test.expectedRejected {
+			t.Errorf("head = %d and isRejected = %v, expected %+v", state.Head, isRejected, test)
 		}
 	}
 }
@@ -169,11 +170,11 @@ func TestHeadsDoNotWaitForSlowDisks(t *testing.T) {
 			for _, rank := range slowRanks {
 				c.setDiskLatency(rank, 1500*time.Millisecond)
 			}
-			term := c.servers[0].storage.term
+			term := c.servers[0].storage.CurrentTerm
 			c.origin.startLoad(5)
 			c.Run(6 * time.Second)
-			if age, limit := consumer.getMaxProofAge(), 110*time.Millisecond+2*roundTrip; age > limit || c.servers[0].storage.term != term || consumer.through == 0 {
-				t.Fatalf("proof age = %v, term = %d, through = %d; expected at most %v, term %d and progress", age, c.servers[0].storage.term, consumer.through, limit, term)
+			if age, limit := consumer.getMaxProofAge(), 110*time.Millisecond+2*roundTrip; age > limit || c.servers[0].storage.CurrentTerm != term || consumer.through == 0 {
+				t.Fatalf("proof age = %v, term = %d, through = %d; expected at most %v, term %d and progress", age, c.servers[0].storage.CurrentTerm, consumer.through, limit, term)
 			}
 		})
 	}
@@ -187,7 +188,7 @@ func TestHeadRoundsAreSharedAndOverlap(t *testing.T) {
 		c.Run(200 * time.Microsecond)
 	}
 	c.Run(roundTrip + headRoundInterval + time.Millisecond)
-	if roundCount := c.servers[0].heads.lastRound; consumer.replyCount != 200 || roundCount > 10 {
+	if roundCount := c.servers[0].heads.reads.lastRound; consumer.replyCount != 200 || roundCount > 10 {
 		t.Fatalf("replyCount = %d after %d rounds, expected 200 after at most 10", consumer.replyCount, roundCount)
 	}
 }
@@ -247,13 +248,13 @@ func TestPausedConsumerReplaysFromDisk(t *testing.T) {
 	}
 	c.Run(100 * time.Millisecond)
 	server := c.servers[0]
-	if buffered := server.subscriptions[0].client.conn.GetBufferedBytes(); buffered > maxConsumerBufferedBytes+256<<10 || live.through != 60_000 {
+	if buffered := server.delivery.subscriptions[0].client.conn.GetBufferedBytes(); buffered > maxConsumerBufferedBytes+256<<10 || live.through != 60_000 {
 		t.Fatalf("buffered = %d and live.through = %d, expected backpressure and 60000", buffered, live.through)
 	}
 	paused.process.Resume()
 	c.waitUntil("the consumer catches up", 200*time.Millisecond, func() bool { return paused.through == 60_000 })
-	if paused.maxFrameBytes > 256<<10 || len(server.storage.blocks) == 0 {
-		t.Fatalf("maxFrameBytes = %d after %d block loads, expected at most 256 KiB and some loads", paused.maxFrameBytes, len(server.storage.blocks))
+	if paused.maxFrameBytes > 256<<10 || len(server.storage.Blocks) == 0 {
+		t.Fatalf("maxFrameBytes = %d after %d block loads, expected at most 256 KiB and some loads", paused.maxFrameBytes, len(server.storage.Blocks))
 	}
 }
 
@@ -325,7 +326,7 @@ func TestMapPrecedesHead(t *testing.T) {
 	node.link.Send(&wire.Heartbeat{Member: wire.Member{Name: "cache-0", Region: "r1"}})
 	c.waitUntil("the first map arrives", time.Second, func() bool { return len(node.placements) == 1 })
 	replica.process.Do(func() {
-		replica.storage.applied.mapEpoch++ // The flush that applies a map answers heads first.
+		replica.storage.Applied.MapEpoch++ // The flush that applies a map answers heads first.
 		replica.announcedMapEpoch++
 	})
 	if node.readHead(); len(node.placements) != 2 {

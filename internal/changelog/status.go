@@ -12,13 +12,13 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 	process := status.NewProcess(pki.RoleLog, r.CheckReady(), r.isDraining)
 	process.Log = &status.Log{
 		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(),
-		Term: r.storage.term, Head: uint64(r.storage.applied.head), TrimPoint: uint64(r.storage.base.head),
-		RetainedBytes: r.storage.retainedBytes, Subscriptions: len(r.subscriptions),
+		Term: r.storage.CurrentTerm, Head: uint64(r.storage.Applied.Head), TrimPoint: uint64(r.storage.Base.Head),
+		RetainedBytes: r.storage.RetainedBytes, Subscriptions: r.countSubscriptions(),
 	}
 	for _, p := range r.peers {
 		process.Log.Peers = append(process.Log.Peers, status.LogPeer{ReplicaIndex: p.rank, RPCAddr: r.options.Replicas[p.rank].HostPort, IsResponsive: p.isResponsive()})
 	}
-	if committed := new(placement.Map); needsPlacement && r.storage.applied.mapEpoch > 0 && wire.Decode(r.storage.applied.encodedMap, committed) == nil {
+	if committed := new(placement.Map); needsPlacement && r.storage.Applied.MapEpoch > 0 && wire.Decode(r.storage.Applied.EncodedMap, committed) == nil {
 		process.Placement = status.NewPlacement(committed)
 		process.Placement.Gateways = r.gateways.listMembers(r.env.Now().Add(-r.options.FailureGrace))
 	}

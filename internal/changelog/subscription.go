@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -55,7 +57,7 @@ type subscription struct {
 	// request is nil once it has been checked against the log and converted to slots.
 	request *wire.Subscribe
 	id      uint64
-	slots   slotSet
+	slots   storage.SlotSet
 	// share is the fraction of the partitions that is subscribed.
 	share float64
 	// isBehind is set from a backlog at the start, or after congestion, until the head is reached.
@@ -67,146 +69,198 @@ type subscription struct {
 	congestionDelay      time.Duration
 }
 
-func (r *Replica) handleSubscribe(c *client, request *wire.Subscribe) {
-	r.endSubscription(c)
-	if len(request.Partitions) > 0 {
-		c.subscription = &subscription{client: c, request: request, id: request.ID, through: request.After.Index, sentAt: clock.Never}
-		r.subscriptions = append(r.subscriptions, c.subscription)
-		r.deliverRecords(c.subscription, true)
+// delivery streams the applied records to subscriptions.
+type delivery struct {
+	env              rpc.Env
+	storage          *storage.Log
+	metrics          *metrics
+	catchUp          *catchUp
+	hasVerifiedLog   func() bool
+	rejectConnection func(rpc.Conn, error)
+
+	// frames paces deliverToAll.
+	frames        pacer
+	subscriptions []*subscription
+	// queue holds the subscriptions that wait for the catch-up rate, in turn order.
+	queue []*subscription
+	// buffer holds the records of one frame.
+	buffer []byte
+}
+
+// getBacklogShare returns the multiple of the written bytes that the paced subscriptions need.
+func (d *delivery) getBacklogShare() (share float64) {
+	for _, s := range d.subscriptions {
+		if s.isBehind && s.congestionDelay == 0 {
+			share += s.share
+		}
+	}
+	return share
+}
+
+// deliverBeforeHead sends c the records that let it use the next head at once.
+func (d *delivery) deliverBeforeHead(c *client) {
+	if c.subscription != nil && c.subscription.state == subscriptionLive {
+		d.deliverRecords(c.subscription, true)
 	}
 }
 
-func (r *Replica) endSubscription(c *client) {
+func (d *delivery) handleSubscribe(c *client, request *wire.Subscribe) {
+	d.endSubscription(c)
+	if len(request.Partitions) > 0 {
+		c.subscription = &subscription{client: c, request: request, id: request.ID, through: request.After.Index, sentAt: clock.Never}
+		d.subscriptions = append(d.subscriptions, c.subscription)
+		d.deliverRecords(c.subscription, true)
+	}
+}
+
+func (d *delivery) endSubscription(c *client) {
 	if ended := c.subscription; ended != nil {
 		ended.state, c.subscription = subscriptionEnded, nil
 		// The copy leaves loops over the previous slice intact.
 		isEnded := func(s *subscription) bool { return s == ended }
-		r.subscriptions = slices.DeleteFunc(slices.Clone(r.subscriptions), isEnded)
-		r.catchUp.queue = slices.DeleteFunc(r.catchUp.queue, isEnded)
+		d.subscriptions = slices.DeleteFunc(slices.Clone(d.subscriptions), isEnded)
+		d.queue = slices.DeleteFunc(d.queue, isEnded)
 	}
 }
 
-func (r *Replica) deliverToAll() {
-	r.delivery.interval = min(max(time.Duration(len(r.subscriptions))*deliveryIntervalPerSubscription, deliveryInterval), maxDeliveryInterval)
-	r.deliverInState(subscriptionLive)
+func (d *delivery) deliverToAll() {
+	d.frames.interval = min(max(time.Duration(len(d.subscriptions))*deliveryIntervalPerSubscription, deliveryInterval), maxDeliveryInterval)
+	d.deliverInState(subscriptionLive)
 }
 
-func (r *Replica) resumeSubscriptions() { r.deliverInState(subscriptionLoading) }
+func (d *delivery) resumeSubscriptions() { d.deliverInState(subscriptionLoading) }
 
-func (r *Replica) deliverInState(state subscriptionState) {
-	for _, s := range r.subscriptions {
+func (d *delivery) deliverInState(state subscriptionState) {
+	for _, s := range d.subscriptions {
 		if s.state == state {
-			r.deliverRecords(s, false)
+			d.deliverRecords(s, false)
 		}
 	}
 }
 
 // validateSubscription ends s and returns false if the log cannot continue it.
-func (r *Replica) validateSubscription(s *subscription) bool {
-	if s.through < r.storage.base.head || s.request != nil && s.request.After.LogID != r.storage.logID {
-		s.client.conn.Send(&wire.Gap{SubscriptionID: s.id, TrimPoint: r.getOffset(r.storage.base.head)})
-		r.endSubscription(s.client)
+func (d *delivery) validateSubscription(s *subscription) bool {
+	if s.through < d.storage.Base.Head || s.request != nil && s.request.After.LogID != d.storage.LogID {
+		s.client.conn.Send(&wire.Gap{SubscriptionID: s.id, TrimPoint: keyspace.Offset{LogID: d.storage.LogID, Index: d.storage.Base.Head}})
+		d.endSubscription(s.client)
 		return false
 	}
 	if s.request == nil {
 		return true
 	}
 	for _, partition := range s.request.Partitions {
-		if int(partition) >= int(r.storage.partitionCount) {
-			r.rejectConnection(s.client.conn, fmt.Errorf("subscribed partition is %d, expected below the log's partition count of %d", partition, r.storage.partitionCount))
+		if int(partition) >= int(d.storage.PartitionCount) {
+			d.rejectConnection(s.client.conn, fmt.Errorf("subscribed partition is %d, expected below the log's partition count of %d", partition, d.storage.PartitionCount))
 			return false
 		}
-		for slot, last := r.storage.partitionCount.GetSlotRange(partition); slot <= last; slot++ {
-			s.slots.add(slot)
+		for slot, last := d.storage.PartitionCount.GetSlotRange(partition); slot <= last; slot++ {
+			s.slots.Add(slot)
 		}
 	}
-	s.share = min(float64(len(s.request.Partitions))/float64(r.storage.partitionCount), 1)
-	s.request, s.isBehind = nil, r.hasBacklog(s)
+	s.share = min(float64(len(s.request.Partitions))/float64(d.storage.PartitionCount), 1)
+	s.request, s.isBehind = nil, d.hasBacklog(s)
 	return true
 }
 
 // deliverRecords sends at most one frame and arranges for the next one.
 // isProgressDue sends progress even if a frame was sent recently.
-func (r *Replica) deliverRecords(s *subscription, isProgressDue bool) {
+func (d *delivery) deliverRecords(s *subscription, isProgressDue bool) {
 	s.state = subscriptionLive
-	if !r.hasVerifiedLog() || !r.validateSubscription(s) || s.through > r.storage.applied.head {
+	if !d.hasVerifiedLog() || !d.validateSubscription(s) || s.through > d.storage.Applied.Head {
 		return
 	}
-	isSilent := s.client.isCacheNode && r.env.Now().Sub(s.client.heartbeatAt) > consumerTimeout
+	isSilent := s.client.isCacheNode && d.env.Now().Sub(s.client.heartbeatAt) > consumerTimeout
 	if isSilent || s.client.conn.GetBufferedBytes() >= maxConsumerBufferedBytes {
 		s.congestionDelay = min(max(2*s.congestionDelay, minCongestionDelay), maxCongestionDelay)
-		r.scheduleDelivery(s, s.congestionDelay)
+		d.scheduleDelivery(s, s.congestionDelay)
 		return
 	}
 	if s.congestionDelay > 0 {
-		s.congestionDelay, s.isBehind = 0, s.isBehind || r.hasBacklog(s)
+		s.congestionDelay, s.isBehind = 0, s.isBehind || d.hasBacklog(s)
 	}
 	// A queue that is not empty has its timer.
-	if c := &r.catchUp; s.isBehind && (len(c.queue) > 0 || r.mustWait(&c.subscriptions)) {
-		s.state, c.queue = subscriptionQueued, append(c.queue, s)
+	if s.isBehind && (len(d.queue) > 0 || d.catchUp.mustWait(&d.catchUp.subscriptions)) {
+		s.state, d.queue = subscriptionQueued, append(d.queue, s)
 		return
 	}
-	r.sendFrame(s, isProgressDue)
+	d.sendFrame(s, isProgressDue)
 }
 
-func (r *Replica) sendFrame(s *subscription, isProgressDue bool) {
+func (d *delivery) sendFrame(s *subscription, isProgressDue bool) {
 	s.state = subscriptionLive
-	isLoading := r.collectRecords(s)
+	isLoading := d.collectRecords(s)
 	if s.isBehind {
-		r.catchUp.subscriptions.controller.ChargeBytes(r.env.Now(), len(r.buffer))
-		r.metrics.pacedBytes.Add(float64(len(r.buffer)))
-		s.isBehind = s.through < r.storage.applied.head
+		d.catchUp.subscriptions.controller.ChargeBytes(d.env.Now(), len(d.buffer))
+		d.metrics.pacedBytes.Add(float64(len(d.buffer)))
+		s.isBehind = s.through < d.storage.Applied.Head
 	}
-	isProgressDue = isProgressDue || r.env.Now().Sub(s.sentAt) >= progressInterval
-	if len(r.buffer) > 0 || isProgressDue && (s.through > s.sentThrough || !s.hasSentFrame) {
-		s.client.conn.Send(&wire.Records{SubscriptionID: s.id, Through: s.through, Records: r.buffer})
-		s.sentThrough, s.sentAt, s.hasSentFrame = s.through, r.env.Now(), true
-		r.metrics.sentBytes.Add(float64(len(r.buffer)))
+	isProgressDue = isProgressDue || d.env.Now().Sub(s.sentAt) >= progressInterval
+	if len(d.buffer) > 0 || isProgressDue && (s.through > s.sentThrough || !s.hasSentFrame) {
+		s.client.conn.Send(&wire.Records{SubscriptionID: s.id, Through: s.through, Records: d.buffer})
+		s.sentThrough, s.sentAt, s.hasSentFrame = s.through, d.env.Now(), true
+		d.metrics.sentBytes.Add(float64(len(d.buffer)))
 	}
 	if isLoading {
 		s.state = subscriptionLoading
-	} else if s.through < r.storage.applied.head {
-		r.scheduleDelivery(s, 0)
+	} else if s.through < d.storage.Applied.Head {
+		d.scheduleDelivery(s, 0)
 	}
 }
 
-func (r *Replica) scheduleDelivery(s *subscription, delay time.Duration) {
+func (d *delivery) scheduleDelivery(s *subscription, delay time.Duration) {
 	s.state = subscriptionScheduled
-	r.env.After(delay, func() {
+	d.env.After(delay, func() {
 		if s.state == subscriptionScheduled {
-			r.deliverRecords(s, true)
+			d.deliverRecords(s, true)
 		}
 	})
 }
 
-// collectRecords puts the next frame's records in r.buffer, advances s.through,
+// collectRecords puts the next frame's records in d.buffer, advances s.through,
 // and reports whether it stopped at an entry that is not in memory.
-func (r *Replica) collectRecords(s *subscription) (isLoading bool) {
-	r.buffer = r.buffer[:0]
-	if s.through == r.storage.applied.head {
+func (d *delivery) collectRecords(s *subscription) (isLoading bool) {
+	d.buffer = d.buffer[:0]
+	if s.through == d.storage.Applied.Head {
 		return false
 	}
-	index := r.storage.findEntry(s.through)
-	for scannedBytes := 0; index <= r.storage.applied.index && scannedBytes < maxScanBytes && len(r.buffer) < frameTargetBytes; index++ {
-		info := r.storage.getInfo(index)
-		if info.head <= s.through {
+	index := d.storage.FindEntry(s.through)
+	for scannedBytes := 0; index <= d.storage.Applied.Index && scannedBytes < maxScanBytes && len(d.buffer) < frameTargetBytes; index++ {
+		info := d.storage.GetInfo(index)
+		if info.Head <= s.through {
 			continue // it added no record
 		}
-		if isLoading = info.cached == nil; isLoading {
+		if isLoading = info.Cached == nil; isLoading {
 			break
 		}
-		r.buffer = appendSubscribedRecords(r.buffer, info.cached, s)
-		s.through = info.head
-		scannedBytes += int(info.size)
+		d.buffer = appendSubscribedRecords(d.buffer, info.Cached, s)
+		s.through = info.Head
+		scannedBytes += int(info.Size)
 	}
-	r.storage.readAhead(index)
+	d.storage.ReadAhead(index)
 	return isLoading
 }
 
-func appendSubscribedRecords(destination []byte, entry *cachedEntry, s *subscription) []byte {
-	if err := entry.buildDirectory(); err != nil {
+func appendSubscribedRecords(destination []byte, entry *storage.CachedEntry, s *subscription) []byte {
+	if err := entry.BuildDirectory(); err != nil {
 		panic(fmt.Sprintf("the leader committed invalid records: %v", err))
 	}
-	skippedCount := int(s.through + 1 - entry.first)
-	return entry.appendRecords(destination, &s.slots, skippedCount)
+	skippedCount := int(s.through + 1 - entry.First)
+	return entry.AppendRecords(destination, &s.slots, skippedCount)
+}
+
+// hasBacklog reports whether the next entry of s is older than backlogAge.
+func (d *delivery) hasBacklog(s *subscription) bool {
+	return s.through < d.storage.Applied.Head && d.storage.GetEntryAge(d.storage.FindEntry(s.through)) > backlogAge
+}
+
+// deliverToQueue sends one frame to each waiting subscription, as far as their rate allows.
+func (d *delivery) deliverToQueue() {
+	for len(d.queue) > 0 && !d.catchUp.mustWait(&d.catchUp.subscriptions) {
+		s := d.queue[0]
+		d.queue[0], d.queue = nil, d.queue[1:]
+		s.state = subscriptionLive
+		if d.hasVerifiedLog() && d.validateSubscription(s) && s.through <= d.storage.Applied.Head {
+			d.sendFrame(s, true)
+		}
+	}
 }

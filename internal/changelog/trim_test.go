@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/changelog/storage/storagetest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -15,7 +17,7 @@ func (c *testCluster) measureDiskBytes(rank int) (size int) {
 	names, err := disk.List(testDirectory)
 	requireNoError(c.t, err)
 	for _, name := range names {
-		size += len(readFile(c.t, disk, name))
+		size += len(storagetest.ReadFile(c.t, disk, name))
 	}
 	return size
 }
@@ -144,13 +146,13 @@ func TestByteLimitTrimsPastPausedConsumerAndFollower(t *testing.T) {
 	}
 	paused.process.Resume()
 	c.waitUntil("the consumer gets a gap", time.Second, func() bool { return paused.gap != nil })
-	id := c.servers[2].storage.memberID
+	id := c.servers[2].storage.MemberID
 	c.startReplica(2)
 	c.waitUntilReady()
 	consumer := c.startConsumer(2)
 	consumer.subscribe(paused.gap.TrimPoint.Index, listPartitions(1))
 	c.waitUntil("the follower has every retained record", time.Second, func() bool { return consumer.through == 40_000 })
-	if c.servers[2].storage.memberID != id {
+	if c.servers[2].storage.MemberID != id {
 		t.Fatal("a follower with an intact disk changed its member ID")
 	}
 }
@@ -160,7 +162,7 @@ func TestUnreadableEntryBecomesGap(t *testing.T) {
 	for range 10 {
 		c.publishRecords(1000)
 	}
-	flipMiddleByte(t, c.servers[0].disk, segmentNumber(2).getFileName())
+	flipMiddleByte(t, c.servers[0].disk, storage.SegmentNumber(2).GetFileName())
 	consumer := c.startConsumer(0)
 	consumer.subscribe(0, listPartitions(1))
 	c.waitUntil("the consumer gets a gap", time.Second, func() bool { return consumer.gap != nil })

@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"encoding/binary"

@@ -1,9 +1,10 @@
-package changelog
+package storage
 
 import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/lodestar/internal/changelog/storage/storagetest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -19,14 +21,13 @@ import (
 )
 
 // openTestStorage opens replica 0 of 3.
-func openTestStorage(t testing.TB, disk vfs.FS) (*storage, *rpctest.World, error) {
+func openTestStorage(t testing.TB, disk vfs.FS) (*Log, *rpctest.World, error) {
 	world := rpctest.NewWorld(1)
 	options := &Options{
-		FS: disk, Directory: testDirectory, Replicas: make([]rpc.Address, 3),
+		FS: disk, Directory: testDirectory, ReplicaCount: 3, Retention: 15 * time.Minute, RetentionBytes: 8 << 30, TailBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler),
 		GetWallTime: func() time.Time { return time.Unix(0, 0) }, OnFailure: func(err error) { t.Fatal(err) },
 	}
-	requireNoError(t, options.validateAndSetDefaults())
-	s, err := openStorage(world.Start(rpc.Address{}), options)
+	s, err := Open(world.Start(rpc.Address{}), options)
 	return s, world, err
 }
 
@@ -35,7 +36,7 @@ func buildAppend(term, first, count, commit uint64) *raftpb.Message {
 	message := &raftpb.Message{Term: new(term), Commit: new(commit)}
 	for index := first; index < first+count; index++ {
 		record := keyspace.Index(index - 1)
-		data := wire.Append(nil, &command{kind: commandRecords, first: record, count: 1, payload: appendTestRecord(nil, record)})
+		data := wire.Append(nil, &Command{Kind: CommandRecords, First: record, Count: 1, Payload: appendTestRecord(nil, record)})
 		message.Entries = append(message.Entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: data})
 	}
 	return message
@@ -45,32 +46,32 @@ func buildAppend(term, first, count, commit uint64) *raftpb.Message {
 func appendEntries(t testing.TB, disk vfs.FS, term, first, count, commit uint64) {
 	s, world, err := openTestStorage(t, disk)
 	requireNoError(t, err)
-	requireNoError(t, s.save(buildAppend(term, first, count, commit)))
-	s.writer.startBatch()
+	requireNoError(t, s.Save(buildAppend(term, first, count, commit)))
+	s.Writer.StartBatch()
 	world.Run(time.Second)
 }
 
 func TestLaterEntryReplacesSuffix(t *testing.T) {
-	disk := createDisk(t, testLogID, 0, 3)
+	disk := createDisk(t, 0, 3)
 	appendEntries(t, disk, 2, 2, 5, 3)
 	appendEntries(t, disk, 3, 4, 1, 3)
 	s, _, err := openTestStorage(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	requireNoError(t, err)
-	if last := s.getLastPosition(); last != (logPosition{term: 3, index: 4}) || s.applied.head != 2 || s.term != 3 {
-		t.Fatalf("last = %+v, head = %d, term = %d; expected entry 4 of term 3 and head 2", last, s.applied.head, s.term)
+	if last := s.GetLastPosition(); last != (LogPosition{Term: 3, Index: 4}) || s.Applied.Head != 2 || s.CurrentTerm != 3 {
+		t.Fatalf("last = %+v, head = %d, term = %d; expected entry 4 of term 3 and head 2", last, s.Applied.Head, s.CurrentTerm)
 	}
 }
 
 func TestTornTailKeepsPrefixAndAcceptsAppends(t *testing.T) {
-	original, name := createDisk(t, testLogID, 0, 3), segmentNumber(1).getFileName()
+	original, name := createDisk(t, 0, 3), SegmentNumber(1).GetFileName()
 	appendEntries(t, original, 2, 2, 3, 0)
 	intact, _, err := openTestStorage(t, original)
 	requireNoError(t, err)
-	data := readFile(t, original, name)
+	data := storagetest.ReadFile(t, original, name)
 	for size := range data {
 		expectedIndex := uint64(1)
 		for _, info := range intact.entries {
-			if int(info.position.offset+info.size) <= size {
+			if int(info.position.offset+info.Size) <= size {
 				expectedIndex++
 			}
 		}
@@ -79,11 +80,11 @@ func TestTornTailKeepsPrefixAndAcceptsAppends(t *testing.T) {
 				continue // the tail could complete the frame
 			}
 			disk := original.CrashClone(vfs.CrashCloneCfg{})
-			writeFile(t, disk, name, append(data[:size:size], tail...))
+			storagetest.WriteFile(t, disk, name, append(data[:size:size], tail...))
 			appendEntries(t, disk, 3, expectedIndex+1, 1, 0)
 			s, _, err := openTestStorage(t, disk)
 			requireNoError(t, err)
-			if last := s.getLastPosition(); last != (logPosition{term: 3, index: expectedIndex + 1}) {
+			if last := s.GetLastPosition(); last != (LogPosition{Term: 3, Index: expectedIndex + 1}) {
 				t.Fatalf("size %d, tail %d: last = %+v, expected entry %d of term 3", size, len(tail), last, expectedIndex+1)
 			}
 		}
@@ -91,17 +92,17 @@ func TestTornTailKeepsPrefixAndAcceptsAppends(t *testing.T) {
 }
 
 func TestEveryCorruptByteIsDetected(t *testing.T) {
-	original := createDisk(t, testLogID, 0, 3)
+	original := createDisk(t, 0, 3)
 	appendEntries(t, original, 2, 2, 2, 0)
 	appendEntries(t, original, 2, 4, 2, 0)
-	for _, name := range []string{checkpointFileName, segmentNumber(1).getFileName()} {
-		for offset := range readFile(t, original, name) {
+	for _, name := range []string{CheckpointFileName, SegmentNumber(1).GetFileName()} {
+		for offset := range storagetest.ReadFile(t, original, name) {
 			disk := original.CrashClone(vfs.CrashCloneCfg{})
-			data := readFile(t, disk, name)
+			data := storagetest.ReadFile(t, disk, name)
 			data[offset] ^= 1
-			writeFile(t, disk, name, data)
+			storagetest.WriteFile(t, disk, name, data)
 			s, _, err := openTestStorage(t, disk)
-			if err != nil || s.logID != 0 || s.getLastIndex() != 0 {
+			if err != nil || s.LogID != 0 || s.GetLastIndex() != 0 {
 				t.Fatalf("%s, offset %d: error = %v, expected the log to be discarded", name, offset, err)
 			}
 		}
@@ -122,16 +123,16 @@ func sealFrames(data []byte) []byte {
 }
 
 func TestUnusableDirectoryIsReportedAndKept(t *testing.T) {
-	newerFormat := createDisk(t, testLogID, 0, 3)
-	data := readFile(t, newerFormat, checkpointFileName)
+	newerFormat := createDisk(t, 0, 3)
+	data := storagetest.ReadFile(t, newerFormat, CheckpointFileName)
 	data[frameHeaderBytes]++
-	writeFile(t, newerFormat, checkpointFileName, sealFrames(data))
-	unreadable := createDisk(t, testLogID, 0, 3)
+	storagetest.WriteFile(t, newerFormat, CheckpointFileName, sealFrames(data))
+	unreadable := createDisk(t, 0, 3)
 	appendEntries(t, unreadable, 2, 2, 2, 0)
 	for expected, disk := range map[string]vfs.FS{
 		"format version is 2":           newerFormat,
-		"replica index 1 of 3 replicas": createDisk(t, testLogID, 1, 3),
-		"replica index 0 of 5 replicas": createDisk(t, testLogID, 0, 5),
+		"replica index 1 of 3 replicas": createDisk(t, 1, 3),
+		"replica index 0 of 5 replicas": createDisk(t, 0, 5),
 		"injected error": errorfs.Wrap(unreadable, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileRead && strings.HasSuffix(op.Path, segmentSuffix) {
 				return errorfs.ErrInjected
@@ -142,109 +143,59 @@ func TestUnusableDirectoryIsReportedAndKept(t *testing.T) {
 		if _, _, err := openTestStorage(t, disk); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}
-		readFile(t, disk, checkpointFileName)
-	}
-}
-
-func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
-	var failure error
-	isFailing := false
-	c := newCluster(t, 1, 1, func(options *Options) {
-		options.OnFailure = func(err error) { failure = err }
-		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isFailing && op.Kind == errorfs.OpFileWrite {
-				isFailing = false
-				return errorfs.ErrInjected
-			}
-			return nil
-		}))
-	})
-	c.startAll()
-	c.origin = c.startOrigin()
-	c.publishRecords(1)
-	isFailing = true
-	c.origin.startLoad(1)
-	c.Run(time.Second)
-	if failure == nil || c.origin.committed != 1 {
-		t.Fatalf("failure = %v and committed = %d, expected an error and 1", failure, c.origin.committed)
+		storagetest.ReadFile(t, disk, CheckpointFileName)
 	}
 }
 
 // FuzzOpenStorage checks that arbitrary files cause no panic, and that whatever
 // opens is consistent and opens the same way again.
 func FuzzOpenStorage(f *testing.F) {
-	original := createDisk(f, testLogID, 0, 3)
+	original := createDisk(f, 0, 3)
 	appendEntries(f, original, 2, 2, 3, 2)
 	appendEntries(f, original, 3, 4, 2, 4)
-	names := []string{checkpointFileName, segmentNumber(1).getFileName(), segmentNumber(2).getFileName()}
-	f.Add(readFile(f, original, names[0]), readFile(f, original, names[1]), readFile(f, original, names[2]))
+	names := []string{CheckpointFileName, SegmentNumber(1).GetFileName(), SegmentNumber(2).GetFileName()}
+	f.Add(storagetest.ReadFile(f, original, names[0]), storagetest.ReadFile(f, original, names[1]), storagetest.ReadFile(f, original, names[2]))
 	f.Fuzz(func(t *testing.T, checkpointData, firstSegment, secondSegment []byte) {
 		disk := vfs.NewMem()
 		for index, data := range [][]byte{checkpointData, firstSegment, secondSegment} {
-			writeFile(t, disk, names[index], sealFrames(data))
+			storagetest.WriteFile(t, disk, names[index], sealFrames(data))
 		}
 		s, _, err := openTestStorage(t, disk)
 		if err != nil {
 			return // another replica's directory or another format version
 		}
-		if s.base.index > s.applied.index || s.applied.index != s.commit || s.commit > s.getLastIndex() || s.base.head > s.applied.head {
-			t.Fatalf("base = %+v, applied = %+v, commit = %d, last index = %d", s.base, s.applied, s.commit, s.getLastIndex())
+		if s.Base.Index > s.Applied.Index || s.Applied.Index != s.Commit || s.Commit > s.GetLastIndex() || s.Base.Head > s.Applied.Head {
+			t.Fatalf("base = %+v, applied = %+v, commit = %d, last index = %d", s.Base, s.Applied, s.Commit, s.GetLastIndex())
 		}
 		for index, info := range s.entries {
-			target := block{first: s.base.index + 1 + uint64(index), position: info.position, size: int(info.size)}
-			if entries, err := s.readBlock(target, []entryInfo{info}); err == nil && !bytes.Equal(entries[0].GetData(), info.cached.GetData()) {
+			target := block{first: s.Base.Index + 1 + uint64(index), position: info.position, size: int(info.Size)}
+			if entries, err := s.readBlock(target, []EntryInfo{info}); err == nil && !bytes.Equal(entries[0].GetData(), info.Cached.GetData()) {
 				t.Fatalf("entry %d differs between the scan and a block read", target.first)
 			}
 		}
 		reopened, _, err := openTestStorage(t, disk)
-		if err != nil || reopened.getLastPosition() != s.getLastPosition() || reopened.applied.head != s.applied.head {
+		if err != nil || reopened.GetLastPosition() != s.GetLastPosition() || reopened.Applied.Head != s.Applied.Head {
 			t.Fatalf("reopening gave a different log, with error %v", err)
-		}
-	})
-}
-
-// FuzzSplitPublish checks that an accepted Publish becomes commands that hold exactly its records.
-func FuzzSplitPublish(f *testing.F) {
-	f.Add(uint64(7), uint32(3), buildPublish(7, 3).Records)
-	f.Add(uint64(1), uint32(700), buildPublish(1, 700).Records)
-	f.Fuzz(func(t *testing.T, first uint64, count uint32, records []byte) {
-		commands, err := splitPublish(&wire.Publish{First: keyspace.Offset{Index: keyspace.Index(first)}, Count: count, Records: records})
-		if err != nil {
-			return
-		}
-		var joined []byte
-		next := keyspace.Index(first)
-		for _, part := range commands {
-			entry, err := decodeEntry(&raftpb.Entry{Data: wire.Append(nil, &part)}, 3)
-			requireNoError(t, err)
-			requireNoError(t, entry.buildDirectory())
-			if entry.first != next || entry.count > 1 && len(entry.payload) > maxEntryBytes {
-				t.Fatalf("command starts at %d with %d bytes, expected %d and at most %d", entry.first, len(entry.payload), next, maxEntryBytes)
-			}
-			joined, next = append(joined, entry.payload...), next+keyspace.Index(entry.count)
-		}
-		if !bytes.Equal(joined, records) {
-			t.Fatalf("commands hold %d bytes, expected %d", len(joined), len(records))
 		}
 	})
 }
 
 // After a trim, the first segment may start with replaced entries that are past the trim point.
 func TestReplacedEntriesBeforeTrimPointAreSkipped(t *testing.T) {
-	disk := createDisk(t, testLogID, 0, 3)
+	disk := createDisk(t, 0, 3)
 	appendEntries(t, disk, 2, 2, 4, 2)
 	s, world, err := openTestStorage(t, disk)
 	requireNoError(t, err)
-	requireNoError(t, s.save(buildAppend(2, 6, 2, 2)))
-	requireNoError(t, s.save(buildAppend(3, 3, 2, 2)))
-	s.writer.startBatch()
+	requireNoError(t, s.Save(buildAppend(2, 6, 2, 2)))
+	requireNoError(t, s.Save(buildAppend(3, 3, 2, 2)))
+	s.Writer.StartBatch()
 	world.Run(time.Second)
 	s.trimThrough(2)
-	s.writer.startBatch()
+	s.Writer.StartBatch()
 	world.Run(time.Second)
 	s, _, err = openTestStorage(t, disk)
 	requireNoError(t, err)
-	if last := s.getLastPosition(); last != (logPosition{term: 3, index: 4}) || s.firstSegment != 2 {
+	if last := s.GetLastPosition(); last != (LogPosition{Term: 3, Index: 4}) || s.firstSegment != 2 {
 		t.Fatalf("last = %+v and firstSegment = %d, expected entry 4 of term 3 and segment 2", last, s.firstSegment)
 	}
 }

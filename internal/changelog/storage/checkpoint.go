@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"errors"
@@ -11,42 +11,43 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-const checkpointFileName = "checkpoint"
+// CheckpointFileName names the file whose presence makes a directory a log.
+const CheckpointFileName = "checkpoint"
 
-// identity names a log and one replica's member of it. logID is 0 until an
+// Identity names a log and one replica's member of it. logID is 0 until an
 // empty replica has joined.
-type identity struct {
-	logID          keyspace.LogID
-	partitionCount keyspace.PartitionCount
-	memberID       memberID
+type Identity struct {
+	LogID          keyspace.LogID
+	PartitionCount keyspace.PartitionCount
+	MemberID       MemberID
 }
 
 // checkpoint is the file that the segments continue. It is replaced atomically.
 type checkpoint struct {
-	identity
+	Identity
 	term, vote   uint64
-	base         appliedState
-	firstSegment segmentNumber
+	base         AppliedState
+	firstSegment SegmentNumber
 }
 
 // Code implements wire.Coder.
 func (k *checkpoint) Code(c *wire.Codec) {
 	version := uint8(formatVersion)
 	wire.Int(c, &version)
-	wire.Int(c, &k.logID)
-	wire.Int(c, &k.partitionCount)
-	wire.Int(c, &k.memberID)
+	wire.Int(c, &k.LogID)
+	wire.Int(c, &k.PartitionCount)
+	wire.Int(c, &k.MemberID)
 	wire.Int(c, &k.term)
 	wire.Int(c, &k.vote)
 	k.base.Code(c)
 	wire.Int(c, &k.firstSegment)
-	if c.IsDecoding() && (k.logID == 0 || k.partitionCount.Validate() != nil) {
-		c.Fail("log ID is %d and partition count is %d", k.logID, k.partitionCount)
+	if c.IsDecoding() && (k.LogID == 0 || k.PartitionCount.Validate() != nil) {
+		c.Fail("log ID is %d and partition count is %d", k.LogID, k.PartitionCount)
 	}
 }
 
 func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
-	file, err := fs.Open(fs.PathJoin(directory, checkpointFileName))
+	file, err := fs.Open(fs.PathJoin(directory, CheckpointFileName))
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +60,13 @@ func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
 	}
 	stored := new(checkpoint)
 	if err := decodeFrame(data, stored); err != nil {
-		return nil, fmt.Errorf("%s: %w", checkpointFileName, err)
+		return nil, fmt.Errorf("%s: %w", CheckpointFileName, err)
 	}
 	return stored, nil
 }
 
 func writeCheckpoint(fs vfs.FS, directory string, frame []byte) error {
-	path := fs.PathJoin(directory, checkpointFileName)
+	path := fs.PathJoin(directory, CheckpointFileName)
 	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"fmt"
@@ -22,21 +22,22 @@ const (
 // slotGroup is slotsPerGroup adjacent slots.
 type slotGroup uint16
 
-// slotSet is the slots of a subscription.
-type slotSet struct {
+// SlotSet is the slots of a subscription.
+type SlotSet struct {
 	bitmap [keyspace.SlotCount / 64]uint64
 	// groups lists the groups that have a member, until it exceeds maxIndexedGroups.
 	groups []slotGroup
 }
 
-func (s *slotSet) add(slot keyspace.Slot) {
+// Add adds slot to the set.
+func (s *SlotSet) Add(slot keyspace.Slot) {
 	s.bitmap[slot/64] |= 1 << (slot % 64)
 	if group := slotGroup(slot / slotsPerGroup); len(s.groups) <= maxIndexedGroups && !slices.Contains(s.groups, group) {
 		s.groups = append(s.groups, group)
 	}
 }
 
-func (s *slotSet) contains(slot keyspace.Slot) bool { return s.bitmap[slot/64]&(1<<(slot%64)) != 0 }
+func (s *SlotSet) contains(slot keyspace.Slot) bool { return s.bitmap[slot/64]&(1<<(slot%64)) != 0 }
 
 // recordNumber counts an entry's records from 1. 0 ends a chain.
 type recordNumber uint16
@@ -56,21 +57,22 @@ type groupIndex struct {
 	chains [chainCount]recordNumber
 }
 
-func (e *cachedEntry) buildDirectory() error {
-	if e.kind != commandRecords || e.directory != nil {
+// BuildDirectory validates and locates the entry's records, once.
+func (e *CachedEntry) BuildDirectory() error {
+	if e.Kind != CommandRecords || e.directory != nil {
 		return nil
 	}
-	directory := make([]recordLocation, 0, min(int(e.count), len(e.payload)))
+	directory := make([]recordLocation, 0, min(int(e.Count), len(e.Payload)))
 	var record keyspace.Record
-	for remainder := e.payload; len(remainder) > 0; {
+	for remainder := e.Payload; len(remainder) > 0; {
 		var err error
 		if remainder, err = wire.ParseRecord(remainder, &record); err != nil {
 			return fmt.Errorf("%w: entry %d: %w", errCorrupt, e.GetIndex(), err)
 		}
-		directory = append(directory, recordLocation{end: uint32(len(e.payload) - len(remainder)), slot: record.Slot})
+		directory = append(directory, recordLocation{end: uint32(len(e.Payload) - len(remainder)), slot: record.Slot})
 	}
-	if len(directory) != int(e.count) {
-		return fmt.Errorf("%w: entry %d has %d records, expected %d", errCorrupt, e.GetIndex(), len(directory), e.count)
+	if len(directory) != int(e.Count) {
+		return fmt.Errorf("%w: entry %d has %d records, expected %d", errCorrupt, e.GetIndex(), len(directory), e.Count)
 	}
 	if e.directory = directory; len(directory) >= minIndexedRecords && len(directory) <= math.MaxUint16 {
 		e.groups = buildGroupIndex(directory)
@@ -89,9 +91,9 @@ func buildGroupIndex(directory []recordLocation) *groupIndex {
 	return x
 }
 
-// appendRecords appends the records in slots, except for the entry's first
+// AppendRecords appends the records in slots, except for the entry's first
 // skippedCount. It requires the directory, and parses no record.
-func (e *cachedEntry) appendRecords(destination []byte, slots *slotSet, skippedCount int) []byte {
+func (e *CachedEntry) AppendRecords(destination []byte, slots *SlotSet, skippedCount int) []byte {
 	if e.groups == nil || len(slots.groups) > maxIndexedGroups {
 		for index := skippedCount; index < len(e.directory); index++ {
 			if slots.contains(e.directory[index].slot) {
@@ -118,10 +120,10 @@ func (e *cachedEntry) appendRecords(destination []byte, slots *slotSet, skippedC
 	return destination
 }
 
-func (e *cachedEntry) getRecord(index int) []byte {
+func (e *CachedEntry) getRecord(index int) []byte {
 	var start uint32
 	if index > 0 {
 		start = e.directory[index-1].end
 	}
-	return e.payload[start:e.directory[index].end]
+	return e.Payload[start:e.directory[index].end]
 }

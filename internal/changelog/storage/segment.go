@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"fmt"
@@ -13,19 +13,20 @@ import (
 
 const segmentSuffix = ".segment"
 
-// segmentNumber identifies a segment file. Numbers are contiguous.
-type segmentNumber uint32
+// SegmentNumber identifies a segment file. Numbers are contiguous.
+type SegmentNumber uint32
 
-func (n segmentNumber) getFileName() string { return fmt.Sprintf("%010d%s", n, segmentSuffix) }
+// GetFileName returns the name of the segment's file.
+func (n SegmentNumber) GetFileName() string { return fmt.Sprintf("%010d%s", n, segmentSuffix) }
 
-func parseSegmentName(name string) (segmentNumber, bool) {
+func parseSegmentName(name string) (SegmentNumber, bool) {
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)
-	return segmentNumber(number), err == nil && segmentNumber(number).getFileName() == name
+	return SegmentNumber(number), err == nil && SegmentNumber(number).GetFileName() == name
 }
 
 // diskPosition is a byte offset in a segment.
 type diskPosition struct {
-	segment segmentNumber
+	segment SegmentNumber
 	offset  uint32
 }
 

@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"bufio"
@@ -14,9 +14,9 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// openStorage reads and verifies the whole directory. It discards a corrupt
+// Open reads and verifies the whole directory. It discards a corrupt
 // log, so that the replica rejoins as an empty one. It blocks.
-func openStorage(env rpc.Env, options *Options) (*storage, error) {
+func Open(env rpc.Env, options *Options) (*Log, error) {
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
@@ -36,22 +36,22 @@ func openStorage(env rpc.Env, options *Options) (*storage, error) {
 	return s, err
 }
 
-func newEmptyStorage(env rpc.Env, options *Options) *storage {
-	s := &storage{env: env, options: options, openedWallTime: options.GetWallTime(), firstSegment: 1, writer: diskWriter{
+func newEmptyStorage(env rpc.Env, options *Options) *Log {
+	s := &Log{env: env, options: options, openedWallTime: options.GetWallTime(), firstSegment: 1, Writer: diskWriter{
 		env: env, fs: options.FS, directory: options.Directory, onFailure: options.OnFailure, logger: options.Logger, end: diskPosition{segment: 1},
 		segmentBytes: uint32(min(max(options.RetentionBytes/8, minSegmentBytes), maxSegmentBytes)),
 	}}
-	s.resetTo(appliedState{members: make(membership, len(options.Replicas))})
+	s.ResetTo(AppliedState{Members: make(Membership, options.ReplicaCount)})
 	return s
 }
 
-func (s *storage) recoverLog(stored *checkpoint) error {
-	if rank, count := stored.memberID.getRank(), len(stored.base.members); rank != s.options.ReplicaIndex || count != len(s.options.Replicas) {
-		return fmt.Errorf("the directory belongs to replica index %d of %d replicas, expected index %d of %d", rank, count, s.options.ReplicaIndex, len(s.options.Replicas))
+func (s *Log) recoverLog(stored *checkpoint) error {
+	if rank, count := stored.MemberID.GetRank(), len(stored.base.Members); rank != s.options.ReplicaIndex || count != s.options.ReplicaCount {
+		return fmt.Errorf("the directory belongs to replica index %d of %d replicas, expected index %d of %d", rank, count, s.options.ReplicaIndex, s.options.ReplicaCount)
 	}
-	s.identity, s.term, s.vote, s.firstSegment = stored.identity, stored.term, stored.vote, stored.firstSegment
-	s.resetTo(stored.base)
-	s.writer.end = diskPosition{segment: s.firstSegment}
+	s.Identity, s.CurrentTerm, s.Vote, s.firstSegment = stored.Identity, stored.term, stored.vote, stored.firstSegment
+	s.ResetTo(stored.base)
+	s.Writer.end = diskPosition{segment: s.firstSegment}
 	// What a killed process wrote may be readable without being durable.
 	if err := syncAndClose(s.options.FS.OpenDir(s.options.Directory)); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (s *storage) recoverLog(stored *checkpoint) error {
 			err = s.recoverSegment(segment)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", segment.getFileName(), err)
+			return fmt.Errorf("%s: %w", segment.GetFileName(), err)
 		}
 	}
 	s.discountDowntime()
@@ -77,32 +77,32 @@ func (s *storage) recoverLog(stored *checkpoint) error {
 // recoverSegment replays a segment up to its first damaged frame. The next
 // segment's header tells whether that was a torn tail. In the last segment,
 // corruption looks like a torn tail and has the effect of an old disk (I8).
-func (s *storage) recoverSegment(segment segmentNumber) (err error) {
-	if segment != s.writer.end.segment {
-		return fmt.Errorf("%w: segment %d is missing or has no header", errCorrupt, s.writer.end.segment)
+func (s *Log) recoverSegment(segment SegmentNumber) (err error) {
+	if segment != s.Writer.end.segment {
+		return fmt.Errorf("%w: segment %d is missing or has no header", errCorrupt, s.Writer.end.segment)
 	}
 	file, err := s.options.FS.Open(s.getSegmentPath(segment))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	s.writer.durableEnd = diskPosition{segment: segment + 1}
+	s.Writer.durableEnd = diskPosition{segment: segment + 1}
 	reader := bufio.NewReaderSize(file, 64<<10)
 	for {
 		frame, size, err := readSegmentFrame(reader)
 		if errors.Is(err, errCorrupt) {
-			s.options.Logger.Warn("ignoring the damaged tail of a segment", "segment", segment, "offset", s.writer.end.offset, "error", err)
+			s.options.Logger.Warn("ignoring the damaged tail of a segment", "segment", segment, "offset", s.Writer.end.offset, "error", err)
 		} else if err != nil {
 			return err
 		}
 		if frame == nil {
-			s.writer.rotateSegment()
+			s.Writer.rotateSegment()
 			return nil
 		}
 		if err := s.recoverFrame(frame, size); err != nil {
-			return fmt.Errorf("offset %d: %w", s.writer.end.offset, err)
+			return fmt.Errorf("offset %d: %w", s.Writer.end.offset, err)
 		}
-		s.writer.end.offset += size
+		s.Writer.end.offset += size
 	}
 }
 
@@ -131,48 +131,48 @@ func readSegmentFrame(reader *bufio.Reader) (*segmentFrame, uint32, error) {
 	return frame, uint32(size), nil
 }
 
-func (s *storage) recoverFrame(frame *segmentFrame, size uint32) error {
-	position := s.writer.end
+func (s *Log) recoverFrame(frame *segmentFrame, size uint32) error {
+	position := s.Writer.end
 	if (frame.kind == frameHeader) != (position.offset == 0) {
 		return fmt.Errorf("%w: frame kind %d is out of order", errCorrupt, frame.kind)
 	}
 	switch frame.kind {
 	case frameHeader:
-		if frame.version != formatVersion || frame.logID != s.logID {
-			return fmt.Errorf("%w: segment has version %d and log ID %x, expected %d and %x", errCorrupt, frame.version, frame.logID, formatVersion, s.logID)
+		if frame.version != formatVersion || frame.logID != s.LogID {
+			return fmt.Errorf("%w: segment has version %d and log ID %x, expected %d and %x", errCorrupt, frame.version, frame.logID, formatVersion, s.LogID)
 		}
-		if position.segment > s.firstSegment && frame.previousEnd != s.writer.previousEnd {
-			return fmt.Errorf("%w: the previous segment is valid up to %+v, expected %+v", errCorrupt, s.writer.previousEnd, frame.previousEnd)
+		if position.segment > s.firstSegment && frame.previousEnd != s.Writer.previousEnd {
+			return fmt.Errorf("%w: the previous segment is valid up to %+v, expected %+v", errCorrupt, s.Writer.previousEnd, frame.previousEnd)
 		}
 	case frameHardState:
-		if frame.term > s.term || frame.term == s.term && s.vote == 0 {
-			s.term, s.vote = frame.term, frame.vote
+		if frame.term > s.CurrentTerm || frame.term == s.CurrentTerm && s.Vote == 0 {
+			s.CurrentTerm, s.Vote = frame.term, frame.vote
 		}
 	case frameEntry:
 		if err := s.recoverEntry(frame, position, size); err != nil {
 			return err
 		}
 	}
-	if frame.commit > s.getLastIndex() {
-		return fmt.Errorf("%w: commit index is %d, expected at most %d", errCorrupt, frame.commit, s.getLastIndex())
+	if frame.commit > s.GetLastIndex() {
+		return fmt.Errorf("%w: commit index is %d, expected at most %d", errCorrupt, frame.commit, s.GetLastIndex())
 	}
-	for s.commit = max(s.commit, frame.commit); s.applied.index < s.commit; {
-		s.applyNextEntry()
+	for s.Commit = max(s.Commit, frame.commit); s.Applied.Index < s.Commit; {
+		s.ApplyNextEntry()
 	}
 	return nil
 }
 
-func (s *storage) recoverEntry(frame *segmentFrame, position diskPosition, size uint32) error {
+func (s *Log) recoverEntry(frame *segmentFrame, position diskPosition, size uint32) error {
 	// The first segment may start with trimmed entries, and with replaced ones
 	// that continue a segment which is gone.
-	if s.commit == s.base.index && (frame.index <= s.base.index || len(s.entries) == 0 && frame.index > s.base.index+1) {
-		s.truncateAfter(s.base.index)
+	if s.Commit == s.Base.Index && (frame.index <= s.Base.Index || len(s.entries) == 0 && frame.index > s.Base.Index+1) {
+		s.truncateAfter(s.Base.Index)
 		return nil
 	}
-	if frame.index <= s.commit || frame.index > s.getLastIndex()+1 {
-		return fmt.Errorf("%w: entry index is %d, expected %d to %d", errCorrupt, frame.index, s.commit+1, s.getLastIndex()+1)
+	if frame.index <= s.Commit || frame.index > s.GetLastIndex()+1 {
+		return fmt.Errorf("%w: entry index is %d, expected %d to %d", errCorrupt, frame.index, s.Commit+1, s.GetLastIndex()+1)
 	}
-	entry, err := decodeEntry(frame.buildEntry(), len(s.options.Replicas))
+	entry, err := DecodeEntry(frame.buildEntry(), s.options.ReplicaCount)
 	if err != nil {
 		return err
 	}
@@ -182,9 +182,9 @@ func (s *storage) recoverEntry(frame *segmentFrame, position diskPosition, size 
 	return nil
 }
 
-func listSegments(fs vfs.FS, directory string) ([]segmentNumber, error) {
+func listSegments(fs vfs.FS, directory string) ([]SegmentNumber, error) {
 	names, err := fs.List(directory)
-	var segments []segmentNumber
+	var segments []SegmentNumber
 	for _, name := range names {
 		if segment, isSegment := parseSegmentName(name); isSegment {
 			segments = append(segments, segment)
@@ -196,7 +196,7 @@ func listSegments(fs vfs.FS, directory string) ([]segmentNumber, error) {
 
 // removeLogFiles removes the checkpoint first, so that an interruption leaves no log.
 func removeLogFiles(fs vfs.FS, directory string) error {
-	if err := fs.Remove(fs.PathJoin(directory, checkpointFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := fs.Remove(fs.PathJoin(directory, CheckpointFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	if err := syncAndClose(fs.OpenDir(directory)); err != nil {
@@ -204,7 +204,7 @@ func removeLogFiles(fs vfs.FS, directory string) error {
 	}
 	segments, err := listSegments(fs, directory)
 	for _, segment := range segments {
-		err = errors.Join(err, fs.Remove(fs.PathJoin(directory, segment.getFileName())))
+		err = errors.Join(err, fs.Remove(fs.PathJoin(directory, segment.GetFileName())))
 	}
 	return errors.Join(err, syncAndClose(fs.OpenDir(directory)))
 }

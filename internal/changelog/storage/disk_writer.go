@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"fmt"
@@ -17,7 +17,7 @@ const minLoggedWriteDuration = 250 * time.Millisecond
 
 // diskWrite appends data to a segment or, if segment is 0, replaces the checkpoint.
 type diskWrite struct {
-	segment segmentNumber
+	segment SegmentNumber
 	data    []byte
 }
 
@@ -47,7 +47,7 @@ type diskWriter struct {
 
 	// Only the batch in progress accesses these fields.
 	file        vfs.File
-	fileSegment segmentNumber
+	fileSegment SegmentNumber
 }
 
 // appendFrame queues frame and returns its position and size.
@@ -85,8 +85,8 @@ func (w *diskWriter) replaceCheckpoint(replacement *checkpoint) {
 	w.next.writes = append(w.next.writes, diskWrite{data: appendFrame(nil, replacement)})
 }
 
-// runWhenDurable runs callback once every queued write is durable, which may be at once.
-func (w *diskWriter) runWhenDurable(callback func()) {
+// RunWhenDurable runs callback once every queued write is durable, which may be at once.
+func (w *diskWriter) RunWhenDurable(callback func()) {
 	switch {
 	case len(w.next.writes) > 0:
 		w.next.onDurable = append(w.next.onDurable, callback)
@@ -97,16 +97,16 @@ func (w *diskWriter) runWhenDurable(callback func()) {
 	}
 }
 
-func (w *diskWriter) getPendingBytes() int {
+func (w *diskWriter) GetPendingBytes() int {
 	if w.inProgress == nil {
 		return w.next.byteCount
 	}
 	return w.next.byteCount + w.inProgress.byteCount
 }
 
-// startBatch starts the queued writes unless a batch is in progress. After a
+// StartBatch starts the queued writes unless a batch is in progress. After a
 // failure the batch stays in progress, so nothing more is acknowledged.
-func (w *diskWriter) startBatch() {
+func (w *diskWriter) StartBatch() {
 	if w.inProgress != nil || len(w.next.writes) == 0 {
 		return
 	}
@@ -123,7 +123,7 @@ func (w *diskWriter) startBatch() {
 			w.logger.Warn("a write to the log's disk was slow", "duration", duration, "bytes", batch.byteCount)
 		}
 		w.inProgress, w.durableEnd = nil, end
-		w.startBatch()
+		w.StartBatch()
 		for _, callback := range batch.onDurable {
 			callback()
 		}
@@ -147,10 +147,10 @@ func (w *diskWriter) performWrites(writes []diskWrite) error {
 
 func (w *diskWriter) writeSegment(write diskWrite) error {
 	if write.segment != w.fileSegment {
-		if err := w.closeFile(); err != nil {
+		if err := w.CloseFile(); err != nil {
 			return err
 		}
-		file, err := w.fs.Create(w.fs.PathJoin(w.directory, write.segment.getFileName()), vfs.WriteCategoryUnspecified)
+		file, err := w.fs.Create(w.fs.PathJoin(w.directory, write.segment.GetFileName()), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
@@ -165,11 +165,32 @@ func (w *diskWriter) writeSegment(write diskWrite) error {
 	return w.file.SyncData()
 }
 
-func (w *diskWriter) closeFile() error {
+func (w *diskWriter) CloseFile() error {
 	file := w.file
 	if file == nil {
 		return nil
 	}
 	w.file = nil
 	return file.Close()
+}
+
+// GetBatchDuration returns for how long a batch has been in progress, or 0.
+func (w *diskWriter) GetBatchDuration() time.Duration {
+	if w.inProgress == nil {
+		return 0
+	}
+	return w.env.Now().Sub(w.startedAt)
+}
+
+// GetAppendInProgress returns the first write of the batch in progress, if that appends to a
+// segment: the write that a power loss could tear. durableBytes of its file precede it.
+func (w *diskWriter) GetAppendInProgress() (fileName string, durableBytes int, data []byte) {
+	if w.inProgress == nil || w.inProgress.writes[0].segment == 0 {
+		return "", 0, nil
+	}
+	write := w.inProgress.writes[0]
+	if w.durableEnd.segment == write.segment {
+		durableBytes = int(w.durableEnd.offset)
+	}
+	return write.segment.GetFileName(), durableBytes, write.data
 }

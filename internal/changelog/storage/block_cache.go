@@ -1,4 +1,4 @@
-package changelog
+package storage
 
 import (
 	"errors"
@@ -26,78 +26,78 @@ type block struct {
 // blockCache holds entries from before the tail. Consumers and followers that
 // replay the same range share each block's read, checksum and parse.
 type blockCache struct {
-	// onLoad runs after each load, successful or not.
-	onLoad func()
+	// OnLoad runs after each load, successful or not.
+	OnLoad func()
 	// generation rises when the log is replaced, which invalidates loads in progress.
 	generation  uint64
-	blocks      []block // oldest first
+	Blocks      []block // oldest first
 	cachedBytes int
 	loadCount   int
 }
 
-// readAhead starts loading the entry at index, if necessary, and those after it.
-func (s *storage) readAhead(index uint64) {
+// ReadAhead starts loading the entry at index, if necessary, and those after it.
+func (s *Log) ReadAhead(index uint64) {
 	for next, distance := index, 0; next < s.tailIndex && distance < readAheadBytes; next++ {
 		if next > index && s.loadCount >= maxReadAheadLoads {
 			return
 		}
-		info := s.getInfo(next)
-		if info.cached == nil && !info.isLoading {
+		info := s.GetInfo(next)
+		if info.Cached == nil && !info.IsLoading {
 			s.loadBlock(next)
 		}
-		distance += int(info.size)
+		distance += int(info.Size)
 	}
 }
 
-func (s *storage) loadBlock(first uint64) {
-	loaded := block{generation: s.generation, first: first, position: s.getInfo(first).position}
-	var frames []entryInfo
+func (s *Log) loadBlock(first uint64) {
+	loaded := block{generation: s.generation, first: first, position: s.GetInfo(first).position}
+	var frames []EntryInfo
 	for index := first; index < s.tailIndex && loaded.size < blockBytes; index++ {
-		info := s.getInfo(index)
-		end := int(info.position.offset + info.size - loaded.position.offset)
-		if info.cached != nil || info.isLoading || info.position.segment != loaded.position.segment || index > first && end > 2*blockBytes {
+		info := s.GetInfo(index)
+		end := int(info.position.offset + info.Size - loaded.position.offset)
+		if info.Cached != nil || info.IsLoading || info.position.segment != loaded.position.segment || index > first && end > 2*blockBytes {
 			break
 		}
-		info.isLoading, loaded.last, loaded.size = true, index, end
+		info.IsLoading, loaded.last, loaded.size = true, index, end
 		frames = append(frames, *info)
 	}
 	s.loadCount++
-	var entries []*cachedEntry
+	var entries []*CachedEntry
 	var err error
 	s.env.Go(func() { entries, err = s.readBlock(loaded, frames) }, func() {
 		s.loadCount--
 		s.setBlockEntries(loaded, entries)
-		if failedIndex := first + uint64(len(entries)); err != nil && loaded.generation == s.generation && failedIndex > s.base.index {
+		if failedIndex := first + uint64(len(entries)); err != nil && loaded.generation == s.generation && failedIndex > s.Base.Index {
 			// Consumers get a Gap and followers a snapshot, which is safe. Giving
 			// up the whole replica could cost the quorum.
 			s.options.Logger.Error("trimming the log past an unreadable entry", "entry", failedIndex, "error", err)
 			s.trimThrough(failedIndex)
 		}
-		s.blocks, s.cachedBytes = append(s.blocks, loaded), s.cachedBytes+loaded.size
+		s.Blocks, s.cachedBytes = append(s.Blocks, loaded), s.cachedBytes+loaded.size
 		for s.cachedBytes > blockCacheBytes {
-			s.setBlockEntries(s.blocks[0], nil)
-			s.blocks, s.cachedBytes = s.blocks[1:], s.cachedBytes-s.blocks[0].size
+			s.setBlockEntries(s.Blocks[0], nil)
+			s.Blocks, s.cachedBytes = s.Blocks[1:], s.cachedBytes-s.Blocks[0].size
 		}
-		s.onLoad()
+		s.OnLoad()
 	})
 }
 
 // setBlockEntries caches entries at the start of target and evicts the rest of it.
-func (s *storage) setBlockEntries(target block, entries []*cachedEntry) {
+func (s *Log) setBlockEntries(target block, entries []*CachedEntry) {
 	if target.generation != s.generation {
 		return
 	}
-	for index := max(target.first, s.base.index+1); index <= target.last; index++ {
-		info := s.getInfo(index)
-		info.isLoading, info.cached = false, nil
+	for index := max(target.first, s.Base.Index+1); index <= target.last; index++ {
+		info := s.GetInfo(index)
+		info.IsLoading, info.Cached = false, nil
 		if offset := int(index - target.first); offset < len(entries) {
-			info.cached = entries[offset]
+			info.Cached = entries[offset]
 		}
 	}
 }
 
 // readBlock runs outside the turns. With an error it returns the entries before the failure.
-func (s *storage) readBlock(target block, frames []entryInfo) ([]*cachedEntry, error) {
+func (s *Log) readBlock(target block, frames []EntryInfo) ([]*CachedEntry, error) {
 	file, err := s.options.FS.Open(s.getSegmentPath(target.position.segment))
 	if err != nil {
 		return nil, err
@@ -107,20 +107,20 @@ func (s *storage) readBlock(target block, frames []entryInfo) ([]*cachedEntry, e
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	entries := make([]*cachedEntry, 0, len(frames))
+	entries := make([]*CachedEntry, 0, len(frames))
 	for _, info := range frames {
 		var frame segmentFrame
-		if err := decodeFrame(data[info.position.offset-target.position.offset:][:info.size], &frame); err != nil {
+		if err := decodeFrame(data[info.position.offset-target.position.offset:][:info.Size], &frame); err != nil {
 			return entries, err
 		}
 		if expected := target.first + uint64(len(entries)); frame.index != expected || frame.term != info.term {
 			return entries, fmt.Errorf("%w: found entry %d of term %d, expected %d of term %d", errCorrupt, frame.index, frame.term, expected, info.term)
 		}
-		entry, err := decodeEntry(frame.buildEntry(), len(s.options.Replicas))
+		entry, err := DecodeEntry(frame.buildEntry(), s.options.ReplicaCount)
 		if err != nil {
 			return entries, err
 		}
-		if err := entry.buildDirectory(); err != nil {
+		if err := entry.BuildDirectory(); err != nil {
 			return entries, err
 		}
 		entries = append(entries, entry)

@@ -1,0 +1,176 @@
+package changelog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/placement"
+)
+
+// raftDriver is a replica's part in the Raft group: replication, elections, recovery
+// and the leader's duties. It knows no client.
+type raftDriver struct {
+	env      rpc.Env
+	options  Options
+	metrics  metrics
+	storage  *storage.Log
+	heads    *headService
+	catchUp  *catchUp
+	listener driverListener
+
+	// node is nil in phaseUnverified.
+	node *raft.RawNode
+	// peers holds the other replicas, by ascending rank.
+	peers            []*peer
+	isFlushScheduled bool
+	// buffer is scratch space for one outgoing message.
+	buffer []byte
+
+	isDraining     bool
+	drainStartedAt clock.Instant
+	// successorRank is the peer to which a draining leader last handed over, or -1.
+	successorRank int
+
+	recovery   recovery
+	election   election
+	leadership leadership
+	origin     originContact
+}
+
+// driverListener passes a raftDriver's events on to the clients.
+type driverListener interface {
+	// announceAppliedState runs after each flush.
+	announceAppliedState()
+	requestDelivery()
+	broadcastPublishState(isRejected bool)
+}
+
+// Close releases the open segment. Call it after the Env has stopped.
+func (r *raftDriver) Close() error { return r.storage.Writer.CloseFile() }
+
+// CheckReady returns nil if the replica is a caught-up voter with a leader.
+func (r *raftDriver) CheckReady() error {
+	switch {
+	case r.isDraining:
+		return errors.New("the replica is shutting down")
+	case r.storage.LogID == 0:
+		return errors.New("the directory holds no log; waiting to join an existing one")
+	case !r.recovery.isVerified() && r.findReplacedPeer() != nil:
+		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or empty its directory to move back", r.findReplacedPeer().status.HostPort)
+	case !r.recovery.isVerified():
+		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
+	case r.node.BasicStatus().Lead == raft.None:
+		return errors.New("the log has no leader")
+	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm:
+		return errors.New("catching up with the leader")
+	case !r.isVoter():
+		return errors.New("waiting to become a voter")
+	default:
+		return nil
+	}
+}
+
+func (r *raftDriver) isVoter() bool {
+	return r.storage.Applied.Members[r.options.ReplicaIndex] == storage.Member{ID: r.storage.MemberID, IsVoter: true}
+}
+
+// hasVerifiedLog reports whether the replica holds a prefix of the fleet's log.
+func (r *raftDriver) hasVerifiedLog() bool {
+	return r.recovery.isVerified() && r.storage.Applied.Index > 0
+}
+
+func (r *raftDriver) handleTick() {
+	r.origin.handleTick()
+	for _, p := range r.peers {
+		p.silentTicks++
+	}
+	if r.recovery.isVerified() {
+		r.tickElection()
+		r.heads.retryQueries()
+		r.scheduleFlush()
+	}
+}
+
+func (r *raftDriver) performMaintenance() {
+	r.broadcastStatus()
+	r.listener.requestDelivery()
+	if r.isServingLeader() && r.isDraining {
+		r.handOverLeadership()
+	} else if r.isServingLeader() {
+		r.tickController()
+		r.repairMembership()
+		r.transferLeadership()
+		r.scheduleFlush()
+	}
+}
+
+func (r *raftDriver) trimLog() {
+	r.storage.TrimExpiredEntries()
+	r.scheduleFlush()
+}
+
+func (r *raftDriver) startController() {
+	var committed *placement.Map
+	if r.storage.Applied.MapEpoch > 0 {
+		committed = new(placement.Map)
+		if err := wire.Decode(r.storage.Applied.EncodedMap, committed); err != nil {
+			panic(fmt.Sprintf("committed map of epoch %d: %v", r.storage.Applied.MapEpoch, err))
+		}
+	}
+	r.leadership.controller = placement.NewController(placement.ControllerOptions{
+		PartitionCount: r.storage.PartitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
+		MaxStale: r.options.MaxStale, LockedNodes: r.options.LockedNodes,
+	}, committed, r.env.Now())
+}
+
+func (r *raftDriver) tickController() {
+	r.leadership.controller.HandleCommit(r.env.Now(), r.storage.Applied.MapEpoch)
+	if next := r.leadership.controller.Tick(r.env.Now()); next != nil {
+		r.propose(storage.Command{Kind: storage.CommandPlacement, Epoch: next.Epoch, Payload: wire.Append(nil, next)})
+	}
+}
+
+// propose queues next, so that the proposals of a turn share one message per follower.
+func (r *raftDriver) propose(next storage.Command) {
+	const maxHeaderBytes = 48
+	data := wire.Append(make([]byte, 0, maxHeaderBytes+len(next.Payload)), &next)
+	r.leadership.proposals = append(r.leadership.proposals, &raftpb.Entry{Data: data})
+	r.scheduleFlush()
+}
+
+// submitProposals needs no error path. Raft drops proposals only when
+// leadership ends, and updateLeadership reports that.
+func (r *raftDriver) submitProposals() {
+	if proposals := r.leadership.proposals; len(proposals) > 0 {
+		r.leadership.proposals = nil
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.storage.MemberID)), Entries: proposals})
+	}
+}
+
+func (r *raftDriver) requestReadIndex(round uint64) bool {
+	// Raft gives a sole voter its commit index at once, even before it has committed
+	// an entry of its term. After a restart that index may be behind.
+	if !r.recovery.isVerified() || len(r.peers) == 0 && r.storage.Applied.Term != r.storage.CurrentTerm {
+		return false
+	}
+	// The run ID keeps a reply to an earlier run from confirming a round of this one.
+	requestContext := binary.LittleEndian.AppendUint64(nil, r.recovery.runID)
+	r.node.ReadIndex(binary.LittleEndian.AppendUint64(requestContext, round))
+	r.scheduleFlush()
+	return true
+}
+
+func (r *raftDriver) handleReadState(state raft.ReadState) {
+	if len(state.RequestCtx) != 16 || binary.LittleEndian.Uint64(state.RequestCtx) != r.recovery.runID {
+		return
+	}
+	r.heads.handleReadIndex(binary.LittleEndian.Uint64(state.RequestCtx[8:]), state.Index)
+}

@@ -1,0 +1,65 @@
+package changelog
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
+
+const (
+	// headQueryTimeout is past the age at which a head could still prove anything.
+	headQueryTimeout = 3 * time.Second
+	maxHeadQueries   = 1 << 16
+)
+
+// roundQueue shares rounds among waiters. A round returns an index for the replica to
+// apply. Rounds overlap, and each serves every waiter that arrived before it started (I4).
+type roundQueue struct {
+	rounds    pacer
+	lastRound uint64
+	// waiters is in arrival order. The first confirmedCount have an index.
+	waiters        []roundWaiter
+	confirmedCount int
+}
+
+type roundWaiter struct {
+	arrivedAt clock.Instant
+	// firstRound is the first round that starts after the waiter's arrival.
+	firstRound, index uint64
+	release           func()
+}
+
+func (q *roundQueue) addWaiter(now clock.Instant, release func()) {
+	if len(q.waiters) >= maxHeadQueries {
+		q.removeFirst()
+	}
+	q.waiters = append(q.waiters, roundWaiter{arrivedAt: now, firstRound: q.lastRound + 1, release: release})
+	q.rounds.request()
+}
+
+func (q *roundQueue) confirmRound(round, index uint64) {
+	for q.confirmedCount < len(q.waiters) && q.waiters[q.confirmedCount].firstRound <= round {
+		q.waiters[q.confirmedCount].index = index
+		q.confirmedCount++
+	}
+}
+
+func (q *roundQueue) releaseWaiters(appliedIndex uint64) {
+	for q.confirmedCount > 0 && q.waiters[0].index <= appliedIndex {
+		release := q.waiters[0].release
+		q.removeFirst()
+		release()
+	}
+}
+
+func (q *roundQueue) expireWaiters(now clock.Instant) {
+	for len(q.waiters) > 0 && now.Sub(q.waiters[0].arrivedAt) > headQueryTimeout {
+		q.removeFirst()
+	}
+}
+
+func (q *roundQueue) removeFirst() {
+	q.waiters[0] = roundWaiter{}
+	q.waiters = q.waiters[1:]
+	q.confirmedCount = max(q.confirmedCount-1, 0)
+}
