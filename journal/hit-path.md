@@ -24,7 +24,7 @@ store's roofline of 39 ns would reach 2.2 times. Twice Valkey leaves 85 ns per k
 | A goroutine per connection (before) | Each request paid a read that fails with `EAGAIN`, a clock system call, a timer, a pooled buffer and a goroutine switch, and a single key paid each of its cache misses in full. |
 | The same, skipping the failed read | Not built. Each `Read` of the runtime first discards earlier notifications, so skipping it loses wake-ups. |
 | The same, yielding once so that a leader prefetches for all | Not built. Two goroutine switches per request, through the global run queue. |
-| An epoll loop for everything | Not built. Misses, large commands, back-pressure and the drain would all need a second implementation. |
+| An epoll loop for everything | Not built then, for fear of a second implementation of misses, large commands, back-pressure and the drain. It [later replaced](connection-loop.md) the goroutines. |
 | A loop that serves hits of *parked* connections, and resumes the goroutine for anything else | Chosen (`multiplex`, `resp/hit_loop.go`). |
 
 The loop calls the same parser and executor as the goroutine. It reads and writes through the connection's wrappers, with the socket at
