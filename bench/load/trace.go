@@ -55,6 +55,18 @@ func NewTrace(data dataset.Dataset, exponent float64) *Trace {
 	return trace
 }
 
+// ExpandToItems returns a trace in which each drawn key brings all keys of its item, as on a product page.
+func (t *Trace) ExpandToItems() *Trace {
+	const familyCount = keyIndex(len(dataset.Families))
+	expanded := &Trace{dataset: t.dataset}
+	for _, drawn := range t.keys[:len(t.keys)/len(dataset.Families)] {
+		for family := range familyCount {
+			expanded.keys = append(expanded.keys, drawn-drawn%familyCount+family)
+		}
+	}
+	return expanded
+}
+
 // valueCodec builds and checks values. A written value is the base value with its
 // first 8 bytes XORed with a write number and the key's index.
 type valueCodec struct {

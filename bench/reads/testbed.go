@@ -47,6 +47,8 @@ type target struct {
 	fleet *harness.Fleet
 	// executable is empty unless the target is a baseline.
 	executable string
+	// keepsRunning is true for a target that is never paused.
+	keepsRunning bool
 	// prepare and finish, unless nil, run before and after each timed run.
 	prepare, finish func(ctx context.Context) error
 }
@@ -96,18 +98,23 @@ func (b *testbed) addFleet(ctx context.Context, name, executable string, config 
 		defer func(current string) { b.env.Lodestar = current }(b.env.Lodestar)
 		b.env.Lodestar = executable
 	}
-	coresByName := map[string]harness.Cores{}
-	for _, processName := range config.GetProcessNames(nil) {
-		coresByName[processName] = b.supportCores
-	}
-	coresByName[measuredNodeName] = b.serverCores
-	fleet, err := b.env.StartFleet(ctx, config, coresByName)
+	fleet, err := b.env.StartFleet(ctx, config, b.assignCores(config, measuredNodeName))
 	if err != nil {
 		return nil, err
 	}
 	added := &target{Server: fleet.GetServer(measuredNodeName), name: name, fleet: fleet, executable: executable}
 	b.targets = append(b.targets, added)
 	return added, added.Pause()
+}
+
+// assignCores gives the servers' cores to one process of a fleet, and the support cores to the others.
+func (b *testbed) assignCores(config localcluster.Config, measuredName string) map[string]harness.Cores {
+	coresByName := map[string]harness.Cores{}
+	for _, processName := range config.GetProcessNames(nil) {
+		coresByName[processName] = b.supportCores
+	}
+	coresByName[measuredName] = b.serverCores
+	return coresByName
 }
 
 func (b *testbed) addPeers(ctx context.Context) error {
@@ -141,10 +148,12 @@ func (b *testbed) addPeers(ctx context.Context) error {
 
 // runResumed calls function while the target runs and is ready.
 func (t *target) runResumed(ctx context.Context, function func() error) (err error) {
-	if err := t.Resume(); err != nil {
-		return err
+	if !t.keepsRunning {
+		if err := t.Resume(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, t.Pause()) }()
 	}
-	defer func() { err = errors.Join(err, t.Pause()) }()
 	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
 	defer cancel()
 	if t.fleet != nil {
