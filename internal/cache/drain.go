@@ -19,6 +19,7 @@ const (
 // keeps its partitions, and saves them for its restart.
 func (n *Node) BeginDrain() {
 	n.isDraining, n.drainStartedAt = true, n.env.Now()
+	n.lease.BeginDrain()
 	n.updateReadiness()
 	n.sendHeartbeat()
 	// Before that, a round would remove every file as unfollowed.

@@ -140,7 +140,7 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		p, key := &owner.partitions[pricePartition], []byte(priceKey)
 		start := p.getProof()
 		// The reads' instants outrun the node's clock, and an expired lease would withdraw every hit.
-		owner.name.hitsEndAt.Store(math.MaxInt64)
+		owner.lease.Renew(owner.fleet.backend.logID, math.MaxInt64/2)
 		var isFinished atomic.Bool
 		var writer sync.WaitGroup
 		writer.Go(func() {

@@ -47,7 +47,7 @@ func (o *observation) getAge(receivedAt clock.Instant) time.Duration {
 // older resident entry or copy. It creates an entry only if guard or the fence
 // of the key's fill admits the observation.
 func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode store.PutMode) {
-	n.closeExpiredHits()
+	n.lease.CloseExpiredHits()
 	isCovered := guard.Epoch == p.epoch && guard.Check(o.Version, o.asOf) == fence.Admitted
 	f := n.findFill(p, o.Key)
 	isFillAnswer := f != nil && o.Kind != keyspace.KindInvalidated && f.fence.Check(o.Version, o.asOf) == fence.Admitted

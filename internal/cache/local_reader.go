@@ -76,7 +76,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 func (r *localReader) answerLookups(receivedAt clock.Instant, keys [][]byte, lookups []store.Lookup, results []frontend.Result) int {
 	lookups = r.readEntries(lookups)
 	hitCount := r.buildResults(receivedAt, lookups, results)
-	hitCount -= r.node.withdrawUnleasedHits(receivedAt, keys, results[:len(lookups)])
+	hitCount -= r.node.lease.DiscardUnleasedHits(receivedAt, keys, results[:len(lookups)])
 	r.node.metrics.readsBySource[frontend.SourceLocal].Add(float64(hitCount))
 	return len(lookups)
 }

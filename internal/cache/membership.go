@@ -37,6 +37,8 @@ type membership struct {
 	// unansweredHeartbeatCount counts the consecutive heartbeats that went to a
 	// replica that supplies heads, while the node had no map of the current log.
 	unansweredHeartbeatCount int
+	// nameConflict is set while the node waits for its name, which the map gives to another address.
+	nameConflict error
 	// onLeft is set while the node is leaving.
 	onLeft func()
 }
@@ -100,12 +102,15 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
 		return
 	}
-	n.observeName(message.LogID, next)
+	n.lease.ObserveMap(message.LogID, next)
+	if !n.lease.IsHeld() && n.log.id != 0 {
+		n.queryHead()
+	}
 	if conflict := n.checkName(next); conflict != nil {
 		n.handleNameConflict(conflict)
 		return
 	}
-	n.name.conflict = nil
+	n.membership.nameConflict = nil
 	region := next.FindRegion(n.options.Member.Region)
 	if region == nil {
 		return
@@ -211,4 +216,28 @@ func (n *Node) followPlacement() {
 	} else if isChanged {
 		n.subscribe()
 	}
+}
+
+// checkName returns an error if current gives this node's name to another address.
+func (n *Node) checkName(current *placement.Map) error {
+	own := n.options.Member
+	index := current.FindNode(own.Name)
+	if index == placement.NoNode || current.Nodes[index].RPCAddr == own.RPCAddr {
+		return nil
+	}
+	holder := current.Nodes[index]
+	return fmt.Errorf("the name %q belongs to the node at %s in region %s: stop that node, or give this one a unique --name", own.Name, holder.RPCAddr, holder.Region)
+}
+
+// handleNameConflict stops a displaced node. One that has not started waits,
+// because the holder may be its own earlier process.
+func (n *Node) handleNameConflict(conflict error) {
+	if n.membership.region != nil {
+		n.options.OnFatal(conflict)
+		return
+	}
+	if n.membership.nameConflict == nil {
+		n.options.Logger.Warn("waiting for this node's name", "cause", conflict)
+	}
+	n.membership.nameConflict = conflict
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
+	"example.com/lodestar/internal/cache/lease"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -61,7 +62,7 @@ type Node struct {
 
 	log        logConsumer
 	membership membership
-	name       nameLease
+	lease      *lease.Lease
 	reads      reads
 	writes     writes
 	server     peerServer
@@ -88,7 +89,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 		n.reads.admissions = append(n.reads.admissions, n.connectPeer(address))
 	}
 	n.reads.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.Memory.MaxFillCount)}
-	n.name.reset()
+	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
 	n.startLogConsumer()
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
 	rpc.Repeat(env, hotDecayInterval, func() {
@@ -153,14 +154,14 @@ func (n *Node) CheckReady() error {
 	switch {
 	case n.isDraining:
 		return errDraining
-	case n.name.conflict != nil:
-		return n.name.conflict
+	case n.membership.nameConflict != nil:
+		return n.membership.nameConflict
 	case !n.hasRecentHead():
 		return errNoHead
 	case n.membership.region == nil:
 		return errNoPlacement
-	case n.checkNameLease() != nil:
-		return n.checkNameLease()
+	case n.lease.Check() != nil:
+		return n.lease.Check()
 	case !n.isStarted:
 		return errConnecting
 	case n.countPartitions(stateLoading)+n.countPartitions(stateReplaying) > 0:
@@ -172,7 +173,7 @@ func (n *Node) CheckReady() error {
 
 // updateReadiness starts the node when it can, and publishes its readiness.
 func (n *Node) updateReadiness() {
-	if !n.isStarted && n.membership.hasFollowed && n.hasNameLease() && !n.hasStartingLink() {
+	if !n.isStarted && n.membership.hasFollowed && n.lease.IsHeld() && !n.hasStartingLink() {
 		n.isStarted = true
 		n.startEarlyRequests()
 	}
@@ -200,7 +201,7 @@ func (n *Node) startRequest(request *frontend.Request) {
 	switch {
 	case !n.isStarted:
 		n.postponeRequest(request)
-	case n.isNameInUse(request.Key, request.ReceivedAt):
+	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):
 		n.refuseRequest(request, reasonNameInUse)
 	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.id:
 		n.refuseRequest(request, reasonLogReplaced)

@@ -71,8 +71,11 @@ func (n *Node) handleHead(from *replica, reply *wire.HeadReply) {
 		n.followPlacement()
 	}
 	n.publishProofs()
-	if from == l.source {
-		n.renewName(reply.ID, sentAt)
+	if from == l.source && from.firstLeaseQueryID != 0 && reply.ID >= from.firstLeaseQueryID {
+		n.lease.Renew(l.id, sentAt)
+	}
+	if n.lease.IsHeld() {
+		n.startEarlyRequests()
 	}
 	n.startStrictReads(reply.ID, reply.Head.Index)
 }

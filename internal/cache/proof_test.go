@@ -52,7 +52,7 @@ func TestMarkedStaleRepliesEndAtMaxStaleWhileHeadsArrive(t *testing.T) {
 	f.run(3 * time.Second)
 	for _, node := range []*testNode{owner, nonOwner} {
 		node.get(catalogKey).expectStatus(frontend.StatusRefused)
-		f.requireNoError(node.checkNameLease())
+		f.requireNoError(node.lease.Check())
 	}
 }
 

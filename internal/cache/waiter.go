@@ -30,6 +30,8 @@ const (
 	reasonNoHead        = frontend.ReasonNoHead
 	reasonNoAdmission   = "no admission server is reachable"
 	reasonNoOrigin      = frontend.ReasonNoOrigin
+	reasonNameExpired   = "the node has not reached the log for too long to answer under its name"
+	reasonNameInUse     = frontend.ReasonNameInUse
 	reasonLogReplaced   = "the log was replaced"
 	reasonNoSuchVersion = "MINVERSION is above the key's current version"
 )
@@ -91,7 +93,7 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchHit}, &a.observation)
 		return
 	}
-	if !n.canAnswerKey(w.request.Key) {
+	if !n.lease.CanAnswerKey(w.request.Key) {
 		n.postponeRequest(w.request)
 		return
 	}
@@ -127,7 +129,7 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 	case refusal.Code == frontend.RefusalInvalidKey:
 		request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: refusal.Reason})
 	case lastKnown != nil && lastKnown.asOf >= w.required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
-		n.canAnswerKey(request.Key) && lastKnown.validAt >= n.getExclusiveAt(request.Key):
+		n.lease.CanAnswerKey(request.Key) && lastKnown.validAt >= n.lease.GetExclusiveAt(request.Key):
 		result := lastKnown.makeResult(n.log.id, w.receivedAt)
 		result.IsStale = true
 		n.metrics.staleReads.Inc()

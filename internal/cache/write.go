@@ -54,7 +54,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
 	case w.pending.GetCount() >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
-	case !n.canAnswerKey(request.Key):
+	case !n.lease.CanAnswerKey(request.Key):
 		n.completeWrite(request, n.makeRefusal(reasonNameExpired, 0))
 	case w.isOriginClosing:
 		n.completeWrite(request, n.makeRefusal(reasonOriginClosing, 0))
@@ -69,7 +69,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 }
 
 func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) {
-	if result.Status == frontend.StatusOK && !n.canAnswerKey(request.Key) {
+	if result.Status == frontend.StatusOK && !n.lease.CanAnswerKey(request.Key) {
 		result = frontend.Result{Status: frontend.StatusUnknown, Reason: reasonNameExpired}
 	}
 	n.countWrite(request, result.Status)
