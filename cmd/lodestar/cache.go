@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -83,10 +84,6 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if !process.IsHostInCertificate() {
 		process.Logger.Warn("cluster clients will reject this node's certificate; change --host, or add it to cache.hosts and run lodestar certs renew", "host", c.Host)
 	}
-	respListener, err := process.ListenRESP(member.RESPAddr)
-	if err != nil {
-		return err
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	processContext, stopProcess := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -96,10 +93,19 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	defer closeClients(nil)
 
 	var node *cache.Node
+	respListeners := make(chan net.Listener, 1)
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
 		options.DirectoryLock = lock
 		options.OnFatal = func(cause error) { closeClients(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
+		options.OpenClientPort = func() {
+			listener, err := process.ListenRESP(member.RESPAddr)
+			if err != nil {
+				options.OnFatal(err)
+				return
+			}
+			respListeners <- listener
+		}
 		node, err = cache.New(process.Loop, options)
 	})
 	if err != nil {
@@ -107,7 +113,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	}
 	process.HTTPListener = httpapi.Attach(process.HTTPServer, process.Mux, process.HTTPListener, node, budget, process.Authenticator)
 	respServer := resp.NewServer(resp.Options{
-		Node: node, Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
+		Node: node, Shedder: node.GetShedder(), Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
 		ServeNative: native.NewServer(node, budget, process.Logger).ServeConn,
 	})
 
@@ -121,11 +127,16 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error {
 		defer closeClients(nil)
-		return process.Serve(processContext, node, node.CheckReady)
+		return process.Serve(processContext, node, node.CheckServing)
 	})
 	group.Go(func() error {
 		defer func() { stopProcess(context.Cause(clientContext)) }()
-		return respServer.Serve(clientContext, respListener)
+		select {
+		case listener := <-respListeners:
+			return respServer.Serve(clientContext, listener)
+		case <-clientContext.Done():
+			return nil
+		}
 	})
 	return group.Wait()
 }

@@ -17,9 +17,11 @@ var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.1
 type metrics struct {
 	readsBySource            [frontend.SourceOrigin + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
-	writesByStatus           [frontend.StatusInvalid + 1]prometheus.Counter
-	readWait, writeDuration  prometheus.Histogram
-	transferQueueDelay       prometheus.Histogram
+	// refusalsByCode counts the refused reads and writes of clients.
+	refusalsByCode          [math.MaxUint8 + 1]uint64
+	writesByStatus          [frontend.StatusInvalid + 1]prometheus.Counter
+	readWait, writeDuration prometheus.Histogram
+	transferQueueDelay      prometheus.Histogram
 
 	fillsRejectedByFence, fillsRejectedByFloor, fillsExpired prometheus.Counter
 	originFetches, limitedMisses, logGaps, logBytes          prometheus.Counter

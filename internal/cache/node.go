@@ -6,7 +6,6 @@
 package cache
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -91,6 +90,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	n.reads.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.Memory.MaxFillCount)}
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
 	n.startLogConsumer()
+	env.After(maxAcceptDelay, n.acceptClients)
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
 	rpc.Repeat(env, hotDecayInterval, func() {
 		n.hotCopies.Decay(env.Now().Add(-freshness.Bound))
@@ -138,62 +138,6 @@ func (n *Node) Submit(requests ...*frontend.Request) {
 func (n *Node) shouldShed(receivedAt clock.Instant) bool {
 	delay := n.env.Now().Sub(receivedAt)
 	return delay > flow.TargetQueueDelay && n.shedder.ShouldShed(n.env.Now(), delay, false)
-}
-
-// The reasons for which a node is not ready.
-var (
-	errDraining    = errors.New("the node is shutting down")
-	errNoHead      = errors.New("no log replica has supplied a recent head")
-	errNoPlacement = errors.New("this region has no placement yet")
-	errConnecting  = errors.New("the node is connecting to its peers")
-	errRestoring   = errors.New("the node is restoring its snapshot")
-)
-
-// CheckReady returns why the node is not ready, or nil. It runs in a turn.
-func (n *Node) CheckReady() error {
-	switch {
-	case n.isDraining:
-		return errDraining
-	case n.membership.nameConflict != nil:
-		return n.membership.nameConflict
-	case !n.hasRecentHead():
-		return errNoHead
-	case n.membership.region == nil:
-		return errNoPlacement
-	case n.lease.Check() != nil:
-		return n.lease.Check()
-	case !n.isStarted:
-		return errConnecting
-	case n.countPartitions(stateLoading)+n.countPartitions(stateReplaying) > 0:
-		return errRestoring
-	default:
-		return nil
-	}
-}
-
-// updateReadiness starts the node when it can, and publishes its readiness.
-func (n *Node) updateReadiness() {
-	if !n.isStarted && n.membership.hasFollowed && n.lease.IsHeld() && !n.hasStartingLink() {
-		n.isStarted = true
-		n.startEarlyRequests()
-	}
-	err := n.CheckReady()
-	if err == nil && !n.isReady.Load() {
-		n.publishWarmingPartitions() // Clients would otherwise take a node that is cold for warm.
-	}
-	if isReady := err == nil; n.isReady.Swap(isReady) != isReady {
-		n.options.Logger.Info("readiness changed", "is_ready", isReady, "cause", err)
-	}
-}
-
-func (n *Node) hasStartingLink() bool {
-	isStarting := n.writes.origin.GetState() == rpc.LinkStarting
-	for _, peers := range [][]*peer{n.reads.admissions, n.membership.peers} {
-		for _, p := range peers {
-			isStarting = isStarting || p != nil && p.link.GetState() == rpc.LinkStarting
-		}
-	}
-	return isStarting
 }
 
 func (n *Node) startRequest(request *frontend.Request) {

@@ -42,6 +42,8 @@ type Options struct {
 	DirectoryLock wire.DirectoryLock
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// OpenClientPort, unless nil, runs once, in a turn, before the node is first ready.
+	OpenClientPort func()
 	// OnFatal reports an error after which the node cannot serve. It runs in a turn.
 	OnFatal func(error)
 }

@@ -43,6 +43,12 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 			Unknown:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusUnknown])),
 		},
 	}
+	section.RefusalsByCode = map[string]uint64{}
+	for code, count := range m.refusalsByCode {
+		if count > 0 {
+			section.RefusalsByCode[frontend.RefusalCode(code).String()] += count
+		}
+	}
 	if proofAge := status.ReadMetric(m.proofAge); followedCount > 0 && !math.IsInf(proofAge, 0) {
 		section.ProofAgeSeconds = &proofAge
 	}

@@ -136,6 +136,7 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 		request.Done(result)
 	default:
 		n.metrics.refusedReads.Inc()
+		n.metrics.refusalsByCode[refusal.Code]++
 		request.Done(refusal)
 	}
 }

@@ -72,6 +72,9 @@ func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) 
 	if result.Status == frontend.StatusOK && !n.lease.CanAnswerKey(request.Key) {
 		result = frontend.Result{Status: frontend.StatusUnknown, Reason: reasonNameExpired}
 	}
+	if result.Status == frontend.StatusRefused {
+		n.metrics.refusalsByCode[result.Code]++
+	}
 	n.countWrite(request, result.Status)
 	request.Done(result)
 }

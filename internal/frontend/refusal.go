@@ -29,3 +29,12 @@ const (
 	// RefusalInvalidKey means that the origin rejected the key. It travels only between processes: a client gets StatusInvalid.
 	RefusalInvalidKey
 )
+
+var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key"}
+
+func (c RefusalCode) String() string {
+	if int(c) >= len(refusalNames) {
+		return refusalNames[RefusalOther]
+	}
+	return refusalNames[c]
+}

@@ -121,6 +121,16 @@ func (l *Lease) CanAnswerKey(key []byte) bool {
 	return l.IsHeld() || !l.isDraining && l.env.Now().Sub(l.aliveAt) < l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))]
 }
 
+// CanAnswerAnyFamilyStale reports whether the lease of a family with marked-stale replies continues.
+func (l *Lease) CanAnswerAnyFamilyStale() bool {
+	for _, maxStale := range l.options.MaxStaleByFamily {
+		if l.env.Now().Sub(l.aliveAt) < maxStale {
+			return true
+		}
+	}
+	return false
+}
+
 // CloseExpiredHits precedes every change of an entry. The hit path reads no clock,
 // so it could otherwise answer an old request with a version from after the lease.
 func (l *Lease) CloseExpiredHits() {

@@ -127,6 +127,9 @@ func (l *Link) GetVersion() wire.Version {
 	return l.conn.GetVersion()
 }
 
+// IsFirstAttempt reports whether no dial has yet succeeded or failed.
+func (l *Link) IsFirstAttempt() bool { return l.isFirstAttempt }
+
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
 

@@ -1,0 +1,113 @@
+package cache
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/network/rpc"
+)
+
+// maxAcceptDelay bounds the time for which a starting node keeps its client port closed.
+const maxAcceptDelay = 3 * time.Second
+
+// The reasons for which a node is not ready.
+var (
+	errDraining    = errors.New("the node is shutting down")
+	errNoHead      = errors.New("no log replica has supplied a recent head")
+	errNoProgress  = errors.New("the log is reachable but supplies no head: the origin or its database is down, or the log has no leader")
+	errNoPlacement = errors.New("this region has no placement yet")
+	errConnecting  = errors.New("the node is connecting to its peers")
+	errRestoring   = errors.New("the node is restoring its snapshot")
+)
+
+// CheckReady returns why the node is not ready, or nil. It runs in a turn.
+func (n *Node) CheckReady() error {
+	switch {
+	case n.isDraining:
+		return errDraining
+	case n.membership.nameConflict != nil:
+		return n.membership.nameConflict
+	case n.isDatabaseSilent():
+		return errNoProgress
+	case !n.hasRecentHead():
+		return errNoHead
+	case n.membership.region == nil:
+		return errNoPlacement
+	case n.lease.Check() != nil:
+		return n.lease.Check()
+	case !n.isStarted || n.options.OpenClientPort != nil:
+		return errConnecting
+	case n.countPartitions(stateLoading)+n.countPartitions(stateReplaying) > 0:
+		return errRestoring
+	default:
+		return nil
+	}
+}
+
+// updateReadiness starts the node when it can, and publishes its readiness.
+func (n *Node) updateReadiness() {
+	if !n.isStarted && n.membership.hasFollowed && n.lease.IsHeld() && !n.hasStartingLink() {
+		n.isStarted = true
+		n.startEarlyRequests()
+	}
+	if n.isStarted && n.options.OpenClientPort != nil && !n.hasUndialedLink() {
+		n.acceptClients()
+	}
+	err := n.CheckReady()
+	if err == nil && !n.isReady.Load() {
+		n.publishWarmingPartitions() // Clients would otherwise take a node that is cold for warm.
+	}
+	if isReady := err == nil; n.isReady.Swap(isReady) != isReady {
+		n.options.Logger.Info("readiness changed", "is_ready", isReady, "cause", err)
+	}
+}
+
+func (n *Node) hasStartingLink() bool {
+	isStarting := n.writes.origin.GetState() == rpc.LinkStarting
+	for _, peers := range [][]*peer{n.reads.admissions, n.membership.peers} {
+		for _, p := range peers {
+			isStarting = isStarting || p != nil && p.link.GetState() == rpc.LinkStarting
+		}
+	}
+	return isStarting
+}
+
+// hasUndialedLink reports whether a read might have to wait for a link's first handshake.
+func (n *Node) hasUndialedLink() bool {
+	return slices.ContainsFunc(n.membership.peers, func(p *peer) bool { return p != nil && p.link.IsFirstAttempt() })
+}
+
+// acceptClients opens the client port. Cluster clients return to a node as soon as it
+// answers, so until it can serve them, they are better off with a refused connection.
+func (n *Node) acceptClients() {
+	if open := n.options.OpenClientPort; open != nil {
+		n.options.OpenClientPort = nil
+		open()
+	}
+}
+
+// isDatabaseSilent reports whether heads are missing although most log replicas answer
+// pings, in a log whose heads also need the progress of the origin's database.
+func (n *Node) isDatabaseSilent() bool {
+	return !n.hasRecentHead() && n.log.id.NeedsProgress() && n.countReachableReplicas() > len(n.log.replicas)/2
+}
+
+func (n *Node) countReachableReplicas() (reachableCount int) {
+	for _, r := range n.log.replicas {
+		if r.link.GetState() == rpc.LinkUp {
+			reachableCount++
+		}
+	}
+	return reachableCount
+}
+
+// CheckServing is CheckReady for load balancers. A silent database affects every node
+// alike, so a node stays in rotation for as long as it can give marked-stale replies.
+func (n *Node) CheckServing() error {
+	err := n.CheckReady()
+	if errors.Is(err, errNoProgress) && n.isStarted && n.lease.CanAnswerAnyFamilyStale() {
+		return nil
+	}
+	return err
+}
