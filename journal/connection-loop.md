@@ -29,7 +29,8 @@ writing goroutine behind the same `Stream`, so there is no second protocol path.
 | A run of `GET`s is answered in one pass | 2.39 (2.10-2.66) | 1.88 (1.26-2.01) | µs per 32 `GET`s in `BenchmarkHitPath`; about 3% of the process |
 | Handshakes past the limit wait, instead of evicting the oldest | 3,973 | 0 | Failed of 5,000 clients that connect at once: `bench reconnect` |
 
-A shortcut for writing a pending page's small values gained nothing (4.4 against 4.5 µs), and was removed.
+A shortcut for writing a pending page's small values gained nothing (4.4 against 4.5 µs), and was removed. So was replacing the handshakes' pause of 1 ms
+with a yield to the runtime's poller: 3,000 clients took 1.28-2.01 s against 1.64-1.79 s, and an established client made 306-418 round trips/s against 758-778.
 
 ## Giving up the processor
 

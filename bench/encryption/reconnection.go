@@ -54,6 +54,10 @@ func connectClients(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 		return nil, err
 	}
 	conns, start, cpuTime := make(chan net.Conn, count), time.Now(), server.GetCPUTime()
+	stopPings, err := startPings(ctx, server.Address, operator.TLS, operator.Token)
+	if err != nil {
+		return nil, err
+	}
 	var clients errgroup.Group
 	clients.SetLimit(maxConnectingCount)
 	for range count {
@@ -65,7 +69,9 @@ func connectClients(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 			return err
 		})
 	}
-	if err := clients.Wait(); len(conns) == 0 {
+	err = clients.Wait()
+	pingCount := stopPings()
+	if len(conns) == 0 {
 		return nil, err
 	}
 	elapsed, heldCount := time.Since(start), float64(len(conns))
@@ -78,9 +84,31 @@ func connectClients(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 	return []harness.Figure{
 		{Name: "failed", Value: float64(count) - heldCount},
 		{Name: "seconds", Value: elapsed.Seconds()},
+		{Name: "round trips/s of another client", Value: float64(pingCount) / elapsed.Seconds()},
 		{Name: "CPU µs each", Value: float64(cpuTime.Microseconds()) / heldCount},
 		{Name: "resident KiB each", Value: (float64(residentBytes) - float64(idleBytes)) / 1024 / heldCount},
 	}, err
+}
+
+// startPings sends one PING after another until stop, which returns their count.
+func startPings(ctx context.Context, address string, config *tls.Config, token string) (stop func() int, err error) {
+	conn, err := connectClient(ctx, address, config, token)
+	if err != nil {
+		return nil, err
+	}
+	result := make(chan int)
+	go func() {
+		count, reply := -1, make([]byte, len("+PONG\r\n"))
+		for err := error(nil); err == nil; count++ {
+			_, _ = io.WriteString(conn, "PING\r\n") // The read reports a failure.
+			_, err = io.ReadFull(conn, reply)
+		}
+		result <- count
+	}()
+	return func() int {
+		_ = conn.Close()
+		return <-result
+	}, nil
 }
 
 func connectClient(ctx context.Context, address string, config *tls.Config, token string) (net.Conn, error) {
