@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,9 +67,11 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer heaplimit.Enforce(plan.HeapBytes, func(excessBytes int64) {
+	var heapBytes atomic.Int64
+	heapBytes.Store(plan.HeapBytes)
+	defer heaplimit.Enforce(heapBytes.Load, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of cache.memory; raise cache.memory, or set cache.initial_nodes to the size of a region",
-			"share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
+			"share_bytes", heapBytes.Load(), "excess_bytes", excessBytes)
 	})()
 	var lock wire.DirectoryLock
 	switch unlock, err := lockDataDirectory(process.DataDirectory); {
@@ -97,6 +100,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
 		options.DirectoryLock = lock
+		options.OnHeapGrowth = func(addedBytes int64) { heapBytes.Add(addedBytes) }
 		options.OnFatal = func(cause error) { closeClients(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) }
 		options.OpenClientPort = func() {
 			listener, err := process.ListenRESP(member.RESPAddr)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/existence"
@@ -43,7 +44,10 @@ func startBulkNode(b *testing.B) (n *Node) {
 	b.Cleanup(n.Close)
 	for index := range n.partitions {
 		n.partitions[index].state = stateVisible
-		n.partitions[index].filter.Store(existence.New(int(3**bulkItemCount) / len(n.partitions)))
+		filter, _ := existence.New(int(3**bulkItemCount) / len(n.partitions)).AppendBinary(nil) // never fails
+		if err := n.filters.InstallPart(keyspace.Partition(index), filter, slices.Values([]keyspace.Hash{})); err != nil {
+			b.Fatal(err)
+		}
 	}
 	return n
 }
@@ -79,8 +83,8 @@ func BenchmarkBulk(b *testing.B) {
 		}
 		for key := range items.ListKeysByHash(p.id, base.Items) {
 			buildEntry(key.GetFamilyIndex(), key.GetItem())
-			p.filter.Load().Add(keyspace.HashKey(record.Key))
-			if data = wire.AppendEntry(data, &record.Entry); len(data) > maxChunkBytes {
+			n.filters.GetFilter(p.id).Add(keyspace.HashKey(record.Key))
+			if data = wire.AppendEntry(data, &record.Entry); len(data) > transfer.MaxChunkBytes {
 				addTime(installData)
 			}
 		}
@@ -90,7 +94,9 @@ func BenchmarkBulk(b *testing.B) {
 
 	for partition := range keyspace.Partition(bulkPartitionCount) {
 		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
-			addTime(func() { data, cursor, isLast = n.store.Scan(partition, cursor, false, maxChunkBytes, data[:0]) })
+			addTime(func() {
+				data, cursor, isLast = n.store.Scan(partition, cursor, false, transfer.MaxChunkBytes, data[:0])
+			})
 		}
 	}
 	reportTime(keyCount, "scan-ns/entry")
@@ -100,7 +106,7 @@ func BenchmarkBulk(b *testing.B) {
 		keyIndex := drawKey(random)
 		buildEntry(int(keyIndex%3), keyIndex/3)
 		record.Index, record.Version, record.Slot = record.Index+1, record.Version+1, keyspace.GetSlot(record.Key)
-		if data = wire.AppendRecord(data, &record); len(data) > maxChunkBytes {
+		if data = wire.AppendRecord(data, &record); len(data) > transfer.MaxChunkBytes {
 			addTime(func() { n.applyRecords(&wire.Records{Through: record.Index, Records: data}) })
 			data = data[:0]
 		}

@@ -39,7 +39,7 @@ func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
 
 // discardFamily invalidates the entries of one family that precede record, and keeps the others.
 func (n *Node) discardFamily(p *partition, record *keyspace.Record) {
-	isWarming := p.transfer != nil
+	isWarming := n.isWarming(p)
 	n.startEpoch(p)
 	p.floor = max(p.floor, record.Index)
 	n.hotCopies.Decay(math.MaxInt64)

@@ -104,8 +104,7 @@ func (n *testNode) waitUntilLoaded() {
 func (n *testNode) waitForChunkRequest(isHotPass bool) {
 	n.fleet.Helper()
 	n.fleet.waitUntil(time.Second, "a chunk request", func() bool {
-		t := n.partitions[pricePartition].transfer
-		return t != nil && t.request != nil && t.isHotPass == isHotPass
+		return n.recipient.GetFences(pricePartition) != nil && n.recipient.GetTransfer(pricePartition).IsHotPass() == isHotPass
 	})
 }
 

@@ -18,10 +18,6 @@ import (
 // Only a paused process or a partition delays a reply by that much.
 const maxFetchDelay = 2 * time.Second
 
-// briefStallDuration is how long a silent peer still counts as reachable when the
-// alternative is an origin read.
-const briefStallDuration = 500 * time.Millisecond
-
 // admissionIntervalPerNode spaces each node's batches of fetches, so that an admission
 // server receives at most 8,000 per second from a fleet of any size, and half of that
 // while it refuses.
@@ -63,7 +59,8 @@ func (n *Node) connectPeer(address rpc.Address) *peer {
 			case *wire.FetchReply:
 				n.handleFetchReply(message)
 			case *wire.TransferChunk:
-				n.handleChunk(message)
+				n.recipient.HandleChunk(message)
+				n.requestChunks()
 			}
 		},
 		OnDisconnect: func() { n.abandonFetches(p) },
@@ -138,7 +135,7 @@ func (n *Node) abandonFetches(closed *peer) {
 	for index := range n.partitions {
 		n.partitions[index].refill.forgetOwner(closed) // It may return with a snapshot.
 	}
-	n.abandonChunks(closed)
+	n.recipient.AbandonRequests(closed.link)
 }
 
 func (n *Node) handleFetchReply(reply *wire.FetchReply) {

@@ -74,8 +74,8 @@ func TestTransferSlowerThanRetentionDoesNotRestart(t *testing.T) {
 	node, startedAt := f.startNode("r0-0", vfs.NewMem()), f.world.GetElapsed()
 	for step := 0; !node.isWarm(); step++ {
 		elapsed := f.world.GetElapsed() - startedAt
-		if elapsed > 5*time.Minute || len(node.recipient.requests) > int(testPartitionCount) || len(f.nodes["r1-0"].donor.queue) > int(testPartitionCount) {
-			t.Fatalf("after %v the node has %d requests, expected it warm or at most one for each partition", elapsed, len(node.recipient.requests))
+		if elapsed > 5*time.Minute || node.recipient.CountRequests() > int(testPartitionCount) || f.nodes["r1-0"].donor.CountRequests() > int(testPartitionCount) {
+			t.Fatalf("after %v the node has %d requests, expected it warm or at most one for each partition", elapsed, node.recipient.CountRequests())
 		}
 		for index := range node.partitions {
 			if elapsed <= retention && node.partitions[index].isWarm {

@@ -34,6 +34,7 @@ var backendAddress = rpc.Address{Region: "r0", HostPort: "backend"}
 // has the nodes rN-0, which owns every partition, and rN-1, which owns none.
 type testFleet struct {
 	*testing.T
+	memoryLimit  int64
 	world        *rpctest.World
 	backend      *mockBackend
 	nodes        map[string]*testNode
@@ -81,7 +82,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
-	plan, err := PlanMemory(config.MinCacheMemory)
+	plan, err := PlanMemory(max(f.memoryLimit, config.MinCacheMemory))
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -189,7 +190,7 @@ func (n *testNode) setPrice() *call {
 }
 
 func (n *testNode) isWarm() bool {
-	return n.IsReady() && len(n.recipient.transfers) == 0 && n.countPartitions(stateVisible) == int(testPartitionCount)
+	return n.IsReady() && n.recipient.CountTransfers() == 0 && n.countPartitions(stateVisible) == int(testPartitionCount)
 }
 
 func (c *call) wait() *call {

@@ -2,14 +2,12 @@ package cache
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -63,8 +61,8 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 	if f != nil {
 		f.fence.Raise(o.Version, o.writtenAt)
 	}
-	if p.transfer != nil && p.transfer.request != nil {
-		p.transfer.request.fences.Raise(o.hash, o.Version)
+	if fences := n.recipient.GetFences(p.id); fences != nil {
+		fences.Raise(o.hash, o.Version)
 	}
 	hadCopy := n.hotCopies.Invalidate(o.hash, o.Key, o.Version)
 
@@ -79,8 +77,8 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 		// The filter has the key of an older written version, or will when that
 		// version's record is replayed. Skipping it saves a cache miss.
 		isInFilter := 0 < previous && previous < o.Version
-		if filter := p.filter.Load(); filter != nil && o.Version > 0 && !isInFilter {
-			filter.Add(o.hash)
+		if o.Version > 0 && !isInFilter {
+			n.filters.AddKey(p.id, o.hash)
 		}
 		if p.changes.isRecording {
 			n.recordChange(p, o.Entry, result == store.PutStored)
@@ -116,11 +114,11 @@ func (n *Node) installRecord(p *partition, hash keyspace.Hash, entry *keyspace.E
 // template. Those in its first hotBytes are in demand, and may evict others. After
 // an error it has installed nothing.
 func (n *Node) installEntries(p *partition, entries []byte, hotBytes int, template observation, fences *fence.Set) error {
-	hashes, err := n.hashEntries(p, entries, n.recipient.hashes[:0])
+	hashes, err := n.hashEntries(p, entries, n.entryHashes[:0])
 	if err != nil || len(hashes) == 0 {
 		return err
 	}
-	n.recipient.hashes = hashes
+	n.entryHashes = hashes
 	n.store.Presplit(p.id, slices.Min(hashes), slices.Max(hashes), len(hashes))
 	o, unreadBytes := template, len(entries)-hotBytes
 	for _, o.hash = range hashes {
@@ -147,32 +145,4 @@ func (n *Node) hashEntries(p *partition, entries []byte, hashes []keyspace.Hash)
 		hashes = append(hashes, keyspace.HashKey(entry.Key))
 	}
 	return hashes, nil
-}
-
-// installFilter adopts an existence filter, if the memory plan has room for it.
-// laterHashes are the keys that the filter may predate.
-func (n *Node) installFilter(p *partition, encoded []byte, laterHashes iter.Seq[keyspace.Hash]) error {
-	if len(encoded) == 0 || p.filter.Load() != nil || n.filterBytes+int64(len(encoded)) > n.options.Memory.FilterBytes {
-		return nil
-	}
-	filter, err := existence.Parse(encoded)
-	if err != nil {
-		return err
-	}
-	for hash := range laterHashes {
-		filter.Add(hash)
-	}
-	n.filterBytes += int64(filter.GetBytes())
-	p.filter.Store(filter)
-	return nil
-}
-
-// encodeFilter returns the partition's existence filter, or nil if it has none.
-func encodeFilter(p *partition) []byte {
-	filter := p.filter.Load()
-	if filter == nil {
-		return nil
-	}
-	encoded, _ := filter.AppendBinary(nil) // never fails
-	return encoded
 }

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -76,14 +75,14 @@ func TestChunkEntryReleasesHeldInvalidation(t *testing.T) {
 	f := startFleetWithProduct(t, 2)
 	node := f.startNode("r0-0", vfs.NewMem())
 	node.waitForChunkRequest(false)
-	request := node.partitions[pricePartition].transfer.request
+	fences := node.recipient.GetFences(pricePartition)
 	f.stopRecords("r1-0")
 	f.write(catalogKey) // the fill's floor passes the chunk's
 	f.run(10 * time.Millisecond)
 	node.get(priceKey)
 	f.writeUnseen(priceKey)
 	node.waitForHold()
-	f.waitUntil(time.Second, "the chunk", func() bool { return !slices.Contains(node.recipient.requests, request) })
+	f.waitUntil(time.Second, "the chunk", func() bool { return node.recipient.GetFences(pricePartition) != fences })
 	node.getPriceStrictly().expectNotReplaced()
 }
 

@@ -156,7 +156,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 
 // isNeverWritten reports whether the partition's existence filter excludes the key.
 func (n *Node) isNeverWritten(p *partition, hash keyspace.Hash, key []byte) bool {
-	filter := p.filter.Load()
+	filter := n.filters.GetFilter(p.id)
 	return filter != nil && !filter.MayContain(hash) && (n.options.IsCanonicalKey == nil || n.options.IsCanonicalKey(key))
 }
 

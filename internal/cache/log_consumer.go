@@ -145,7 +145,7 @@ func (n *Node) applyRecords(message *wire.Records) {
 	n.publishProofs()
 	n.retryParkedLookups()
 	n.retryFillsBehindLog()
-	n.deferTransfers()
+	n.donor.DeferRequests()
 }
 
 // applyRecordGroup applies the first records of data and returns the remainder.

@@ -70,7 +70,7 @@ func (n *Node) sendHeartbeat() {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
 		for index := range n.partitions {
 			p := &n.partitions[index]
-			canTakeOver := p.isWarm || p.transfer != nil && p.transfer.hasNoWarmDonor
+			canTakeOver := p.isWarm || n.isWarming(p) && n.recipient.GetTransfer(p.id).HasNoWarmDonor()
 			if canTakeOver && p.state == stateVisible && m.region.Successors[index] == m.self {
 				heartbeat.WarmPartitions = append(heartbeat.WarmPartitions, p.id)
 			}

@@ -135,6 +135,6 @@ func (n *Node) updateGauges() {
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
 	m.fillCount.Set(float64(n.reads.fills.count))
-	m.transferSendRate.Set(n.pacing.send.GetActiveRate())
-	m.transferReceiveRate.Set(n.pacing.receive.GetActiveRate())
+	m.transferSendRate.Set(n.pacing.Send.GetActiveRate())
+	m.transferReceiveRate.Set(n.pacing.Receive.GetActiveRate())
 }

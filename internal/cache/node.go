@@ -10,10 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/lease"
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/snapshot"
@@ -55,9 +57,10 @@ type Node struct {
 	isDraining      bool
 	drainStartedAt  clock.Instant
 	isTickScheduled bool
-	filterBytes     int64
-	lookupBuffer    []byte
-	warmUpSamples   []warmUpSample
+	// entryHashes is scratch space of installEntries.
+	entryHashes   []keyspace.Hash
+	lookupBuffer  []byte
+	warmUpSamples []warmUpSample
 
 	log        logConsumer
 	membership membership
@@ -65,9 +68,10 @@ type Node struct {
 	reads      reads
 	writes     writes
 	server     peerServer
-	recipient  recipient
-	donor      donor
-	pacing     transferPacing
+	filters    *filters.Set
+	recipient  *transfer.Recipient
+	donor      *transfer.Donor
+	pacing     *transfer.Pacing
 	snapshots  snapshots
 }
 
@@ -82,6 +86,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n := &Node{env: env, options: options, store: entries, partitions: newPartitions(options.PartitionCount)}
 	n.metrics = newMetrics(options.Registerer, entries)
+	transferHost{n}.connect()
 	n.snapshots.directory = snapshot.GetDirectory(options.FS, options.DataDirectory)
 	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
 	for _, address := range options.Admissions {
@@ -211,10 +216,10 @@ func (n *Node) tick(dueAt clock.Instant) {
 	n.tickFills()
 	n.tickWrites()
 	n.server.parkedLookups.TakeExpired(now, n.continueLookup)
-	n.serveTransfers()
+	n.donor.ServeRequests()
 	n.requestChunks()
 	pendingCount := n.earlyRequests.GetCount() + n.reads.strictReads.GetCount() + n.reads.timers.GetCount() + n.writes.pending.GetCount() +
-		n.server.parkedLookups.GetCount() + len(n.donor.queue) + len(n.recipient.transfers)
+		n.server.parkedLookups.GetCount() + n.donor.CountRequests() + n.recipient.CountTransfers()
 	if pendingCount > 0 {
 		n.scheduleTick()
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	Memory MemoryPlan
 	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
 	MaxStaleByFamily map[string]time.Duration
+	// OnHeapGrowth, unless nil, reports memory that has moved from Memory.StoreBytes to Memory.HeapBytes.
+	OnHeapGrowth func(addedBytes int64)
 	// IsCanonicalKey, unless nil, selects the keys that an existence filter may answer. The origin may reject the others as invalid.
 	IsCanonicalKey func(key []byte) bool
 	RequestTimeout time.Duration

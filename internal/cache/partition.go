@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -27,8 +26,6 @@ type partition struct {
 	// proof is the clock.Instant as of which the entries were current. It is
 	// clock.Never unless the state is stateVisible.
 	proof atomic.Int64
-	// filter, if present, contains every key that has a version.
-	filter atomic.Pointer[existence.Filter]
 	// Every entry is current through asOf, and was written at or before writtenAt. Both are keyspace.Index values.
 	asOf, writtenAt atomic.Uint64
 
@@ -49,8 +46,6 @@ type partition struct {
 	fillCount int
 	// holders are the fills that hold back an invalidation, in index order.
 	holders []*fill
-	// transfer is nil unless the partition is warming.
-	transfer *transfer
 	// isWarm is true once a complete snapshot or transfer has been installed.
 	isWarm bool
 	refill refill
@@ -136,8 +131,6 @@ func (n *Node) startEpoch(p *partition) {
 	p.floor = n.getFloor(p)
 	p.epoch++
 	p.changes = changeRecorder{}
-	n.stopTransfer(p)
-	if filter := p.filter.Swap(nil); filter != nil {
-		n.filterBytes -= int64(filter.GetBytes())
-	}
+	n.recipient.StopTransfer(p.id)
+	n.filters.DropFilter(p.id)
 }

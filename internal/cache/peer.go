@@ -24,8 +24,6 @@ const (
 // peer is a process that answers Fetch: a cache node or an admission server.
 type peer struct {
 	link *rpc.Link
-	// chunkCount is the number of transfer requests in flight to it.
-	chunkCount int
 
 	state peerState
 	// fetchCount fetches are in flight, the latest since fetchSentAt.
@@ -43,12 +41,7 @@ func (p *peer) isUp() bool {
 }
 
 // isBrieflyStalled reports whether the peer may only be slow, or this node may be.
-func (p *peer) isBrieflyStalled() bool { return isLinkBrieflyStalled(p.link) }
-
-func isLinkBrieflyStalled(link *rpc.Link) bool {
-	state := link.GetState()
-	return (state == rpc.LinkStalled || state == rpc.LinkStarting) && link.GetSilence() < briefStallDuration
-}
+func (p *peer) isBrieflyStalled() bool { return p.link.IsBrieflyStalled() }
 
 // recordReply counts a cache node's reply, which has this code if it is a refusal.
 func (p *peer) recordReply(code frontend.RefusalCode) {

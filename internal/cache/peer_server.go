@@ -14,6 +14,7 @@ import (
 
 // peerServer is the state of the requests that other cache nodes send.
 type peerServer struct {
+	fetchCount    float64
 	parkedLookups flow.DeadlineQueue[parkedLookup]
 	// backlogged holds the connections whose unsent replies may exceed idlePeerBytes.
 	backlogged []rpc.Conn
@@ -31,11 +32,12 @@ type parkedLookup struct {
 func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Fetch:
-		n.pacing.peerFetchCount++
+		n.server.fetchCount++
 		n.scheduleTick()
 		n.handleFetch(conn, message)
 	case *wire.TransferRequest:
-		n.handleTransferRequest(conn, message)
+		n.donor.HandleRequest(conn, message)
+		n.scheduleTick()
 	default:
 		n.options.Logger.Warn("closed a connection that sent a message for another role", "message_type", message.Type())
 		conn.Close()

@@ -245,8 +245,8 @@ func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
 			last = f.nodes["r0-0"].get(priceKey)
 		}
 		latency := last.expectFresh(1, frontend.SourceOrigin).latency
-		if hasWaited := latency >= briefStallDuration; hasWaited != (readCount < urgentReadCount) {
-			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, briefStallDuration, urgentReadCount)
+		if hasWaited := latency >= rpc.BriefStallDuration; hasWaited != (readCount < urgentReadCount) {
+			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, rpc.BriefStallDuration, urgentReadCount)
 		}
 		f.expectOriginReads(1)
 	}

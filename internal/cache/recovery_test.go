@@ -84,9 +84,7 @@ func TestSlowTransferSurvivesWritesTrimsAndDeadDonor(t *testing.T) {
 func TestChunkCannotReviveInvalidatedEntry(t *testing.T) {
 	f := startFleetWithCatalog(t, 2)
 	node := f.startNode("r0-0", vfs.NewMem())
-	f.waitUntil(time.Second, "the full pass", func() bool {
-		return len(node.recipient.requests) > 0 && !node.recipient.requests[0].transfer.isHotPass
-	})
+	node.waitForChunkRequest(false)
 	f.backend.withoutRecords = []string{"r1-0"}
 	for item := range catalogSize {
 		f.writeUnseen(makeKey(item))
@@ -247,7 +245,7 @@ func TestExistenceFilterAnswersAbsentKeysAndFollowsLog(t *testing.T) {
 	f.writeUnseen(priceKey) // between the export and the start
 	f.waitUntil(time.Second, "the restored node", f.startNode("r0-0", disk).isWarm)
 	cold := f.startNode("r1-0", vfs.NewMem())
-	f.waitUntil(time.Second, "a request for the filter", func() bool { return len(cold.recipient.requests) > 0 })
+	f.waitUntil(time.Second, "a request for the filter", func() bool { return cold.recipient.CountRequests() > 0 })
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.run(25 * time.Millisecond)
 	f.writeUnseen(catalogKey) // the donor's filter lacks it

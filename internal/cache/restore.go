@@ -77,7 +77,7 @@ func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader, through keysp
 	// The set admits nothing below the floor, so install hides the entries.
 	// Replay also adds to the filter every key that it predates.
 	fences := fence.NewSet(n.getFloor(p)+1, p.epoch)
-	if err := n.installFilter(p, reader.Filter, fences.GetHashes()); err != nil {
+	if err := n.filters.InstallPart(p.id, reader.Filter, fences.GetHashes()); err != nil {
 		finish(err)
 		return
 	}

@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
@@ -115,7 +116,7 @@ func (n *Node) snapshotFrom(index int) {
 	switch {
 	case p.isWritingFiles:
 		n.env.After(tickInterval, func() { n.snapshotFrom(index) })
-	case p.transfer != nil && n.pacing.receive.GetActiveRate() > 0:
+	case n.isWarming(p) && n.pacing.Receive.GetActiveRate() > 0:
 		// The file would be incomplete, and writing it would slow the transfer.
 		n.snapshots.hasSkipped = true
 		n.snapshotFrom(index + 1)
@@ -148,7 +149,7 @@ func (n *Node) writeSnapshot(p *partition, rate int, onDone func(error)) {
 		Offset: n.makeOffset(n.getCompleteThrough(p)), Partition: p.id,
 		PartitionCount: n.options.PartitionCount, IsComplete: p.isWarm,
 	}
-	epoch, filter := p.epoch, encodeFilter(p)
+	epoch, filter := p.epoch, n.filters.EncodeFilter(p.id)
 	p.changes, p.isWritingFiles = changeRecorder{}, true
 	if p.isWarm {
 		n.startRecording(p, header.Offset.Index)
@@ -181,7 +182,7 @@ func (n *Node) writeSnapshot(p *partition, rate int, onDone func(error)) {
 			block, cursor, isLast = n.store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
 			snapshotBytes += len(block)
 			startedAt := n.env.Now()
-			busyUntil = max(busyUntil, startedAt.Add(-maxRateCredit)).Add(time.Duration(len(block)) * time.Second / time.Duration(rate))
+			busyUntil = max(busyUntil, startedAt.Add(-transfer.MaxRateCredit)).Add(time.Duration(len(block)) * time.Second / time.Duration(rate))
 			n.runOnDisk(func() error { return writer.WriteBlock(block) }, func(err error) {
 				busyPause := min(busyPauseFactor*n.env.Now().Sub(startedAt), maxBusyPause)
 				n.env.After(max(busyUntil.Sub(n.env.Now()), busyPause), func() { step(err) })

@@ -88,8 +88,8 @@ func (n *Node) measureWarmUp() (followedCount int, remainingPartitions float64) 
 		followedCount++
 		switch {
 		case p.isWarm:
-		case p.transfer != nil && !p.transfer.isHotPass:
-			remainingPartitions += 1 - float64(p.transfer.cursor)/math.MaxUint64
+		case n.isWarming(p):
+			remainingPartitions += 1 - n.recipient.GetTransfer(p.id).GetProgress()
 		default:
 			remainingPartitions++
 		}

@@ -7,33 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// Every chunk takes 30 ms longer than the link's round trip, whatever the window.
-func TestTransferWindowAllowsTheMinimumRateDespiteAConstantDelay(t *testing.T) {
-	const baseRoundTrip, roundTrip = 60 * time.Millisecond, 90 * time.Millisecond
-	window, now := newTransferWindow(0), clock.Instant(0)
-	for round := range 50 {
-		throughput := 0.0
-		for window.reservedBytes = 0; window.reserveBytes(256 << 10); {
-			throughput += 256 << 10 / roundTrip.Seconds()
-		}
-		if round > 5 && (throughput < 0.85*minReceiveRate || throughput > 1.3*minReceiveRate) {
-			t.Fatalf("throughput is %.0f in round %d, expected about %d", throughput, round, minReceiveRate)
-		}
-		window.isBelowMinRate = throughput < minReceiveRate
-		window.recordChunk(now, now.Add(roundTrip), roundTrip, baseRoundTrip)
-		now = now.Add(roundTrip)
-	}
-}
-
 // setTransferRate changes the node's limit as a donor, also for transfers in progress.
 func (n *testNode) setTransferRate(rate int64) {
-	n.options.TransferRate = rate
-	n.pacing.send = n.newSendController()
+	n.pacing.MaxSendRate = rate
+	n.pacing.RestartSendRate()
 }
 
 func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
@@ -49,20 +31,21 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := startFleet(t, 2)
-			f.run(2 * pacingIdleTimeout)
+			f.run(2 * transfer.PacingIdleTimeout)
 			node, getDelay, isDelayed := f.nodes[test.observedNode], f.world.GetDelay, false
 			f.world.GetDelay = func(from, to rpc.Address) time.Duration {
 				if isDelayed && from.HostPort == test.delayedNode {
-					return getDelay(from, to) + 2*targetQueueDelay
+					return getDelay(from, to) + 2*transfer.TargetQueueDelay
 				}
 				return getDelay(from, to)
 			}
 			runTransfer := func(duration time.Duration) {
 				for range duration / time.Millisecond {
 					node.process.Do(func() {
-						for _, controller := range []*flow.Controller{&node.usePacing().send, &node.usePacing().receive} {
+						node.pacing.MarkUsed()
+						for _, controller := range []*flow.Controller{&node.pacing.Send, &node.pacing.Receive} {
 							if controller.GetWait(node.process.Now()) == 0 {
-								controller.ChargeBytes(node.process.Now(), maxChunkBytes)
+								controller.ChargeBytes(node.process.Now(), transfer.MaxChunkBytes)
 							}
 						}
 					})
@@ -77,7 +60,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			runTransfer(500 * time.Millisecond)
 			node.process.Do(node.updateGauges)
 			sendRate, receiveRate := testutil.ToFloat64(node.metrics.transferSendRate), testutil.ToFloat64(node.metrics.transferReceiveRate)
-			if test.isExpectedAtMinimum && (sendRate != minSendRate || receiveRate != minReceiveRate) {
+			if test.isExpectedAtMinimum && (sendRate != transfer.MinSendRate || receiveRate != transfer.MinReceiveRate) {
 				t.Fatalf("the rates are %.0f and %.0f, expected their minimums", sendRate, receiveRate)
 			}
 			if !test.isExpectedAtMinimum && (sendRate != float64(f.transferRate) || receiveRate < sendRate) {

@@ -1,14 +1,14 @@
 package cache
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/cache/store"
-	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/format/wire"
@@ -30,7 +30,7 @@ func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
 			node := f.startNode("r0-0", vfs.NewMem())
 			for step := 0; !node.isWarm(); step++ {
 				if step == 300 {
-					t.Fatalf("the node has %d of 40 entries, and the donor has queued %d requests", node.store.GetStats().EntryCount, len(donor.donor.queue))
+					t.Fatalf("the node has %d of 40 entries, and the donor has queued %d requests", node.store.GetStats().EntryCount, donor.donor.CountRequests())
 				}
 				f.run(700 * time.Millisecond)
 				donor.process.Pause()
@@ -83,7 +83,7 @@ func countReadEntries(entries *store.Store) (count int) {
 	var read, unread []byte
 	for partition := range keyspace.Partition(testPartitionCount) {
 		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
-			cursor, isLast = entries.ScanByUsage(partition, cursor, false, maxChunkBytes, &read, &unread)
+			cursor, isLast = entries.ScanByUsage(partition, cursor, false, transfer.MaxChunkBytes, &read, &unread)
 		}
 	}
 	for ; len(read) > 0; count++ {
@@ -92,37 +92,20 @@ func countReadEntries(entries *store.Store) (count int) {
 	return count
 }
 
-// The chunks share one first-in, first-out link.
-func TestTransferWindowFillsTheLinkWithAShortQueue(t *testing.T) {
-	for _, link := range []struct {
-		megabytesPerSecond int
-		roundTrip          time.Duration
-	}{{30, 30 * time.Millisecond}, {55, 30 * time.Millisecond}, {55, 80 * time.Millisecond}, {80, 60 * time.Millisecond}, {1000, 10 * time.Millisecond}} {
-		t.Run(fmt.Sprint(link), func(t *testing.T) {
-			const settleTime, duration = 2 * time.Second, 10 * time.Second
-			type chunk struct{ sentAt, arrivesAt clock.Instant }
-			var inFlight []chunk
-			var now, linkIdleAt clock.Instant
-			var chunkCount int
-			var maxQueueDelay time.Duration
-			window, chunkTime := newTransferWindow(now), maxChunkBytes*time.Microsecond/time.Duration(link.megabytesPerSecond)
-			for now.Sub(0) < settleTime+duration {
-				for window.reserveBytes(maxChunkBytes) {
-					linkIdleAt = max(linkIdleAt, now.Add(link.roundTrip)).Add(chunkTime)
-					inFlight = append(inFlight, chunk{now, linkIdleAt})
-				}
-				next := inFlight[0]
-				now, inFlight, window.reservedBytes = next.arrivesAt, inFlight[1:], window.reservedBytes-maxChunkBytes
-				window.recordChunk(next.sentAt, now, now.Sub(next.sentAt), link.roundTrip)
-				if now.Sub(0) > settleTime {
-					chunkCount, maxQueueDelay = chunkCount+1, max(maxQueueDelay, now.Sub(next.sentAt)-link.roundTrip)
-				}
-			}
-			utilization := float64(time.Duration(chunkCount)*chunkTime) / float64(duration)
-			if limit := link.roundTrip/4 + minQueueDelay + 2*chunkTime + 2*time.Millisecond; utilization < 0.85 || maxQueueDelay > limit {
-				t.Fatalf("utilization is %.2f and the longest delay %v, expected at least 0.85 and at most %v", utilization, maxQueueDelay, limit)
-			}
-			t.Logf("utilization %.2f, longest delay %v", utilization, maxQueueDelay)
-		})
+func TestChunksAreCompressedOnlyForARecipientThatKnowsHow(t *testing.T) {
+	const itemCount, valueBytes = 200, 2000
+	for _, isVersion1 := range []bool{false, true} {
+		f := startFleet(t, 2)
+		for item := range itemCount {
+			f.backend.commit(makeKey(item), make([]byte, valueBytes))
+		}
+		f.run(time.Second)
+		f.nodes["r1-0"].process.IsVersion1 = isVersion1
+		node := f.startNode("r0-0", vfs.NewMem())
+		f.waitUntil(2*time.Second, "warm", node.isWarm)
+		liveBytes, receivedBytes := node.store.GetStats().LiveBytes, testutil.ToFloat64(node.metrics.transferReceivedBytes)
+		if liveBytes != f.nodes["r1-0"].store.GetStats().LiveBytes || (receivedBytes > itemCount*valueBytes/2) != isVersion1 {
+			t.Errorf("isVersion1 = %t: %.0f bytes on the wire gave %d bytes of entries", isVersion1, receivedBytes, liveBytes)
+		}
 	}
 }

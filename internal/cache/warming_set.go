@@ -17,13 +17,13 @@ func (n *Node) GetWarmingPartitions() frontend.PartitionSet {
 // it has published the empty set. A partition that has finished stays in the set
 // while chunks of others arrive, because its reads would queue behind them.
 func (n *Node) publishWarmingPartitions() {
-	previous, isReceiving := n.GetWarmingPartitions(), len(n.recipient.requests) > 0
-	if previous == "" && len(n.recipient.transfers) == 0 {
+	previous, isReceiving := n.GetWarmingPartitions(), n.recipient.CountRequests() > 0
+	if previous == "" && n.recipient.CountTransfers() == 0 {
 		return
 	}
 	var partitions []keyspace.Partition
 	for index := range n.partitions {
-		if p := &n.partitions[index]; p.transfer != nil || isReceiving && previous.Contains(p.id) {
+		if p := &n.partitions[index]; n.isWarming(p) || isReceiving && previous.Contains(p.id) {
 			partitions = append(partitions, p.id)
 		}
 	}

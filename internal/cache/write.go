@@ -40,7 +40,7 @@ type pendingWrite struct {
 // isOriginSilent reports whether a write would probably end as unknown. A refusal
 // is better, because the client can then send the write through another region.
 func (w *writes) isOriginSilent() bool {
-	return w.origin.GetState() == rpc.LinkStalled && !isLinkBrieflyStalled(w.origin)
+	return w.origin.GetState() == rpc.LinkStalled && !w.origin.IsBrieflyStalled()
 }
 
 func (n *Node) startWrite(request *frontend.Request) {

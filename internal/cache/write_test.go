@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 func TestWriteWithoutAcknowledgementIsUnknownAndNotResent(t *testing.T) {
@@ -32,9 +33,9 @@ func TestWriteIsRefusedUnsentWhileOriginIsSilent(t *testing.T) {
 	node := f.nodes["r0-1"]
 	f.blockInput("r0-1")
 	first := node.setPrice()
-	f.run(briefStallDuration / 2)
+	f.run(rpc.BriefStallDuration / 2)
 	second := node.setPrice()
-	f.run(briefStallDuration)
+	f.run(rpc.BriefStallDuration)
 	if refused := node.setPrice().expectStatus(frontend.StatusRefused); refused.Reason != reasonNoOrigin {
 		t.Fatalf("reason = %q, expected %q", refused.Reason, reasonNoOrigin)
 	}

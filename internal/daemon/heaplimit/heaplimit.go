@@ -15,8 +15,8 @@ import (
 const headroomDivisor = 8
 
 type limiter struct {
-	plannedBytes int64
-	onExcess     func(excessBytes int64)
+	getPlannedBytes func() int64
+	onExcess        func(excessBytes int64)
 
 	mutex               sync.Mutex // guards the fields below
 	isStopped           bool
@@ -24,12 +24,12 @@ type limiter struct {
 	reportedExcessBytes int64
 }
 
-// Enforce sets the memory limit to plannedBytes. After each collection it raises the limit
+// Enforce sets the memory limit to the planned bytes. After each collection it raises the limit
 // as far as the live heap requires, or lowers it again. It calls onExcess when the limit
-// first exceeds plannedBytes, and whenever the excess has doubled. stop restores the previous limit.
-func Enforce(plannedBytes int64, onExcess func(excessBytes int64)) (stop func()) {
-	l := &limiter{plannedBytes: plannedBytes, limitBytes: plannedBytes, onExcess: onExcess}
-	previousBytes := debug.SetMemoryLimit(plannedBytes)
+// first exceeds the plan, and whenever the excess has doubled. stop restores the previous limit.
+func Enforce(getPlannedBytes func() int64, onExcess func(excessBytes int64)) (stop func()) {
+	l := &limiter{getPlannedBytes: getPlannedBytes, limitBytes: getPlannedBytes(), onExcess: onExcess}
+	previousBytes := debug.SetMemoryLimit(l.limitBytes)
 	l.scheduleAdjustment()
 	return func() {
 		l.mutex.Lock()
@@ -54,11 +54,11 @@ func (l *limiter) adjustLimit() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples)
 	liveBytes, goalBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-	if limitBytes := max(l.limitBytes+liveBytes+liveBytes/headroomDivisor-goalBytes, l.plannedBytes); limitBytes != l.limitBytes {
+	if limitBytes := max(l.limitBytes+liveBytes+liveBytes/headroomDivisor-goalBytes, l.getPlannedBytes()); limitBytes != l.limitBytes {
 		l.limitBytes = limitBytes
 		debug.SetMemoryLimit(limitBytes)
 	}
-	if excessBytes := l.limitBytes - l.plannedBytes; excessBytes > 2*l.reportedExcessBytes {
+	if excessBytes := l.limitBytes - l.getPlannedBytes(); excessBytes > 2*l.reportedExcessBytes {
 		l.reportedExcessBytes = excessBytes
 		l.onExcess(excessBytes)
 	}

@@ -28,7 +28,7 @@ func collectUntil(t *testing.T, expectation string, isMet func() bool) {
 func TestLimitFollowsALiveHeapThatExceedsIt(t *testing.T) {
 	const plannedBytes, liveBytes = 32 << 20, 64 << 20
 	var reportCount atomic.Int64
-	defer Enforce(plannedBytes, func(int64) { reportCount.Add(1) })()
+	defer Enforce(func() int64 { return plannedBytes }, func(int64) { reportCount.Add(1) })()
 	if limitBytes := debug.SetMemoryLimit(-1); limitBytes != plannedBytes {
 		t.Fatalf("limit = %d, expected %d", limitBytes, plannedBytes)
 	}

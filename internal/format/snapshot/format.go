@@ -25,7 +25,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// MaxBlockBytes bounds a block of entries, and the filter.
+// MaxBlockBytes bounds a block of entries. A filter frame of this size continues in the next.
 const MaxBlockBytes = 4 << 20
 
 // ErrCorrupt marks a file that is damaged, truncated or in an unknown format.

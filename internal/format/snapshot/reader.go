@@ -71,6 +71,9 @@ func (r *Reader) readMetadata(partition keyspace.Partition) error {
 	}
 	r.Changes.checksum = r.checksum
 	_, r.Filter, err = r.readFrame(nil, frameFilter)
+	for frame := r.Filter; err == nil && len(frame) == MaxBlockBytes; r.Filter = append(r.Filter, frame...) {
+		_, frame, err = r.readFrame(nil, frameFilter)
+	}
 	return err
 }
 

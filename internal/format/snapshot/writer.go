@@ -48,13 +48,23 @@ func Create(fs vfs.FS, directory string, header Header, filter []byte) (*Writer,
 	err = writer.writeFrame(frameHeader, wire.Append(nil, &header))
 	if err == nil {
 		writer.Changes = newChangeFile(fs, directory, header.Partition, writer.checksum)
-		err = writer.writeFrame(frameFilter, filter)
+		err = writer.writeFilter(filter)
 	}
 	if err != nil {
 		writer.Abort()
 		return nil, err
 	}
 	return writer, nil
+}
+
+// writeFilter ends filter with a frame of less than MaxBlockBytes.
+func (w *Writer) writeFilter(filter []byte) error {
+	for ; len(filter) >= MaxBlockBytes; filter = filter[MaxBlockBytes:] {
+		if err := w.writeFrame(frameFilter, filter[:MaxBlockBytes]); err != nil {
+			return err
+		}
+	}
+	return w.writeFrame(frameFilter, filter)
 }
 
 // WriteBlock appends a wire.AppendEntry sequence of at most MaxBlockBytes. An

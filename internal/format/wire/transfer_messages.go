@@ -31,8 +31,10 @@ type TransferRequest struct {
 	IsHotOnly bool
 	// MaxBytes bounds the chunk's entries, unless those of its first hash are larger.
 	MaxBytes uint32
-	// MaxFilterBytes asks for the partition's existence filter too, if it has at most this size.
+	// MaxFilterBytes asks for a part of the partition's existence filter too, if it has at most this size.
 	MaxFilterBytes uint32
+	// FilterCursor is the start of the part of the filter to send.
+	FilterCursor uint32
 }
 
 // Type implements Message.
@@ -47,6 +49,9 @@ func (m *TransferRequest) Code(c *Codec) {
 	Bool(c, &m.IsHotOnly)
 	Int(c, &m.MaxBytes)
 	Int(c, &m.MaxFilterBytes)
+	if c.HasFieldsOf(Version2) {
+		Int(c, &m.FilterCursor)
+	}
 }
 
 // TransferChunk answers the TransferRequest with the same ID.
@@ -59,13 +64,15 @@ type TransferChunk struct {
 	Entries []byte
 	// HotBytes is the size of the prefix of Entries that holds recently read entries.
 	HotBytes uint32
-	// FilterBytes is the size of the donor's existence filter, also if Filter omits it.
+	// FilterBytes is the size of a part of the donor's existence filter, also if Filter omits it.
 	FilterBytes uint32
 	Filter      []byte
 	NextCursor  keyspace.Hash
 	IsLast      bool
 	// Wait is the time from the request's arrival to this reply.
 	Wait time.Duration
+	// IsCompressed means that Entries is an S2 block. HotBytes refers to its content.
+	IsCompressed bool
 }
 
 // Type implements Message.
@@ -83,4 +90,7 @@ func (m *TransferChunk) Code(c *Codec) {
 	Int(c, &m.NextCursor)
 	Bool(c, &m.IsLast)
 	Int(c, &m.Wait)
+	if c.HasFieldsOf(Version2) {
+		Bool(c, &m.IsCompressed)
+	}
 }

@@ -1,4 +1,4 @@
-package cache
+package transfer
 
 import (
 	"time"
@@ -12,18 +12,18 @@ const (
 	initialTransferWindow = 2 << 20
 	// A chunk should queue for minQueueDelay plus a quarter of its donor's round trip.
 	minQueueDelay = 5 * time.Millisecond
-	// minRateQueueDelay is accepted in addition, to reach minReceiveRate. A busy host
+	// minRateQueueDelay is accepted in addition, to reach MinReceiveRate. A busy host
 	// or a longer route delays every chunk, however small the window.
 	minRateQueueDelay = 40 * time.Millisecond
 )
 
-// transferWindow bounds the chunk bytes that a node has requested and not yet
+// window bounds the chunk bytes that a node has requested and not yet
 // received. Lookups share links and a processor with chunks, so they wait in any
 // queue that chunks form. The window therefore follows delay, not loss: it grows
 // until even the fastest chunk of a round has queued. See journal/bulk-transfer.md.
-type transferWindow struct {
+type window struct {
 	limitBytes, reservedBytes int
-	// isBelowMinRate is set while the node receives less than minReceiveRate.
+	// isBelowMinRate is set while the node receives less than MinReceiveRate.
 	isBelowMinRate bool
 
 	// A round ends with the first reply to a request that was sent during it.
@@ -34,12 +34,12 @@ type transferWindow struct {
 	wasFull bool
 }
 
-func newTransferWindow(now clock.Instant) transferWindow {
-	return transferWindow{limitBytes: initialTransferWindow, roundStartedAt: now}
+func newWindow(now clock.Instant) window {
+	return window{limitBytes: initialTransferWindow, roundStartedAt: now}
 }
 
 // reserveBytes reports whether a request for byteCount may be sent now.
-func (w *transferWindow) reserveBytes(byteCount int) bool {
+func (w *window) reserveBytes(byteCount int) bool {
 	if w.reservedBytes > 0 && w.reservedBytes+byteCount > w.limitBytes {
 		w.wasFull = true
 		return false
@@ -50,7 +50,7 @@ func (w *transferWindow) reserveBytes(byteCount int) bool {
 
 // recordChunk adjusts the limit for a chunk that took roundTrip, without its wait
 // at the donor, on a link whose least round trip is baseRoundTrip.
-func (w *transferWindow) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip time.Duration) {
+func (w *window) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip time.Duration) {
 	target := baseRoundTrip + baseRoundTrip/4 + minQueueDelay
 	if w.isBelowMinRate {
 		target += minRateQueueDelay

@@ -1,0 +1,159 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/lodestar/internal/cache/filters"
+	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// MaxChunkBytes bounds a chunk's entries, unless one entry is larger.
+	MaxChunkBytes = 256 << 10
+	// maxChunkDuration bounds a chunk by the transfer rate, so that lookups on a
+	// slow link do not queue behind it.
+	maxChunkDuration = 20 * time.Millisecond
+	// maxChunksPerTurn bounds the time for which a donor delays other events.
+	maxChunksPerTurn  = 2
+	maxQueuedRequests = 1024
+	// donorLogTimeout is how long a request waits for the log to reach its required index.
+	donorLogTimeout = time.Second
+)
+
+// DonorOptions connects a Donor to its node.
+type DonorOptions struct {
+	Store   *store.Store
+	Filters *filters.Set
+	Pacing  *Pacing
+	// DescribePartition returns whether the node can donate a partition, and the evidence of its entries.
+	DescribePartition func(keyspace.Partition) (wire.TransferStatus, wire.Evidence)
+	// MaxUnsentBytes bounds the output to one recipient.
+	MaxUnsentBytes int
+	SentBytes      prometheus.Counter
+}
+
+// Donor answers transfer requests at the rate of its Pacing, so that they yield to reads.
+type Donor struct {
+	DonorOptions
+	env   rpc.Env
+	queue []queuedRequest
+	// isDeferred and isTimerSet each mean that a call of ServeRequests is pending.
+	isDeferred, isTimerSet bool
+	entries, unreadEntries []byte
+	compressor             compressor
+}
+
+type queuedRequest struct {
+	wire.TransferRequest
+	conn       rpc.Conn
+	receivedAt clock.Instant
+}
+
+// NewDonor returns an idle donor.
+func NewDonor(env rpc.Env, options DonorOptions) *Donor {
+	return &Donor{DonorOptions: options, env: env}
+}
+
+// CountRequests returns the number of requests that wait for ServeRequests.
+func (d *Donor) CountRequests() int { return len(d.queue) }
+
+// HandleRequest queues a request.
+func (d *Donor) HandleRequest(conn rpc.Conn, request *wire.TransferRequest) {
+	if len(d.queue) >= maxQueuedRequests {
+		conn.Send(&wire.TransferChunk{ID: request.ID, Status: wire.TransferBusy})
+		return
+	}
+	queued := queuedRequest{TransferRequest: *request, conn: conn, receivedAt: d.env.Now()}
+	// A recipient has one request per partition, so it has abandoned an earlier one.
+	isAbandoned := func(other queuedRequest) bool { return other.conn == conn && other.Partition == request.Partition }
+	if index := slices.IndexFunc(d.queue, isAbandoned); index >= 0 {
+		d.queue[index] = queued
+	} else {
+		d.queue = append(d.queue, queued)
+	}
+	d.DeferRequests()
+}
+
+// DeferRequests serves the queue once, at the end of this turn.
+func (d *Donor) DeferRequests() {
+	if len(d.queue) > 0 && !d.isDeferred {
+		d.isDeferred = true
+		d.env.Defer(func() {
+			d.isDeferred = false
+			d.ServeRequests()
+		})
+	}
+}
+
+// ServeRequests answers the requests that the log and the rate allow.
+func (d *Donor) ServeRequests() {
+	if len(d.queue) == 0 {
+		return
+	}
+	d.Pacing.MarkUsed()
+	now, pacer := d.env.Now(), &d.Pacing.Send
+	sentCount, hasReadyRequest := 0, false
+	waiting := d.queue[:0]
+	for _, request := range d.queue {
+		status, evidence := d.DescribePartition(request.Partition)
+		isBehind := evidence.AsOf < request.Required.Index
+		chunk := wire.TransferChunk{ID: request.ID, Status: wire.TransferBusy}
+		switch {
+		case request.Required.LogID != evidence.LogID:
+		case status != wire.TransferOK:
+			chunk.Status = status
+		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
+		case request.conn.GetBufferedBytes() > d.MaxUnsentBytes:
+		case isBehind || pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
+			hasReadyRequest = hasReadyRequest || !isBehind
+			waiting = append(waiting, request)
+			continue
+		default:
+			sentCount++
+			chunk.Status, chunk.Evidence, chunk.Wait = wire.TransferOK, evidence, now.Sub(request.receivedAt)
+			d.fillChunk(&chunk, &request)
+		}
+		request.conn.Send(&chunk)
+	}
+	clear(d.queue[len(waiting):])
+	d.queue = waiting
+	if hasReadyRequest && !d.isTimerSet {
+		d.isTimerSet = true
+		d.env.After(pacer.GetWait(now), func() {
+			d.isTimerSet = false
+			d.ServeRequests()
+		})
+	}
+}
+
+// fillChunk adds the entries and the part of the filter that request asks for.
+func (d *Donor) fillChunk(chunk *wire.TransferChunk, request *queuedRequest) {
+	pacer := &d.Pacing.Send
+	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), int(pacer.GetRate()*maxChunkDuration.Seconds()*max(d.compressor.ratio, 1)))
+	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
+	chunk.NextCursor, chunk.IsLast = d.Store.ScanByUsage(request.Partition, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
+	chunk.HotBytes = uint32(len(d.entries))
+	d.entries = append(d.entries, d.unreadEntries...)
+	chunk.Entries = d.entries
+	isVersion1 := request.conn.GetVersion() == wire.Version1
+	if !isVersion1 {
+		d.compressor.compressChunk(chunk)
+	}
+	if filter := d.Filters.GetFilter(request.Partition); filter != nil && (!isVersion1 || !filter.HasGrown()) {
+		chunk.FilterBytes = uint32(min(filter.GetBytes(), existence.MaxBytes))
+		if first := existence.Cursor(request.FilterCursor); chunk.FilterBytes <= request.MaxFilterBytes && first < existence.EndCursor {
+			chunk.Filter, _ = filter.AppendPart(nil, first, existence.MaxBytes)
+		}
+	}
+	size := len(chunk.Entries) + len(chunk.Filter)
+	pacer.ChargeBytes(d.env.Now(), size)
+	d.SentBytes.Add(float64(size))
+}

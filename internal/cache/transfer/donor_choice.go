@@ -1,0 +1,86 @@
+package transfer
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// coldRetryInterval is how long a donor's report that it is cold stays valid.
+	coldRetryInterval = time.Second
+	// donorWaitHalfLife ages a donor's reported wait, so that a slow donor is tried again.
+	donorWaitHalfLife = time.Second
+	// costPerRequest is what each request in flight to a donor adds to its cost.
+	costPerRequest = 20 * time.Millisecond
+)
+
+// Owner is a node that may donate a partition.
+type Owner struct {
+	Link *rpc.Link
+	// IsLocal is true in the recipient's own region.
+	IsLocal bool
+}
+
+// donorState is what a donor's chunks have shown since the transfers began.
+type donorState struct {
+	link          *rpc.Link
+	requestCount  int
+	baseRoundTrip time.Duration
+	// wait is the time that the chunk received at receivedAt spent in the donor's queue.
+	wait       time.Duration
+	receivedAt clock.Instant
+}
+
+func (d *donorState) recordChunk(now clock.Instant, roundTrip, wait time.Duration) {
+	d.baseRoundTrip = min(d.baseRoundTrip, roundTrip, d.link.GetRoundTrip())
+	d.wait, d.receivedAt = wait, now
+}
+
+// getCost prefers the node's own region, and then the donor with the shortest queue.
+func (d *donorState) getCost(now clock.Instant, t *Transfer, isLocal bool) time.Duration {
+	switch {
+	case d.link == t.failedDonor:
+		return math.MaxInt64
+	case isLocal:
+		return -1
+	default:
+		halfLifeCount := max(now.Sub(d.receivedAt)/donorWaitHalfLife, 0)
+		return d.wait>>halfLifeCount + time.Duration(d.requestCount)*costPerRequest
+	}
+}
+
+type donorTable map[*rpc.Link]*donorState
+
+// chooseDonor returns the best responsive donor of t, if any, and whether any owner may be warm.
+func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter.Seq[Owner]) (best *donorState, mayHaveDonor bool) {
+	if now.Sub(t.coldReportedAt) > coldRetryInterval {
+		t.coldDonors = nil
+	}
+	var bestCost time.Duration
+	isLocalOwnerCold := false
+	for owner := range owners {
+		if slices.Contains(t.coldDonors, owner.Link) {
+			isLocalOwnerCold = isLocalOwnerCold || owner.IsLocal
+			continue
+		}
+		mayHaveDonor = true
+		owner.Link.Demand()
+		if owner.Link.GetState() != rpc.LinkUp {
+			continue
+		}
+		if donors[owner.Link] == nil {
+			donors[owner.Link] = &donorState{link: owner.Link, baseRoundTrip: math.MaxInt64}
+		}
+		donor := donors[owner.Link]
+		if cost := donor.getCost(now, t, owner.IsLocal); best == nil || cost < bestCost {
+			best, bestCost = donor, cost
+		}
+	}
+	t.hasNoWarmDonor = t.hasNoWarmDonor || best == nil && isLocalOwnerCold
+	return best, mayHaveDonor
+}

@@ -1,0 +1,143 @@
+package transfer
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// MinSendRate warms a node of 2 GB within 100 s, given two donors per recipient.
+	MinSendRate = 10 << 20
+	// MinReceiveRate is the same bound for the recipient.
+	MinReceiveRate = 24 << 20
+	// TargetQueueDelay is the delay of small messages above which a rate falls.
+	TargetQueueDelay = 10 * time.Millisecond
+	// MaxRateCredit covers a late timer, and maxReceiveCredit a stall.
+	MaxRateCredit    = 2 * time.Millisecond
+	maxReceiveCredit = 5 * flow.WheelResolution
+
+	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
+	probedPeerCount = 2
+	// PacingIdleTimeout is how long the rates outlast the last transfer, and how
+	// long a node counts as serving after its last request.
+	PacingIdleTimeout = 2 * time.Second
+)
+
+// PacingOptions connects a Pacing to its node.
+type PacingOptions struct {
+	// MaxSendRate is in bytes per second.
+	MaxSendRate int64
+	// CountRequests returns how many requests the node has had so far.
+	CountRequests func() (clientCount, peerCount float64)
+	// Peers lists the links to other nodes, those whose replies come soonest first.
+	Peers      iter.Seq[*rpc.Link]
+	QueueDelay prometheus.Observer
+}
+
+// Pacing makes bulk transfers yield to requests. It samples the delay of a timer,
+// which shows a busy processor, and of pings, which also shows the queues between
+// the process and the network. Neither depends on which process uses the processor.
+type Pacing struct {
+	PacingOptions
+	Send, Receive flow.Controller
+
+	env rpc.Env
+	// isActive is set while samples are taken. usedAt is when a transfer last needed the rates.
+	isActive       bool
+	usedAt         clock.Instant
+	clients, peers requestActivity
+}
+
+// requestActivity says whether a count of requests has risen lately.
+type requestActivity struct {
+	count       float64
+	activeUntil clock.Instant
+}
+
+func newRequestActivity(now clock.Instant, count float64) requestActivity {
+	if count == 0 {
+		return requestActivity{activeUntil: now}
+	}
+	// The next samples show whether those requests were recent.
+	return requestActivity{count, now.Add(4 * flow.SampleInterval)}
+}
+
+func (a *requestActivity) recordCount(now clock.Instant, count float64) (isActive bool) {
+	if count != a.count {
+		a.count, a.activeUntil = count, now.Add(PacingIdleTimeout)
+	}
+	return now < a.activeUntil
+}
+
+// NewPacing returns an idle Pacing.
+func NewPacing(env rpc.Env, options PacingOptions) *Pacing {
+	return &Pacing{PacingOptions: options, env: env}
+}
+
+// RestartSendRate applies MaxSendRate, and starts again from the least rate.
+func (p *Pacing) RestartSendRate() {
+	p.Send = flow.NewController(p.env.Now(), flow.Limits{MinRate: MinSendRate, MaxRate: float64(p.MaxSendRate), TargetDelay: TargetQueueDelay, MaxCredit: MaxRateCredit})
+}
+
+// MarkUsed keeps the rates adjusted, and starts them if no transfer was in progress.
+func (p *Pacing) MarkUsed() {
+	now := p.env.Now()
+	p.usedAt = now
+	if p.isActive {
+		return
+	}
+	p.isActive = true
+	p.RestartSendRate()
+	p.Receive = flow.NewController(now, flow.Limits{MinRate: MinReceiveRate, MaxRate: flow.Unlimited, TargetDelay: TargetQueueDelay, MaxCredit: maxReceiveCredit})
+	clientCount, peerCount := p.CountRequests()
+	p.clients, p.peers = newRequestActivity(now, clientCount), newRequestActivity(now, peerCount)
+	p.sampleQueueDelay(now)
+}
+
+// sampleQueueDelay adjusts the rates. Its timer was due at dueAt.
+func (p *Pacing) sampleQueueDelay(dueAt clock.Instant) {
+	now := p.env.Now()
+	if now.Sub(p.usedAt) > PacingIdleTimeout && p.Send.IsPaidFor(now) {
+		p.isActive, p.Send, p.Receive = false, flow.Controller{}, flow.Controller{}
+		return
+	}
+	clientCount, peerCount := p.CountRequests()
+	hasClients := p.clients.recordCount(now, clientCount)
+	hasPeers := p.peers.recordCount(now, peerCount)
+	var queueDelay time.Duration
+	if hasClients || hasPeers {
+		queueDelay = max(now.Sub(dueAt), p.probeQueueDelay())
+		p.QueueDelay.Observe(queueDelay.Seconds())
+	}
+	p.Send.RecordSample(now, queueDelay, hasClients || hasPeers)
+	// Other nodes do not depend on a warming node's answers, and its window bounds their delay.
+	p.Receive.RecordSample(now, queueDelay, hasClients)
+	p.env.After(flow.SampleInterval, func() { p.sampleQueueDelay(now.Add(flow.SampleInterval)) })
+}
+
+// probeQueueDelay returns the least queue delay of the links to a few peers, or 0
+// without any, and pings them again.
+func (p *Pacing) probeQueueDelay() time.Duration {
+	probedCount, leastDelay := 0, time.Duration(math.MaxInt64)
+	for link := range p.Peers {
+		// This node's own queue stalls every link that it probes.
+		if state := link.GetState(); state == rpc.LinkUp || state == rpc.LinkStalled && link.IsBrieflyStalled() {
+			probedCount, leastDelay = probedCount+1, min(leastDelay, link.GetQueueDelay())
+			link.Probe()
+		}
+		if probedCount == probedPeerCount {
+			break
+		}
+	}
+	if probedCount == 0 {
+		return 0
+	}
+	return leastDelay
+}

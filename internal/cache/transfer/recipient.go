@@ -1,0 +1,269 @@
+// Package transfer copies partitions between cache nodes. Its types run in the node's turns.
+//
+// A chunk is a fill of many keys: it is fenced from its request to its arrival, while
+// the node follows the log (I3). Its entries are therefore visible at once, and a slow
+// transfer cannot outlast the log's retention.
+package transfer
+
+import (
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/filters"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+// busyRetryDelay follows a chunk that was refused or unusable.
+const busyRetryDelay = 50 * time.Millisecond
+
+// Outcome is how a transfer has ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Received means that every entry of a warm donor has arrived.
+	Received Outcome = iota
+	// AllCold means that no owner has a warm copy.
+	AllCold
+)
+
+// Host is the node of a Recipient.
+type Host interface {
+	// ListOwners returns the other nodes that own partition. Of equal donors, the first is used.
+	ListOwners(partition keyspace.Partition) iter.Seq[Owner]
+	// RegisterFences returns fences at the partition's floor, and that floor.
+	RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset)
+	// InstallChunk installs uncompressed entries whose evidence fences admits.
+	InstallChunk(partition keyspace.Partition, chunk *wire.TransferChunk, fences *fence.Set) error
+	// HandleTransferEnd reports the end of a transfer that was not stopped.
+	HandleTransferEnd(partition keyspace.Partition, outcome Outcome)
+	// HandleAllReceived reports that the last transfer has ended, and that some ended as Received.
+	HandleAllReceived()
+}
+
+// RecipientOptions connects a Recipient to its node.
+type RecipientOptions struct {
+	Host    Host
+	Filters *filters.Set
+	Pacing  *Pacing
+	// MaxBytes bounds the chunks in flight.
+	MaxBytes      int
+	ReceivedBytes prometheus.Counter
+	Logger        *slog.Logger
+}
+
+// Recipient warms partitions from donors.
+type Recipient struct {
+	RecipientOptions
+	env         rpc.Env
+	byPartition []*Transfer
+	// transfers is in the order of their turns. RequestChunks removes those that have ended.
+	transfers     []*Transfer
+	requests      []*chunkRequest
+	lastRequestID uint64
+	hasReceived   bool
+	window        window
+	donors        donorTable
+	compressor    compressor
+}
+
+type chunkRequest struct {
+	id       uint64
+	transfer *Transfer
+	donor    *donorState
+	logID    keyspace.LogID
+	fences   *fence.Set
+	sentAt   clock.Instant
+	// reservedBytes is the request's part of the window.
+	reservedBytes int
+}
+
+// NewRecipient returns a recipient without transfers.
+func NewRecipient(env rpc.Env, partitionCount keyspace.PartitionCount, options RecipientOptions) *Recipient {
+	return &Recipient{RecipientOptions: options, env: env, byPartition: make([]*Transfer, partitionCount)}
+}
+
+// GetTransfer returns the partition's transfer, or nil unless it is warming.
+func (r *Recipient) GetTransfer(partition keyspace.Partition) *Transfer {
+	return r.byPartition[partition]
+}
+
+// CountTransfers returns a number that is 0 once RequestChunks has nothing left to do.
+func (r *Recipient) CountTransfers() int { return len(r.transfers) }
+
+// CountRequests returns the number of chunks in flight.
+func (r *Recipient) CountRequests() int { return len(r.requests) }
+
+// GetFences returns the fences of the partition's chunk in flight, or nil.
+func (r *Recipient) GetFences(partition keyspace.Partition) *fence.Set {
+	if t := r.byPartition[partition]; t != nil && t.request != nil {
+		return t.request.fences
+	}
+	return nil
+}
+
+// StartTransfer starts warming a partition that has no transfer.
+func (r *Recipient) StartTransfer(partition keyspace.Partition) {
+	if r.byPartition[partition] != nil {
+		panic(fmt.Sprintf("partition %d already has a transfer", partition))
+	}
+	if len(r.transfers) == 0 {
+		r.window, r.donors = newWindow(r.env.Now()), donorTable{}
+	}
+	r.byPartition[partition] = newTransfer(partition, r.Filters.GetFilter(partition) == nil)
+	r.transfers = append(r.transfers, r.byPartition[partition])
+}
+
+// StopTransfer ends the partition's transfer, if it has one.
+func (r *Recipient) StopTransfer(partition keyspace.Partition) {
+	if t := r.byPartition[partition]; t != nil {
+		if t.request != nil {
+			r.endRequest(t.request)
+		}
+		t.phase, r.byPartition[partition] = phaseEnded, nil
+	}
+}
+
+func (r *Recipient) finishTransfer(t *Transfer, outcome Outcome) {
+	r.hasReceived = r.hasReceived || outcome == Received
+	r.StopTransfer(t.partition)
+	r.Host.HandleTransferEnd(t.partition, outcome)
+}
+
+func (r *Recipient) endRequest(request *chunkRequest) {
+	request.transfer.request = nil
+	request.donor.requestCount--
+	r.window.reservedBytes -= request.reservedBytes
+	r.requests = slices.DeleteFunc(r.requests, func(other *chunkRequest) bool { return other == request })
+}
+
+// AbandonRequests ends the requests on link, so that other donors resume them.
+func (r *Recipient) AbandonRequests(link *rpc.Link) {
+	for _, request := range slices.Clone(r.requests) {
+		if request.donor.link == link {
+			r.endRequest(request)
+		}
+	}
+}
+
+// RequestChunks fills the window of requests, with every hot pass first.
+func (r *Recipient) RequestChunks() {
+	if len(r.transfers) == 0 {
+		return
+	}
+	for _, request := range slices.Clone(r.requests) {
+		link := request.donor.link
+		link.Probe()
+		// A brief stall is common on a busy node, and abandoning a request wastes its chunk.
+		if link.GetState() != rpc.LinkUp && !link.IsBrieflyStalled() {
+			r.AbandonRequests(link)
+		}
+	}
+	hasRoom := true
+	for _, current := range []phase{phaseHotPass, phaseFullPass} {
+		for _, t := range r.transfers {
+			isIdle := t.request == nil && r.env.Now() >= t.retryAt
+			if hasRoom && isIdle && t.phase == current && len(r.requests)*MaxChunkBytes < r.MaxBytes {
+				hasRoom = r.requestChunk(t)
+			}
+		}
+	}
+	r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool { return t.phase == phaseEnded })
+	if len(r.transfers) == 0 && r.hasReceived {
+		r.hasReceived, r.compressor = false, compressor{}
+		r.Host.HandleAllReceived()
+	}
+}
+
+// requestChunk requests the next chunk of t if it has a donor. It returns false if the rate or the window forbids it.
+func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
+	now := r.env.Now()
+	donor, mayHaveDonor := r.donors.chooseDonor(now, t, r.Host.ListOwners(t.partition))
+	if !mayHaveDonor {
+		r.finishTransfer(t, AllCold)
+	}
+	// A donor with this node's memory buffers no more.
+	if donor == nil || donor.requestCount >= max(r.MaxBytes/2/MaxChunkBytes, 1) {
+		return true
+	}
+	filterBytes := t.getMaxFilterBytes()
+	reservedBytes := t.chunkBytes + filterBytes
+	r.Pacing.MarkUsed()
+	if r.Pacing.Receive.GetWait(now) > 0 || !r.window.reserveBytes(reservedBytes) {
+		return false
+	}
+	r.Pacing.Receive.ChargeBytes(now, t.expectedBytes)
+	r.lastRequestID++
+	fences, floor := r.Host.RegisterFences(t.partition)
+	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
+	r.requests = append(r.requests, t.request)
+	donor.requestCount++
+	donor.link.Send(&wire.TransferRequest{
+		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, IsHotOnly: t.IsHotPass(),
+		MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
+	})
+	return true
+}
+
+// HandleChunk handles a donor's reply. The caller then calls RequestChunks.
+func (r *Recipient) HandleChunk(chunk *wire.TransferChunk) {
+	index := slices.IndexFunc(r.requests, func(request *chunkRequest) bool { return request.id == chunk.ID })
+	if index < 0 {
+		return
+	}
+	request, now := r.requests[index], r.env.Now()
+	t, size := request.transfer, len(chunk.Entries)+len(chunk.Filter)
+	r.endRequest(request)
+	r.Pacing.MarkUsed()
+	r.Pacing.Receive.ChargeBytes(now, size-t.expectedBytes)
+	r.ReceivedBytes.Add(float64(size))
+	t.expectedBytes = len(chunk.Entries)
+	switch {
+	case chunk.Status == wire.TransferCold:
+		// The transfer keeps its turn, so that it hears from the other donors before the report expires.
+		t.coldDonors, t.coldReportedAt = append(t.coldDonors, request.donor.link), now
+		return
+	case chunk.Status != wire.TransferOK || !r.installChunk(request, chunk):
+		t.failedDonor, t.retryAt = request.donor.link, now.Add(busyRetryDelay)
+	default:
+		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
+		request.donor.recordChunk(now, roundTrip, chunk.Wait)
+		r.window.isBelowMinRate = r.Pacing.Receive.GetThroughput() < MinReceiveRate
+		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
+		t.advance(chunk, r.Filters.GetNextPart(t.partition))
+	}
+	if t.phase == phaseEnded {
+		r.finishTransfer(t, Received)
+	}
+	// Taking turns makes the transfers end together. One that was left over would
+	// move a single chunk per round trip.
+	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *Transfer) bool { return other == t }), t)
+}
+
+// installChunk reports whether the chunk was usable.
+func (r *Recipient) installChunk(request *chunkRequest, chunk *wire.TransferChunk) bool {
+	if chunk.Evidence.LogID != request.logID || !request.fences.CanAdmit(chunk.Evidence.AsOf) {
+		return false
+	}
+	partition := request.transfer.partition
+	err := r.compressor.decompressChunk(chunk)
+	if err == nil {
+		err = r.Filters.InstallPart(partition, chunk.Filter, request.fences.GetHashes())
+	}
+	if err == nil {
+		err = r.Host.InstallChunk(partition, chunk, request.fences)
+	}
+	if err != nil {
+		r.Logger.Error("a donor sent a malformed chunk", "donor", request.donor.link.GetAddress(), "error", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,99 @@
+package transfer
+
+import (
+	"math"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// A transfer's chunks start at minChunkBytes and double, as TCP's window does.
+	// A larger one would take several round trips, and the lookups behind it too.
+	minChunkBytes = 32 << 10
+	// maxFilterRatio is how many times larger than its chunk a part of a filter may be.
+	maxFilterRatio = existence.MaxBytes / MaxChunkBytes
+)
+
+type phase uint8
+
+const (
+	// phaseHotPass copies the most frequently read entries.
+	phaseHotPass phase = iota
+	// phaseFullPass copies all entries, and what remains of the filter.
+	phaseFullPass
+	phaseEnded
+)
+
+// Transfer is the progress of one partition. Any donor can continue it.
+type Transfer struct {
+	partition keyspace.Partition
+	phase     phase
+	cursor    keyspace.Hash
+	// chunkBytes bounds the next chunk, and filterBytes the part of the filter that it may carry.
+	// filterBytes is 0 once no part is needed.
+	chunkBytes, filterBytes int
+	// expectedBytes is the size of the last chunk, which the next request is charged when it is sent.
+	expectedBytes int
+	request       *chunkRequest
+	retryAt       clock.Instant
+	// failedDonor is used only if no other donor is responsive.
+	failedDonor    *rpc.Link
+	coldDonors     []*rpc.Link
+	coldReportedAt clock.Instant
+	hasNoWarmDonor bool
+}
+
+func newTransfer(partition keyspace.Partition, needsFilter bool) *Transfer {
+	t := &Transfer{partition: partition, chunkBytes: minChunkBytes}
+	if needsFilter {
+		t.filterBytes = minChunkBytes
+	}
+	return t
+}
+
+// IsHotPass reports whether the transfer is still copying the hottest entries.
+func (t *Transfer) IsHotPass() bool { return t.phase == phaseHotPass }
+
+// HasNoWarmDonor reports whether the owner in this region was cold while no other responsive
+// one was warm. The node then loses nothing by taking the partition over.
+func (t *Transfer) HasNoWarmDonor() bool { return t.hasNoWarmDonor }
+
+// GetProgress returns the fraction that has arrived. Hashes are uniform, so the cursor gives it.
+func (t *Transfer) GetProgress() float64 {
+	if t.IsHotPass() {
+		return 0
+	}
+	return float64(t.cursor) / math.MaxUint64
+}
+
+func (t *Transfer) getMaxFilterBytes() int {
+	if t.filterBytes > maxFilterRatio*t.chunkBytes {
+		return 0
+	}
+	return t.filterBytes
+}
+
+// advance moves t past a chunk that was installed. nextPart is 0 if the node has kept no part of the filter.
+func (t *Transfer) advance(chunk *wire.TransferChunk, nextPart existence.Cursor) {
+	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), MaxChunkBytes)
+	if len(chunk.Filter) > 0 && (nextPart == 0 || nextPart == existence.EndCursor) {
+		t.filterBytes = 0
+	} else if t.filterBytes > 0 && chunk.FilterBytes > 0 {
+		t.filterBytes = min(int(chunk.FilterBytes), existence.MaxBytes)
+	}
+	switch {
+	case !chunk.IsLast:
+		t.cursor = chunk.NextCursor
+	case t.IsHotPass():
+		t.phase, t.cursor = phaseFullPass, 0
+	case t.filterBytes > 0 && chunk.FilterBytes > 0:
+		// The last chunk is repeated with the rest of the filter.
+		t.chunkBytes = MaxChunkBytes
+	default:
+		t.phase = phaseEnded
+	}
+}

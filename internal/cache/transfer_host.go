@@ -1,0 +1,134 @@
+package cache
+
+import (
+	"iter"
+
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/filters"
+	"example.com/lodestar/internal/cache/transfer"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+// transferHost is the node as package transfer sees it. It implements transfer.Host.
+type transferHost struct{ *Node }
+
+// connect creates the node's filters, donor and recipient.
+func (h transferHost) connect() {
+	memory := h.options.Memory
+	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: h.releaseStoreMemory})
+	h.pacing = transfer.NewPacing(h.env, transfer.PacingOptions{
+		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks, QueueDelay: h.metrics.transferQueueDelay,
+	})
+	h.donor = transfer.NewDonor(h.env, transfer.DonorOptions{
+		Store: h.store, Filters: h.filters, Pacing: h.pacing, DescribePartition: h.describePartition,
+		MaxUnsentBytes: memory.PeerBytes / 2, SentBytes: h.metrics.transferSentBytes,
+	})
+	h.recipient = transfer.NewRecipient(h.env, h.options.PartitionCount, transfer.RecipientOptions{
+		Host: h, Filters: h.filters, Pacing: h.pacing, MaxBytes: memory.PeerBytes, ReceivedBytes: h.metrics.transferReceivedBytes, Logger: h.options.Logger,
+	})
+}
+
+// releaseStoreMemory moves a page of the store's memory to the heap's share.
+func (h transferHost) releaseStoreMemory() int {
+	releasedBytes := h.store.ReleasePage()
+	if h.options.OnHeapGrowth != nil {
+		h.options.OnHeapGrowth(int64(releasedBytes))
+	}
+	return releasedBytes
+}
+
+func (h transferHost) countRequests() (clientCount, peerCount float64) {
+	for _, counter := range append(h.metrics.readsBySource[:], h.metrics.writesByStatus[:]...) {
+		if counter != nil {
+			clientCount += status.ReadMetric(counter)
+		}
+	}
+	return clientCount, h.server.fetchCount
+}
+
+// listPeerLinks yields the node's own region first. Each node starts at its own index, which spreads the pings.
+func (h transferHost) listPeerLinks(yield func(*rpc.Link) bool) {
+	peers := h.membership.peers
+	for _, isSameRegion := range []bool{true, false} {
+		for offset := range peers {
+			p := peers[(int(h.membership.self)+offset)%len(peers)]
+			if p != nil && (p.link.GetAddress().Region == h.options.Member.Region) == isSameRegion && !yield(p.link) {
+				return
+			}
+		}
+	}
+}
+
+func (h transferHost) describePartition(partition keyspace.Partition) (wire.TransferStatus, wire.Evidence) {
+	if !h.isStarted || int(partition) >= len(h.partitions) {
+		return wire.TransferBusy, wire.Evidence{}
+	}
+	p := &h.partitions[partition]
+	evidence := wire.Evidence{LogID: h.log.id, WrittenAt: h.getFloor(p), AsOf: h.getCompleteThrough(p)}
+	switch {
+	case p.state != stateVisible:
+		return wire.TransferBusy, evidence
+	case !p.isWarm:
+		return wire.TransferCold, evidence
+	default:
+		return wire.TransferOK, evidence
+	}
+}
+
+// ListOwners starts each partition at another region, so that all regions donate.
+func (h transferHost) ListOwners(partition keyspace.Partition) iter.Seq[transfer.Owner] {
+	return func(yield func(transfer.Owner) bool) {
+		regions := h.GetPlacement().Regions
+		for offset := range regions {
+			region := &regions[(int(partition)+offset)%len(regions)]
+			owner := h.getOwner(region, &h.partitions[partition])
+			if owner != nil && !yield(transfer.Owner{Link: owner.link, IsLocal: region == h.membership.region}) {
+				return
+			}
+		}
+	}
+}
+
+func (h transferHost) RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset) {
+	p := &h.partitions[partition]
+	floor := h.getFloor(p)
+	return fence.NewSet(floor, p.epoch), h.makeOffset(floor)
+}
+
+func (h transferHost) InstallChunk(partition keyspace.Partition, chunk *wire.TransferChunk, fences *fence.Set) error {
+	template := observation{writtenAt: chunk.Evidence.WrittenAt, asOf: chunk.Evidence.AsOf, validAt: clock.Never, source: frontend.SourcePeer}
+	return h.installEntries(&h.partitions[partition], chunk.Entries, int(chunk.HotBytes), template, fences)
+}
+
+func (h transferHost) HandleTransferEnd(partition keyspace.Partition, outcome transfer.Outcome) {
+	p := &h.partitions[partition]
+	p.isWarm = true
+	if outcome == transfer.AllCold {
+		p.refill.isConfirmed = true
+	} else {
+		p.changes.isTransferred = true
+	}
+}
+
+func (h transferHost) HandleAllReceived() {
+	h.options.Logger.Info("all partitions are warm")
+	h.requestSnapshot()
+}
+
+func (n *Node) startTransfer(p *partition) {
+	n.recipient.StartTransfer(p.id)
+	n.scheduleTick()
+}
+
+func (n *Node) isWarming(p *partition) bool { return n.recipient.GetTransfer(p.id) != nil }
+
+func (n *Node) requestChunks() {
+	if n.isStarted {
+		n.recipient.RequestChunks()
+	}
+}
