@@ -38,7 +38,7 @@ type Region struct {
 	StoreBytes              uint64   `json:"store_bytes"`
 }
 
-var roleOrder = []pki.Role{pki.RoleOrigin, pki.RoleAdmission, pki.RoleLog, pki.RoleCache}
+var roleOrder = []pki.Role{pki.RoleOrigin, pki.RoleAdmission, pki.RoleLog, pki.RoleCache, pki.RoleGateway}
 
 // NewFleet orders and summarizes processes. A process that answered at two
 // addresses is listed once.

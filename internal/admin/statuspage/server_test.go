@@ -139,7 +139,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 		},
 		{
 			func(m *mockFleet) {
-				gateway := status.NewProcess("gateway", nil, false)
+				gateway := status.NewProcess(pki.RoleGateway, nil, false)
 				gateway.StartedUnixMS, gateway.Gateway = 1, &status.Gateway{Reads: status.Reads{Local: 3, Refused: 1}}
 				m.processes = append(m.processes, gateway)
 			},

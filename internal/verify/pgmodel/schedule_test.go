@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed      = flag.Uint64("seed", 1, "first seed")
-	scheduleCount  = flag.Uint64("schedules", 8, "number of consecutive seeds")
+	scheduleCount  = flag.Uint64("schedules", 12, "number of consecutive seeds")
 	versionList    = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
 	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
 	withoutList    = flag.String("without", "", "comma-separated actions to leave out")

@@ -1,0 +1,52 @@
+# A model-based test of the PostgreSQL origin
+
+Random process faults gave no wrong answer in 16.8M operations, yet every audit found one behind an ordinary operator's action. The existing
+checker could not have seen those: it knows only the writes that its own workload made, not what DDL or a restore does to a row.
+
+## Design
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The oracle | A model of each statement in Go; an audit trigger; `SELECT *` | `SELECT *`, before each transaction and again just before its `COMMIT`. A Go model would repeat the origin's assumptions. A trigger misses DDL, and changes the table under test. With samples, a new action is one line of SQL. |
+| The subject | The origin's package; the executable | The executable, so that the same test runs against 17bbe9b. |
+| The plan | A flat list of faults and repairs; a tree | A tree: a fault contains the steps that run while it lasts. Most known faults need two or three actions to overlap. Half of the nested steps come from a list of related actions, and the rest from all. |
+| When to check | At the end; after each top-level step | After each. Any later gap would hide a wrong entry, and the failed step is nearly the reduced case. |
+
+Background writes stay on 14 of the 96 rows for the same reason: they would overwrite a missed change. 72 rows are first read during a step, so
+that fills race with it.
+
+A schedule cost 6.5 s of CPU against 17bbe9b: 49% PostgreSQL, 28% Lodestar, 18% the test. Servers are copied from a stopped template, and
+the fleet has four processes.
+
+## What it finds in 17bbe9b
+
+With the test at ea224bd, `-first-release -versions 14,15,16,17,18` and the drawn plans of seeds 1 to 100, 19 schedules failed. A plan in the last
+column was run with the test at ce63358 on version 16.
+
+| Fault | Drawn plans: seeds | Short plan: failed seeds |
+| --- | --- | --- |
+| A switchover with the former primary alive: old rows, and writes acknowledged there | 27, 39, 45, 75, 78, 84, 100 | |
+| An unlogged table or partition | 55 | |
+| A commit served while it waits for the synchronous standby | 22, 29 | `stop-standby/1(fail-over/1) stop-standby/2(change/1 fail-over/1)`: 3 of seeds 1 to 3 |
+| A write acknowledged after its wait was cancelled | 90 | |
+| An export from a standby with the lost history | none; seed 65 of an earlier grammar | `restore-before/1(export-standby/1) restore-before/2(export-standby/2)`: 1, 4 and 5 of seeds 1 to 6 |
+| A partition attached for milliseconds | none | `attach-partition-briefly/1 attach-partition-briefly/2`: 2 of seeds 1 and 2 |
+| An unmapped family answered as absent | 10, 32, 41, 53, 60, 62, 92 | |
+| A virtual generated column that set-up cannot repair | 4 | |
+
+Faults were attributed from the failed step and its message. The brief attachment was rare because half of the partition actions met a plain table;
+one table is now always partitioned. The standby export was rare because the restored primary overtook the standby before the origin had recovered.
+
+## False alarms
+
+Each was a fault of the model.
+
+- An acknowledged write to an unlogged table was lost in a crash. PostgreSQL loses its own commits there too.
+- The oracle put the key into a JSON value whose `columns` do not list it.
+- A write through Lodestar was served, and a crash erased it before the next sample. That was 4 of 80 schedules. Its effect is now allowed until that sample.
+
+## The rewritten origin
+
+Reading its source suggested one case that no action reached, because a blocked commit held up all later ones on its table. `ALTER PUBLICATION` or
+`ALTER TYPE` can wait for the standby, invisible, while a later update commits locally and is decoded under it. The origin was fixed before the
+case was run, and `overtake-commit` now draws it.
