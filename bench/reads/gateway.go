@@ -44,11 +44,16 @@ func compareProxies(ctx context.Context, env *harness.Env) error {
 	b.targets = append(b.targets, &target{Server: fleet.GetServer(gatewayName), name: lodestarName, fleet: fleet, keepsRunning: true})
 
 	uniform, zipf := load.NewTrace(b.config.GetDataset(), 0), load.NewTrace(b.config.GetDataset(), harness.ZipfExponent)
+	zipfItems, pipelinedPage := zipf.ExpandToItems(), shape{"24 pipelined GETs", load.Get, pageKeyCount}
 	for _, row := range []struct {
-		name  string
-		trace *load.Trace
-	}{{"8 items, Zipf", zipf.ExpandToItems()}, {"8 items, uniform", uniform.ExpandToItems()}, {"24 items, Zipf", zipf}} {
-		if _, err := b.compareThroughput(ctx, "MGET of 24 keys of "+row.name, pageGet.makeTraffic(row.trace, 500)); err != nil {
+		request shape
+		name    string
+		trace   *load.Trace
+	}{
+		{pageGet, "8 items, Zipf", zipfItems}, {pageGet, "8 items, uniform", uniform.ExpandToItems()},
+		{pageGet, "24 items, Zipf", zipf}, {pipelinedPage, "8 items, Zipf", zipfItems},
+	} {
+		if _, err := b.compareThroughput(ctx, row.request.name+": "+row.name, row.request.makeTraffic(row.trace, 500)); err != nil {
 			return err
 		}
 	}

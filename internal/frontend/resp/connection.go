@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"time"
+
 	"example.com/lodestar/internal/network/multiplex"
 )
 
@@ -37,6 +39,8 @@ type connection struct {
 	pipeline pipeline
 	output   output
 	stall    stallTimer
+	// isAwaitedAsWhole is true if all the pending commands arrived together.
+	isAwaitedAsWhole bool
 
 	authentication authenticationState
 
@@ -83,6 +87,9 @@ func (c *connection) runTurn() admission {
 	if c.canExecute() {
 		queueDelay := c.stream.GetQueueDelay()
 		hasReceived := c.input.receive(c.loop.lendInput(getLoanBytes(c.memory.current)))
+		if hasReceived {
+			c.isAwaitedAsWhole = c.pipeline.isEmpty()
+		}
 		switch {
 		case !hasReceived:
 		case c.server.options.Shedder.ShouldShedInput(c.loop.getRoundTime(), queueDelay, len(c.input.getUnexecuted())):
@@ -105,7 +112,7 @@ func (c *connection) finishTurn(status executionStatus) {
 	if c.phase != phaseBroken {
 		status = max(status, c.pipeline.advance(&c.output))
 	}
-	hasSent := c.output.returnBuffer()
+	hasSent := c.output.returnBuffer(c.getReplyDelay())
 	c.input.returnBuffer()
 	switch {
 	case c.output.err != nil:
@@ -127,6 +134,15 @@ func (c *connection) finishTurn(status executionStatus) {
 	if len(c.loop.requests) >= maxSubmitCount {
 		c.loop.submitRequests()
 	}
+}
+
+// getReplyDelay returns how long replies may wait for later ones. A cluster client sends a page as
+// many commands and waits for them all, so a write for each node's results would gain it nothing.
+func (c *connection) getReplyDelay() time.Duration {
+	if c.isAwaitedAsWhole && c.pipeline.inFlightCount > 0 {
+		return c.loop.maxReplyDelay
+	}
+	return 0
 }
 
 func (c *connection) isBetweenCommands() bool {

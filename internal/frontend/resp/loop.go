@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"time"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 )
@@ -29,6 +31,8 @@ type loop struct {
 	workspace, groupWorkspace *workspace
 	group                     []groupMember
 	requests                  []*frontend.Request
+	// maxReplyDelay is 0 where turns must not depend on real time.
+	maxReplyDelay time.Duration
 	// now is the latest clock reading of this round, or 0.
 	now clock.Instant
 	// These counts are not yet in the server's counters.

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"time"
+
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
@@ -12,6 +14,8 @@ const (
 	maxOutputBytes = keyspace.MaxValueBytes + maxPooledBytes
 	// maxTurnBytes of output end a turn, so that other connections get theirs.
 	maxTurnBytes = 256 << 10
+	// maxHeldBytes is a pooled size that holds a page.
+	maxHeldBytes = backlogChunkBytes
 )
 
 // output collects a turn's replies in its loop's buffer, and writes them to the stream.
@@ -21,6 +25,9 @@ type output struct {
 	account *quota.Account
 	// buffer never grows: writers check its free capacity or flush it. It is nil between turns.
 	buffer []byte
+	// held, unless nil, precedes buffer.
+	held      *buffer
+	heldUntil time.Time
 	// flushedBytes have left buffer in this turn.
 	flushedBytes int
 	// unsentBytes is what the stream has kept, and reservedBytes the memory that it holds for that.
@@ -40,11 +47,38 @@ func (o *output) borrowBuffer(loan []byte) {
 	o.buffer, o.flushedBytes = loan[:0:min(cap(loan), getLoanBytes(o.account))], 0
 }
 
-// returnBuffer ends a turn, and reports whether it had any output.
-func (o *output) returnBuffer() bool {
-	o.flush()
+// returnBuffer ends a turn, and reports whether it sent any output. Small
+// output waits for up to maxDelay, to share a write with that of later turns.
+func (o *output) returnBuffer(maxDelay time.Duration) bool {
+	if maxDelay == 0 || !o.hold(maxDelay) {
+		o.flush()
+	}
 	o.buffer = nil
 	return o.flushedBytes > 0
+}
+
+// hold moves buffer to held, or reports false if the output is due.
+func (o *output) hold(maxDelay time.Duration) bool {
+	if o.held == nil {
+		if len(o.buffer) == 0 || len(o.buffer) > maxHeldBytes || !o.account.ReserveOptional(maxHeldBytes) {
+			return false
+		}
+		o.held, o.heldUntil = allocateBuffer(o.account, maxHeldBytes), time.Now().Add(maxDelay)
+	}
+	delay := time.Until(o.heldUntil)
+	if delay <= 0 || !o.moveToHeld() {
+		return false
+	}
+	o.stream.WakeAfter(delay)
+	return true
+}
+
+func (o *output) moveToHeld() bool {
+	if len(o.held.bytes)+len(o.buffer) > maxHeldBytes {
+		return false
+	}
+	o.held.bytes, o.buffer = append(o.held.bytes, o.buffer...), o.buffer[:0]
+	return true
 }
 
 // write appends data. If that is larger than the buffer, the caller has reserved it and releases it next.
@@ -70,6 +104,12 @@ func (o *output) makeRoom(size int) {
 }
 
 func (o *output) flush() {
+	if o.held != nil {
+		o.moveToHeld()
+		o.writeStream(o.held.bytes)
+		o.held.recycle()
+		o.held = nil
+	}
 	if len(o.buffer) > 0 {
 		o.writeStream(o.buffer)
 		o.buffer = o.buffer[:0]

@@ -65,6 +65,32 @@ func TestRemotePageCostsOneSubmitOneWakeAndNoAllocation(t *testing.T) {
 	client.expect("[" + strings.Join(slices.Repeat([]string{strings.Repeat("v", 100)}, pageKeyCount), " ") + "]")
 }
 
+func TestPageOfSeveralCommandsSharesOneWrite(t *testing.T) {
+	node := frontendtest.NewNode(wire.Member{})
+	node.Put("hit", "h")
+	node.SetHolding(true)
+	c, stream := connectRepeating(node, "GET hit\nGET a\nGET b\n")
+	c.(soleConnection).loop.maxReplyDelay = time.Hour
+	c.ServeStream()
+	stream.readBytes = 0
+	for _, request := range node.TakeHeld(t, 2) {
+		request.Done(makeResult(1, string(request.Key)))
+		c.ServeStream()
+	}
+	if replies := stream.output.String(); replies != string(appendBulks(nil, "h", "a", "b")) || stream.writeCount != 1 {
+		t.Errorf("write %d = %q, expected all three replies in write 1", stream.writeCount, replies)
+	}
+}
+
+func TestReplyDoesNotWaitForASlowLaterCommand(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	f.node.Put("hit", "h")
+	client.send("GET hit", "GET slow")
+	client.expect("h")
+	f.node.Complete(f.takeExpected("read slow")...)
+	client.expect("nil")
+}
+
 // The first reply's storage is reused while the second still needs its value.
 func TestEarlierValueOutlivesItsReply(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
