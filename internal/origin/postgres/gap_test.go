@@ -181,3 +181,31 @@ func TestPartitionsAndEnumLabels(t *testing.T) {
 	f.execute("ALTER TABLE moods DETACH PARTITION high")
 	f.expectValue("mood:11", absent)
 }
+
+// Admission resends its waiting reads as soon as the new process listens, which is before that has a session.
+func TestFirstReadAfterACleanRestartIsAnswered(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOrigin()
+	f.startOrigin()
+	if count := f.backend.permits.getUsedCount(); count > 1 {
+		t.Errorf("%d permits are in use, expected at most that of the one earlier read", count)
+	}
+	if row, err := f.readAtOrigin("price:{2}"); string(row.Value) != "2.00" {
+		t.Errorf("value is %q (%v), expected 2.00", row.Value, err)
+	}
+}
+
+// A server that shuts down ends its ordinary backends, and then waits for the stream.
+func TestShutdownIsNoticedWhileNoMarkerIsDecoded(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	s, conn := &session{backend: new(backend), ctx: t.Context(), markers: newMarkerQueue()}, f.connect()
+	for range maxUndecodedMarkers {
+		s.markers.takeNext()
+	}
+	f.requireNoError(s.emitNextMarker(&catalogReader{conn: conn}))
+	f.requireNoError(f.server.Stop("fast"))
+	if s.emitNextMarker(&catalogReader{conn: conn}) == nil {
+		t.Fatal("emitNextMarker = nil, expected an error that ends the session")
+	}
+}

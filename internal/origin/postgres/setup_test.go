@@ -143,14 +143,16 @@ func TestSetUpGrantsTheUseOfASchema(t *testing.T) {
 
 func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
 	for expected, change := range map[string]func(*config.Postgres){
-		"":                           func(*config.Postgres) {},
-		"url has a password":         func(c *config.Postgres) { c.URL = "postgres://user:secret@host/shop" },
-		"standby_url has a password": func(c *config.Postgres) { c.StandbyURL = "postgres://host/shop?password=secret" },
-		"url is not a URL":           func(c *config.Postgres) { c.URL = "host=db password=secret" },
-		`slot is "a'b"`:              func(c *config.Postgres) { c.Slot = "a'b" },
-		"tables is empty":            func(c *config.Postgres) { c.Tables = nil },
-		`tables[0].keys is "*:1"`:    func(c *config.Postgres) { c.Tables[0].Keys = "*:1" },
-		"each family once":           func(c *config.Postgres) { c.Tables = append(c.Tables, priceTable) },
+		"":                             func(*config.Postgres) {},
+		"url has a password":           func(c *config.Postgres) { c.URL = "postgres://user:secret@host/shop" },
+		"standby_url has a password":   func(c *config.Postgres) { c.StandbyURL = "postgres://host/shop?password=secret" },
+		"url is not a URL":             func(c *config.Postgres) { c.URL = "host=db password=secret" },
+		`slot is "a'b"`:                func(c *config.Postgres) { c.Slot = "a'b" },
+		"tables is empty":              func(c *config.Postgres) { c.Tables = nil },
+		`tables[0].keys is "*:1"`:      func(c *config.Postgres) { c.Tables[0].Keys = "*:1" },
+		`add the line columns = ["*"]`: func(c *config.Postgres) { c.Tables[0].ValueColumn = "" },
+		`writes is "yes"`:              func(c *config.Postgres) { c.Tables[0].Writes = "yes" },
+		"each family once":             func(c *config.Postgres) { c.Tables = append(c.Tables, priceTable) },
 	} {
 		settings, problems := &config.Postgres{URL: "postgres://user@host/shop", Tables: []config.PostgresTable{priceTable}}, ""
 		change(settings)
