@@ -96,7 +96,9 @@ A reconnect during the transaction causes that. The origin asks `pg_xact_status`
 
 A streamed commit is sent even without a published change, and would be omitted after a reconnect, which would look like a restore. Only markers and transactions with a change are now positions.
 
-## Why a gap still empties every family
+## Why a gap emptied every family
+
+Gaps [have since become per family](postgres-evidence.md).
 
 The origin cannot invalidate a truncated table key by key, because it knows only the keys that changed. The nodes would have to do it. But a partition holds all families, and the unit of
 coverage is the partition: its epoch, floor, filter, snapshot and transfer. A discard of one family needs a scan of every partition before the next proof, or a version floor per family

@@ -284,7 +284,7 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 		}
 		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
 			isWriteFound = true
-			a.group.addWrite(t.write, t.existed)
+			a.group.addWrite(t.write, t.write.existed.Load())
 		} else if !isLarge && !view.CoversRow() {
 			// Without the old row, a change of other columns looks like one of the key.
 			if isRepeated, err := a.isCurrentValue(view, &change); isRepeated || err != nil {
@@ -328,7 +328,7 @@ func (a *applier) applyEmptyWrite(t *transaction) error {
 		return nil
 	}
 	row, err := a.readLatestRow(t.write.family, t.write.Key)
-	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && !t.existed) {
+	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && !t.write.existed.Load()) {
 		a.group.addWrite(t.write, false)
 		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true})
 	}

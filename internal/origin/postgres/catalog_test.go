@@ -52,11 +52,20 @@ func TestRowsOfABrieflyAttachedPartitionAreNotServed(t *testing.T) {
 }
 
 func TestSwappedNamesAfterADroppedColumn(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE products (id int PRIMARY KEY, unused int, price int, cost int); INSERT INTO products VALUES (1, 0, 100, 60)", priceTable)
-	f.expectValue("price:{1}", "100")
-	const swap = "ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME cost TO price; ALTER TABLE products RENAME kept TO cost;"
-	f.execute("ALTER TABLE products DROP unused;" + swap + "UPDATE products SET cost = 150, price = 70;" + swap)
-	f.expectOnlyAGap("price:{1}", "100", "150")
+	const drop = "ALTER TABLE products DROP unused;"
+	updateAs := func(column string) string {
+		swap := fmt.Sprintf("ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME %[1]s TO price; ALTER TABLE products RENAME kept TO %[1]s;", column)
+		return swap + "UPDATE products SET " + column + " = 150, price = 70;" + swap
+	}
+	// The name price is at the index that the column has before the drop, or after it.
+	for name, statements := range map[string]string{"drop first": drop + updateAs("cost"), "drop last": updateAs("unused") + drop} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, "CREATE TABLE products (id int PRIMARY KEY, unused int, price int, cost int); INSERT INTO products VALUES (1, 0, 100, 60)", priceTable)
+			f.expectValue("price:{1}", "100")
+			f.execute(statements)
+			f.expectOnlyAGap("price:{1}", "100", "150")
+		})
+	}
 }
 
 // PostgreSQL 15.5 and 16.1 send NULL for the default in the old row.

@@ -151,8 +151,9 @@ func (d *decoder) handleOwnMessage(fields []string) error {
 	id, err := strconv.ParseUint(fields[1], 10, 64)
 	if fields[0] == "marker" {
 		d.current.markerID = id
-	} else {
-		d.current.write, d.current.existed = d.session.writer.findWrite(id), fields[2] == "t"
+	} else if write := d.session.writer.findWrite(id); write != nil {
+		write.existed.Store(fields[2] == "t")
+		d.current.write = write
 	}
 	return err
 }

@@ -44,10 +44,9 @@ type transaction struct {
 	reservedBytes int64
 	isApplied     bool
 
-	// markerID or write is set for the session's own transactions. existed is set if the write's key had a value.
+	// markerID or write is set for the session's own transactions.
 	markerID uint64
 	write    *pendingWrite
-	existed  bool
 }
 
 func (t *transaction) addChange(change origin.Write, subtransactionID transactionID) {

@@ -12,11 +12,10 @@ import (
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-// commitModeExpression makes a write wait for the synchronous standbys, if there are any, before it
-// becomes visible. Without them it does not wait: the marker that follows flushes a whole group.
-const commitModeExpression = `pg_catalog.set_config('synchronous_commit', CASE
-	WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.=) '' THEN 'off'
-	WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)`
+// messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, and a commit mode.
+// If there are synchronous standbys, it makes the write wait for them before it becomes visible.
+const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, %s)),
+	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END`
 
 const (
 	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
@@ -35,12 +34,12 @@ type pendingWrite struct {
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
-	// existed and rowCount are the results of the statements.
-	existed  bool
+	// rowCount is the result of the change.
 	rowCount int64
 	// isDurable is set once the commit has returned without a warning. A cancelled wait for a standby only warns.
 	isDurable bool
-	// outcome is set by the applier, before any later marker is applied.
+	// The decoder sets existed and the applier outcome, before any later marker is applied.
+	existed atomic.Bool
 	outcome atomic.Pointer[origin.Outcome]
 }
 
@@ -87,7 +86,7 @@ func (w *pendingWrite) getOutcome(hasEvidence bool) origin.Outcome {
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonUnconfirmed}
 	case applied != nil:
 		return *applied
-	case !w.IsDelete && !w.existed && w.rowCount == 0:
+	case !w.IsDelete && !w.existed.Load() && w.rowCount == 0:
 		return origin.Outcome{Status: wire.WriteInvalid, Reason: w.family.ExplainUnwrittenKey()}
 	default:
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonNoChange}
@@ -99,7 +98,7 @@ func (w *pendingWrite) reject(status wire.WriteStatus, cause error) {
 }
 
 // buildStatements rejects the write, and returns false, if no statement can apply it now.
-func (w *pendingWrite) buildStatements(views familyViews, token string) bool {
+func (w *pendingWrite) buildStatements(views familyViews, token, commitMode string) bool {
 	family, err := views.findReadable(w.Key)
 	if err != nil && !errors.Is(err, origin.ErrInvalidKey) {
 		w.reject(wire.WriteRefused, err)
@@ -115,8 +114,7 @@ func (w *pendingWrite) buildStatements(views familyViews, token string) bool {
 	}
 	message := &built.Existence
 	prefix, name := message.AddText(token), message.AddText(fmt.Sprintf("write %d ", w.id))
-	message.Text = fmt.Sprintf("SELECT existed, pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, existed)), %s FROM (SELECT %s AS existed OFFSET 0) previous",
-		prefix, name, commitModeExpression, message.Text)
+	message.Text = fmt.Sprintf(messageFormat, prefix, name, message.Text, commitMode)
 	w.family, w.statements = family, []writeStatement{{Statement: *message}, {Statement: built.Change}}
 	return true
 }
@@ -134,7 +132,7 @@ func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline) {
 
 // readResults reads through the end of the write's transaction. Reading raises warningCount.
 func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int) error {
-	for resultIndex := 0; ; resultIndex++ {
+	for {
 		earlierWarningCount := *warningCount
 		result, err := pipeline.GetResults()
 		switch result := result.(type) {
@@ -142,9 +140,6 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 			w.isDurable = *warningCount == earlierWarningCount
 			return nil
 		case *pgconn.ResultReader:
-			if resultIndex == 0 && result.NextRow() {
-				w.existed = string(result.Values()[0]) == "t"
-			}
 			var tag pgconn.CommandTag
 			tag, err = result.Close()
 			w.rowCount = tag.RowsAffected()

@@ -45,6 +45,8 @@ type writer struct {
 	lockedUntil map[string]time.Time
 	// lockTimeout is the connection's lock_timeout.
 	lockTimeout time.Duration
+	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
+	standbyCommitMode string
 	// warningCount counts the server's notices.
 	warningCount int
 }
@@ -57,6 +59,18 @@ func (w *writer) open() (err error) {
 	w.conn, err = w.session.openConnection("lodestar-writer "+w.session.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
 		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { w.warningCount++ }
 	})
+	if err != nil {
+		return err
+	}
+	w.standbyCommitMode, err = queryText(w.session.ctx, w.conn, "SHOW synchronous_commit")
+	if err != nil {
+		return err
+	}
+	if w.standbyCommitMode != "remote_apply" {
+		w.standbyCommitMode = "on"
+	}
+	// Without standbys, the marker that follows flushes a whole group of writes.
+	_, err = queryText(w.session.ctx, w.conn, "SET synchronous_commit = off")
 	return err
 }
 
@@ -133,7 +147,7 @@ func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, 
 func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*familyView]bool) error {
 	w.lastID++
 	write.id = w.lastID
-	if !write.buildStatements(w.session.getViews(), w.session.token) {
+	if !write.buildStatements(w.session.getViews(), w.session.token, w.standbyCommitMode) {
 		return nil
 	}
 	if time.Now().Before(w.lockedUntil[string(write.Key)]) {
