@@ -107,6 +107,9 @@ func failOver(r *stepRun) error {
 
 // replacePrimary crashes the primary, and calls startNext while the application is paused.
 func (r *stepRun) replacePrimary(mayLoseCommits bool, startNext func() error) error {
+	for _, t := range r.tables {
+		_ = t.sampleLateWrites(r.ctx) // This fails if the table is locked.
+	}
 	if err := r.cluster.primary.Load().Stop("immediate"); err != nil {
 		return err
 	}

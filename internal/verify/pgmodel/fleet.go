@@ -69,7 +69,12 @@ func (f *fleet) writeConfig(mappings []map[string]any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(f.getConfigPath(), content, 0o600)
+	// A starting process must not read half of the file.
+	temporaryPath := f.getConfigPath() + ".new"
+	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, f.getConfigPath())
 }
 
 // runCommand runs the executable beside the config file.

@@ -97,12 +97,36 @@ func (t *table) sampleCommittedLocked(ctx context.Context) (err error) {
 	}
 	t.recordSampleLocked(s)
 	for ordinal, value := range s.listValues(t.families[0]) {
+		if value == valueUndefined { // A row can be deleted through the JSON family while the column a has another name.
+			continue
+		}
 		key := t.keys[0][ordinal]
 		if expected := t.acknowledged[ordinal]; !strings.Contains(value, expected) && !t.oracle.isFromUnknownWrite(key, value) {
 			t.fail(fmt.Errorf("lost write: %s is %s in SQL, expected the acknowledged %s", key, value, expected))
 		}
 		if t.refusedTokens[tokenPattern.FindString(value)] {
 			t.fail(fmt.Errorf("refused write applied: %s is %s in SQL", key, value))
+		}
+	}
+	return nil
+}
+
+// sampleLateWrites records the writes through Lodestar that became visible while a blocked commit held t.mutex.
+// Only the goroutine that runs the steps calls it.
+func (t *table) sampleLateWrites(ctx context.Context) error {
+	conn, err := connectTo(ctx, t.cluster.primary.Load())
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	s, err := takeSample(ctx, conn, t.tableSchema)
+	if err != nil {
+		return err
+	}
+	for index, f := range t.families {
+		values := s.listValues(f)
+		for ordinal := firstClientRow; ordinal < firstQuietRow; ordinal++ {
+			t.oracle.recordUnsampledWrite([]string{t.keys[index][ordinal]}, values[ordinal])
 		}
 	}
 	return nil
