@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/snapshot"
@@ -14,13 +15,13 @@ import (
 // saveNow runs one snapshot round.
 func (n *testNode) saveNow() {
 	n.fleet.Helper()
-	n.process.Do(n.requestSnapshot)
-	n.fleet.waitUntil(time.Second, "the end of the round", func() bool { return !n.snapshots.isWriting })
+	n.process.Do(n.snapshots.RequestRound)
+	n.fleet.waitUntil(time.Second, "the end of the round", func() bool { return !n.snapshots.IsWriting() })
 }
 
 // getSnapshotIndex returns the offset at which the snapshot of pricePartition was last rewritten.
 func (n *testNode) getSnapshotIndex() keyspace.Index {
-	reader, err := snapshot.Open(n.disk, n.snapshots.directory, pricePartition)
+	reader, err := snapshot.Open(n.disk, snapshot.GetDirectory(n.disk, testDataDirectory), pricePartition)
 	n.fleet.requireNoError(err)
 	defer reader.Close()
 	return reader.Header.Offset.Index
@@ -66,7 +67,7 @@ func TestChangesKeepASnapshotCurrentAcrossRestarts(t *testing.T) {
 }
 
 func TestSnapshotIsRewrittenWhenItsChangesAreTooLarge(t *testing.T) {
-	for name, valueBytes := range map[string]int{"for the file": 2 * minChangeBytes, "for the buffer": keyspace.MaxValueBytes} {
+	for name, valueBytes := range map[string]int{"for the file": 2 * persist.MinChangeBytes, "for the buffer": keyspace.MaxValueBytes} {
 		t.Run(name, func(t *testing.T) {
 			f, node := startFleetWithSnapshot(t)
 			f.backend.commit(catalogKey, make([]byte, valueBytes))
@@ -82,9 +83,9 @@ func TestSnapshotIsRewrittenWhenItsChangesAreTooLarge(t *testing.T) {
 
 func TestHalfFullChangeBufferIsWrittenBetweenRounds(t *testing.T) {
 	f, node := startFleetWithSnapshot(t)
-	f.backend.commit(catalogKey, make([]byte, node.snapshots.maxChangeBufferBytes*3/4))
+	f.backend.commit(catalogKey, make([]byte, node.options.Memory.PeerBytes/int(testPartitionCount)*3/4))
 	f.write(priceKey)
-	f.run(2 * changeFlushInterval)
+	f.run(2 * persist.ChangeFlushInterval)
 	node = node.restartWithoutLog()
 	f.run(300 * time.Millisecond)
 	node.get(priceKey).expectFresh(2, frontend.SourceLocal)

@@ -24,7 +24,7 @@ func (n *Node) BeginDrain() {
 	n.sendHeartbeat()
 	// Before that, a round would remove every file as unfollowed.
 	if n.membership.hasFollowed {
-		n.requestSnapshot()
+		n.snapshots.RequestRound()
 	}
 }
 
@@ -33,7 +33,7 @@ func (n *Node) IsDrained() bool {
 	m, elapsed := &n.membership, n.env.Now().Sub(n.drainStartedAt)
 	isListedAlive := m.region != nil && m.self != placement.NoNode && n.GetPlacement().Nodes[m.self].IsAlive
 	isAnnouncing := isListedAlive && n.isSupplyingHeads(n.log.source) && elapsed < announcementTimeout
-	return !isAnnouncing && (!n.snapshots.isWriting || elapsed >= finalSnapshotTimeout)
+	return !isAnnouncing && (!n.snapshots.IsWriting() || elapsed >= finalSnapshotTimeout)
 }
 
 // SetLeaving is Leave, or cancels it if onLeft is nil. It runs in a turn.

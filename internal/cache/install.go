@@ -80,9 +80,7 @@ func (n *Node) install(p *partition, o *observation, guard fence.Fence, mode sto
 		if o.Version > 0 && !isInFilter {
 			n.filters.AddKey(p.id, o.hash)
 		}
-		if p.changes.isRecording {
-			n.recordChange(p, o.Entry, result == store.PutStored)
-		}
+		n.snapshots.RecordChange(p.id, &o.Entry, result == store.PutStored)
 	}
 	if hadCopy && !isFillAnswer && o.Kind != keyspace.KindInvalidated {
 		// The copy was the highest version that the node had seen, so o now is (I5).

@@ -211,7 +211,7 @@ func (n *Node) followPlacement() {
 	}
 	if !m.hasFollowed {
 		m.hasFollowed = true
-		n.restoreFrom(0)
+		n.snapshots.Load(diskHost{n}, n.startReplay)
 		n.scheduleTick()
 	} else if isChanged {
 		n.subscribe()

@@ -14,11 +14,11 @@ import (
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/lease"
+	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -72,7 +72,9 @@ type Node struct {
 	recipient  *transfer.Recipient
 	donor      *transfer.Donor
 	pacing     *transfer.Pacing
-	snapshots  snapshots
+	snapshots  *persist.Writer
+	// hasSnapshotGap is set once a snapshot outside the log has been counted as a gap.
+	hasSnapshotGap bool
 }
 
 // New starts a node. It must be called in a turn of env.
@@ -87,7 +89,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	n := &Node{env: env, options: options, store: entries, partitions: newPartitions(options.PartitionCount)}
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()
-	n.snapshots.directory = snapshot.GetDirectory(options.FS, options.DataDirectory)
+	n.snapshots = n.newSnapshotWriter()
 	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
 	for _, address := range options.Admissions {
 		n.reads.admissions = append(n.reads.admissions, n.connectPeer(address))

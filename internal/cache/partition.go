@@ -49,12 +49,6 @@ type partition struct {
 	// isWarm is true once a complete snapshot or transfer has been installed.
 	isWarm bool
 	refill refill
-
-	changes changeRecorder
-	// isWritingFiles is set during a rewrite of the snapshot or an append to its changes.
-	isWritingFiles bool
-	// hasNoFiles is set if the last snapshot round found no file of the partition, and wrote none.
-	hasNoFiles bool
 }
 
 func newPartitions(count keyspace.PartitionCount) []partition {
@@ -130,7 +124,7 @@ func (n *Node) startEpoch(p *partition) {
 	}
 	p.floor = n.getFloor(p)
 	p.epoch++
-	p.changes = changeRecorder{}
+	n.snapshots.EndCoverage(p.id)
 	n.recipient.StopTransfer(p.id)
 	n.filters.DropFilter(p.id)
 }

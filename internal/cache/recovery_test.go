@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
 )
@@ -40,7 +41,7 @@ func (f *testFleet) expectCatalogIsLocal(node *testNode) {
 
 func (f *testFleet) waitForSnapshot(node *testNode) {
 	f.Helper()
-	f.waitUntil(time.Minute, "no snapshot in progress", func() bool { return !node.snapshots.isWriting })
+	f.waitUntil(time.Minute, "no snapshot in progress", func() bool { return !node.snapshots.IsWriting() })
 	count := testutil.ToFloat64(node.metrics.snapshotRounds)
 	f.waitUntil(time.Minute, "a snapshot", func() bool { return testutil.ToFloat64(node.metrics.snapshotRounds) > count })
 }
@@ -142,8 +143,8 @@ func TestSnapshotCoversWritesDuringItsScan(t *testing.T) {
 	f := startFleetWithCatalog(t, 1)
 	node := f.nodes["r0-0"]
 	node.process.GetWorkDuration = func() time.Duration { return 50 * time.Millisecond }
-	f.waitUntil(time.Minute, "a snapshot", func() bool { return node.snapshots.isWriting })
-	for step := 0; node.snapshots.isWriting; step++ {
+	f.waitUntil(time.Minute, "a snapshot", func() bool { return node.snapshots.IsWriting() })
+	for step := 0; node.snapshots.IsWriting(); step++ {
 		f.write(makeKey(step))
 		f.run(time.Millisecond)
 	}
@@ -166,12 +167,12 @@ func TestCorruptSnapshotIsReportedAndReplaced(t *testing.T) {
 	f := startFleetWithCatalog(t, 2)
 	node := f.nodes["r0-0"]
 	f.waitForSnapshot(node)
-	names, err := node.disk.List(node.snapshots.directory)
+	names, err := node.disk.List(snapshot.GetDirectory(node.disk, testDataDirectory))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range names {
-		file, err := node.disk.OpenReadWrite(node.disk.PathJoin(node.snapshots.directory, name), vfs.WriteCategoryUnspecified)
+		file, err := node.disk.OpenReadWrite(node.disk.PathJoin(snapshot.GetDirectory(node.disk, testDataDirectory), name), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,7 +15,7 @@ import (
 // restartIntoSlowRestore restarts a node that has a snapshot, and keeps it restoring.
 func (f *testFleet) restartIntoSlowRestore(name string) {
 	node := f.nodes[name]
-	node.process.Do(node.requestSnapshot)
+	node.process.Do(node.snapshots.RequestRound)
 	f.run(time.Second)
 	node.process.Kill()
 	node = f.startNode(name, node.disk)

@@ -1,163 +1,82 @@
 package cache
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
+	"time"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
 )
 
-// restoreFrom loads the snapshot of each loading partition from index onwards,
-// one at a time, and then starts to replay the log.
-func (n *Node) restoreFrom(index int) {
-	if index == 0 {
-		n.updateChangeBufferLimit()
-	}
-	for index < len(n.partitions) && n.partitions[index].state != stateLoading {
-		index++
-	}
-	if index == len(n.partitions) {
-		n.startReplay()
-		return
-	}
-	p := &n.partitions[index]
-	var reader *snapshot.Reader
-	var through keyspace.Index
-	n.runOnDisk(func() (err error) {
-		if reader, err = snapshot.Open(n.options.FS, n.snapshots.directory, p.id); err == nil {
-			through = reader.Changes.FindThrough(reader.Header.Offset.Index)
-		}
-		return err
-	}, func(err error) {
-		if err == nil {
-			n.loadSnapshot(p, reader, through)
-			return
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			n.reportLoadError(p, err)
-		}
-		n.restoreFrom(index + 1)
+// diskHost implements persist.Host and persist.Loader.
+type diskHost struct{ *Node }
+
+func (n *Node) newSnapshotWriter() *persist.Writer {
+	return persist.NewWriter(n.env, diskHost{n}, persist.Options{
+		FS: n.options.FS, Directory: snapshot.GetDirectory(n.options.FS, n.options.DataDirectory),
+		Store: n.store, PartitionCount: n.options.PartitionCount, MaxChangeBytes: n.options.Memory.PeerBytes, Logger: n.options.Logger,
+		Rounds: n.metrics.snapshotRounds, WriteErrors: n.metrics.snapshotWriteErrors, LoadErrors: n.metrics.snapshotLoadErrors,
 	})
 }
 
-// loadSnapshot installs the snapshot of p, and its changes up to through, as hidden
-// entries. If the file turns out to be corrupt, the blocks that were verified stay,
-// and donors supply the rest.
-func (n *Node) loadSnapshot(p *partition, reader *snapshot.Reader, through keyspace.Index) {
-	header := reader.Header
-	finish := func(err error) {
-		if err != nil {
-			n.reportLoadError(p, err)
-		}
-		n.env.Go(func() { _ = reader.Close() }, func() { n.restoreFrom(int(p.id) + 1) })
+func (n diskHost) GetPartition(id keyspace.Partition) persist.Partition {
+	p := &n.partitions[id]
+	return persist.Partition{
+		IsFollowed: p.state != stateUnfollowed, IsVisible: p.state == stateVisible, IsWarm: p.isWarm,
+		IsReceiving: n.isWarming(p) && n.pacing.Receive.GetActiveRate() > 0,
+		Epoch:       p.epoch, CompleteThrough: n.makeOffset(n.getCompleteThrough(p)),
 	}
-	switch {
-	case p.state != stateLoading:
-		finish(nil)
-		return
-	case header.PartitionCount != n.options.PartitionCount:
-		finish(fmt.Errorf("snapshot has partition count %d, expected %d", header.PartitionCount, n.options.PartitionCount))
-		return
-	case header.Offset.LogID != n.log.id || through < n.log.trimPoint || through > p.start:
-		if !n.snapshots.hasMetGap {
-			n.snapshots.hasMetGap = true
+}
+
+func (n diskHost) CountFollowedPartitions() int {
+	return len(n.partitions) - n.countPartitions(stateUnfollowed)
+}
+
+func (n diskHost) EncodeFilter(id keyspace.Partition) []byte { return n.filters.EncodeFilter(id) }
+
+func (n diskHost) GetLogRetention() time.Duration { return n.log.retention }
+
+func (n diskHost) IsLoading(id keyspace.Partition) bool {
+	return n.partitions[id].state == stateLoading
+}
+
+func (n diskHost) BeginLoad(id keyspace.Partition, header snapshot.Header, through keyspace.Index, filter []byte) error {
+	p := &n.partitions[id]
+	if header.Offset.LogID != n.log.id || through < n.log.trimPoint || through > p.start {
+		if !n.hasSnapshotGap {
+			n.hasSnapshotGap = true
 			n.metrics.logGaps.Inc()
 			n.options.Logger.Warn("ignoring snapshots whose offset is not in the log",
 				"offset", keyspace.Offset{LogID: header.Offset.LogID, Index: through}, "trim_point", n.log.trimPoint, "head", n.makeOffset(n.log.head))
 		}
-		finish(nil)
-		return
+		return persist.ErrSkipped
 	}
 	p.start, p.restoreThrough = header.Offset.Index, p.start
-	// The set admits nothing below the floor, so install hides the entries.
-	// Replay also adds to the filter every key that it predates.
-	fences := fence.NewSet(n.getFloor(p)+1, p.epoch)
-	if err := n.filters.InstallPart(p.id, reader.Filter, fences.GetHashes()); err != nil {
-		finish(err)
-		return
-	}
-	load := &snapshotLoad{node: n, partition: p, reader: reader, fences: fences, finish: finish}
-	load.loadBlock()
+	// Replay adds to the filter every key that it predates.
+	return n.filters.InstallPart(id, filter, n.newHidingFences(p).GetHashes())
 }
 
-// snapshotLoad is the progress of one partition's files into the store.
-type snapshotLoad struct {
-	node      *Node
-	partition *partition
-	reader    *snapshot.Reader
-	fences    *fence.Set
-	finish    func(error)
-
-	buffer        []byte
-	snapshotBytes int
-	// blockErr is what ended the blocks: io.EOF if all were installed.
-	blockErr error
+// newHidingFences admits nothing through the floor, so install hides the entries.
+func (n *Node) newHidingFences(p *partition) *fence.Set {
+	return fence.NewSet(n.getFloor(p)+1, p.epoch)
 }
 
-// installEntries installs entries that are current through the partition's start.
-func (l *snapshotLoad) installEntries(entries []byte) error {
-	p := l.partition
+func (n diskHost) LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index) error {
+	p := &n.partitions[id]
 	template := observation{writtenAt: p.start, asOf: p.start, validAt: clock.Never, isReplayed: true}
-	return l.node.installEntries(p, entries, 0, template, l.fences)
-}
-
-func (l *snapshotLoad) loadBlock() {
-	l.node.runOnDisk(func() (err error) {
-		l.buffer, err = l.reader.ReadBlock(l.buffer)
+	if err := n.installEntries(p, entries, 0, template, n.newHidingFences(p)); err != nil {
 		return err
-	}, func(err error) {
-		if l.partition.state != stateLoading {
-			l.finish(nil)
-			return
-		}
-		if err == nil {
-			err = l.installEntries(l.buffer)
-		}
-		if l.snapshotBytes, l.blockErr = l.snapshotBytes+len(l.buffer), err; err == nil {
-			l.loadBlock()
-		} else {
-			l.buffer = make([]byte, 64<<10)
-			l.loadChange()
-		}
-	})
+	}
+	p.start = through
+	return nil
 }
 
-func (l *snapshotLoad) loadChange() {
-	p := l.partition
-	var change snapshot.Change
-	var isValid bool
-	l.node.env.Go(func() { change, isValid = l.reader.Changes.Read(l.buffer) }, func() {
-		switch {
-		case p.state != stateLoading:
-			l.finish(nil)
-		case isValid:
-			if err := l.installEntries(change.Entries); err != nil {
-				l.finish(err)
-				return
-			}
-			p.start = change.Through
-			l.loadChange()
-		case !errors.Is(l.blockErr, io.EOF):
-			l.finish(l.blockErr)
-		default:
-			if p.isWarm = l.reader.Header.IsComplete; p.isWarm {
-				p.refill = refill{}
-				l.node.startRecording(p, p.start)
-				p.changes.setFile(l.reader.Changes, l.snapshotBytes)
-			}
-			l.finish(nil)
-		}
-	})
-}
-
-func (n *Node) reportLoadError(p *partition, err error) {
-	n.metrics.snapshotLoadErrors.Inc()
-	n.options.Logger.Error("cannot load a snapshot; the partition warms from other nodes", "partition", p.id, "error", err)
+func (n diskHost) CompleteLoad(id keyspace.Partition) {
+	p := &n.partitions[id]
+	p.isWarm = true
+	p.refill = refill{}
 }
 
 // startReplay subscribes the loaded partitions from their snapshots' offsets.
@@ -176,6 +95,5 @@ func (n *Node) startReplay() {
 	}
 	n.subscribe()
 	n.updateReadiness()
-	n.scheduleSnapshot()
-	n.flushChanges(0)
+	n.snapshots.Start()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -37,7 +38,7 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 	f.nodes["r1-0"].setTransferRate(512 << 10) // several snapshot intervals
 	node := f.startNode("r0-0", vfs.NewMem())
 	for !node.isWarm() {
-		hasFiles, err := snapshot.ListPartitions(node.disk, node.snapshots.directory)
+		hasFiles, err := snapshot.ListPartitions(node.disk, snapshot.GetDirectory(node.disk, testDataDirectory))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -49,27 +50,10 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 		f.expectCounter(node.metrics.snapshotRounds, 0)
 		f.run(100 * time.Millisecond)
 	}
-	f.run(itemCount * valueBytes * time.Second / firstSnapshotRate / 2)
+	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate / 2)
 	f.expectCounter(node.metrics.snapshotRounds, 0)
-	f.run(itemCount * valueBytes * time.Second / firstSnapshotRate)
+	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate)
 	if testutil.ToFloat64(node.metrics.snapshotRounds) == 0 {
 		t.Fatal("no snapshot is complete, expected one")
 	}
-}
-
-func TestSlowFirstSnapshotsLetEarlierPartitionsAppendChanges(t *testing.T) {
-	f := startFleetWithCatalog(t, 2)
-	node := f.startNode("r0-0", vfs.NewMem())
-	first, last := &node.partitions[0], &node.partitions[testPartitionCount-1]
-	f.waitUntil(5*time.Second, "the first partition's snapshot", func() bool { return first.isWarm && first.isWritingFiles })
-	node.process.Pause() // The write outlasts the snapshot interval.
-	f.run(node.getSnapshotInterval() + time.Millisecond)
-	node.process.Resume()
-	f.waitUntil(time.Second, "the end of the write", func() bool { return node.snapshots.firstSnapshotTime > 0 })
-	f.waitUntil(time.Second, "the next round", func() bool { return node.snapshots.firstSnapshotTime == 0 })
-	if !last.changes.isTransferred {
-		t.Fatal("the first round wrote the last partition, expected it to leave that to the next")
-	}
-	f.expectCounter(node.metrics.snapshotRounds, 0)
-	f.waitUntil(time.Second, "the last partition's snapshot", func() bool { return last.changes.isRecording })
 }

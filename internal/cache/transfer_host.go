@@ -111,13 +111,13 @@ func (h transferHost) HandleTransferEnd(partition keyspace.Partition, outcome tr
 	if outcome == transfer.AllCold {
 		p.refill.isConfirmed = true
 	} else {
-		p.changes.isTransferred = true
+		h.snapshots.RecordTransfer(partition)
 	}
 }
 
 func (h transferHost) HandleAllReceived() {
 	h.options.Logger.Info("all partitions are warm")
-	h.requestSnapshot()
+	h.snapshots.RequestRound()
 }
 
 func (n *Node) startTransfer(p *partition) {
