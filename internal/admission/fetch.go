@@ -31,7 +31,7 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		s.sendRefusal(conn, fetch.ID, refusalInvalid, "")
 		return
 	}
-	if found := s.findKeptResult(fetch); found != nil {
+	if found := s.findKeptResult(fetch, conn.GetVersion()); found != nil {
 		s.sendResult(conn, fetch.ID, found)
 		return
 	}
@@ -61,8 +61,8 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 	s.dispatchReads()
 }
 
-func (s *Server) findKeptResult(fetch *wire.Fetch) *result {
-	if found := s.results.findResult(s.env.Now(), fetch.Key); found != nil && found.satisfiesRequest(fetch.Required, s.env.Now()) {
+func (s *Server) findKeptResult(fetch *wire.Fetch, version wire.Version) *result {
+	if found := s.results.findResult(s.env.Now(), fetch.Key); found != nil && found.satisfiesRequest(fetch.Required, s.env.Now(), version) {
 		return found
 	}
 	return nil

@@ -27,8 +27,9 @@ type result struct {
 }
 
 // satisfiesRequest reports whether the result answers a request that arrived at arrivedAt.
-func (r *result) satisfiesRequest(required keyspace.Offset, arrivedAt clock.Instant) bool {
-	return r.reachesOffset(required) && r.reply.Evidence.Age+arrivedAt.Sub(r.sentAt) <= maxResultAge
+// From wire.Version2, a node installs an old result too, and its log then proves it fresh.
+func (r *result) satisfiesRequest(required keyspace.Offset, arrivedAt clock.Instant, version wire.Version) bool {
+	return r.reachesOffset(required) && (version >= wire.Version2 || r.reply.Evidence.Age+arrivedAt.Sub(r.sentAt) <= maxResultAge)
 }
 
 func (r *result) reachesOffset(required keyspace.Offset) bool {

@@ -166,8 +166,7 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 func (s *Server) answerWaiters(lease *fillLease, read *result) {
 	for _, w := range slices.Backward(lease.waiters) {
 		switch {
-		// An old result still fills the node's cache, where the log proves it fresh.
-		case read.satisfiesRequest(w.required, w.arrivedAt), read.reachesOffset(w.required) && w.conn.GetVersion() >= wire.Version2:
+		case read.satisfiesRequest(w.required, w.arrivedAt, w.conn.GetVersion()):
 			s.leases.removeWaiter(w)
 			s.sendResult(w.conn, w.id, read)
 		case w.hasJoinedInFlight && w.required.LogID == read.reply.Evidence.LogID:
