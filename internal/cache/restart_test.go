@@ -78,7 +78,7 @@ func TestStatusPredictsTheEndOfWarmUp(t *testing.T) {
 	f := startFleet(t, 2)
 	f.transferRate = 256 << 10
 	for item := range 8000 {
-		f.backend.commit(fmt.Sprintf("price:{%d}", item), make([]byte, 512))
+		f.backend.commit(fmt.Sprintf("price:{%d}", item), makeIncompressibleValue(item, 512))
 	}
 	f.run(time.Second)
 	donor := f.nodes["r0-0"]

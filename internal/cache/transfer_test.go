@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
 		t.Run(stall.String(), func(t *testing.T) {
 			f := startFleet(t, 2)
 			for item := range 40 {
-				f.backend.commit(makeKey(item), make([]byte, 2000))
+				f.backend.commit(makeKey(item), makeIncompressibleValue(item, 2000))
 			}
 			f.run(time.Second)
 			donor := f.nodes["r1-0"]
@@ -108,4 +109,11 @@ func TestChunksAreCompressedOnlyForARecipientThatKnowsHow(t *testing.T) {
 			t.Errorf("isVersion1 = %t: %.0f bytes on the wire gave %d bytes of entries", isVersion1, receivedBytes, liveBytes)
 		}
 	}
+}
+
+// makeIncompressibleValue returns a value that costs a transfer its whole size.
+func makeIncompressibleValue(item, size int) []byte {
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(item), byte(item >> 8)}).Read(value) // never fails
+	return value
 }
