@@ -107,11 +107,15 @@ func BenchmarkBulk(b *testing.B) {
 		buildEntry(int(keyIndex%3), keyIndex/3)
 		record.Index, record.Version, record.Slot = record.Index+1, record.Version+1, keyspace.GetSlot(record.Key)
 		if data = wire.AppendRecord(data, &record); len(data) > transfer.MaxChunkBytes {
-			addTime(func() { n.applyRecords(&wire.Records{Through: record.Index, Records: data}) })
+			addTime(func() {
+				if err := (logHost{n}).ApplyRecords(data); err != nil {
+					b.Fatal(err)
+				}
+			})
 			data = data[:0]
 		}
 	}
-	reportTime(uint64(n.log.through), "replay-ns/record")
+	reportTime(uint64(record.Index), "replay-ns/record")
 	if entryCount := n.store.GetStats().EntryCount; uint64(entryCount) != keyCount {
 		b.Fatalf("the node has %d entries, expected %d", entryCount, keyCount)
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,9 +124,9 @@ func TestRecordsOfEarlierSubscriptionProveNothing(t *testing.T) {
 	f.stopRecords("r0-0")
 	node := f.startNode("r0-0", disk)
 	node.waitUntilLoaded()
-	node.process.Do(func() {
-		node.handleLogMessage(node.log.source, &wire.Records{SubscriptionID: node.log.subscriptionID - 1, Through: f.backend.getHead().Index})
-	})
+	f.run(time.Millisecond)
+	c := f.backend.consumers[slices.IndexFunc(f.backend.consumers, func(c *mockConsumer) bool { return c.name == "r0-0" })]
+	c.conn.Send(&wire.Records{SubscriptionID: c.subscription.ID - 1, Through: f.backend.getHead().Index})
 	f.run(200 * time.Millisecond)
 	node.get(priceKey).expectNotReplaced()
 }

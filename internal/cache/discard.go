@@ -19,8 +19,8 @@ func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
 	if first, _ := n.options.PartitionCount.GetSlotRange(p.id); record.Slot != first {
 		return
 	}
-	if record.Index > n.log.discardedThrough {
-		n.log.discardedThrough = record.Index - keyspace.Index(record.Slot) + keyspace.SlotCount - 1
+	if record.Index > n.discardedThrough {
+		n.discardedThrough = record.Index - keyspace.Index(record.Slot) + keyspace.SlotCount - 1
 		n.metrics.logGaps.Inc()
 		n.options.Logger.Warn("the origin met a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
 	}

@@ -32,7 +32,7 @@ func (n *Node) BeginDrain() {
 func (n *Node) IsDrained() bool {
 	m, elapsed := &n.membership, n.env.Now().Sub(n.drainStartedAt)
 	isListedAlive := m.region != nil && m.self != placement.NoNode && n.GetPlacement().Nodes[m.self].IsAlive
-	isAnnouncing := isListedAlive && n.isSupplyingHeads(n.log.source) && elapsed < announcementTimeout
+	isAnnouncing := isListedAlive && n.log.IsSourceSupplyingHeads() && elapsed < announcementTimeout
 	return !isAnnouncing && (!n.snapshots.IsWriting() || elapsed >= finalSnapshotTimeout)
 }
 

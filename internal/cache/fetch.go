@@ -200,7 +200,7 @@ func (n *Node) admitReply(sent *fetch, reply *wire.FetchReply, o *observation) *
 	switch verdict := f.fence.Check(reply.Version, evidence.AsOf); {
 	case verdict == fence.BelowVersion:
 		n.metrics.fillsRejectedByFence.Inc()
-	case verdict == fence.BelowFloor || evidence.LogID != n.log.id:
+	case verdict == fence.BelowFloor || evidence.LogID != n.log.GetID():
 		n.metrics.fillsRejectedByFloor.Inc()
 	case n.isExpired(sent):
 		n.metrics.fillsExpired.Inc()

@@ -150,7 +150,7 @@ func TestThrottledSubscriptionIsNotFreshAndIdleOneIsProved(t *testing.T) {
 		f.backend.recordLimit = initial + max(step, lagCount) - lagCount
 		f.write(priceKey)
 		f.run(100 * time.Millisecond)
-		if result := owner.readPriceLocally(owner.process.Now()); step >= 20 && (result.Status == frontend.StatusOK || !owner.hasRecentHead()) {
+		if result := owner.readPriceLocally(owner.process.Now()); step >= 20 && (result.Status == frontend.StatusOK || !owner.log.HasRecentHead()) {
 			t.Fatalf("step %d: result = %+v, expected a miss on a node with recent heads", step, result)
 		}
 	}

@@ -211,7 +211,7 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 	isNewKey := isComplete || f.route.sawWarmMiss
 	mayHoldKey := isResident || p.isRestoring() && !isNewKey && n.shouldAwaitRestore(f)
 	switch {
-	case mayHoldKey && !n.hasRecentHead():
+	case mayHoldKey && !n.log.HasRecentHead():
 		return step{kind: stepRefuse, reason: reasonNoHead}
 	case f.route.shedReason != "":
 		return step{kind: stepRefuse, reason: f.route.shedReason}
@@ -235,7 +235,7 @@ func (n *Node) shouldAwaitRestore(f *fill) bool {
 // it for lack of a head, and reports whether it did. It does so once, so that a key
 // that no other region holds still gets the owner's refusal or marked-stale value.
 func (n *Node) bypassOwner(f *fill) bool {
-	if f.hasBypassedOwner || !n.hasRecentHead() || n.findNearestOwner(f) == nil {
+	if f.hasBypassedOwner || !n.log.HasRecentHead() || n.findNearestOwner(f) == nil {
 		return false
 	}
 	f.hasBypassedOwner, f.route.sawBusy = true, true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -39,7 +40,9 @@ func startNodeWithReplicas(t *testing.T) (f *testFleet, node *testNode, nearest,
 	return f, node, nearest, slower
 }
 
-func (n *testNode) usesNearestReplica() bool { return n.log.source == n.log.nearest }
+func (n *testNode) usesNearestReplica() bool {
+	return n.log.GetSource().Region == n.options.Member.Region
+}
 
 func TestNodeReturnsToItsNearestReplicaOnlyOnceThatIsCurrent(t *testing.T) {
 	f, node, nearest, _ := startNodeWithReplicas(t)
@@ -55,7 +58,7 @@ func TestNodeReturnsToItsNearestReplicaOnlyOnceThatIsCurrent(t *testing.T) {
 // endOutage withholds all heads from the node, and afterwards only those of its nearest replica.
 func (f *testFleet) endOutage(nearest *laggingReplica) {
 	f.backend.withoutHeads = []string{"r1-0"}
-	f.run(outageDuration + time.Second)
+	f.run(logconsumer.OutageDuration + time.Second)
 	nearest.headDelay, f.backend.withoutHeads = time.Hour, nil
 }
 
@@ -65,7 +68,7 @@ func TestAfterAnOutageNodesSpreadOverTheOtherReplicas(t *testing.T) {
 	for range 20 {
 		f.endOutage(nearest)
 		f.waitUntil(400*time.Millisecond, "the node leaves the replica", func() bool { return !node.usesNearestReplica() })
-		counts[node.log.source.link.GetAddress()]++
+		counts[node.log.GetSource()]++
 		nearest.headDelay = 0
 		f.waitUntil(time.Second, "the node returns", node.usesNearestReplica)
 	}
@@ -75,7 +78,7 @@ func TestAfterAnOutageNodesSpreadOverTheOtherReplicas(t *testing.T) {
 	slower.headDelay = time.Hour
 	for range 10 {
 		f.endOutage(nearest)
-		f.waitUntil(fallbackTimeout+400*time.Millisecond, "the node uses the only replica that answers", func() bool { return node.log.source.link.GetAddress() == backendAddress })
+		f.waitUntil(logconsumer.FallbackTimeout+400*time.Millisecond, "the node uses the only replica that answers", func() bool { return node.log.GetSource() == backendAddress })
 		nearest.headDelay = 0
 		f.waitUntil(time.Second, "the node returns", node.usesNearestReplica)
 	}

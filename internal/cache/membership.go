@@ -65,7 +65,7 @@ func (n *Node) getPeerLinks() *rpc.LinkGroup {
 func (n *Node) sendHeartbeat() {
 	m := &n.membership
 	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
-	hasMap := m.region != nil && m.mapLogID == n.log.id
+	hasMap := m.region != nil && m.mapLogID == n.log.GetID()
 	if hasMap {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
 		for index := range n.partitions {
@@ -76,10 +76,8 @@ func (n *Node) sendHeartbeat() {
 			}
 		}
 	}
-	if source := n.log.source; source.link.Send(&heartbeat) && source.firstLeaseQueryID == 0 {
-		source.firstLeaseQueryID = n.log.tracker.GetLastID() + 1
-	}
-	if m.unansweredHeartbeatCount++; hasMap || !n.isSupplyingHeads(n.log.source) {
+	n.log.SendHeartbeat(&heartbeat)
+	if m.unansweredHeartbeatCount++; hasMap || !n.log.IsSourceSupplyingHeads() {
 		m.unansweredHeartbeatCount = 0
 	}
 	// A node that has only failed to receive the map may own partitions in it.
@@ -103,8 +101,8 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 		return
 	}
 	n.lease.ObserveMap(message.LogID, next)
-	if !n.lease.IsHeld() && n.log.id != 0 {
-		n.queryHead()
+	if !n.lease.IsHeld() && n.log.GetID() != 0 {
+		n.log.QueryHead()
 	}
 	if conflict := n.checkName(next); conflict != nil {
 		n.handleNameConflict(conflict)
@@ -190,7 +188,7 @@ func (n *Node) connectOtherOwners(current *placement.Map) {
 // successor, and drops the others. The first ones are restored from disk.
 func (n *Node) followPlacement() {
 	m := &n.membership
-	if m.region == nil || n.log.id == 0 {
+	if m.region == nil || n.log.GetID() == 0 {
 		return
 	}
 	initialState := stateVisible

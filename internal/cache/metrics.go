@@ -107,7 +107,7 @@ func (n *Node) countWrite(request *frontend.Request, status frontend.Status) {
 
 func (n *Node) updateGauges() {
 	var restoringCount, warmingCount, warmCount float64
-	oldestProof, leastApplied := n.env.Now(), n.log.head
+	oldestProof, leastApplied := n.env.Now(), n.log.GetHead()
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		switch {
@@ -131,7 +131,7 @@ func (n *Node) updateGauges() {
 	} else {
 		m.proofAge.Set(n.env.Now().Sub(oldestProof).Seconds())
 	}
-	m.logLag.Set(float64(n.log.head - leastApplied))
+	m.logLag.Set(float64(n.log.GetHead() - leastApplied))
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
 	m.fillCount.Set(float64(n.reads.fills.count))

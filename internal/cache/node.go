@@ -1,5 +1,5 @@
 // Package cache is a cache node. It owns invariants I3 (install.go), I4
-// (proof.go), I5 and I7 (log_consumer.go).
+// (proof.go), I5 and I7 (log_host.go).
 //
 // The node is a state machine on an rpc.Env. Only the hit path (local_reader.go)
 // runs outside its turns; it reads the store and the fields of atomic type.
@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/lease"
+	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/cache/transfer"
@@ -62,7 +63,10 @@ type Node struct {
 	lookupBuffer  []byte
 	warmUpSamples []warmUpSample
 
-	log        logConsumer
+	// discardedThrough is the last record of the last gap at the origin that was counted.
+	discardedThrough keyspace.Index
+
+	log        logconsumer.Consumer
 	membership membership
 	lease      *lease.Lease
 	reads      reads
@@ -96,7 +100,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n.reads.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.Memory.MaxFillCount)}
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
-	n.startLogConsumer()
+	n.log.Start(env, logHost{n}, logconsumer.Options{Replicas: options.Logs, Region: options.Member.Region, Logger: options.Logger})
 	env.After(maxAcceptDelay, n.acceptClients)
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
 	rpc.Repeat(env, hotDecayInterval, func() {
@@ -154,7 +158,7 @@ func (n *Node) startRequest(request *frontend.Request) {
 		n.postponeRequest(request)
 	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):
 		n.refuseRequest(request, reasonNameInUse)
-	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.id:
+	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.GetID():
 		n.refuseRequest(request, reasonLogReplaced)
 	case request.IsFailover && !n.shedder.HasSpareCapacity(n.env.Now()):
 		n.refuseRequest(request, reasonOverloaded)
@@ -234,7 +238,7 @@ func (n *Node) locateKey(key []byte) *partition {
 
 // makeOffset returns index as an offset of the current log.
 func (n *Node) makeOffset(index keyspace.Index) keyspace.Offset {
-	return keyspace.Offset{LogID: n.log.id, Index: index}
+	return keyspace.Offset{LogID: n.log.GetID(), Index: index}
 }
 
 // removeIf calls isDone once for each element, in order, and removes those for

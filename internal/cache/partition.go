@@ -71,7 +71,7 @@ func (n *Node) getApplied(p *partition) keyspace.Index {
 	if !p.isSubscribed() {
 		return 0
 	}
-	return max(p.start, n.log.through)
+	return max(p.start, n.log.GetThrough())
 }
 
 // getCompleteThrough returns the index through which no record is held back.
@@ -98,7 +98,7 @@ func (n *Node) countPartitions(state partitionState) int {
 // The caller then calls subscribe.
 func (n *Node) followPartition(p *partition, state partitionState) {
 	p.epoch++
-	p.floor = max(p.floor, n.log.head, n.log.through)
+	p.floor = max(p.floor, n.log.GetHead(), n.log.GetThrough())
 	p.state, p.start, p.restoreThrough, p.hiddenUntil = state, p.floor, 0, 0
 	p.refill = refill{startedEmpty: true, startedAt: n.env.Now()}
 	if state == stateVisible {

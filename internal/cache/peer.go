@@ -71,7 +71,7 @@ func (n *Node) throttleFetch(f *fill, target *peer, mode wire.FetchMode) string 
 	case target.overloadThrottle.IsRefused(rank) || target.link.GetBufferedBytes() > n.options.Memory.PeerBytes:
 		target.overloadThrottle.RecordRefused()
 		return reasonOverloaded
-	case !target.headThrottle.IsRefused(rank) || n.hasRecentHead():
+	case !target.headThrottle.IsRefused(rank) || n.log.HasRecentHead():
 		// With a head of its own, the node has other sources after the refusal.
 		return ""
 	case mode == wire.FetchForward && n.options.MaxStaleByFamily[string(keyspace.GetFamily(f.key))] > 0:

@@ -57,7 +57,7 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 		conn: conn, fetchID: message.ID, readCount: max(message.WaiterCount, 1),
 	}
 	switch {
-	case !n.isStarted || message.Required.LogID != n.log.id:
+	case !n.isStarted || message.Required.LogID != n.log.GetID():
 		n.sendFetchReply(&w, &wire.FetchReply{Status: wire.FetchMiss}, nil)
 	case message.Mode == wire.FetchForward:
 		if !n.answerFromMemory(&w, message.Key, 0) {
@@ -85,7 +85,7 @@ func (n *Node) answerLookup(w *waiter, key []byte) bool {
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
 	case status == wire.FetchHit:
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy, RefusalCode: uint8(frontend.RefusalOverloaded)}, nil)
-	case !n.hasRecentHead():
+	case !n.log.HasRecentHead():
 		n.sendFetchReply(w, &wire.FetchReply{Status: status, RefusalCode: uint8(frontend.RefusalNoHead)}, nil)
 	default:
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, nil)
@@ -100,7 +100,7 @@ func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation
 	switch {
 	case isResident && w.canAccept(&o):
 		return wire.FetchHit, o
-	case !n.hasRecentHead():
+	case !n.log.HasRecentHead():
 		// A node that is cut off from the log is as good as unreachable.
 		return wire.FetchMiss, o
 	case p.isRestoring():
@@ -121,7 +121,7 @@ func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation
 
 // retryParkedLookups answers, in their order, the lookups whose index the log has reached.
 func (n *Node) retryParkedLookups() {
-	n.server.parkedLookups.TakeWhile(func(lookup parkedLookup) bool { return lookup.required <= n.log.through }, n.continueLookup)
+	n.server.parkedLookups.TakeWhile(func(lookup parkedLookup) bool { return lookup.required <= n.log.GetThrough() }, n.continueLookup)
 }
 
 // continueLookup answers a lookup that may wait no longer.

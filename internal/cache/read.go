@@ -56,8 +56,7 @@ func (n *Node) startClientRead(request *frontend.Request) {
 		// Every version that a client has seen is sequenced, so a strict read
 		// also finds MinVersion or shows that it does not exist.
 		n.reads.waiterCount++
-		n.reads.strictReads.Push(strictRead{waiter: w, firstQueryID: n.log.tracker.GetLastID() + 1}, w.deadline)
-		n.requestStrictHead()
+		n.reads.strictReads.Push(strictRead{waiter: w, firstQueryID: n.log.RequestStrictHead()}, w.deadline)
 	}
 }
 

@@ -30,7 +30,7 @@ func (n *Node) CheckReady() error {
 		return n.membership.nameConflict
 	case n.isDatabaseSilent():
 		return errNoProgress
-	case !n.hasRecentHead():
+	case !n.log.HasRecentHead():
 		return errNoHead
 	case n.membership.region == nil:
 		return errNoPlacement
@@ -90,16 +90,7 @@ func (n *Node) acceptClients() {
 // isDatabaseSilent reports whether heads are missing although most log replicas answer
 // pings, in a log whose heads also need the progress of the origin's database.
 func (n *Node) isDatabaseSilent() bool {
-	return !n.hasRecentHead() && n.log.id.NeedsProgress() && n.countReachableReplicas() > len(n.log.replicas)/2
-}
-
-func (n *Node) countReachableReplicas() (reachableCount int) {
-	for _, r := range n.log.replicas {
-		if r.link.GetState() == rpc.LinkUp {
-			reachableCount++
-		}
-	}
-	return reachableCount
+	return !n.log.HasRecentHead() && n.log.GetID().NeedsProgress() && n.log.IsQuorumReachable()
 }
 
 // CheckServing is CheckReady for load balancers. A silent database affects every node

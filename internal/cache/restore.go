@@ -36,7 +36,7 @@ func (n diskHost) CountFollowedPartitions() int {
 
 func (n diskHost) EncodeFilter(id keyspace.Partition) []byte { return n.filters.EncodeFilter(id) }
 
-func (n diskHost) GetLogRetention() time.Duration { return n.log.retention }
+func (n diskHost) GetLogRetention() time.Duration { return n.log.GetRetention() }
 
 func (n diskHost) IsLoading(id keyspace.Partition) bool {
 	return n.partitions[id].state == stateLoading
@@ -44,12 +44,12 @@ func (n diskHost) IsLoading(id keyspace.Partition) bool {
 
 func (n diskHost) BeginLoad(id keyspace.Partition, header snapshot.Header, through keyspace.Index, filter []byte) error {
 	p := &n.partitions[id]
-	if header.Offset.LogID != n.log.id || through < n.log.trimPoint || through > p.start {
+	if header.Offset.LogID != n.log.GetID() || through < n.log.GetTrimPoint() || through > p.start {
 		if !n.hasSnapshotGap {
 			n.hasSnapshotGap = true
 			n.metrics.logGaps.Inc()
 			n.options.Logger.Warn("ignoring snapshots whose offset is not in the log",
-				"offset", keyspace.Offset{LogID: header.Offset.LogID, Index: through}, "trim_point", n.log.trimPoint, "head", n.makeOffset(n.log.head))
+				"offset", keyspace.Offset{LogID: header.Offset.LogID, Index: through}, "trim_point", n.log.GetTrimPoint(), "head", n.makeOffset(n.log.GetHead()))
 		}
 		return persist.ErrSkipped
 	}
@@ -87,7 +87,7 @@ func (n *Node) startReplay() {
 			p.start = n.getApplied(p)
 		}
 	}
-	n.log.through = 0
+	n.log.ResetThrough()
 	for index := range n.partitions {
 		if p := &n.partitions[index]; p.state == stateLoading {
 			p.state, p.restoreThrough, p.hiddenUntil = stateReplaying, p.floor, p.floor

@@ -69,7 +69,7 @@ func (h transferHost) describePartition(partition keyspace.Partition) (wire.Tran
 		return wire.TransferBusy, wire.Evidence{}
 	}
 	p := &h.partitions[partition]
-	evidence := wire.Evidence{LogID: h.log.id, WrittenAt: h.getFloor(p), AsOf: h.getCompleteThrough(p)}
+	evidence := wire.Evidence{LogID: h.log.GetID(), WrittenAt: h.getFloor(p), AsOf: h.getCompleteThrough(p)}
 	switch {
 	case p.state != stateVisible:
 		return wire.TransferBusy, evidence

@@ -109,7 +109,7 @@ func (n *Node) answerWaiter(w *waiter, a *answer) {
 		}
 	}
 	n.countFreshRead(w.request, a.source)
-	w.request.Done(a.makeResult(n.log.id, w.receivedAt))
+	w.request.Done(a.makeResult(n.log.GetID(), w.receivedAt))
 }
 
 // refuseWaiter ends a read that has no fresh answer. lastKnown is nil, or a
@@ -130,7 +130,7 @@ func (n *Node) refuseWaiter(w *waiter, refusal frontend.Result, lastKnown *answe
 		request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: refusal.Reason})
 	case lastKnown != nil && lastKnown.asOf >= w.required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
 		n.lease.CanAnswerKey(request.Key) && lastKnown.validAt >= n.lease.GetExclusiveAt(request.Key):
-		result := lastKnown.makeResult(n.log.id, w.receivedAt)
+		result := lastKnown.makeResult(n.log.GetID(), w.receivedAt)
 		result.IsStale = true
 		n.metrics.staleReads.Inc()
 		request.Done(result)
@@ -164,7 +164,7 @@ func (n *Node) sendFetchReply(w *waiter, outcome *wire.FetchReply, o *observatio
 	} else if o != nil {
 		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.source == frontend.SourceOrigin
 		// The Fetch was sent before receivedAt, so this age holds from its send time.
-		reply.Evidence = wire.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(w.receivedAt)}
+		reply.Evidence = wire.Evidence{LogID: n.log.GetID(), WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(w.receivedAt)}
 	}
 	w.conn.Send(reply)
 	reply.Value = nil

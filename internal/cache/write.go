@@ -95,7 +95,7 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 		n.completeWrite(request, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
 	case reply.Status == wire.WriteUnknown:
 		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
-	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.id:
+	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.GetID():
 		// The node cannot raise its floor to another log's offset, so it must not
 		// return the version (I5).
 		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
@@ -115,7 +115,7 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 		n.install(p, &o, n.registerFence(p), store.PutSpeculative)
 		n.completeWrite(request, frontend.Result{
 			Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed,
-			Evidence: frontend.Evidence{LogID: n.log.id, WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(request.ReceivedAt)},
+			Evidence: frontend.Evidence{LogID: n.log.GetID(), WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(request.ReceivedAt)},
 		})
 	}
 }

@@ -41,8 +41,8 @@ type headSource interface {
 
 func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headService {
 	h := &headService{env: env, storage: log, source: source}
-	h.reads.rounds = newPacer(env, headRoundInterval, h.startReadRound)
-	h.progress.rounds = newPacer(env, progressRoundInterval, h.startProgressRound)
+	h.reads.rounds = rpc.NewPacer(env, headRoundInterval, h.startReadRound)
+	h.progress.rounds = rpc.NewPacer(env, progressRoundInterval, h.startProgressRound)
 	return h
 }
 
@@ -76,7 +76,7 @@ func (h *headService) awaitHeadAndProgress(answer func()) {
 func (h *headService) startReadRound() {
 	if h.source.requestReadIndex(h.reads.lastRound + 1) {
 		h.reads.lastRound++
-		h.reads.rounds.interval = min(max(time.Duration(h.source.countSubscriptions())*headRoundIntervalPerSubscription, headRoundInterval), 2*headRoundInterval)
+		h.reads.rounds.Interval = min(max(time.Duration(h.source.countSubscriptions())*headRoundIntervalPerSubscription, headRoundInterval), 2*headRoundInterval)
 	}
 }
 
@@ -104,13 +104,13 @@ func (h *headService) answerQueries() {
 // repeatReadRound starts a round if a query lacks a read index.
 func (h *headService) repeatReadRound() {
 	if h.reads.confirmedCount < len(h.reads.waiters) {
-		h.reads.rounds.request()
+		h.reads.rounds.Request()
 	}
 }
 
 func (h *headService) retryQueries() {
 	h.reads.expireWaiters(h.env.Now())
-	if h.env.Now().Sub(h.reads.rounds.ranAt) >= headRetryInterval {
+	if h.env.Now().Sub(h.reads.rounds.GetRanAt()) >= headRetryInterval {
 		h.repeatReadRound()
 	}
 }

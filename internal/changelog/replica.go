@@ -72,7 +72,7 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 		heads: newHeadService(env, log, r), listener: r, recovery: recovery{runID: env.Random().Uint64()},
 	}
 	r.delivery = &delivery{env: env, storage: log, metrics: &r.metrics, hasVerifiedLog: r.hasVerifiedLog, rejectConnection: r.rejectConnection}
-	r.delivery.frames = newPacer(env, deliveryInterval, r.delivery.deliverToAll)
+	r.delivery.frames = rpc.NewPacer(env, deliveryInterval, r.delivery.deliverToAll)
 	r.catchUp = newCatchUp(env, r.resumeReplication, r.delivery.deliverToQueue)
 	r.delivery.catchUp = r.catchUp
 	log.OnLoad, log.ReadForFollower = r.handleBlockLoad, r.readForFollower
@@ -183,12 +183,12 @@ func (r *Replica) sendHead(c *client, id uint64) {
 
 func (r *Replica) countSubscriptions() int { return len(r.delivery.subscriptions) }
 
-func (r *Replica) requestDelivery() { r.delivery.frames.request() }
+func (r *Replica) requestDelivery() { r.delivery.frames.Request() }
 
 func (r *Replica) announceAppliedState() {
 	if r.storage.Applied.Head != r.announcedHead {
 		r.announcedHead = r.storage.Applied.Head
-		r.delivery.frames.request()
+		r.delivery.frames.Request()
 		if r.isServingLeader() {
 			r.broadcastPublishState(false)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 // roundQueue shares rounds among waiters. A round returns an index for the replica to
 // apply. Rounds overlap, and each serves every waiter that arrived before it started (I4).
 type roundQueue struct {
-	rounds    pacer
+	rounds    rpc.Pacer
 	lastRound uint64
 	// waiters is in arrival order. The first confirmedCount have an index.
 	waiters        []roundWaiter
@@ -34,7 +35,7 @@ func (q *roundQueue) addWaiter(now clock.Instant, release func()) {
 		q.removeFirst()
 	}
 	q.waiters = append(q.waiters, roundWaiter{arrivedAt: now, firstRound: q.lastRound + 1, release: release})
-	q.rounds.request()
+	q.rounds.Request()
 }
 
 func (q *roundQueue) confirmRound(round, index uint64) {

@@ -79,7 +79,7 @@ type delivery struct {
 	rejectConnection func(rpc.Conn, error)
 
 	// frames paces deliverToAll.
-	frames        pacer
+	frames        rpc.Pacer
 	subscriptions []*subscription
 	// queue holds the subscriptions that wait for the catch-up rate, in turn order.
 	queue []*subscription
@@ -124,7 +124,7 @@ func (d *delivery) endSubscription(c *client) {
 }
 
 func (d *delivery) deliverToAll() {
-	d.frames.interval = min(max(time.Duration(len(d.subscriptions))*deliveryIntervalPerSubscription, deliveryInterval), maxDeliveryInterval)
+	d.frames.Interval = min(max(time.Duration(len(d.subscriptions))*deliveryIntervalPerSubscription, deliveryInterval), maxDeliveryInterval)
 	d.deliverInState(subscriptionLive)
 }
 

@@ -1,0 +1,74 @@
+package logconsumer
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// OutageDuration is the time without any head after which the node's proofs have expired.
+	OutageDuration = 3 * time.Second
+	// FallbackTimeout is how long after an outage the node waits for a head from its fallback.
+	FallbackTimeout = time.Second
+)
+
+// recordHeadReceipt draws a fallback if the head ends an outage. The leader answers
+// first, and would otherwise get the backlogs of a whole region that was cut off.
+func (l *Consumer) recordHeadReceipt(from *replica) {
+	now := l.env.Now()
+	if l.headReceivedAt != clock.Never && now.Sub(l.headReceivedAt) > OutageDuration && len(l.replicas) > 1 {
+		for l.fallback = l.source; l.fallback == l.source; {
+			l.fallback = l.replicas[l.env.Random().IntN(len(l.replicas))]
+		}
+		l.fallbackUntil = now.Add(FallbackTimeout)
+	}
+	from.headReceivedAt, l.headReceivedAt = now, now
+}
+
+// shouldSwitchSource reports whether to subscribe to from, which has answered a query that was sent at sentAt.
+func (l *Consumer) shouldSwitchSource(from *replica, sentAt clock.Instant) bool {
+	switch {
+	case from == l.source:
+		return false
+	case l.isSupplyingHeads(l.source):
+		// A replica that is catching up answers old queries before it answers current ones.
+		return from == l.nearest && l.headSentAt.Sub(sentAt) <= headQueryInterval
+	default:
+		return from == l.nearest || from == l.fallback || l.env.Now() >= l.fallbackUntil
+	}
+}
+
+// switchSource moves the subscription to another replica.
+func (l *Consumer) switchSource(next *replica) {
+	l.options.Logger.Info("changed log replica", "from", l.source.link.GetAddress(), "to", next.link.GetAddress())
+	l.source.link.Send(&wire.Subscribe{})
+	l.source = next
+	l.host.Resubscribe()
+}
+
+// GetSource returns the replica that carries the subscription.
+func (l *Consumer) GetSource() rpc.Address { return l.source.link.GetAddress() }
+
+// IsSourceSupplyingHeads reports whether that replica answers head queries.
+func (l *Consumer) IsSourceSupplyingHeads() bool { return l.isSupplyingHeads(l.source) }
+
+// IsQuorumReachable reports whether most replicas answer pings.
+func (l *Consumer) IsQuorumReachable() bool {
+	reachableCount := 0
+	for _, r := range l.replicas {
+		if r.link.GetState() == rpc.LinkUp {
+			reachableCount++
+		}
+	}
+	return reachableCount > len(l.replicas)/2
+}
+
+// SetReplicas replaces the addresses of Options.Replicas with as many others.
+func (l *Consumer) SetReplicas(addresses []rpc.Address) {
+	for index, r := range l.replicas {
+		r.link.SetAddress(addresses[index])
+	}
+}
