@@ -17,8 +17,14 @@ func (s *schedule) runAndCheck(p plan) error {
 		if !s.options.IsFirstRelease && !p.mayAffect(index, scopeLock) {
 			s.undisturbed = append(s.undisturbed, t)
 		}
-		if !s.options.IsFirstRelease && !p.mayAffect(index, scopeTable) {
-			keptKeys = append(keptKeys, t.listKeys(firstQuietRow, firstColdRow)...)
+		for familyIndex, f := range t.families {
+			minScope := scopeTable
+			if slices.Contains(f.columns, "*") { // A new column changes its mapping.
+				minScope = scopeLock
+			}
+			if !s.options.IsFirstRelease && !p.mayAffect(index, minScope) {
+				keptKeys = append(keptKeys, t.keys[familyIndex][firstQuietRow:firstColdRow]...)
+			}
 		}
 	}
 	earlierReads := s.oracle.listLastReads(keptKeys)
