@@ -15,6 +15,9 @@ cached and one read-back after a delete changes nothing. Of 20,000 values in a 4
 | 0 | 4,465 remain | At least 19,980 |
 | 1 | 0 | At least 19,980 |
 
+That was not enough on a fleet, whose local share still fell by 0.27 points. A write that moves a never-read value to another size class needs a page, 16 evicted tombstones do not free
+one, and the value was then dropped: 819 of 20,000 once the test also wrote them. Such a write may now use the page reserve after its 16 evictions, as a demanded one does.
+
 ## The filter
 
 | Option | Result |

@@ -52,7 +52,7 @@ func (s *Store) reserveMemory(request *allocation) bool {
 			return true
 		}
 		// Free cells are not spare while the reserve is incomplete.
-		isAvailable := missingCount <= s.arena.freePageCount-minFreePageCount && (missingCount == 0 || !request.isSpeculative)
+		isAvailable := missingCount <= s.arena.freePageCount-minFreePageCount
 		evictionTarget := evictionsBeforeReserve
 		if missingCount == 0 {
 			evictionTarget = evictionsPerRepayment

@@ -22,6 +22,9 @@ func TestTombstonesDoNotDisplaceValues(t *testing.T) {
 			putRange(s, index, index+1, 100, PutSpeculative)
 			readRange(s, index, index+readCount)
 			deleteKey(s, index)
+			if index%10 == 0 {
+				putEntry(s, makeEntry(makeKey(index/10%liveCount), keyspace.Version(index), 100+index%7), PutSpeculative)
+			}
 			readRange(s, index, index+readCount)
 		}
 		if hitCount := readRange(s, 0, liveCount); hitCount < liveCount*999/1000 || s.GetStats().EvictionCount < liveCount {
