@@ -22,7 +22,7 @@ func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
 	if record.Index > n.discardedThrough {
 		n.discardedThrough = record.Index - keyspace.Index(record.Slot) + keyspace.SlotCount - 1
 		n.metrics.logGaps.Inc()
-		n.options.Logger.Warn("the origin met a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
+		n.options.Logger.Warn("the origin reported a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
 	}
 	if len(record.Key) > 0 {
 		n.discardFamily(p, record)

@@ -32,7 +32,7 @@ func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 	}
 	recorder := new(replyRecorder)
 	w := waiter{receivedAt: now, deadline: now, conn: recorder}
-	lookup, _ := n.judgeLookup(&w, key)
+	lookup, _ := n.classifyLookup(&w, key)
 	if view.Lookup = status.Lookups[lookup]; n.answerFromMemory(&w, key, 0) {
 		reason := fmt.Sprintf("version %d is in memory, and was current %v ago", recorder.version, recorder.age.Round(time.Millisecond))
 		if isResident && local.Version == 0 {

@@ -149,7 +149,7 @@ func (n *Node) handleFetchReply(reply *wire.FetchReply) {
 	f := sent.fill
 	fetched := n.admitReply(sent, reply, new(observation))
 	code := cmp.Or(frontend.RefusalCode(reply.RefusalCode), getRefusalCode(reply.Reason))
-	sent.peer.recordReply(code)
+	sent.peer.recordReply(n.env.Now(), code)
 	if f.isFinished {
 		return
 	}

@@ -105,6 +105,7 @@ func (n *Node) advanceFill(f *fill) {
 		n.wakeFillBy(f, f.route.startAt)
 		return
 	}
+	n.dialOwners(f)
 	for isTaken := false; !isTaken; {
 		isTaken = n.takeStep(f, n.planStep(f, isResident))
 	}
@@ -121,7 +122,7 @@ func (n *Node) takeStep(f *fill, next step) bool {
 	case stepLookUpNearest:
 		return n.queryOwner(f, next.target, wire.FetchLookup)
 	case stepLookUpAll:
-		return n.askRemainingOwners(f)
+		return n.queryRemainingOwners(f)
 	case stepFetchFromOrigin:
 		if !n.refuseExcessFetch(f) {
 			n.metrics.originFetches.Inc()
@@ -150,7 +151,7 @@ func (n *Node) queryOwner(f *fill, owner *peer, mode wire.FetchMode) bool {
 	return true
 }
 
-func (n *Node) askRemainingOwners(f *fill) (hasSent bool) {
+func (n *Node) queryRemainingOwners(f *fill) (hasSent bool) {
 	for owner := n.findNearestOwner(f); owner != nil; owner = n.findNearestOwner(f) {
 		hasSent = n.queryOwner(f, owner, wire.FetchLookup) || hasSent
 	}
@@ -189,7 +190,7 @@ func (n *Node) expediteFill(f *fill) {
 		}
 	}
 	if isLookingUp {
-		n.askRemainingOwners(f)
+		n.queryRemainingOwners(f)
 	}
 }
 
@@ -197,8 +198,12 @@ func (n *Node) expediteFill(f *fill) {
 // nothing, so that ExplainKey can call it too.
 func (n *Node) planStep(f *fill, isResident bool) step {
 	p := f.partition
-	if owner := n.getOwner(n.membership.region, p); !f.demand.isForwarded && f.canAsk(owner) {
+	switch owner := n.getOwner(n.membership.region, p); {
+	case f.demand.isForwarded:
+	case f.canQueryPeer(owner):
 		return step{kind: stepForward, target: owner}
+	case n.isSilentFromOverload(owner):
+		return step{kind: stepRefuse, reason: reasonOverloaded}
 	}
 	// A key that a warm, proved partition lacks is probably in no cache, so all
 	// regions are asked at once. Any other key is probably in the nearest.
@@ -217,6 +222,8 @@ func (n *Node) planStep(f *fill, isResident bool) step {
 		return step{kind: stepRefuse, reason: f.route.shedReason}
 	case mayHoldKey:
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
+	case n.hasOwner(p, n.isSilentFromOverload):
+		return step{kind: stepRefuse, reason: reasonOverloaded}
 	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || f.hasSlowOwner() || n.shouldAwaitStalledOwner(f):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
@@ -242,8 +249,8 @@ func (n *Node) bypassOwner(f *fill) bool {
 	return true
 }
 
-// canAsk reports whether candidate is responsive and has not been asked in this round.
-func (f *fill) canAsk(candidate *peer) bool {
+// canQueryPeer reports whether candidate is responsive and has not been asked in this round.
+func (f *fill) canQueryPeer(candidate *peer) bool {
 	return candidate != nil && candidate.isUp() && !slices.Contains(f.route.asked, candidate)
 }
 
@@ -253,7 +260,7 @@ func (n *Node) findNearestOwner(f *fill) (nearest *peer) {
 	for position := range regions {
 		// The rotation spreads the load over regions that are equally near.
 		owner := n.getOwner(&regions[(position+int(f.partition.id))%len(regions)], f.partition)
-		if f.canAsk(owner) && (nearest == nil || owner.link.GetRoundTrip()+similarRoundTrip < nearest.link.GetRoundTrip()) {
+		if f.canQueryPeer(owner) && (nearest == nil || owner.link.GetRoundTrip()+similarRoundTrip < nearest.link.GetRoundTrip()) {
 			nearest = owner
 		}
 	}
@@ -267,9 +274,27 @@ func (n *Node) shouldAwaitStalledOwner(f *fill) bool {
 	if f.demand.isUrgent() && f.route.sawWarmMiss {
 		return false
 	}
+	return n.hasOwner(f.partition, (*peer).isBrieflyStalled)
+}
+
+// dialOwners connects the owners that f is about to need, ahead of the queue of dials.
+func (n *Node) dialOwners(f *fill) {
+	if !f.demand.isForwarded && f.canQueryPeer(n.getOwner(n.membership.region, f.partition)) {
+		return
+	}
 	regions := n.GetPlacement().Regions
 	for index := range regions {
-		if owner := n.getOwner(&regions[index], f.partition); owner != nil && owner.isBrieflyStalled() {
+		if owner := n.getOwner(&regions[index], f.partition); owner != nil {
+			owner.link.DialNow()
+		}
+	}
+}
+
+// hasOwner reports whether another node that owns p satisfies condition.
+func (n *Node) hasOwner(p *partition, condition func(*peer) bool) bool {
+	regions := n.GetPlacement().Regions
+	for index := range regions {
+		if owner := n.getOwner(&regions[index], p); owner != nil && condition(owner) {
 			return true
 		}
 	}

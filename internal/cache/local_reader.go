@@ -23,8 +23,8 @@ type localReader struct {
 	buffer   []byte
 	// largeBuffer is kept while each call starts with a value that buffer cannot hold.
 	largeBuffer []byte
-	// lentBuffer replaces both during ReadLocalInto.
-	lentBuffer []byte
+	// callerBuffer replaces both during ReadLocalInto.
+	callerBuffer []byte
 	// batchSize is how many values of the last call's mean size fit in buffer. Further
 	// keys would be hashed and prefetched in vain, and again in the next call.
 	batchSize int
@@ -84,9 +84,9 @@ func (r *localReader) answerLookups(receivedAt clock.Instant, keys [][]byte, loo
 // ReadLocalInto implements frontend.DirectReader.
 func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination []byte) frontend.Result {
 	var results [1]frontend.Result
-	r.lentBuffer = destination
+	r.callerBuffer = destination
 	r.ReadLocal(receivedAt, [][]byte{key}, results[:])
-	r.lentBuffer = nil
+	r.callerBuffer = nil
 	return results[0]
 }
 
@@ -108,8 +108,8 @@ func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []sto
 
 // readEntries returns the prefix of lookups that it has read from the store.
 func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
-	if r.lentBuffer != nil {
-		count, _ := r.node.store.GetBatch(lookups, r.lentBuffer)
+	if r.callerBuffer != nil {
+		count, _ := r.node.store.GetBatch(lookups, r.callerBuffer)
 		return lookups[:count]
 	}
 	buffer := r.buffer

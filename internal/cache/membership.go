@@ -178,7 +178,7 @@ func (n *Node) connectOtherOwners(current *placement.Map) {
 		}
 		for _, region := range current.Regions {
 			if owner := n.getOwner(&region, &n.partitions[index]); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
-				owner.link.Demand()
+				owner.link.DialNow()
 			}
 		}
 	}

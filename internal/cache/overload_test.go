@@ -117,3 +117,19 @@ func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 		t.Errorf("unsent bytes = %d, expected %d to %d", totalBytes, valueBytes, limit)
 	}
 }
+
+func TestSilenceOfAnOverloadedPeerCausesNoOriginRead(t *testing.T) {
+	f := startFleet(t, 2)
+	keys, overloaded := f.cacheElsewhere(101), f.nodes["r1-0"]
+	f.nodes["r0-0"].countFetches(keys[1:], func() {
+		for range 10 {
+			overloaded.GetShedder().ShouldShed(overloaded.process.Now(), time.Second, false)
+		}
+	})
+	overloaded.process.Pause()
+	for range 20 {
+		f.nodes["r0-0"].get(keys[0]).expectStatus(frontend.StatusRefused)
+		f.run(100 * time.Millisecond)
+	}
+	f.expectOriginReads(len(keys))
+}

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
@@ -8,6 +10,9 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
+
+// overloadMemory is how long an overload explains a peer's silence. It exceeds the time after which a silent link is reset.
+const overloadMemory = 5 * time.Second
 
 // peerState says whether fills wait for a peer.
 type peerState uint8
@@ -31,22 +36,22 @@ type peer struct {
 	fetchSentAt clock.Instant
 	// The throttles count its refusals for overload, and for lack of a head.
 	overloadThrottle, headThrottle flow.Throttle
-	throttledAt                    clock.Instant
+	// overloadedUntil is the end of overloadMemory after its latest refusal for overload.
+	overloadedUntil clock.Instant
+	throttledAt     clock.Instant
 }
 
-// isUp reports whether the peer answers, and has its link dialed if that is due.
-func (p *peer) isUp() bool {
-	p.link.Demand()
-	return p.link.GetState() == rpc.LinkUp
-}
+// isUp reports whether the peer answers.
+func (p *peer) isUp() bool { return p.link.GetState() == rpc.LinkUp }
 
 // isBrieflyStalled reports whether the peer may only be slow, or this node may be.
 func (p *peer) isBrieflyStalled() bool { return p.link.IsBrieflyStalled() }
 
 // recordReply counts a cache node's reply, which has this code if it is a refusal.
-func (p *peer) recordReply(code frontend.RefusalCode) {
+func (p *peer) recordReply(now clock.Instant, code frontend.RefusalCode) {
 	switch code {
 	case frontend.RefusalOverloaded:
+		p.overloadedUntil = now.Add(overloadMemory)
 		p.overloadThrottle.RecordRefused()
 	case frontend.RefusalNoHead:
 		p.headThrottle.RecordRefused()
@@ -81,4 +86,12 @@ func (n *Node) throttleFetch(f *fill, target *peer, mode wire.FetchMode) string 
 		target.headThrottle.RecordRefused()
 		return reasonNoHead
 	}
+}
+
+// isSilentFromOverload reports whether an overload, of this node or of target, explains
+// why target does not answer. Slowness is not failure: its keys then go neither to
+// another region nor to the origin (I9).
+func (n *Node) isSilentFromOverload(target *peer) bool {
+	now := n.env.Now()
+	return target != nil && target.link.GetState() == rpc.LinkStalled && (now < target.overloadedUntil || n.shedder.GetLoad(now) == flow.LoadOverloaded)
 }

@@ -77,13 +77,13 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 // answerLookup answers from the store, never by a fill. It reports false if the
 // lookup should wait for the log. Another region's reads get only spare capacity (I9).
 func (n *Node) answerLookup(w *waiter, key []byte) bool {
-	status, o := n.judgeLookup(w, key)
+	status, o := n.classifyLookup(w, key)
 	switch {
 	case status == 0:
 		return false
 	case status == wire.FetchHit && n.shedder.HasSpareCapacity(n.env.Now()):
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
-	case status == wire.FetchHit:
+	case status == wire.FetchHit, o.Kind != 0 && n.shedder.GetLoad(n.env.Now()) != flow.LoadNormal:
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy, RefusalCode: uint8(frontend.RefusalOverloaded)}, nil)
 	case !n.log.HasRecentHead():
 		n.sendFetchReply(w, &wire.FetchReply{Status: status, RefusalCode: uint8(frontend.RefusalNoHead)}, nil)
@@ -93,15 +93,15 @@ func (n *Node) answerLookup(w *waiter, key []byte) bool {
 	return true
 }
 
-// judgeLookup returns the answer to a lookup, or 0 if it should wait for the log.
-func (n *Node) judgeLookup(w *waiter, key []byte) (wire.FetchStatus, observation) {
+// classifyLookup returns the answer to a lookup, or 0 if it should wait for the log.
+func (n *Node) classifyLookup(w *waiter, key []byte) (wire.FetchStatus, observation) {
 	p := n.locateKey(key)
 	o, isResident := n.observeLocal(p, keyspace.HashKey(key), key)
 	switch {
 	case isResident && w.canAccept(&o):
 		return wire.FetchHit, o
 	case !n.log.HasRecentHead():
-		// A node that is cut off from the log is as good as unreachable.
+		// A node that is cut off from the log counts as unreachable.
 		return wire.FetchMiss, o
 	case p.isRestoring():
 		return wire.FetchRestoring, o

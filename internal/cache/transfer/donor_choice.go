@@ -69,7 +69,7 @@ func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter
 			continue
 		}
 		mayHaveDonor = true
-		owner.Link.Demand()
+		owner.Link.DialNow()
 		if owner.Link.GetState() != rpc.LinkUp {
 			continue
 		}

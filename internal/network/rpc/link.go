@@ -99,8 +99,8 @@ func NewLink(env Env, address Address, callbacks LinkCallbacks) *Link {
 	return NewLinkGroup(env).NewLink(address, callbacks)
 }
 
-// Demand says that the link is needed now, so that a dial skips the group's queue.
-func (l *Link) Demand() {
+// DialNow says that the link is needed now, so that a dial skips the group's queue.
+func (l *Link) DialNow() {
 	l.isStarting = l.isFirstAttempt
 	if l.isDialQueued {
 		l.group.cancelDial(l)

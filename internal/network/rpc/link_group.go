@@ -50,7 +50,7 @@ func NewLinkGroup(env Env) *LinkGroup {
 }
 
 // NewLink returns a link that connects to address when the group's dial rate
-// allows, or at its first Demand. It must be called in a turn.
+// allows, or at its first DialNow. It must be called in a turn.
 func (g *LinkGroup) NewLink(address Address, callbacks LinkCallbacks) *Link {
 	link := &Link{env: g.env, group: g, address: address, callbacks: callbacks, isFirstAttempt: true, redialDelay: minRedialDelay}
 	g.links = append(g.links, link)

@@ -58,7 +58,7 @@ func TestLinkGroupPacesDialsUnlessDemanded(t *testing.T) {
 	if f.world.Run(time.Second); f.world.DialCount > 37 || last.GetState() != rpc.LinkDown {
 		t.Fatalf("after 1 s: %d dials and last state %d, expected at most 37 and LinkDown", f.world.DialCount, last.GetState())
 	}
-	if last.Demand(); last.GetState() != rpc.LinkStarting {
+	if last.DialNow(); last.GetState() != rpc.LinkStarting {
 		t.Fatalf("state after Demand = %d, expected LinkStarting", last.GetState())
 	}
 	if f.world.Run(100 * time.Millisecond); last.GetState() != rpc.LinkUp {
@@ -76,7 +76,7 @@ func TestLinkGroupPacesDialsUnlessDemanded(t *testing.T) {
 	}
 	f.world.Start(last.GetAddress()).Listen(handlerFuncs{closes: make(chan error, 100)})
 	for range 40 {
-		last.Demand()
+		last.DialNow()
 		f.world.Run(10 * time.Millisecond)
 	}
 	if last.GetState() != rpc.LinkUp {
