@@ -5,6 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -120,9 +122,14 @@ func (n *cacheNode) observeChunk(chunk *wire.TransferChunk) {
 	if len(chunk.Filter) > 0 {
 		n.count("chunk: with an existence filter")
 	}
-	for data := chunk.Entries; len(data) > 0; {
+	data := chunk.Entries
+	var err error
+	if chunk.IsCompressed {
+		data, err = s2.Decode(nil, data)
+		requireNoError(err)
+	}
+	for len(data) > 0 {
 		var entry keyspace.Entry
-		var err error
 		data, err = wire.ParseEntry(data, &entry)
 		requireNoError(err)
 		n.checkEvidence(parseKey(entry.Key), entry.Version, &chunk.Evidence, 0)
