@@ -183,9 +183,9 @@ func (a *applier) observeAndApply(s *session) error {
 }
 
 func (a *applier) handleMarker(s *session, t *transaction) error {
-	m := s.markers.takeDecoded(t.markerID)
+	m, err := s.markers.takeDecoded(t.markerID)
 	if m == nil {
-		return nil
+		return err
 	}
 	select {
 	case <-m.committed:

@@ -30,3 +30,20 @@ func TestProgressNeedsADecodedMarker(t *testing.T) {
 		}
 	})
 }
+
+func TestSkippedMarkersAreADiscontinuity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		markers := newMarkerQueue()
+		for range maxUndecodedMarkers {
+			markers.takeNext()
+		}
+		time.Sleep(evidenceTimeout)
+		overdue := markers.takeNext()
+		if overdue == nil || markers.takeNext() != nil {
+			t.Fatal("takeNext returned none or two, expected one marker after evidenceTimeout")
+		}
+		if _, err := markers.takeDecoded(overdue.id); !errors.Is(err, errDiscontinuous) {
+			t.Fatalf("takeDecoded = %v, expected errDiscontinuous", err)
+		}
+	})
+}

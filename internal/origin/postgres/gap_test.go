@@ -203,6 +203,7 @@ func TestShutdownIsNoticedWhileNoMarkerIsDecoded(t *testing.T) {
 	for range maxUndecodedMarkers {
 		s.markers.takeNext()
 	}
+	s.markers.takenAt = time.Now().Add(testTimeout)
 	f.requireNoError(s.emitNextMarker(&catalogReader{conn: conn}))
 	f.requireNoError(f.server.Stop("fast"))
 	if s.emitNextMarker(&catalogReader{conn: conn}) == nil {

@@ -3,7 +3,6 @@ package postgres
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,6 +20,8 @@ const (
 	// maxUndecodedMarkers paces markers by the applier, to which each can cost a sync.
 	// A long queue of them would keep itself, and every later marker, behind.
 	maxUndecodedMarkers = 2
+	// A stream may have skipped those, which only a later marker can show. One more follows each evidenceTimeout, up to maxOverdueMarkers.
+	maxOverdueMarkers = 256
 )
 
 // anyStandbyCondition is true if the origin's stream could count as a synchronous standby.
@@ -52,6 +53,7 @@ type markerQueue struct {
 	mutex     sync.Mutex // guards the fields below
 	next      *marker
 	undecoded []*marker
+	takenAt   time.Time
 }
 
 func newMarkerQueue() *markerQueue {
@@ -73,26 +75,30 @@ func (q *markerQueue) requestMarker() *marker {
 func (q *markerQueue) takeNext() *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.undecoded) >= maxUndecodedMarkers {
+	if len(q.undecoded) >= maxUndecodedMarkers && time.Since(q.takenAt) < evidenceTimeout || len(q.undecoded) >= maxOverdueMarkers {
 		return nil
 	}
+	q.takenAt = time.Now()
 	taken := q.next
 	q.undecoded = append(q.undecoded, taken)
 	q.next = newMarker(taken.id + 1)
 	return taken
 }
 
-// takeDecoded removes the marker id. It returns nil if a new stream has repeated the marker.
-func (q *markerQueue) takeDecoded(id uint64) *marker {
+// takeDecoded removes the marker id. It returns nil if a new stream has repeated the marker. A stream
+// that skips one, as that of a restored slot does until it is consistent, may have skipped changes too.
+func (q *markerQueue) takeDecoded(id uint64) (*marker, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := slices.IndexFunc(q.undecoded, func(m *marker) bool { return m.id == id })
-	if index < 0 {
-		return nil
+	if len(q.undecoded) == 0 || id < q.undecoded[0].id {
+		return nil, nil
 	}
-	taken := q.undecoded[index]
-	q.undecoded = q.undecoded[index+1:]
-	return taken
+	taken := q.undecoded[0]
+	if id != taken.id {
+		return nil, fmt.Errorf("%w: the stream has marker %d, expected %d", errDiscontinuous, id, taken.id)
+	}
+	q.undecoded = q.undecoded[1:]
+	return taken, nil
 }
 
 func (s *session) emitMarkers(catalog *catalogReader) error {

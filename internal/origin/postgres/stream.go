@@ -94,7 +94,7 @@ func (s *session) followStream(current *stream, startLSN pglogrepl.LSN) error {
 	if errors.Is(err, errStreamOutdated) {
 		return err
 	}
-	return errors.Join(err, s.applier.handleStreamError(decodeErr))
+	return errors.Join(err, s.applier.handleStreamError(errors.Join(decodeErr, applyErr)))
 }
 
 // checkMonetaryLocale compares the one setting of a value's text that the origin leaves to the server.
