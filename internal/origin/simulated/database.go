@@ -34,7 +34,8 @@ func (d *storedDataset) Code(c *wire.Codec) {
 	wire.Int(c, &d.PriceBytes)
 	wire.Int(c, &d.StockBytes)
 	wire.Int(c, &d.CatalogBytes)
-	if c.HasFieldsOf(wire.Version2) {
+	// The default keeps the encoding of version 1.
+	if d.HasTextValues || c.IsDecoding() && c.HasFieldsOf(wire.Version2) {
 		wire.Bool(c, &d.HasTextValues)
 	}
 }
