@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/lodestar/internal/router"
 )
 
 func TestIdleClientAddsNoDelay(t *testing.T) {
@@ -170,7 +172,7 @@ func TestTimeoutEndsCallsOfAnyAge(t *testing.T) {
 			callers.Go(func() {
 				startedAt := time.Now()
 				_, err := client.Get(t.Context(), strconv.Itoa(index))
-				if elapsed := time.Since(startedAt); !errors.Is(err, context.DeadlineExceeded) || elapsed < time.Second || elapsed > time.Second+tickInterval {
+				if elapsed := time.Since(startedAt); !errors.Is(err, context.DeadlineExceeded) || elapsed < time.Second || elapsed > time.Second+router.TickInterval {
 					t.Errorf("Get = %v after %v, expected the timeout within a tick of 1s", err, elapsed)
 				}
 			})

@@ -1,65 +1,44 @@
 // Package client is the Go client of a Lodestar fleet.
 //
-// A Client routes each key to its owner in the client's region, batches the
-// requests of concurrent callers, and moves reads to another node or region when
-// a node fails or stalls. It keeps no cache, and it never resends a write that
-// may have reached a node.
+// A Client sends each call to a gateway of its region or, if there is none, each key
+// to its owner. It batches the requests of concurrent callers, and moves reads elsewhere
+// when a server fails or stalls. It keeps no cache, and it never resends a write that
+// may have reached a server.
 package client
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/router"
+)
+
+const (
+	// startupPollInterval is the period with which New checks the first connections.
+	startupPollInterval = 5 * time.Millisecond
+	// deadlineMargin is how long after a context's deadline a server stops working on its call.
+	deadlineMargin = 50 * time.Millisecond
+	maxDeadline    = time.Duration(math.MaxInt64) - deadlineMargin
 )
 
 // Client is safe for concurrent use. Share one per process.
 type Client struct {
-	options   Options
+	options Options
+	// startedAt is the zero of the driver's clock.
 	startedAt time.Time
+	driver    *router.Driver
 	// callPool holds *call.
-	callPool sync.Pool
-	// lifetime ends in Close.
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	// credentials authenticate new connections.
-	credentials atomic.Pointer[native.Credentials]
-
-	// submissions is a stack of the callers' and connections' requests, newest first.
-	submissions atomic.Pointer[submission]
-	// mutex guards the fields below, and all links, calls and operations. It is
-	// never held during blocking I/O. Release it with unlock.
-	mutex    sync.Mutex
-	isClosed bool
-	// links includes retired links until they have closed.
-	links   []*link
-	routes  routeTable
-	hotKeys hotKeyDetector
-	// busyLinkCount counts the links that had requests at the last tick.
-	busyLinkCount int
-	// parked holds the operations that wait because every connected node is stalled.
-	parked            []*operation
-	outage            outage
-	pendingKeyCount   int
-	pendingWriteBytes int
-	callCount         uint
-	hedgeCredit       int
-	callPeak          flow.PeakTracker
-	// awaitingLinks have nothing in flight, and hold a batch back for further calls.
-	awaitingLinks []*link
-	schedule      batchSchedule
-	duplicates    duplicateFinder
-	calls         callList
-	// finishedCalls is a stack of the calls whose callers unlock wakes.
-	finishedCalls *call
+	callPool     sync.Pool
+	runQueue     runQueueMonitor
+	timeoutError error
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
@@ -68,23 +47,57 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, startedAt: time.Now()}
-	c.SetCredentials(options.Username, options.Password)
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.schedule.timer = time.NewTimer(math.MaxInt64)
-	c.goroutines.Go(c.runBatchTimer)
-	if err := c.connect(ctx); err != nil {
-		_ = c.Close()
-		return nil, err
+	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
+	c.callPool.New, c.runQueue.readClock = c.newCall, c.readClock
+	c.driver = router.NewDriver(router.Config{
+		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
+		Credentials: native.Credentials{Username: options.Username, Password: options.Password},
+		Timeout:     options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
+	}, router.DriverOptions{Dial: options.Dial, TLSConfig: options.TLSConfig, Now: c.readClock})
+	if err := c.waitForStartup(ctx); err != nil {
+		c.driver.Close()
+		return nil, fmt.Errorf("lodestar: %w", err)
 	}
 	return c, nil
 }
 
+func (c *Client) readClock() clock.Instant { return clock.Instant(time.Since(c.startedAt)) }
+
+// waitForStartup waits for the first connection attempts, so that the first requests go to their owners.
+func (c *Client) waitForStartup(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	var hasEnded, hasPlacement bool
+	for !hasEnded && ctx.Err() == nil {
+		time.Sleep(startupPollInterval)
+		c.driver.Do(func(clock.Instant) {
+			hasEnded, err = c.driver.Router.CheckStartup()
+			hasPlacement = c.driver.Router.GetPlacement() != nil
+		})
+	}
+	if rejection, isRejected := errors.AsType[*native.RejectionError](err); isRejected {
+		return errors.Join(err, &AuthError{Reason: rejection.Line})
+	}
+	if err == nil && !hasPlacement {
+		return fmt.Errorf("no address in Options.Addrs answered: %w", ctx.Err())
+	}
+	return err
+}
+
+// SetCredentials replaces Options.Username and Options.Password. The client then
+// replaces its connections a few at a time, each after its last reply, so no
+// operation fails. If nodes reject the new credentials, the remaining connections
+// stay open. Call it after the nodes accept the new password, and some seconds
+// before they revoke the old one.
+func (c *Client) SetCredentials(username, password string) {
+	c.driver.Do(func(clock.Instant) {
+		c.driver.Router.SetCredentials(native.Credentials{Username: username, Password: password})
+	})
+}
+
 // Get reads one key. An absent key is a Result with Exists false, not an error.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
-	call := c.newCall(frontend.OperationRead)
-	call.readOptions = mergeReadOptions(options)
-	result := c.runSingleCall(ctx, call, key)
+	result := c.runCall(ctx, &request{readOptions: mergeReadOptions(options)}, []string{key}, make([]KeyResult, 0, 1))[0]
 	return result.Result, result.Err
 }
 
@@ -92,10 +105,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Re
 // also when ctx ends first. The error is the first KeyResult.Err that is not nil.
 // The keys are read independently, not from one snapshot.
 func (c *Client) MGet(ctx context.Context, keys []string, options ...ReadOption) ([]KeyResult, error) {
-	call, results := c.newCall(frontend.OperationRead), make([]KeyResult, len(keys))
-	call.readOptions = mergeReadOptions(options)
-	c.runCall(ctx, call, keys, results)
-	c.recycleCall(call)
+	results := c.runCall(ctx, &request{readOptions: mergeReadOptions(options)}, keys, []KeyResult{})
 	for index := range results {
 		if err := results[index].Err; err != nil {
 			return results, err
@@ -110,7 +120,7 @@ func (c *Client) Set(ctx context.Context, key string, value []byte) (WriteResult
 	if err := keyspace.CheckValueSize(len(value)); err != nil {
 		return WriteResult{}, err
 	}
-	return c.writeKey(ctx, frontend.OperationSet, key, bytes.Clone(value))
+	return c.writeKey(ctx, frontend.OperationSet, key, value)
 }
 
 // Delete deletes key at the origin. Its errors are those of Set.
@@ -119,20 +129,13 @@ func (c *Client) Delete(ctx context.Context, key string) (WriteResult, error) {
 }
 
 func (c *Client) writeKey(ctx context.Context, kind frontend.Operation, key string, value []byte) (WriteResult, error) {
-	call := c.newCall(kind)
-	call.value = value
-	result := c.runSingleCall(ctx, call, key)
+	result := c.runCall(ctx, &request{kind: kind, value: value}, []string{key}, make([]KeyResult, 0, 1))[0]
 	existed := kind == frontend.OperationDelete && result.Exists
 	return WriteResult{Version: result.Version, Node: result.Node, Existed: existed}, result.Err
 }
 
 // Close fails the pending operations and closes all connections. It returns nil.
 func (c *Client) Close() error {
-	c.mutex.Lock()
-	c.isClosed = true
-	c.releaseParked()
-	c.unlock()
-	c.cancel()
-	c.goroutines.Wait()
+	c.driver.Close()
 	return nil
 }

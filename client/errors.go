@@ -1,16 +1,46 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/router"
 )
 
 // ErrClosed is the error of an operation on a closed Client. A write that fails
 // with it was not applied, unless the error is also an *UnknownWriteError.
-var ErrClosed = errors.New("lodestar: client is closed")
+var ErrClosed = router.ErrClosed
+
+// RefusalCode is the cause of a refusal. A later release may add codes.
+type RefusalCode = frontend.RefusalCode
+
+// The causes.
+const (
+	// RefusalOther is any cause without a code of its own.
+	RefusalOther = frontend.RefusalOther
+	// RefusalOverloaded means that the process has no capacity for the request.
+	RefusalOverloaded = frontend.RefusalOverloaded
+	// RefusalOverBudget means that more reads need the origin than its budget allows.
+	RefusalOverBudget = frontend.RefusalOverBudget
+	// RefusalNoHead means that freshness cannot be proved without a head from the log.
+	RefusalNoHead = frontend.RefusalNoHead
+	// RefusalNoOrigin means that the origin is unreachable or shutting down.
+	RefusalNoOrigin = frontend.RefusalNoOrigin
+	// RefusalNoAdmission means that no admission server is reachable.
+	RefusalNoAdmission = frontend.RefusalNoAdmission
+	// RefusalNoLease means that the node may not answer under its name.
+	RefusalNoLease = frontend.RefusalNoLease
+	// RefusalStarting means that the process has not yet read a head.
+	RefusalStarting = frontend.RefusalStarting
+	// RefusalTimeout means that no fresh value was available by the deadline.
+	RefusalTimeout = frontend.RefusalTimeout
+	// RefusalNoRoute means that no node is reachable.
+	RefusalNoRoute = frontend.RefusalNoRoute
+	// RefusalInvalidKey means that the origin rejected the key. It travels only between processes: a client gets StatusInvalid.
+	RefusalInvalidKey = frontend.RefusalInvalidKey
+)
 
 // RefusedError reports an operation that was not performed and may be retried.
 // A refused write was not applied.
@@ -19,7 +49,9 @@ type RefusedError struct {
 	// because no node is reachable or its queue is full.
 	Node       string
 	RetryAfter time.Duration
-	Reason     string
+	// Reason is for people, and may be reworded. Programs act on Code.
+	Reason string
+	Code   RefusalCode
 }
 
 func (e *RefusedError) Error() string {

@@ -15,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/router"
 )
 
 func TestReadsStayFreshThroughFaults(t *testing.T) {
@@ -32,7 +33,7 @@ func TestReadsStayFreshThroughFaults(t *testing.T) {
 		{"region killed", 4, kill, (*testNode).start, time.Second},
 		{"two regions killed", 8, kill, (*testNode).start, time.Second},
 		{"node paused", 1, pause, resume, time.Second},
-		{"node paused past the dead timeout", 1, pause, resume, deadTimeout + time.Second},
+		{"node paused past the dead timeout", 1, pause, resume, router.DeadTimeout + time.Second},
 		{"region paused", 4, pause, resume, time.Second},
 		{"region shut down", 4, shutDown, (*testNode).start, time.Second},
 		{"region not ready", 4, func(node *testNode) { node.SetReady(false) }, func(node *testNode) { node.SetReady(true) }, time.Second},
@@ -132,7 +133,7 @@ func TestSentWriteIsNeverResent(t *testing.T) {
 				if unknown := requireErrorType[*UnknownWriteError](t, err); unknown.Node != owner.name {
 					t.Errorf("Node = %q, expected %q", unknown.Node, owner.name)
 				}
-				time.Sleep(2 * deadTimeout)
+				time.Sleep(2 * router.DeadTimeout)
 				if count := fleet.countSubmissions(); count != 1 {
 					t.Errorf("submission count = %d, expected 1", count)
 				}
@@ -173,7 +174,7 @@ func TestShutdownAcknowledgesPendingWrite(t *testing.T) {
 		if result, err := wait(); err != nil || result.Node != owner.name {
 			t.Fatalf("Set = %+v, %v, expected an acknowledgement from %s", result, err, owner.name)
 		}
-		time.Sleep(3 * tickInterval)
+		time.Sleep(3 * router.TickInterval)
 		if usedBytes := owner.budget.GetUsedBytes(); usedBytes != 0 {
 			t.Errorf("used bytes = %d, expected 0 once the client has closed its connection", usedBytes)
 		}
@@ -286,7 +287,7 @@ func TestNodeThatIsNotReady(t *testing.T) {
 				key := fleet.putKey("catalog", fleet.nodes[0], "new")
 				fleet.nodes[1].crash()
 				client := fleet.connectClient(Options{})
-				time.Sleep(regionRoundTrip + tickInterval) // The first pongs arrive, so only replies reveal the changes.
+				time.Sleep(regionRoundTrip + router.TickInterval) // The first pongs arrive, so only replies reveal the changes.
 				fleet.nodes[0].SetReady(false)
 				fleet.nodes[0].Evict(key)
 				fleet.nodes[0].SetInterceptor(markStale)
@@ -377,7 +378,7 @@ func TestBudgetRefusalPausesHedges(t *testing.T) {
 			if isHedged := slices.ContainsFunc(results, func(result KeyResult) bool { return result.Err == nil }); isHedged != expectsHedge {
 				t.Errorf("isHedged = %v, expected %v", isHedged, expectsHedge)
 			}
-			time.Sleep(hedgePause)
+			time.Sleep(router.HedgePause)
 		}
 	})
 }

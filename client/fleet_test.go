@@ -15,11 +15,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 )
@@ -82,7 +84,7 @@ func (n *testNode) serveConn(conn net.Conn) {
 	}
 	commands := make([]byte, 256)
 	size, err := conn.Read(commands)
-	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.UpgradeCommand)
+	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.FormatUpgradeCommand(native.Version2))
 	if err != nil || !isUpgrade {
 		return
 	}
@@ -93,7 +95,9 @@ func (n *testNode) serveConn(conn net.Conn) {
 	if grant.GetAccess() == auth.AccessNone {
 		_, _ = io.WriteString(conn, "-WRONGPASS invalid username-password pair\r\n")
 	} else if _, err := io.WriteString(conn, replies); err == nil {
-		n.server.ServeConn(running, conn, grant)
+		multiplex.Serve(conn, func(stream multiplex.Stream) multiplex.Handler {
+			return n.server.Adopt(running, stream, grant, int(native.Version2))
+		})
 	}
 }
 
@@ -291,9 +295,9 @@ func requireAnswerFrom(t *testing.T, client *Client, key string, expectedNode st
 
 func requireNothingPending(t *testing.T, client *Client) {
 	t.Helper()
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.pendingKeyCount != 0 || client.pendingWriteBytes != 0 {
-		t.Errorf("pendingKeyCount = %d and pendingWriteBytes = %d, expected 0", client.pendingKeyCount, client.pendingWriteBytes)
-	}
+	client.driver.Do(func(clock.Instant) {
+		if counts := client.driver.Router.GetStatistics(); counts.PendingKeyCount != 0 || counts.PendingWriteBytes != 0 || counts.OpenAttemptCount != 0 {
+			t.Errorf("statistics = %+v, expected no pending key, write byte or attempt", counts)
+		}
+	})
 }

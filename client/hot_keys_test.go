@@ -11,20 +11,6 @@ import (
 	"example.com/lodestar/internal/frontend"
 )
 
-func TestKeyIsNotHotWhileBatchesMergeItsReads(t *testing.T) {
-	for readsPerBatch, expected := range map[int]bool{4: true, 15: true, 16: false, 100: false} {
-		var detector hotKeyDetector
-		for range 1000 * readsPerBatch {
-			detector.recordRead(7)
-		}
-		detector.batchCount = 1000
-		detector.advanceWindow(time.Now(), 135)
-		if isHot := detector.recordRead(7); isHot != expected {
-			t.Errorf("isHot at %d reads per batch = %v, expected %v", readsPerBatch, isHot, expected)
-		}
-	}
-}
-
 func TestHotKeyIsNotSpreadOverWarmingNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 4)

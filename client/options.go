@@ -10,23 +10,20 @@ import (
 
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/network/rawsocket"
-)
-
-const (
-	defaultTimeout              = 3 * time.Second
-	defaultMaxPendingKeys       = 1 << 18
-	defaultMaxPendingWriteBytes = 64 << 20
+	"example.com/lodestar/internal/router"
 )
 
 // Options configures a Client. A zero field selects its default.
 type Options struct {
-	// Addrs lists the RESP addresses (host:port) of one or more cache nodes. The
-	// client learns all other nodes from them. It is required.
+	// Addrs lists the RESP addresses (host:port) of one or more gateways or cache
+	// nodes. The client learns all others from them. It is required.
 	Addrs []string
 	// Region is the region whose nodes serve this client. The default is the
 	// region of the first address in Addrs that answers.
 	Region string
+	// BypassesGateways connects the client to every cache node, although its region
+	// has gateways. That saves a hop, and suits only a few large processes per region.
+	BypassesGateways bool
 	// Dial opens a connection to a node of region. For an address in Addrs, whose
 	// region is not yet known, region is Region. The default is plain TCP.
 	Dial func(ctx context.Context, region, hostPort string) (net.Conn, error)
@@ -59,16 +56,10 @@ func (o *Options) applyDefaults() error {
 	if o.Username != "" && o.Password == "" {
 		return fmt.Errorf("lodestar: Options.Password is empty, expected the password of Options.Username (%q)", o.Username)
 	}
-	if o.Dial == nil {
-		o.Dial = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
-			return rawsocket.Wrap(conn), err
-		}
-	}
 	return errors.Join(
-		applyDefault("Timeout", &o.Timeout, defaultTimeout),
-		applyDefault("MaxPendingKeys", &o.MaxPendingKeys, defaultMaxPendingKeys),
-		applyDefault("MaxPendingWriteBytes", &o.MaxPendingWriteBytes, defaultMaxPendingWriteBytes),
+		applyDefault("Timeout", &o.Timeout, router.DefaultTimeout),
+		applyDefault("MaxPendingKeys", &o.MaxPendingKeys, router.DefaultMaxPendingKeys),
+		applyDefault("MaxPendingWriteBytes", &o.MaxPendingWriteBytes, router.DefaultMaxPendingWriteBytes),
 	)
 }
 

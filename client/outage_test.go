@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/lodestar/internal/router"
 )
 
 // countingError counts how often the client inspects it.
@@ -55,7 +57,7 @@ func TestOutageDoesNotScanLinksForEachOperation(t *testing.T) {
 
 func TestFirstNodeAfterOutageTakesBoundedShareOfLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := startFleet(t, 1, 2*maxSubstituteRegionSize)
+		fleet := startFleet(t, 1, 2*router.MaxSubstituteRegionSize)
 		keys, survivor := fleet.putKeys(2000), fleet.nodes[0]
 		client := fleet.connectClient(Options{})
 		for _, node := range fleet.nodes[1:] {
@@ -73,8 +75,8 @@ func TestFirstNodeAfterOutageTakesBoundedShareOfLoad(t *testing.T) {
 				substitutedCount++
 			}
 		}
-		if substitutedCount == 0 || substitutedCount > maxSubstituteBacklog {
-			t.Errorf("%s answered %d keys of other nodes, expected 1 to %d", survivor.name, substitutedCount, maxSubstituteBacklog)
+		if substitutedCount == 0 || substitutedCount > router.MaxSubstituteBacklog {
+			t.Errorf("%s answered %d keys of other nodes, expected 1 to %d", survivor.name, substitutedCount, router.MaxSubstituteBacklog)
 		}
 		requireNothingPending(t, client)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/router"
 )
 
 func TestRefusalThatOtherRegionsDoNotShareIsRedirectedAlsoFromAReadyNode(t *testing.T) {
@@ -15,7 +16,7 @@ func TestRefusalThatOtherRegionsDoNotShareIsRedirectedAlsoFromAReadyNode(t *test
 			fleet := startFleet(t, 2, 1)
 			key := fleet.putKey("price", fleet.nodes[0], "1")
 			client := fleet.connectClient(Options{})
-			time.Sleep(regionRoundTrip + tickInterval)
+			time.Sleep(regionRoundTrip + router.TickInterval)
 			fleet.nodes[0].Evict(key)
 			fleet.nodes[0].SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
 				return frontendtest.Refuse(time.Second, reason), true
@@ -32,7 +33,7 @@ func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
 		// answerAt is 0 if the second node never replies.
 		refusalAt, answerAt, expectedAt time.Duration
 	}{
-		"early refusal":   {refusalAt: 500 * time.Millisecond, expectedAt: refusalHoldTime},
+		"early refusal":   {refusalAt: 500 * time.Millisecond, expectedAt: router.RefusalHoldTime},
 		"late refusal":    {refusalAt: 1200 * time.Millisecond, expectedAt: 1200 * time.Millisecond},
 		"answer after it": {refusalAt: 500 * time.Millisecond, answerAt: 900 * time.Millisecond, expectedAt: 900*time.Millisecond + regionRoundTrip/2},
 	} {
@@ -64,7 +65,7 @@ func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
 				} else if err != nil || string(result.Value) != "1" {
 					t.Errorf("Get = %+v, %v, expected value 1", result, err)
 				}
-				if elapsed := time.Since(startedAt); elapsed < test.expectedAt || elapsed > test.expectedAt+tickInterval {
+				if elapsed := time.Since(startedAt); elapsed < test.expectedAt || elapsed > test.expectedAt+router.TickInterval {
 					t.Errorf("Get took %v, expected %v", elapsed, test.expectedAt)
 				}
 			})

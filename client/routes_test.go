@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/router"
 )
 
 func TestRegionSelection(t *testing.T) {
@@ -161,7 +162,7 @@ func TestReadsAvoidWarmingOwner(t *testing.T) {
 }
 
 func TestLargeRegionFailsOverToTheRemoteOwner(t *testing.T) {
-	for nodesPerRegion, expectedRegion := range map[int]string{maxSubstituteRegionSize: "r0", maxSubstituteRegionSize + 2: "r1"} {
+	for nodesPerRegion, expectedRegion := range map[int]string{router.MaxSubstituteRegionSize: "r0", router.MaxSubstituteRegionSize + 2: "r1"} {
 		synctest.Test(t, func(t *testing.T) {
 			fleet := startFleet(t, 2, nodesPerRegion)
 			key := fleet.putKey("price", fleet.nodes[1], "1")

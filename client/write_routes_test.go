@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/router"
 )
 
 func refuseForNoOrigin(*frontend.Request) (frontend.Result, bool) {
@@ -32,7 +33,7 @@ func TestWritesAvoidRegionWithoutOrigin(t *testing.T) {
 		requireAnswerFrom(t, client, key, "r0-0")
 
 		fleet.nodes[0].SetInterceptor(nil)
-		time.Sleep(originAvoidDuration)
+		time.Sleep(router.OriginAvoidDuration)
 		requireWrite("r0-0", 1)
 		requireNothingPending(t, client)
 	})

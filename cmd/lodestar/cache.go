@@ -116,9 +116,11 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	process.HTTPListener = httpapi.Attach(process.HTTPServer, process.Mux, process.HTTPListener, node, budget, process.Authenticator)
+	nativeServer := native.NewServer(node, budget, process.Logger)
+	nativeServer.Shedder = node.GetShedder()
 	respServer := resp.NewServer(resp.Options{
 		Node: node, Shedder: node.GetShedder(), Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
-		ServeNative: native.NewServer(node, budget, process.Logger).ServeConn,
+		AdoptNative: nativeServer.Adopt,
 	})
 
 	handleCacheOperations(process, node, stop)

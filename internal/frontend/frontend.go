@@ -92,6 +92,8 @@ type Request struct {
 	Deadline clock.Instant
 	// IsFailover marks a request from another region, which gets only spare capacity (I9).
 	IsFailover bool
+	// IsLowPriority marks a read from a client of a gateway whose misses are mostly absent keys.
+	IsLowPriority bool
 	// WriteID, unless zero, is passed to the origin with a write.
 	WriteID wire.WriteID
 

@@ -13,7 +13,7 @@ import (
 // frames. FuzzFastPaths checks that both agree.
 
 // AppendRead appends the frame of a read request.
-func AppendRead(destination []byte, id uint64, key string, options *ReadOptions) []byte {
+func AppendRead(destination []byte, id uint64, key []byte, options *ReadOptions) []byte {
 	start := len(destination)
 	destination = binary.AppendUvarint(append(destination, 0, 0, 0, 0, byte(TypeRequest)), id)
 	destination = binary.AppendUvarint(append(destination, byte(frontend.OperationRead)), uint64(len(key)))

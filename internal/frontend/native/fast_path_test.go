@@ -33,7 +33,7 @@ func FuzzFastPaths(f *testing.F) {
 			t.Fatalf("request = %+v, %v, expected %+v, %v", request, err, expectedRequest, expectedError)
 		}
 		if err == nil && request.Operation == frontend.OperationRead {
-			requireEqualFrames(t, AppendRead([]byte{9}, request.ID, string(request.Key), &request.ReadOptions), AppendFrame([]byte{9}, TypeRequest, &request))
+			requireEqualFrames(t, AppendRead([]byte{9}, request.ID, request.Key, &request.ReadOptions), AppendFrame([]byte{9}, TypeRequest, &request))
 		}
 		var reply, expectedReply Reply
 		err, expectedError = DecodeReply(body, &reply), wire.Decode(body, &expectedReply)

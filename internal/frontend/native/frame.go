@@ -14,7 +14,7 @@ const (
 	// body in 4 bytes, then the Type.
 	headerBytes = 5
 	// maxEnvelopeBytes bounds a Request or Reply frame without its key, value and reason.
-	maxEnvelopeBytes = 40
+	maxEnvelopeBytes = 80
 	// maxRequestBytes bounds the body of a frame that a client sends.
 	maxRequestBytes = maxEnvelopeBytes + keyspace.MaxKeyBytes + keyspace.MaxValueBytes
 )
@@ -41,7 +41,7 @@ type Frame struct {
 	// Body aliases the reader's buffer until the next Fill.
 	Body []byte
 	// MissingBytes is the part of the body that is still unread. If it is not 0,
-	// the caller must call ReadRemainder or DiscardRemainder next.
+	// the caller must call ReadRemainder next.
 	MissingBytes int
 }
 
@@ -68,21 +68,27 @@ func (r *FrameReader) Fill() error {
 
 // ParseFrame returns the next buffered frame, or false if it needs a Fill.
 func (r *FrameReader) ParseFrame() (Frame, bool, error) {
-	if len(r.unread) < headerBytes {
-		return Frame{}, false, nil
+	frame, rest, err := SplitFrame(r.unread, r.maxBodyBytes)
+	if len(rest) == len(r.unread) || frame.MissingBytes > 0 && len(r.unread) < len(r.buffer) {
+		return Frame{}, false, err
 	}
-	bodyBytes := binary.LittleEndian.Uint32(r.unread)
-	if uint64(bodyBytes) > uint64(r.maxBodyBytes) {
-		return Frame{}, false, fmt.Errorf("%w: frame size is %d, expected at most %d", wire.ErrMalformed, bodyBytes, r.maxBodyBytes)
+	r.unread = rest
+	return frame, true, nil
+}
+
+// SplitFrame returns the frame that starts input, which may lack some bytes, and
+// what follows it. rest is input if the header is incomplete or invalid.
+func SplitFrame(input []byte, maxBodyBytes int) (frame Frame, rest []byte, err error) {
+	if len(input) < headerBytes {
+		return Frame{MissingBytes: headerBytes - len(input)}, input, nil
+	}
+	bodyBytes := binary.LittleEndian.Uint32(input)
+	if uint64(bodyBytes) > uint64(maxBodyBytes) {
+		return Frame{}, input, fmt.Errorf("%w: frame size is %d, expected at most %d", wire.ErrMalformed, bodyBytes, maxBodyBytes)
 	}
 	frameBytes := headerBytes + int(bodyBytes)
-	if len(r.unread) < min(frameBytes, len(r.buffer)) {
-		return Frame{}, false, nil
-	}
-	end := min(frameBytes, len(r.unread))
-	frame := Frame{Type: Type(r.unread[headerBytes-1]), Body: r.unread[headerBytes:end], MissingBytes: frameBytes - end}
-	r.unread = r.unread[end:]
-	return frame, true, nil
+	end := min(frameBytes, len(input))
+	return Frame{Type: Type(input[headerBytes-1]), Body: input[headerBytes:end], MissingBytes: frameBytes - end}, input[end:], nil
 }
 
 // ReadRemainder completes frame in a new allocation, if it has missing bytes.
@@ -93,12 +99,6 @@ func (r *FrameReader) ReadRemainder(frame *Frame) error {
 	body := make([]byte, len(frame.Body)+frame.MissingBytes)
 	_, err := io.ReadFull(r.source, body[copy(body, frame.Body):])
 	frame.Body, frame.MissingBytes = body, 0
-	return err
-}
-
-// DiscardRemainder skips the missing bytes of frame.
-func (r *FrameReader) DiscardRemainder(frame Frame) error {
-	_, err := io.CopyN(io.Discard, r.source, int64(frame.MissingBytes))
 	return err
 }
 

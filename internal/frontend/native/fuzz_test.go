@@ -66,7 +66,7 @@ func FuzzServer(f *testing.F) {
 		node.SetPlacement(&placement.Map{Epoch: 1, PartitionCount: 1})
 		server := newTestServer(node, defaultBudgetBytes)
 		conn := &scriptedConn{input: bytes.NewReader(data), segmentBytes: 1 + int(segmentBytes)}
-		server.ServeConn(t.Context(), conn, writeGrant)
+		server.serveConn(t.Context(), conn, Version1)
 		requireEmptyBudget(t, server)
 
 		var repliedIDs []uint64

@@ -1,19 +1,14 @@
 package native
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"net"
-	"slices"
+	"sync"
 	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/auth"
 )
 
@@ -21,213 +16,252 @@ const (
 	inputBufferBytes = 8 << 10
 	// maxBatchKeys bounds the keys of one ReadLocal call.
 	maxBatchKeys = 64
-	// requestBytes covers a submitted request without its key and value: the
-	// frontend.Request, its callback and the node's waiter, and later its reply.
-	requestBytes = 320
+	// inputBytes covers an input.
+	inputBytes = 20 << 10
 )
 
-var errRevoked = errors.New("the connection's credentials were revoked")
+// shedding says which requests of one socket read are refused for their queue delay (I9).
+type shedding uint8
 
-// input reads a connection's requests, answers the hits and submits the rest.
-// It writes the hits itself, so a client that does not read is not read either.
+const (
+	shedNone shedding = iota
+	shedFailover
+	shedAll
+)
+
+// inputPool holds *input, so that an idle connection holds no input buffer.
+var inputPool = sync.Pool{New: func() any { return new(input) }}
+
+// input splits a connection's bytes into requests. It can stop after any step,
+// and resume once the client has read its replies.
 type input struct {
-	server  *Server
-	conn    net.Conn
-	grant   *auth.Grant
-	memory  *quota.Account
-	output  *output
-	frames  *FrameReader
-	session *frontend.Session
+	*connection
+	now      time.Time
+	shedding shedding
 
-	receivedAt clock.Instant
-	// reads await ReadLocal. Their keys alias the frame buffer.
-	reads       []Request
+	buffer [inputBufferBytes]byte
+	unread []byte
+	// large is a request that exceeds buffer, and has reserved the capacity of its
+	// Body. Without a Body, it was refused and its MissingBytes are skipped.
+	large Frame
+	// decoder holds the rest of a frame of TypeReads, and page is set if that frame is one.
+	decoder readsDecoder
+	page    *page
+	// reads[:readCount] await ReadLocal. Their keys alias buffer.
+	reads       [maxBatchKeys]Request
+	readCount   int
 	submissions []*frontend.Request
+	// answeredQueries has a bit for each Type that has been answered since the last socket read.
+	answeredQueries uint16
 }
 
-func newInput(server *Server, conn net.Conn, grant *auth.Grant, memory *quota.Account, output *output) *input {
-	return &input{
-		server: server, conn: conn, grant: grant, memory: memory, output: output,
-		frames: NewFrameReader(conn, inputBufferBytes, maxRequestBytes), session: new(frontend.Session),
+// serveInput handles the requests that wait, or else those of one socket read.
+func (c *connection) serveInput(now time.Time) error {
+	c.releaseSentMemory()
+	in := c.input
+	if in == nil {
+		in = inputPool.Get().(*input)
+		in.connection = c
 	}
+	in.now = now
+	err := in.handleBuffered()
+	if err == nil && !c.isBlocked() {
+		err = in.receive()
+	}
+	if err == nil {
+		err = in.handleBuffered()
+	}
+	in.submit()
+	isEmpty := len(in.unread)+len(in.decoder.data)+in.large.MissingBytes+in.readCount == 0 && in.page == nil
+	if isEmpty || err != nil {
+		in.release()
+	} else if c.input == nil {
+		c.readMemory.Overdraw(inputBytes)
+		c.input = in
+	}
+	return err
 }
 
-// serveRequests returns the error that ended the connection.
-func (in *input) serveRequests() error {
-	for {
-		_ = in.conn.SetReadDeadline(time.Now().Add(idleTimeout)) // Fill reports a closed connection.
-		if err := in.frames.Fill(); err != nil {
-			return err
-		}
-		if in.grant.GetAccess() < auth.AccessRead {
-			return errRevoked
-		}
-		in.receivedAt = clock.Now()
-		err := in.handleFrames()
-		in.answerReads()
-		if err := cmp.Or(err, in.flush()); err != nil {
-			return err
-		}
+func (in *input) release() {
+	if in.input != nil {
+		in.readMemory.Release(inputBytes)
+		in.input = nil
 	}
+	in.writeMemory.Release(cap(in.large.Body))
+	in.connection, in.unread, in.large, in.decoder, in.page, in.readCount = nil, nil, Frame{}, readsDecoder{}, nil, 0
+	inputPool.Put(in)
 }
 
-func (in *input) handleFrames() error {
-	isPingAnswered, isMapSent := false, false
-	for {
-		frame, isParsed, err := in.frames.ParseFrame()
-		switch {
-		case !isParsed:
-			return err
-		case frame.Type == TypeRequest && frame.MissingBytes > 0:
-			err = in.handleLargeRequest(frame)
-		case frame.Type == TypeRequest:
-			err = in.handleRequest(frame.Body)
-		case frame.Type == TypePing && len(frame.Body) == 0:
-			if !isPingAnswered {
-				in.output.addPong()
-			}
-			isPingAnswered = true
-		case frame.Type == TypeMapQuery && len(frame.Body) == 0:
-			if !isMapSent {
-				in.output.addMap(in.server.node.GetPlacement())
-			}
-			isMapSent = true
-		default:
-			err = fmt.Errorf("%w: frame has type %d and size %d", wire.ErrMalformed, frame.Type, len(frame.Body)+frame.MissingBytes)
-		}
-		if err != nil {
-			return err
-		}
+func (in *input) receive() error {
+	keptBytes := copy(in.buffer[:], in.unread)
+	in.unread = in.buffer[:keptBytes]
+	destination := in.buffer[keptBytes:]
+	if body := in.large.Body; body != nil {
+		destination = body[len(body)-in.large.MissingBytes:]
+	} else if in.large.MissingBytes > 0 {
+		destination = destination[:min(len(destination), in.large.MissingBytes)]
 	}
-}
-
-// handleLargeRequest receives a request that exceeds the input buffer. Such a
-// frame fills the buffer, so no earlier request is waiting for it.
-func (in *input) handleLargeRequest(frame Frame) error {
-	_ = in.conn.SetReadDeadline(time.Now().Add(in.server.transferTimeout)) // The read reports a closed connection.
-	size := len(frame.Body) + frame.MissingBytes
-	if !in.memory.ReserveOptional(size) {
-		id, _ := binary.Uvarint(frame.Body)
-		in.output.addReply(id, quota.Refusal)
-		return in.frames.DiscardRemainder(frame)
+	queueDelay := in.stream.GetQueueDelay()
+	size, err := in.stream.Read(destination)
+	if size == 0 {
+		return err // After bytes, the next read repeats the error.
 	}
-	err := in.frames.ReadRemainder(&frame)
-	in.memory.Release(size)
-	if err != nil {
-		return err
+	if in.grant.GetAccess() < auth.AccessRead {
+		return errRevoked
 	}
-	in.receivedAt = clock.Now()
-	return in.handleRequest(frame.Body)
-}
-
-func (in *input) handleRequest(body []byte) error {
-	// The request is decoded where a read waits for ReadLocal.
-	in.reads = slices.Grow(in.reads, 1)
-	request := &in.reads[:len(in.reads)+1][len(in.reads)]
-	if err := decodeRequest(body, request); err != nil {
-		return err
+	if in.input == nil {
+		in.progressAt = in.now
 	}
-	switch {
-	case len(request.Key) > keyspace.MaxKeyBytes || len(request.Value) > keyspace.MaxValueBytes:
-		err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)))
-		in.output.addReply(request.ID, frontend.Result{Status: frontend.StatusInvalid, Reason: err.Error()})
-	case request.Operation != frontend.OperationRead && in.grant.GetAccess() < auth.AccessWrite:
-		in.output.addReply(request.ID, frontend.Result{Status: frontend.StatusInvalid, Reason: ReasonReadOnly})
-	case request.Operation != frontend.OperationRead || request.IsStrict:
-		in.addSubmission(request)
-	default:
-		if in.reads = in.reads[:len(in.reads)+1]; len(in.reads) == maxBatchKeys {
-			in.answerReads()
-		}
+	in.receivedAt = in.server.ReadClock()
+	in.answeredQueries, in.shedding = 0, in.selectShedding(queueDelay, size)
+	if in.large.MissingBytes == 0 {
+		in.unread = in.buffer[:keptBytes+size]
 		return nil
 	}
-	*request = Request{} // It may refer to a large frame.
-	if in.output.isFull() {
-		return in.flush()
+	in.large.MissingBytes -= size
+	if in.large.MissingBytes > 0 || in.large.Body == nil {
+		return nil
 	}
+	frame := in.large
+	in.large = Frame{}
+	in.writeMemory.Release(cap(frame.Body))
+	return in.handleFrame(frame)
+}
+
+func (in *input) selectShedding(queueDelay time.Duration, size int) shedding {
+	switch shedder := in.server.Shedder; {
+	case shedder.ShouldShedInput(in.receivedAt, queueDelay, size):
+		return shedAll
+	case !shedder.HasSpareCapacity(in.receivedAt):
+		return shedFailover
+	default:
+		return shedNone
+	}
+}
+
+// handleBuffered works until no complete request is left, or the connection is blocked.
+func (in *input) handleBuffered() (err error) {
+	for hasFrame := true; !in.isBlocked(); {
+		isPageDecoded := in.page != nil && len(in.decoder.data) == 0
+		switch {
+		case in.readCount == maxBatchKeys || in.readCount > 0 && (!hasFrame || err != nil || isPageDecoded):
+			in.answerPrefix()
+		case err != nil || !hasFrame:
+			return err
+		case isPageDecoded:
+			in.output.endPage(in.page, in.now)
+			in.page = nil
+		case len(in.decoder.data) > 0:
+			err = in.decodeReads()
+		default:
+			hasFrame, err = in.handleNextFrame()
+		}
+		if flushErr := in.flushIfFull(); flushErr != nil {
+			return flushErr
+		}
+	}
+	return err
+}
+
+func (in *input) flushIfFull() error {
+	if !in.output.isFull.Load() {
+		return nil
+	}
+	in.progressAt = in.now
+	return in.flush(in.now)
+}
+
+func (in *input) decodeReads() error {
+	for count := in.readCount; count < maxBatchKeys && in.decoder.decodeRead(&in.reads[in.readCount]); count++ {
+		in.handleRequest()
+	}
+	return in.decoder.GetError()
+}
+
+func (in *input) handleNextFrame() (hasFrame bool, err error) {
+	frame, rest, err := SplitFrame(in.unread, maxRequestBytes)
+	switch {
+	case err != nil || frame.MissingBytes > 0 && len(in.unread) < len(in.buffer):
+		return false, err
+	case frame.MissingBytes == 0:
+		in.unread = rest
+		return true, in.handleFrame(frame)
+	case frame.Type != TypeRequest && frame.Type != TypeWrite:
+		return false, newFrameError(frame)
+	}
+	in.unread, in.large = nil, Frame{Type: frame.Type, MissingBytes: frame.MissingBytes}
+	if size := len(frame.Body) + frame.MissingBytes; in.writeMemory.ReserveOptional(size) {
+		in.large.Body = make([]byte, size)
+		copy(in.large.Body, frame.Body)
+	} else {
+		id, _ := binary.Uvarint(frame.Body)
+		in.output.addReply(id, &quota.Refusal, in.now)
+	}
+	return false, nil
+}
+
+func newFrameError(frame Frame) error {
+	return fmt.Errorf("%w: frame has type %d and size %d", wire.ErrMalformed, frame.Type, len(frame.Body)+frame.MissingBytes)
+}
+
+func (in *input) handleFrame(frame Frame) (err error) {
+	in.progressAt = in.now
+	if frame.Type >= TypeReads && in.output.version < Version2 {
+		return newFrameError(frame)
+	}
+	switch frame.Type {
+	case TypeReads:
+		in.decoder = newReadsDecoder(frame.Body)
+		if in.decoder.isPage {
+			in.page = newPage(in.now, in.decoder.timeout)
+		}
+		return in.decoder.GetError()
+	case TypeRequest:
+		err = decodeRequest(frame.Body, &in.reads[in.readCount])
+	case TypeWrite:
+		var write Write
+		err = wire.Decode(frame.Body, &write)
+		in.reads[in.readCount] = write.Request
+	case TypeAnnouncement:
+		return in.handleAnnouncement(frame.Body)
+	default:
+		return in.handleQuery(frame)
+	}
+	if err == nil {
+		in.handleRequest()
+	}
+	return err
+}
+
+func (in *input) handleAnnouncement(body []byte) error {
+	received := announcement{receivedAt: in.now}
+	err := wire.Decode(body, &received.Gateway)
+	if err == nil && in.server.CanAnnounce(in.stream.GetConn(), in.grant) {
+		in.server.registry.add(in.connection, received)
+	}
+	return err
+}
+
+// handleQuery handles a frame without a body. Those that arrive together share one answer.
+func (in *input) handleQuery(frame Frame) error {
+	switch {
+	case len(frame.Body) > 0:
+		return newFrameError(frame)
+	case in.answeredQueries&(1<<frame.Type) != 0:
+	case frame.Type == TypePing:
+		in.output.addFrame(TypePong, nil, in.now)
+	case frame.Type == TypeEvidenceRequest:
+		in.output.enableEvidence()
+	case frame.Type == TypeDirectoryQuery:
+		in.output.addFrame(TypeDirectory, &in.server.getListing(in.now).directory, in.now)
+	case frame.Type != TypeMapQuery:
+		return newFrameError(frame)
+	case in.server.node.GetPlacement() != nil:
+		// Applications are upgraded after the fleet, and earlier clients reject FormerHolders.
+		routes := *in.server.node.GetPlacement()
+		routes.FormerHolders = nil
+		in.output.addFrame(TypeMap, &routes, in.now)
+	}
+	in.answeredQueries |= 1 << frame.Type
 	return nil
-}
-
-// answerReads empties in.reads.
-func (in *input) answerReads() {
-	for reads := in.reads; len(reads) > 0; {
-		reads = reads[in.answerPrefix(reads):]
-		if in.output.isFull() && in.flush() != nil {
-			break // The connection is closed, which ends serveRequests.
-		}
-	}
-	in.reads = in.reads[:0]
-}
-
-// answerPrefix answers or submits a prefix of reads, and returns its length.
-func (in *input) answerPrefix(reads []Request) int {
-	lookup := in.server.lookups.Get().(*lookup)
-	defer in.server.lookups.Put(lookup)
-	keys := lookup.keys[:len(reads)]
-	for index := range reads {
-		keys[index] = reads[index].Key
-	}
-	in.output.beginLookup()
-	results := lookup.results[:lookup.reader.ReadLocal(in.receivedAt, keys, lookup.results[:len(keys)])]
-	for index := range results {
-		if results[index].Version < reads[index].MinVersion {
-			results[index].Status = frontend.StatusPending
-		}
-	}
-	in.output.addHits(reads, results)
-	for index := range results {
-		if results[index].Status == frontend.StatusPending {
-			in.addSubmission(&reads[index])
-		}
-	}
-	return len(results)
-}
-
-// submission is a request that the node holds.
-type submission struct {
-	frontend.Request
-	output        *output
-	id            uint64
-	reservedBytes int
-	// writeStartedAt is zero for a read.
-	writeStartedAt time.Time
-	// storage holds a short key and value, which saves an allocation.
-	storage [40]byte
-}
-
-func (s *submission) complete(result frontend.Result) {
-	isSlowWrite := !s.writeStartedAt.IsZero() && time.Since(s.writeStartedAt) > hitsInterval
-	s.output.addCompletion(s.id, s.Key, &result, s.reservedBytes, isSlowWrite)
-}
-
-// addSubmission copies request for the next Submit, or refuses it.
-func (in *input) addSubmission(request *Request) {
-	keySize := len(request.Key)
-	reservedBytes := requestBytes + keySize + len(request.Value)
-	if !in.memory.ReserveOptional(reservedBytes) {
-		in.output.addReply(request.ID, quota.Refusal)
-		return
-	}
-	s := &submission{output: in.output, id: request.ID, reservedBytes: reservedBytes}
-	if request.Operation != frontend.OperationRead {
-		s.writeStartedAt = time.Now()
-	}
-	data := append(append(slices.Grow(s.storage[:0], keySize+len(request.Value)), request.Key...), request.Value...)
-	s.Request = frontend.Request{
-		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,
-		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, Session: in.session,
-		Done: s.complete,
-	}
-	in.submissions = append(in.submissions, &s.Request)
-}
-
-// flush submits first, because the socket write may block.
-func (in *input) flush() error {
-	if len(in.submissions) > 0 {
-		in.output.beginSubmit(len(in.submissions))
-		in.server.node.Submit(in.submissions...)
-		clear(in.submissions)
-		in.submissions = in.submissions[:0]
-	}
-	return in.output.flush()
 }

@@ -1,22 +1,42 @@
 // Package native is the Go client's protocol and its server.
 //
-// A RESP connection switches to the protocol with UpgradeCommand. The server then
+// A RESP connection switches to the protocol with LS.NATIVE. The server then
 // sends a Hello. From there on, each Request gets one Reply with the same ID, in
 // the order of completion, so a miss does not delay the hits behind it.
 package native
 
 import (
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
 
-// UpgradeCommand is LS.NATIVE with the protocol version, encoded in RESP. The
-// client sends nothing more until it has received UpgradeReply.
-const UpgradeCommand = "*2\r\n$9\r\nLS.NATIVE\r\n$1\r\n1\r\n"
+// Version is a version of the protocol.
+type Version int
 
-// UpgradeReply accepts UpgradeCommand.
-const UpgradeReply = "+OK\r\n"
+// The versions.
+const (
+	Version1 Version = iota + 1
+	// Version2 has all frames of Version1 but TypeReply, and adds those marked below.
+	Version2
+)
+
+// FormatUpgradeCommand returns LS.NATIVE with version, encoded in RESP. The
+// client sends nothing more until it has received the reply.
+func FormatUpgradeCommand(version Version) string {
+	return fmt.Sprintf("*2\r\n$9\r\nLS.NATIVE\r\n$1\r\n%d\r\n", version)
+}
+
+const (
+	// UpgradeReply accepts LS.NATIVE.
+	UpgradeReply = "+OK\r\n"
+	// VersionErrorPrefix starts the reply that declines a version. The connection stays open.
+	VersionErrorPrefix = "-ERR native protocol version"
+)
 
 // ReasonReadOnly is the Reason of a write on a connection with read access. Its
 // Status is frontend.StatusInvalid.
@@ -33,6 +53,17 @@ const (
 	TypePing
 	// TypeMapQuery has no body. It is ignored if the node has no map, or no memory to send it.
 	TypeMapQuery
+	// TypeReads (Version2) carries several reads.
+	TypeReads
+	// TypeWrite (Version2) carries a Write.
+	TypeWrite
+	// TypeEvidenceRequest (Version2) has no body. Later answers carry their evidence, and
+	// the connection no longer counts as one application's.
+	TypeEvidenceRequest
+	// TypeDirectoryQuery (Version2) has no body.
+	TypeDirectoryQuery
+	// TypeAnnouncement (Version2) carries the sender's Gateway.
+	TypeAnnouncement
 )
 
 // The frames that a server sends.
@@ -50,6 +81,10 @@ const (
 	TypeMap
 	// TypeFailure carries a FailureError. It is the last frame of a connection.
 	TypeFailure
+	// TypeResults (Version2) carries several replies.
+	TypeResults
+	// TypeDirectory (Version2) carries a Directory.
+	TypeDirectory
 )
 
 // Status is the state of a node that affects routing.
@@ -62,6 +97,16 @@ type Status struct {
 	MapEpoch uint64
 	// Warming holds the partitions that the node is still copying from other nodes.
 	Warming frontend.PartitionSet
+	Capacity
+}
+
+// Capacity is the part of a Status that Version2 adds. Its zero value takes no bytes.
+type Capacity struct {
+	Load flow.Load
+	// Weight is the server's Gateway.Weight, if it is a gateway.
+	Weight uint16
+	// DirectoryDigest changes when a gateway enters or leaves the server's Directory. It is 0 without gateways.
+	DirectoryDigest uint32
 }
 
 // Code implements wire.Coder.
@@ -70,6 +115,15 @@ func (s *Status) Code(c *wire.Codec) {
 	wire.Bool(c, &s.IsDraining)
 	wire.Int(c, &s.MapEpoch)
 	wire.String(c, (*string)(&s.Warming))
+	var capacities []Capacity
+	if s.Capacity != (Capacity{}) {
+		capacities = []Capacity{s.Capacity}
+	}
+	wire.TrailingSlice(c, &capacities, func(c *wire.Codec, _ *Capacity) {
+		wire.Int(c, &s.Load)
+		wire.Int(c, &s.Weight)
+		wire.Int(c, &s.DirectoryDigest)
+	})
 }
 
 // Hello identifies the node.
@@ -107,6 +161,23 @@ type Request struct {
 	Key       []byte
 	Value     []byte // for OperationSet
 	ReadOptions
+
+	// Only TypeReads and TypeWrite carry the fields below. Timeout is 0 if there is none.
+	Timeout                   time.Duration
+	Floor                     keyspace.Offset
+	WriteID                   wire.WriteID
+	IsFailover, IsLowPriority bool
+}
+
+// Write is a set or a delete with the fields of Version2.
+type Write struct{ Request }
+
+// Code implements wire.Coder.
+func (w *Write) Code(c *wire.Codec) {
+	w.Request.Code(c)
+	wire.Int(c, &w.Timeout)
+	wire.Bool(c, &w.IsFailover)
+	w.WriteID.Code(c)
 }
 
 // Code implements wire.Coder.
@@ -125,6 +196,12 @@ func (r *Request) Code(c *wire.Codec) {
 	default:
 		c.Fail("operation %d is unknown", r.Operation)
 	}
+}
+
+// version1Codes holds the refusals that a server of Version1 identifies by their text.
+var version1Codes = map[string]frontend.RefusalCode{
+	frontend.ReasonNoOrigin: frontend.RefusalNoOrigin, frontend.ReasonNoHead: frontend.RefusalNoHead,
+	frontend.ReasonNameInUse: frontend.RefusalNoLease, frontend.ReasonOverBudget: frontend.RefusalOverBudget,
 }
 
 // Reply answers the Request with the same ID.
@@ -150,6 +227,9 @@ func (r *Reply) Code(c *wire.Codec) {
 	case frontend.StatusRefused, frontend.StatusUnknown, frontend.StatusInvalid:
 		wire.Int(c, &r.RetryAfter)
 		wire.String(c, &r.Reason)
+		if c.IsDecoding() {
+			r.Result.Code = version1Codes[r.Reason]
+		}
 	default:
 		c.Fail("status %d is unknown", r.Status)
 	}

@@ -1,16 +1,16 @@
 package native
 
 import (
-	"context"
-	"math"
-	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/network/multiplex"
 )
 
 const (
@@ -21,11 +21,13 @@ const (
 	unreservedOutputBytes = 4 << 10
 	// completionInterval is the least time between a socket write and one for
 	// completions, while the node holds further requests of the connection. It is
-	// above the Go client's batch interval, so most completions travel with hits.
+	// above the router's least batch interval, so most completions travel with hits.
 	completionInterval = 4 * time.Millisecond
 	// hitsInterval is how long after a connection's hits the reply to a slow write waits
-	// for the next ones. It is above the Go client's batch interval in a region of 150 nodes.
+	// for the next ones. It is above the router's batch interval in a region of 150 nodes.
 	hitsInterval = 18 * time.Millisecond
+	// maxPageHold is how long a page's first results wait for its last. It covers a read in another region.
+	maxPageHold = flow.LatencyTarget / 2
 	// maxPooledBytes bounds the capacity of a pooled buffer.
 	maxPooledBytes = 64 << 10
 )
@@ -33,139 +35,178 @@ const (
 // bufferPool holds *[]byte, so that an idle connection holds no output buffer.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// output queues a connection's frames in the order in which they are produced,
-// and writes them. Lock order: writeMutex, then mutex.
-type output struct {
-	server     *Server
-	conn       net.Conn
-	memory     *quota.Account
-	wake       chan struct{}
-	flushTimer *time.Timer
+func recycleBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBytes {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
 
-	// writeMutex is held during a socket write.
-	writeMutex sync.Mutex
-	sentStatus Status
-	isDraining bool
+// page is a frame of reads whose results are written together, or at dueAt.
+type page struct {
+	dueAt time.Time
+	// submittedCount belongs to the input. output.endPage adds it to pendingCount, which output.mutex guards.
+	submittedCount, pendingCount int
+}
+
+func newPage(now time.Time, timeout time.Duration) *page {
+	if timeout == 0 {
+		timeout = maxTimeout
+	}
+	return &page{dueAt: now.Add(min(maxPageHold, timeout/2))}
+}
+
+// output queues a connection's frames in the order in which they are produced,
+// and decides when they are due.
+type output struct {
+	stream  multiplex.Stream
+	memory  *quota.Account
+	version Version
+	getTime func() time.Time
+	// isFull is true if the connection must flush before it adds more.
+	isFull atomic.Bool
 
 	// mutex is never held during I/O or a call to the node, whose event loop takes it.
-	mutex  sync.Mutex
-	buffer *[]byte // nil when empty
+	mutex       sync.Mutex
+	buffer      *[]byte // nil when empty
+	results     resultsEncoder
+	hasEvidence bool
 	// reservedBytes is released once buffer has been written.
 	reservedBytes int
 	isDiscarded   bool
 	// submittedCount counts the requests that the node holds.
 	submittedCount int
-	// isFlushDue is set while a flush is certain to follow.
-	isFlushDue bool
-	// flushDeadline is that of flushTimer, or zero if it does not run.
-	flushDeadline time.Time
-	// hitsFlushedAt is the time of the latest flush with hasHits set.
-	flushedAt, hitsFlushedAt time.Time
-	hasHits                  bool
+	// dueAt is zero if nothing waits for a flush.
+	dueAt, flushedAt, hitsAddedAt time.Time
 	// concurrentVersions holds the versions that were queued since beginLookup.
 	concurrentVersions map[keyspace.Hash]keyspace.Version
 	isLookupRunning    bool
 }
 
-func newOutput(server *Server, conn net.Conn, memory *quota.Account) *output {
-	return &output{server: server, conn: conn, memory: memory, wake: make(chan struct{}, 1), flushTimer: time.NewTimer(math.MaxInt64)}
+func (o *output) enableEvidence() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.hasEvidence = true
 }
 
 // addReply queues a reply without a value.
-func (o *output) addReply(id uint64, result frontend.Result) {
+func (o *output) addReply(id uint64, result *frontend.Result, now time.Time) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.appendReply(id, &result)
+	o.appendReply(id, result)
+	o.advanceDueTime(now)
 }
 
-func (o *output) addPong() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	buffer := o.getBuffer()
-	*buffer = AppendFrame(*buffer, TypePong, nil)
-}
-
-func (o *output) addMap(placementMap *placement.Map) {
-	if placementMap == nil {
-		return
+// addFrame queues a frame, unless it has a body for which there is no memory.
+func (o *output) addFrame(frameType Type, body wire.Coder, now time.Time) {
+	frame, reservedBytes := []byte{0, 0, 0, 0, byte(frameType)}, 0
+	if body != nil {
+		frame = AppendFrame(nil, frameType, body)
+		reservedBytes = len(frame)
 	}
-	// Applications are upgraded after the fleet, and earlier clients reject this field.
-	routes := *placementMap
-	routes.FormerHolders = nil
-	frame := AppendFrame(nil, TypeMap, &routes)
-	if !o.memory.Reserve(len(frame)) {
+	if body != nil && !o.memory.Reserve(reservedBytes) {
 		return
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	buffer := o.getBuffer()
+	o.results.finishFrame(*buffer)
 	*buffer = append(*buffer, frame...)
-	o.reservedBytes += len(frame)
+	o.reservedBytes += reservedBytes
+	o.advanceDueTime(now)
 }
 
 // addCompletion queues the result of a submitted request, and takes over its reservation.
-// isSlowWrite is true for a write that has taken over hitsInterval.
-func (o *output) addCompletion(id uint64, key []byte, result *frontend.Result, reservedBytes int, isSlowWrite bool) {
+func (o *output) addCompletion(s *submission, result *frontend.Result) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isDiscarded {
-		o.memory.Release(reservedBytes)
+		s.memory.Release(s.reservedBytes)
 		return
+	}
+	reservedBytes := s.reservedBytes
+	if s.memory != o.memory {
+		s.memory.Release(reservedBytes)
+		reservedBytes = requestBytes
+		o.memory.Overdraw(reservedBytes)
 	}
 	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveOptional(size) {
 		reservedBytes += size
-	} else {
+	} else if s.Operation == frontend.OperationRead {
 		result = &quota.Refusal
 	}
 	if o.isLookupRunning {
 		if o.concurrentVersions == nil {
 			o.concurrentVersions = make(map[keyspace.Hash]keyspace.Version)
 		}
-		hash := keyspace.HashKey(key)
+		hash := keyspace.HashKey(s.Key)
 		o.concurrentVersions[hash] = max(o.concurrentVersions[hash], result.Version)
 	}
-	o.appendReply(id, result)
+	o.appendReply(s.id, result)
 	o.reservedBytes += reservedBytes
 	o.submittedCount--
-	o.scheduleFlush(isSlowWrite)
+	if s.page != nil {
+		s.page.pendingCount--
+	}
+	if o.advanceDueTime(o.computeDueTime(s)) {
+		o.stream.Wake()
+	}
 }
 
-// scheduleFlush has the flusher write the queued completions. It requires o.mutex.
-func (o *output) scheduleFlush(isSlowWrite bool) {
-	if o.isFlushDue {
-		return
-	}
-	var deadline time.Time
-	if o.submittedCount > 0 {
-		deadline = o.flushedAt.Add(completionInterval)
+// computeDueTime returns when the reply to a completed request must be written. It requires o.mutex.
+func (o *output) computeDueTime(s *submission) time.Time {
+	dueAt := s.startedAt
+	switch {
+	case len(*o.buffer) >= flushBytes:
+		return dueAt
+	case s.page != nil && s.page.pendingCount != 0:
+		return s.page.dueAt
+	case o.submittedCount > 0 && !o.flushedAt.IsZero():
+		dueAt = o.flushedAt.Add(completionInterval)
 	}
 	// Hits during a slow write show that other callers share the connection.
-	if hitsDeadline := o.hitsFlushedAt.Add(hitsInterval); isSlowWrite && hitsDeadline.After(deadline) {
-		deadline = hitsDeadline
+	if s.Operation != frontend.OperationRead && o.getTime().Sub(s.startedAt) > hitsInterval && o.hitsAddedAt.Add(hitsInterval).After(dueAt) {
+		return o.hitsAddedAt.Add(hitsInterval)
 	}
-	if !deadline.IsZero() && len(*o.buffer) < flushBytes {
-		if !o.flushDeadline.IsZero() && !o.flushDeadline.After(deadline) {
-			return
-		}
-		if delay := time.Until(deadline); delay > 0 {
-			o.flushDeadline = deadline
-			o.flushTimer.Reset(delay)
-			return
-		}
+	return dueAt
+}
+
+// advanceDueTime follows each addition, and reports whether dueAt is the earliest so far. It requires o.mutex.
+func (o *output) advanceDueTime(dueAt time.Time) bool {
+	if o.buffer == nil {
+		return false
 	}
-	o.isFlushDue = true
-	select {
-	case o.wake <- struct{}{}:
-	default:
+	if len(*o.buffer) >= flushBytes || o.countUnreservedBytes() >= unreservedOutputBytes {
+		o.isFull.Store(true)
+	}
+	isEarliest := o.dueAt.IsZero() || dueAt.Before(o.dueAt)
+	if isEarliest {
+		o.dueAt = dueAt
+	}
+	return isEarliest
+}
+
+func (o *output) getDueTime() time.Time {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.dueAt
+}
+
+// endPage follows the last read of a page.
+func (o *output) endPage(ended *page, now time.Time) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	ended.pendingCount += ended.submittedCount
+	if ended.pendingCount == 0 {
+		o.advanceDueTime(now)
 	}
 }
 
-// beginSubmit precedes a Submit of count requests, which a flush must follow.
+// beginSubmit precedes a Submit of count requests.
 func (o *output) beginSubmit(count int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.submittedCount += count
-	o.isFlushDue = true
 }
 
 // beginLookup precedes the ReadLocal call whose results addHits receives.
@@ -177,8 +218,8 @@ func (o *output) beginLookup() {
 
 // addHits queues each result that is not pending. A hit whose key has had a
 // higher version queued since beginLookup becomes pending instead, because the
-// connection must not go backwards (I5).
-func (o *output) addHits(reads []Request, results []frontend.Result) {
+// connection must not go backwards (I5). current is nil outside a page.
+func (o *output) addHits(reads []Request, results []frontend.Result, current *page, now time.Time) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	size := 0
@@ -192,8 +233,10 @@ func (o *output) addHits(reads []Request, results []frontend.Result) {
 		}
 	}
 	o.isLookupRunning, o.concurrentVersions = false, nil
-	o.hasHits = o.hasHits || size > 0
-	isReserved := size > 0 && o.memory.Reserve(size)
+	if size == 0 {
+		return
+	}
+	isReserved := o.memory.Reserve(size)
 	if isReserved {
 		o.reservedBytes += size
 	}
@@ -207,13 +250,11 @@ func (o *output) addHits(reads []Request, results []frontend.Result) {
 		}
 		o.appendReply(reads[index].ID, result)
 	}
-}
-
-// isFull reports whether the caller must flush before it adds more.
-func (o *output) isFull() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.buffer != nil && (len(*o.buffer) >= flushBytes || o.countUnreservedBytes() >= unreservedOutputBytes)
+	o.hitsAddedAt = now
+	if current != nil {
+		now = current.dueAt
+	}
+	o.advanceDueTime(now)
 }
 
 // countUnreservedBytes requires o.mutex.
@@ -229,99 +270,25 @@ func (o *output) getBuffer() *[]byte {
 
 // appendReply requires o.mutex.
 func (o *output) appendReply(id uint64, result *frontend.Result) {
-	buffer := o.getBuffer()
-	*buffer = appendReply(*buffer, id, result)
-}
-
-// runFlusher writes completions until stop is closed, and drains once ctx ends.
-func (o *output) runFlusher(ctx context.Context, stop <-chan struct{}) {
-	for shutdown := ctx.Done(); ; {
-		select {
-		case <-stop:
-			return
-		case <-o.wake:
-		case <-o.flushTimer.C:
-		case <-shutdown:
-			shutdown = nil
-			timer := time.AfterFunc(o.server.drainTimeout, func() { _ = o.conn.Close() })
-			defer timer.Stop()
-			o.writeMutex.Lock()
-			o.isDraining = true
-			o.writeMutex.Unlock()
-		}
-		_ = o.flush() // A failure closes the connection, which the input reports.
+	if buffer := o.getBuffer(); o.version == Version1 {
+		*buffer = appendReply(*buffer, id, result)
+	} else {
+		*buffer = o.results.appendResult(*buffer, id, result, o.hasEvidence)
 	}
 }
 
-// flush writes the status, if it has changed, and then the queued frames.
-func (o *output) flush() error {
-	o.writeMutex.Lock()
-	defer o.writeMutex.Unlock()
+// takeFrames returns the queued frames, or nil, with the memory that is reserved for them.
+func (o *output) takeFrames(now time.Time) (buffer *[]byte, reservedBytes int) {
 	o.mutex.Lock()
-	buffer, reservedBytes := o.buffer, o.reservedBytes
-	o.buffer, o.reservedBytes, o.isFlushDue = nil, 0, false
+	defer o.mutex.Unlock()
+	buffer, reservedBytes = o.buffer, o.reservedBytes
 	if buffer != nil {
-		o.flushedAt = time.Now()
+		o.results.finishFrame(*buffer)
+		o.flushedAt = now
 	}
-	if o.hasHits {
-		o.hasHits, o.hitsFlushedAt = false, o.flushedAt
-	}
-	if !o.flushDeadline.IsZero() {
-		o.flushDeadline = time.Time{}
-		o.flushTimer.Stop()
-	}
-	o.mutex.Unlock()
-	defer o.memory.Release(reservedBytes)
-
-	if status := o.getStatus(); status != o.sentStatus {
-		o.sentStatus = status
-		if err := o.write(AppendFrame(nil, TypeStatus, &o.sentStatus)); err != nil {
-			return err
-		}
-	}
-	if buffer == nil {
-		return nil
-	}
-	err := o.write(*buffer)
-	if cap(*buffer) <= maxPooledBytes {
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
-	}
-	return err
-}
-
-// getStatus requires o.writeMutex.
-func (o *output) getStatus() Status {
-	status := Status{IsReady: o.server.node.IsReady(), IsDraining: o.isDraining, Warming: o.server.node.GetWarmingPartitions()}
-	if placementMap := o.server.node.GetPlacement(); placementMap != nil {
-		status.MapEpoch = placementMap.Epoch
-	}
-	return status
-}
-
-func (o *output) writeHello() error {
-	o.writeMutex.Lock()
-	defer o.writeMutex.Unlock()
-	o.sentStatus = o.getStatus()
-	return o.write(AppendFrame(nil, TypeHello, &Hello{Member: o.server.node.GetMember(), Status: o.sentStatus}))
-}
-
-// writeFailure sends reason, if the client still reads, and closes the connection.
-func (o *output) writeFailure(reason string) {
-	o.writeMutex.Lock()
-	defer o.writeMutex.Unlock()
-	_ = o.write(AppendFrame(nil, TypeFailure, &FailureError{Reason: reason}))
-	_ = o.conn.Close()
-}
-
-// write requires o.writeMutex. It closes the connection if it fails.
-func (o *output) write(data []byte) error {
-	_ = o.conn.SetWriteDeadline(time.Now().Add(o.server.transferTimeout)) // Write reports a closed connection.
-	_, err := o.conn.Write(data)
-	if err != nil {
-		_ = o.conn.Close()
-	}
-	return err
+	o.buffer, o.reservedBytes, o.dueAt = nil, 0, time.Time{}
+	o.isFull.Store(false)
+	return buffer, reservedBytes
 }
 
 // discard releases the queued frames. Later completions are dropped.

@@ -2,36 +2,44 @@ package native
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/security/auth"
 )
 
 const (
-	// connectionBytes covers a connection's input buffer, its batch of reads, two
-	// goroutine stacks and unreservedOutputBytes.
-	connectionBytes = 32 << 10
-
-	// idleTimeout closes a silent connection. A client pings every second.
+	// idleTimeout closes a silent connection. A client pings at least every 10 s.
 	idleTimeout = time.Minute
-	// transferTimeout bounds one socket write, and the arrival of one large request.
+	// transferTimeout bounds one socket write, and the arrival of one request.
 	transferTimeout = 5 * time.Second
 	// drainTimeout bounds a connection's life after shutdown has begun.
 	drainTimeout = 2 * time.Second
 )
 
-// Server serves the protocol for one cache node.
+// Server serves the protocol for one cache node or gateway. Its exported fields
+// have defaults, and may be replaced before the first connection.
 type Server struct {
-	node   frontend.Node
-	budget *frontend.BufferBudget
-	logger *slog.Logger
+	// Shedder is the one that all servers of the process share.
+	Shedder *flow.Shedder
+	// CanAnnounce reports whether a connection is a gateway's. By default none is.
+	CanAnnounce func(conn net.Conn, grant *auth.Grant) bool
+	// GetGateways returns the directory. By default it lists the connections that have announced themselves.
+	GetGateways func() []Gateway
+	// ReadClock dates requests (I4), and GetTime drives the connections' timers.
+	ReadClock func() clock.Instant
+	GetTime   func() time.Time
+
+	node     frontend.Node
+	budget   *frontend.BufferBudget
+	logger   *slog.Logger
+	registry registry
 	// lookups pools *lookup.
 	lookups sync.Pool
 
@@ -47,42 +55,25 @@ type lookup struct {
 
 // NewServer returns a server whose connections take their memory from budget.
 func NewServer(node frontend.Node, budget *frontend.BufferBudget, logger *slog.Logger) *Server {
-	server := &Server{node: node, budget: budget, logger: logger, transferTimeout: transferTimeout, drainTimeout: drainTimeout}
-	server.lookups.New = func() any { return &lookup{reader: node.NewLocalReader()} }
-	return server
+	s := &Server{
+		Shedder: new(flow.Shedder), CanAnnounce: func(net.Conn, *auth.Grant) bool { return false }, ReadClock: clock.Now, GetTime: time.Now,
+		node: node, budget: budget, logger: logger, transferTimeout: transferTimeout, drainTimeout: drainTimeout,
+	}
+	s.registry.announcements = make(map[*connection]announcement)
+	s.GetGateways = func() []Gateway { return s.registry.listGateways(s.GetTime()) }
+	s.lookups.New = func() any { return &lookup{reader: node.NewLocalReader()} }
+	return s
 }
 
-// ServeConn serves a connection that has received UpgradeReply, and
-// closes it. It checks grant after each socket read: it rejects the writes of a
-// read-only connection, and ends one whose credential was revoked.
+// Adopt returns the handler of a stream that has received UpgradeReply for version.
+// It checks grant after each socket read: it rejects the writes of a read-only
+// connection, and ends one whose credential was revoked.
 //
 // When ctx ends, it tells the client to go elsewhere and keeps answering until
-// the client closes the connection, for 2 s at most. The node must therefore
-// keep running until this call returns.
-func (s *Server) ServeConn(ctx context.Context, conn net.Conn, grant *auth.Grant) {
-	defer func() { _ = conn.Close() }()
-	memory := &quota.Account{Budget: s.budget}
-	output := newOutput(s, conn, memory)
-	if !memory.ReserveOptional(connectionBytes) {
-		output.writeFailure(quota.Refusal.Reason)
-		return
-	}
-	defer memory.Release(connectionBytes)
-	if output.writeHello() != nil {
-		return
-	}
-
-	stop := make(chan struct{})
-	var flusher sync.WaitGroup
-	flusher.Go(func() { output.runFlusher(ctx, stop) })
-	err := newInput(s, conn, grant, memory, output).serveRequests()
-	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, errRevoked) {
-		s.logger.Debug("closing a client connection", "remote", conn.RemoteAddr(), "error", err)
-		_ = output.flush()
-		output.writeFailure(err.Error())
-	}
-	_ = conn.Close()
-	close(stop)
-	flusher.Wait()
-	output.discard()
+// the client closes the connection, for 2 s at most.
+func (s *Server) Adopt(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
+	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime()}
+	c.readMemory.Budget, c.writeMemory.Budget, c.idleMemory.Budget = s.budget, s.budget.ForWrites(), s.budget.ForConnections()
+	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime}
+	return c
 }

@@ -19,6 +19,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 )
@@ -46,7 +47,7 @@ type testClient struct {
 	conn     net.Conn
 	frames   *FrameReader
 	shutDown context.CancelFunc
-	// served is closed when ServeConn has returned.
+	// served is closed when serveConn has returned.
 	served chan struct{}
 }
 
@@ -63,7 +64,7 @@ func connectClient(t testing.TB, server *Server) *testClient {
 	client := &testClient{t, conn, NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes), shutDown, make(chan struct{})}
 	go func() {
 		defer close(client.served)
-		server.ServeConn(ctx, serverConn, writeGrant)
+		server.serveConn(ctx, serverConn, Version1)
 	}()
 	t.Cleanup(client.close)
 	return client
@@ -326,7 +327,7 @@ func TestUpgradeReportsRESPError(t *testing.T) {
 	clientEnd, serverEnd := net.Pipe()
 	defer clientEnd.Close()
 	go func() {
-		_, _ = io.CopyN(io.Discard, serverEnd, int64(len(UpgradeCommand)))
+		_, _ = io.CopyN(io.Discard, serverEnd, int64(len(FormatUpgradeCommand(Version1))))
 		_, _ = io.WriteString(serverEnd, "-ERR unknown command\r\n")
 	}()
 	if _, _, err := Upgrade(t.Context(), clientEnd, Credentials{}); err == nil || !strings.Contains(err.Error(), "ERR unknown command") {
@@ -353,4 +354,8 @@ func BenchmarkHits(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func (s *Server) serveConn(ctx context.Context, conn net.Conn, version Version) {
+	multiplex.Serve(conn, func(stream multiplex.Stream) multiplex.Handler { return s.Adopt(ctx, stream, writeGrant, int(version)) })
 }

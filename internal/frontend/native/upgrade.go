@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 
@@ -14,7 +13,7 @@ import (
 
 const (
 	clientBufferBytes = 32 << 10
-	// maxErrorLineBytes bounds the part of a RESP error that Upgrade reports.
+	// maxErrorLineBytes bounds the part of a RESP error that a Handshake reports.
 	maxErrorLineBytes = 256
 )
 
@@ -26,14 +25,70 @@ type RejectionError struct{ Line string }
 
 func (e *RejectionError) Error() string { return e.Line }
 
-// Upgrade authenticates a new RESP connection, switches it to the protocol, and
-// returns the reader of its frames with the node's Hello. It takes one round
-// trip. It closes conn if ctx ends meanwhile.
+// handshakePhase names the reply that a Handshake awaits.
+type handshakePhase uint8
+
+const (
+	awaitingAuthentication handshakePhase = iota
+	awaitingUpgrade
+	handshakeDone
+)
+
+// Handshake is the client's side of the RESP commands that precede the frames.
+// It offers a version, and the next lower one each time that the server declines.
+type Handshake struct {
+	// Version is the latest offer, and the connection's version once IsDone.
+	Version Version
+	phase   handshakePhase
+}
+
+// StartHandshake returns a handshake that offers version, and the bytes to send.
+func StartHandshake(credentials Credentials, version Version) (Handshake, []byte) {
+	h := Handshake{Version: version, phase: awaitingUpgrade}
+	var commands []byte
+	if password := credentials.Password; password != "" {
+		username := cmp.Or(credentials.Username, "default")
+		commands = fmt.Appendf(nil, "*3\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(username), username, len(password), password)
+		h.phase = awaitingAuthentication
+	}
+	return h, append(commands, FormatUpgradeCommand(version)...)
+}
+
+// IsDone reports whether frames follow.
+func (h *Handshake) IsDone() bool { return h.phase == handshakeDone }
+
+// HandleInput consumes the first line of input, if it is complete. It returns the
+// line's size and any bytes to send.
+func (h *Handshake) HandleInput(input []byte) (size int, output []byte, err error) {
+	size = bytes.IndexByte(input, '\n') + 1
+	if size == 0 && len(input) >= maxErrorLineBytes || size > maxErrorLineBytes {
+		size = maxErrorLineBytes
+	}
+	line := string(input[:size])
+	switch code, _, _ := strings.Cut(line, " "); {
+	case size == 0:
+	case line == UpgradeReply:
+		h.phase++
+	case code == "-WRONGPASS" || code == "-NOAUTH" || code == "-NOPERM":
+		err = &RejectionError{Line: strings.TrimSpace(line[1:])}
+	case h.phase == awaitingAuthentication:
+		err = fmt.Errorf("reply to AUTH is %q, expected +OK", line)
+	case h.Version > Version1 && strings.HasPrefix(line, VersionErrorPrefix):
+		h.Version--
+		output = []byte(FormatUpgradeCommand(h.Version))
+	default:
+		err = fmt.Errorf("reply to LS.NATIVE %d is %q, expected +OK", h.Version, line)
+	}
+	return size, output, err
+}
+
+// Upgrade authenticates a new RESP connection, switches it to Version1, and returns
+// the reader of its frames with the node's Hello. It closes conn if ctx ends meanwhile.
 func Upgrade(ctx context.Context, conn net.Conn, credentials Credentials) (*FrameReader, Hello, error) {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames := NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes)
 	var hello Hello
-	err := sendUpgradeCommands(conn, frames, credentials)
+	err := runHandshake(conn, frames, credentials)
 	if err == nil {
 		err = frames.ReadMessage(TypeHello, &hello)
 	}
@@ -43,47 +98,18 @@ func Upgrade(ctx context.Context, conn net.Conn, credentials Credentials) (*Fram
 	return frames, hello, err
 }
 
-func sendUpgradeCommands(conn net.Conn, frames *FrameReader, credentials Credentials) error {
-	commands, names := UpgradeCommand, []string{"LS.NATIVE 1"}
-	if password := credentials.Password; password != "" {
-		username := cmp.Or(credentials.Username, "default")
-		commands = fmt.Sprintf("*3\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n%s", len(username), username, len(password), password, commands)
-		names = append([]string{"AUTH"}, names...)
-	}
-	if _, err := io.WriteString(conn, commands); err != nil {
-		return err
-	}
-	for _, name := range names {
-		line, err := frames.readLine()
-		code, _, _ := strings.Cut(line, " ")
-		switch {
-		case err != nil:
-			return fmt.Errorf("read the reply to %s: %w", name, err)
-		case code == "-WRONGPASS" || code == "-NOAUTH" || code == "-NOPERM":
-			return &RejectionError{Line: strings.TrimSpace(line[1:])}
-		case line != UpgradeReply:
-			return fmt.Errorf("reply to %s is %q, expected +OK", name, line)
+func runHandshake(conn net.Conn, frames *FrameReader, credentials Credentials) error {
+	handshake, commands := StartHandshake(credentials, Version1)
+	_, err := conn.Write(commands)
+	for err == nil && !handshake.IsDone() {
+		var size int
+		size, _, err = handshake.HandleInput(frames.unread)
+		frames.unread = frames.unread[size:]
+		if size == 0 {
+			err = frames.Fill()
 		}
 	}
-	return nil
-}
-
-// readLine returns the next RESP line, or its first maxErrorLineBytes.
-func (r *FrameReader) readLine() (string, error) {
-	for {
-		size := bytes.IndexByte(r.unread, '\n') + 1
-		if size == 0 && len(r.unread) >= maxErrorLineBytes || size > maxErrorLineBytes {
-			size = maxErrorLineBytes
-		}
-		if size > 0 {
-			line := string(r.unread[:size])
-			r.unread = r.unread[size:]
-			return line, nil
-		}
-		if err := r.Fill(); err != nil {
-			return "", err
-		}
-	}
+	return err
 }
 
 // ReadMessage skips to the next frame of frameType and decodes it into message.

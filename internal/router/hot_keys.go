@@ -1,6 +1,10 @@
-package client
+package router
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
 
 const (
 	hotKeyWindow = 250 * time.Millisecond
@@ -20,18 +24,24 @@ const (
 // hotKeyDetector finds the keys that take a large share of the client's reads.
 // Each bucket runs a majority vote between the keys that hash to it.
 type hotKeyDetector struct {
-	buckets [2048]struct {
-		candidate uint32
-		voteCount int32
-		// hotKey was hot in the previous window, or is 0.
-		hotKey uint32
-	}
+	// buckets is nil before the first read, so a router that uses gateways does not pay for it.
+	buckets               *[2048]hotKeyBucket
 	readCount, batchCount int
-	windowStartedAt       time.Time
+	windowStartedAt       clock.Instant
+}
+
+type hotKeyBucket struct {
+	candidate uint32
+	voteCount int32
+	// hotKey was hot in the previous window, or is 0.
+	hotKey uint32
 }
 
 // recordRead counts a read, and reports whether its key is hot.
 func (d *hotKeyDetector) recordRead(hash uint32) bool {
+	if d.buckets == nil {
+		d.buckets = new([2048]hotKeyBucket)
+	}
 	d.readCount++
 	bucket := &d.buckets[hash%uint32(len(d.buckets))]
 	if bucket.voteCount == 0 {
@@ -46,8 +56,8 @@ func (d *hotKeyDetector) recordRead(hash uint32) bool {
 }
 
 // advanceWindow selects the hot keys for a region of nodeCount nodes, if the window has ended.
-func (d *hotKeyDetector) advanceWindow(now time.Time, nodeCount int) {
-	if now.Sub(d.windowStartedAt) < hotKeyWindow {
+func (d *hotKeyDetector) advanceWindow(now clock.Instant, nodeCount int) {
+	if d.buckets == nil || now.Sub(d.windowStartedAt) < hotKeyWindow {
 		return
 	}
 	threshold := int32(max(minHotReadCount, d.readCount/(hotShareDivisor*max(nodeCount, 1))))

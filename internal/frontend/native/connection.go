@@ -1,0 +1,187 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/security/auth"
+)
+
+// connectionBytes covers an idle connection's state and unreservedOutputBytes.
+const connectionBytes = 6 << 10
+
+var (
+	errRevoked  = errors.New("the connection's credentials were revoked")
+	errNoMemory = errors.New(quota.Refusal.Reason)
+)
+
+// phase is a stage in the life of a connection.
+type phase uint8
+
+const (
+	phaseNew phase = iota
+	phaseOpen
+	// phaseDraining lasts from shutdown until the client closes or closeAt passes.
+	phaseDraining
+)
+
+// connection is one client. Only its output and its accounts are used outside its loop's goroutine.
+type connection struct {
+	server       *Server
+	stream       multiplex.Stream
+	grant        *auth.Grant
+	shutdown     context.Context
+	stopWatching func() bool
+
+	readMemory, writeMemory, idleMemory quota.Account
+	session                             frontend.Session
+	output                              output
+	// input is nil unless requests are partly received, or wait for the client to read.
+	input *input
+
+	phase      phase
+	sentStatus Status
+	receivedAt clock.Instant
+	// progressAt is the time of the latest complete frame, or of the first bytes after a pause.
+	progressAt time.Time
+	// writtenAt is the time of the write that left bytes unsent, for which unsentBytes are reserved.
+	writtenAt   time.Time
+	unsentBytes int
+	closeAt     time.Time
+}
+
+// ServeStream implements multiplex.Handler.
+func (c *connection) ServeStream() {
+	now := c.server.GetTime()
+	err := c.advancePhase(now)
+	if err == nil && !c.isBlocked() {
+		err = c.serveInput(now)
+	}
+	if err == nil {
+		err = c.flushIfDue(now)
+	}
+	if err == nil {
+		err = c.checkDeadline(now)
+	}
+	if err != nil {
+		c.close(now, err)
+	}
+}
+
+func (c *connection) advancePhase(now time.Time) error {
+	if c.phase == phaseNew {
+		if !c.idleMemory.ReserveOptional(connectionBytes) {
+			return errNoMemory
+		}
+		c.phase, c.receivedAt = phaseOpen, c.server.ReadClock()
+		c.sentStatus = c.getStatus(now)
+		if err := c.stream.Write(AppendFrame(nil, TypeHello, &Hello{Member: c.server.node.GetMember(), Status: c.sentStatus})); err != nil {
+			return err
+		}
+	}
+	if c.phase == phaseOpen && c.shutdown.Err() != nil {
+		c.phase, c.closeAt = phaseDraining, now.Add(c.server.drainTimeout)
+		return c.flush(now)
+	}
+	return nil
+}
+
+// isBlocked reports whether the client has yet to read earlier output. Its input then waits.
+func (c *connection) isBlocked() bool { return c.stream.GetUnsentBytes() > 0 }
+
+func (c *connection) checkDeadline(now time.Time) error {
+	deadline := c.progressAt.Add(idleTimeout)
+	if c.isBlocked() {
+		deadline = c.writtenAt.Add(c.server.transferTimeout)
+	} else if c.input != nil {
+		deadline = c.progressAt.Add(c.server.transferTimeout)
+	}
+	if c.phase == phaseDraining && c.closeAt.Before(deadline) {
+		deadline = c.closeAt
+	}
+	if !now.Before(deadline) {
+		return os.ErrDeadlineExceeded
+	}
+	c.stream.WakeAfter(deadline.Sub(now))
+	return nil
+}
+
+func (c *connection) flushIfDue(now time.Time) error {
+	c.releaseSentMemory()
+	switch dueAt := c.output.getDueTime(); {
+	case dueAt.IsZero() || c.isBlocked():
+	case dueAt.After(now):
+		c.stream.WakeAfter(dueAt.Sub(now))
+	default:
+		return c.flush(now)
+	}
+	return nil
+}
+
+// flush writes the status, if it has changed, and then the queued frames.
+func (c *connection) flush(now time.Time) error {
+	if !c.isBlocked() {
+		c.writtenAt = now
+	}
+	buffer, reservedBytes := c.output.takeFrames(now)
+	c.unsentBytes += reservedBytes
+	defer c.releaseSentMemory()
+	if status := c.getStatus(now); status != c.sentStatus {
+		c.sentStatus = status
+		if err := c.stream.Write(AppendFrame(nil, TypeStatus, &c.sentStatus)); err != nil {
+			return err
+		}
+	}
+	if buffer == nil {
+		return nil
+	}
+	defer recycleBuffer(buffer)
+	return c.stream.Write(*buffer)
+}
+
+func (c *connection) releaseSentMemory() {
+	if !c.isBlocked() {
+		c.readMemory.Release(c.unsentBytes)
+		c.unsentBytes = 0
+	}
+}
+
+func (c *connection) getStatus(now time.Time) Status {
+	node := c.server.node
+	status := Status{IsReady: node.IsReady(), IsDraining: c.phase == phaseDraining, Warming: node.GetWarmingPartitions()}
+	if placementMap := node.GetPlacement(); placementMap != nil {
+		status.MapEpoch = placementMap.Epoch
+	}
+	if c.output.version >= Version2 {
+		status.Capacity = c.server.getListing(now).capacity
+		status.Load = c.server.Shedder.GetLoad(c.receivedAt)
+	}
+	return status
+}
+
+// close tells the client the cause, if that is the server's decision, and releases everything.
+func (c *connection) close(now time.Time, cause error) {
+	if errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errRevoked) || errors.Is(cause, errNoMemory) {
+		c.server.logger.Debug("closing a client connection", "error", cause)
+		if c.phase != phaseNew {
+			_ = c.flush(now)
+		}
+		_ = c.stream.Write(AppendFrame(nil, TypeFailure, &FailureError{Reason: cause.Error()}))
+	}
+	c.stream.Close()
+	c.stopWatching()
+	c.server.registry.remove(c)
+	if c.input != nil {
+		c.input.release()
+	}
+	c.output.discard()
+	c.readMemory.Release(c.unsentBytes)
+	c.idleMemory.ReleaseAll()
+}

@@ -1,0 +1,113 @@
+package router
+
+import (
+	"iter"
+
+	"example.com/lodestar/internal/clock"
+)
+
+// minAttemptCapacity is the size of an attemptTable's smallest ring.
+const minAttemptCapacity = 64
+
+// attempt is an operation on one link.
+type attempt struct {
+	// operation is nil once it no longer waits for this attempt.
+	operation *Operation
+	addedAt   clock.Instant
+	// duplicateOffset, unless 0, is the distance to the next identical read of the
+	// same batch, which was not sent and shares this one's reply.
+	duplicateOffset uint16
+	// isOpen is true until the attempt is answered, dropped or expired.
+	isOpen bool
+}
+
+// attemptRef locates an attempt. Its zero value refers to none.
+type attemptRef struct {
+	link *link
+	id   uint64
+}
+
+// detach makes the attempt forget its operation. The node may still be working on it.
+func (a *attemptRef) detach() {
+	if a.link == nil {
+		return
+	}
+	if found := a.link.attempts.find(a.id); found != nil {
+		found.operation = nil
+	}
+	a.link = nil
+}
+
+// attemptTable holds a link's attempts by request ID. IDs are consecutive, so it
+// is a ring that starts at the oldest open attempt.
+type attemptTable struct {
+	ring []attempt
+	// The attempts from unsentID onwards have certainly not been sent.
+	firstID, unsentID, nextID uint64
+	openCount                 int
+}
+
+// add returns the new attempt's ID.
+func (t *attemptTable) add(added attempt) uint64 {
+	if t.nextID-t.firstID == uint64(len(t.ring)) {
+		t.resize(max(2*len(t.ring), minAttemptCapacity))
+	}
+	*t.getSlot(t.nextID) = added
+	t.nextID++
+	t.openCount++
+	return t.nextID - 1
+}
+
+func (t *attemptTable) countUnsent() int { return int(t.nextID - t.unsentID) }
+
+func (t *attemptTable) countInFlight() int { return t.openCount - t.countUnsent() }
+
+func (t *attemptTable) getSlot(id uint64) *attempt { return &t.ring[id&uint64(len(t.ring)-1)] }
+
+// find returns nil unless the attempt is open. The result is valid until the next add.
+func (t *attemptTable) find(id uint64) *attempt {
+	if id-t.firstID < t.nextID-t.firstID && t.getSlot(id).isOpen {
+		return t.getSlot(id)
+	}
+	return nil
+}
+
+// end removes an open attempt and returns a copy.
+func (t *attemptTable) end(id uint64) attempt {
+	slot := t.getSlot(id)
+	ended := *slot
+	slot.operation, slot.isOpen = nil, false
+	t.openCount--
+	for t.firstID < t.nextID && !t.getSlot(t.firstID).isOpen {
+		t.firstID++
+	}
+	return ended
+}
+
+// shrink halves a ring that is mostly unused.
+func (t *attemptTable) shrink() {
+	if len(t.ring) > 2*maxBatchOperations && t.nextID-t.firstID < uint64(len(t.ring)/8) {
+		t.resize(len(t.ring) / 2)
+	}
+}
+
+func (t *attemptTable) resize(capacity int) {
+	ring := make([]attempt, capacity)
+	for id := t.firstID; id < t.nextID; id++ {
+		ring[id&uint64(capacity-1)] = *t.getSlot(id)
+	}
+	t.ring = ring
+}
+
+// listAddedBefore yields, oldest first, the open attempts from *cursor onwards that were added
+// before limit, with their operations, and advances *cursor past them. The caller may end them.
+func (t *attemptTable) listAddedBefore(cursor *uint64, limit clock.Instant) iter.Seq2[uint64, *Operation] {
+	return func(yield func(uint64, *Operation) bool) {
+		endID := t.nextID
+		for *cursor = max(*cursor, t.firstID); *cursor < endID; *cursor++ {
+			if next := t.find(*cursor); next != nil && (next.addedAt >= limit || !yield(*cursor, next.operation)) {
+				return
+			}
+		}
+	}
+}

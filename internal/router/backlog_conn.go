@@ -1,0 +1,79 @@
+package router
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/rawsocket"
+)
+
+// backlogConn is a connection whose Write does not block. A goroutine writes what
+// the kernel does not take at once, and everything if the connection is not TCP.
+type backlogConn struct {
+	net.Conn
+	// raw is nil unless the connection is TCP.
+	raw              syscall.RawConn
+	unsentBytes      atomic.Int64
+	isWriterStarting atomic.Bool
+
+	mutex sync.Mutex
+	// remainder is the argument and result of attemptWrite, which as a field is not allocated per call.
+	remainder    []byte
+	attemptWrite func(descriptor uintptr)
+	backlog      []byte
+}
+
+func newBacklogConn(conn net.Conn) *backlogConn {
+	c := &backlogConn{Conn: conn}
+	if tcp, isTCP := conn.(*rawsocket.Conn); isTCP {
+		c.raw, _ = tcp.SyscallConn() // It fails only for a zero TCPConn.
+	}
+	c.attemptWrite = func(descriptor uintptr) {
+		size, _ := rawsocket.Write(int(descriptor), c.remainder) // The goroutine meets the same error.
+		c.remainder = c.remainder[size:]
+	}
+	return c
+}
+
+func (c *backlogConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.remainder = data
+	hasWriter := c.unsentBytes.Load() > 0
+	if c.raw != nil && !hasWriter {
+		_ = c.raw.Control(c.attemptWrite)
+	}
+	c.backlog = append(c.backlog, c.remainder...)
+	c.unsentBytes.Add(int64(len(c.remainder)))
+	c.remainder = nil
+	if !hasWriter && len(c.backlog) > 0 {
+		c.isWriterStarting.Store(true)
+		go c.writeBacklog()
+	}
+	return len(data), nil
+}
+
+// writeBacklog runs while unsentBytes is positive. Closing the connection ends it.
+func (c *backlogConn) writeBacklog() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriterStarting.Store(false)
+	for len(c.backlog) > 0 {
+		data := c.backlog
+		c.backlog = nil
+		c.mutex.Unlock()
+		if _, err := c.Conn.Write(data); err != nil {
+			// The reader still receives the replies that arrived before the failure.
+			_ = c.SetReadDeadline(time.Now().Add(flow.StallMargin))
+		}
+		c.mutex.Lock()
+		c.unsentBytes.Add(-int64(len(data)))
+		if c.backlog == nil {
+			c.backlog = emptyBuffer(data)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
+
+// DriverOptions configures a Driver. A zero field selects its default.
+type DriverOptions struct {
+	// Dial is plain TCP by default. A turn writes to a TCP connection without a goroutine switch.
+	Dial func(ctx context.Context, region, hostPort string) (net.Conn, error)
+	// TLSConfig, if set, secures each connection. An empty ServerName stands for the address's host.
+	TLSConfig *tls.Config
+	// Now is clock.Now by default.
+	Now func() clock.Instant
+}
+
+// Task is work for a turn. It can be posted again once Run has been called.
+type Task struct {
+	Run  func(now clock.Instant)
+	next *Task
+}
+
+// Driver runs a Router over sockets. Its methods are safe for concurrent use, outside turns.
+type Driver struct {
+	// Router is used only in turns.
+	Router *Router
+
+	options    DriverOptions
+	goroutines sync.WaitGroup
+	// tasks is a stack, newest first.
+	tasks atomic.Pointer[Task]
+
+	// mutex is held during a turn, which does no I/O. It guards the fields below.
+	mutex   sync.Mutex
+	timer   *time.Timer
+	timerAt clock.Instant
+	// deferred is a stack of the tasks that follow the turn.
+	deferred *Task
+}
+
+// NewDriver returns a driver that has started to connect.
+func NewDriver(config Config, options DriverOptions) *Driver {
+	if options.Now == nil {
+		options.Now = clock.Now
+	}
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+		}
+	}
+	d := &Driver{options: options, timerAt: forever}
+	d.Router = New(options.Now(), config, socketTransport{d})
+	d.timer = time.AfterFunc(math.MaxInt64, func() { d.Do(func(clock.Instant) { d.timerAt = forever }) })
+	d.Do(func(clock.Instant) {})
+	return d
+}
+
+// Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
+func (d *Driver) Do(callback func(now clock.Instant)) {
+	d.mutex.Lock()
+	var oldest *Task
+	for newest := d.tasks.Swap(nil); newest != nil; {
+		newest.next, oldest, newest = oldest, newest, newest.next
+	}
+	now := d.options.Now()
+	runTasks(oldest, now)
+	callback(now)
+	if wakeAt := d.Router.Advance(now); wakeAt < d.timerAt {
+		d.timerAt = wakeAt
+		d.timer.Reset(wakeAt.Sub(now))
+	}
+	deferred := d.deferred
+	d.deferred = nil
+	d.mutex.Unlock()
+	runTasks(deferred, now)
+}
+
+func runTasks(first *Task, now clock.Instant) {
+	for first != nil {
+		current := first
+		first, current.next = current.next, nil
+		current.Run(now)
+	}
+}
+
+// Post has task run in a turn, in the order of the calls, and may return before that.
+//
+// Only the goroutine that finds the stack empty waits for the mutex, and it runs
+// all that others have added meanwhile. If each took the mutex, a backlog would
+// pass it on one goroutine wake-up at a time, more slowly than they arrive.
+func (d *Driver) Post(task *Task) {
+	for {
+		previous := d.tasks.Load()
+		task.next = previous
+		if !d.tasks.CompareAndSwap(previous, task) {
+			continue
+		}
+		if previous == nil {
+			d.Do(func(clock.Instant) {})
+		}
+		return
+	}
+}
+
+// Defer has task run after the current turn, without the mutex. It is called in a turn.
+func (d *Driver) Defer(task *Task) { task.next, d.deferred = d.deferred, task }
+
+// Close fails the pending operations, and waits until the connections have closed.
+func (d *Driver) Close() {
+	d.Do(d.Router.Close)
+	d.timer.Stop()
+	d.goroutines.Wait()
+}

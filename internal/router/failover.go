@@ -1,0 +1,226 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
+)
+
+const (
+	// urgentAge is the age from which an operation has no time for a second stall
+	// detection or for a batch, and goes straight to another region.
+	urgentAge = 40 * time.Millisecond
+	// maxRouteCount bounds the links that one operation is given to.
+	maxRouteCount = 8
+
+	// resendShare lets all operations of the last half second be resent, which is five
+	// times those in flight when a silent region is detected.
+	resendShare   = 0.1
+	resendReserve = 4096
+
+	// hedgeDelay is longer than a miss that crosses regions twice, and leaves one
+	// more round trip within flow.LatencyTarget.
+	hedgeDelay = 150 * time.Millisecond
+	hedgeShare = 0.05
+	// HedgePause follows a node's refusal for the origin's budget. Its slow reads then
+	// wait for admission, as a hedge on another node would.
+	HedgePause = time.Second
+)
+
+// route gives an operation without a primary attempt to a link, parks it or fails it.
+func (r *Router) route(operation *Operation) {
+	target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation))
+	if target == nil {
+		target = r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
+	}
+	switch {
+	case r.isClosed:
+		r.Cancel(operation, ErrClosed)
+	case operation.routeCount >= maxRouteCount:
+		r.fail(operation, frontend.RefusalNoRoute, fmt.Sprintf("%d nodes in a row failed", maxRouteCount), nil)
+	case target != nil && target.throttle.IsRefused(operation.page.rank):
+		target.throttle.RecordRefused()
+		r.statistics.ThrottledCount++
+		r.fail(operation, frontend.RefusalOverloaded, "the key's node has no capacity for the request", nil)
+	case target != nil:
+		r.assign(operation, target)
+	case r.hasLink(healthResponsive):
+		r.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
+	case r.getOutage().expectsLink:
+		r.timers.watch(operation)
+		operation.primary = attemptRef{&r.parked, r.parked.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})}
+	default:
+		r.fail(operation, frontend.RefusalNoRoute, r.outage.reason, r.outage.cause)
+	}
+}
+
+func (r *Router) isUrgent(operation *Operation) bool {
+	return r.now.Sub(operation.page.startedAt) >= urgentAge
+}
+
+func (r *Router) hasLink(level health) bool {
+	return r.gateways.level >= level || r.routes.hasLink(level)
+}
+
+// selectLink prefers a gateway.
+func (r *Router) selectLink(operation *Operation, level health, excluded *link, isUrgent bool) *link {
+	if r.gateways.level >= level {
+		if target := r.gateways.selectLink(operation.page.sequence, excluded); target != nil {
+			return target
+		}
+	}
+	target := r.routes.selectLink(operation, level, excluded, isUrgent)
+	if target != nil && !operation.isRead() && r.routes.lacksOrigin(target, r.now) {
+		return cmp.Or(r.routes.selectWriteLink(operation.slot, r.now), target)
+	}
+	return target
+}
+
+// assign makes a new attempt on l the primary one. The previous primary can still answer.
+func (r *Router) assign(operation *Operation, l *link) {
+	if operation.primary.link != nil {
+		operation.secondary.detach()
+		operation.secondary = operation.primary
+	}
+	if operation.routeCount > 0 {
+		r.timers.watch(operation)
+	}
+	operation.routeCount++
+	operation.primary = r.addAttempt(operation, l)
+}
+
+func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
+	id := l.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})
+	r.batches.recordOperation(r.now, l)
+	if r.isUrgent(operation) {
+		l.batch.urgentIn = r.batches.turn + 1
+		r.batches.request(l)
+	}
+	return attemptRef{l, id}
+}
+
+// takeResend charges the budget for another attempt of an operation that has been sent.
+func (r *Router) takeResend(operation *Operation) bool {
+	if operation.routeCount >= maxRouteCount || !r.resends.TakeRetry(r.now) {
+		return false
+	}
+	r.statistics.ResendCount++
+	return true
+}
+
+// endAttempt returns the attempt's operation, or nil, and whether it was the primary attempt.
+func (l *link) endAttempt(id uint64) (operation *Operation, isPrimary bool) {
+	operation = l.attempts.end(id).operation
+	switch {
+	case operation == nil:
+	case operation.primary == attemptRef{l, id}:
+		operation.primary.link, isPrimary = nil, true
+	default:
+		operation.secondary.link = nil
+	}
+	return operation, isPrimary
+}
+
+// rerouteUnsent moves the operations that l has certainly not sent. They cost no budget.
+func (r *Router) rerouteUnsent(l *link) {
+	for endID := l.attempts.nextID; l.attempts.unsentID < endID; {
+		l.attempts.unsentID++
+		if operation, isPrimary := l.endAttempt(l.attempts.unsentID - 1); isPrimary {
+			r.route(operation)
+		}
+	}
+}
+
+// releaseParked routes the parked operations if that can now succeed or must fail.
+func (r *Router) releaseParked() {
+	if r.parked.attempts.openCount > 0 && (r.isClosed || r.hasLink(healthResponsive) || !r.getOutage().expectsLink) {
+		r.rerouteUnsent(&r.parked)
+	}
+}
+
+// abandonSentAttempts resends the operations of a lost connection, or fails them.
+func (r *Router) abandonSentAttempts(l *link, cause error) {
+	if l.attempts.openCount == 0 {
+		return
+	}
+	cause = fmt.Errorf("connection lost: %w", cause)
+	reason := cause.Error()
+	for id := range l.attempts.listAddedBefore(new(uint64), forever) {
+		switch operation, isPrimary := l.endAttempt(id); {
+		case !isPrimary:
+		case !operation.canResend():
+			r.fail(operation, frontend.RefusalNoRoute, reason, cause)
+		case r.isClosed || r.takeResend(operation):
+			r.route(operation)
+		default:
+			r.fail(operation, frontend.RefusalNoRoute, reason, nil)
+		}
+	}
+}
+
+// rerouteSent resends the operations in flight on a link that is stalled or not
+// ready, if a healthier link exists. l may still answer them first.
+func (r *Router) rerouteSent(l *link) {
+	isStalled := l.state == stateStalled
+	if l.health == healthReady || l.health == healthUnusable && !isStalled || !r.hasLink(l.health+1) {
+		return
+	}
+	for id, operation := range l.attempts.listAddedBefore(&l.rerouteCursor, forever) {
+		if operation == nil || operation.primary != (attemptRef{l, id}) || !operation.canResend() || operation.routeCount >= maxRouteCount {
+			continue
+		}
+		target := r.selectLink(operation, healthReady, l, r.isUrgent(operation))
+		if target == nil && isStalled {
+			target = r.selectLink(operation, healthResponsive, l, r.isUrgent(operation))
+		}
+		if target != nil && target.throttle.IsRefused(operation.page.rank) {
+			continue
+		}
+		if target == nil || !r.takeResend(operation) {
+			return // The next tick resumes at this operation.
+		}
+		r.assign(operation, target)
+	}
+}
+
+// handleSlowAttempts visits each attempt that reaches hedgeDelay, once. It watches its
+// deadline, and hedges it to an owner with spare capacity while the budget lasts.
+func (r *Router) handleSlowAttempts(l *link) {
+	// An overloaded node is slow for every read, and a gateway hedges by itself.
+	canHedge := l.role == roleNode && l.status.Load == flow.LoadNormal && r.now >= l.hedgesResumeAt
+	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-hedgeDelay)) {
+		if operation == nil {
+			continue
+		}
+		r.timers.watch(operation)
+		if !canHedge || !operation.isRead() || operation.primary.link != l || operation.secondary.link != nil {
+			continue
+		}
+		// Another node of the owner's region would forward the read to the same owner.
+		target := r.routes.findOwner(r.routes.localRegion, operation.slot, healthReady, l)
+		if target != nil {
+			target = r.routes.avoidWarmingOwner(target, operation.slot, l)
+		}
+		target = cmp.Or(target, r.routes.findRemoteOwner(operation.slot, healthReady, l))
+		if target != nil && target.status.Load == flow.LoadNormal && r.hedges.TakeRetry(r.now) {
+			r.statistics.HedgeCount++
+			operation.secondary = r.addAttempt(operation, target)
+		}
+	}
+}
+
+// expireAttempts forgets the attempts whose operations have timed out, so that a
+// node that answers only pings cannot grow the table.
+func (r *Router) expireAttempts(l *link) {
+	for id, operation := range l.attempts.listAddedBefore(new(uint64), r.now.Add(-r.config.Timeout)) {
+		if operation != nil {
+			return
+		}
+		l.attempts.unsentID = max(l.attempts.unsentID, id+1)
+		l.attempts.end(id)
+	}
+	l.attempts.shrink()
+}

@@ -1,0 +1,261 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
+)
+
+const (
+	// minGatewayLinkCount gives a small client a second gateway without a handshake, when the first fails.
+	minGatewayLinkCount = 2
+	// maxGatewayLinkCount bounds a small client's search for a gateway with spare capacity.
+	maxGatewayLinkCount = 4
+	// loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
+	loadWeightShift = 2
+
+	// nodeFallbackDelay is how long a router waits for stalled or connecting gateways before it dials the nodes.
+	nodeFallbackDelay = 500 * time.Millisecond
+	// remoteGatewayDuration is how long other regions' gateways stand in for the local
+	// ones. It covers a restart, in which thousands of clients must not dial every node.
+	remoteGatewayDuration = time.Minute
+	// fallbackLinger is how long a local gateway must have been ready before the fallback links close.
+	fallbackLinger = time.Second
+)
+
+// mode says whether a router has links to the cache nodes.
+type mode uint8
+
+const (
+	modeNodes mode = iota
+	modeGateways
+)
+
+// gatewayTable selects the gateway for a page.
+type gatewayTable struct {
+	// choices holds the links of health level that take pages, local ones if there are any.
+	choices []*link
+	level   health
+	mode    mode
+
+	directory native.Directory
+	digest    uint32
+	// announcement is set if this router is a gateway's.
+	announcement *native.Gateway
+	// These are the latest times at which any gateway was responsive, a local one was ready, and none was.
+	responsiveAt, localReadyAt, localUnreadyAt clock.Instant
+	// isLarge is set once the router has exceeded its message budget. It then uses every local gateway.
+	isLarge bool
+}
+
+func (l *link) getWeight() uint64 {
+	return (uint64(l.status.Weight)<<16 + 1<<8) >> (loadWeightShift * min(l.status.Load, 2))
+}
+
+// selectLink spreads pages over the choices by weight. It returns nil if the only choice is excluded.
+func (t *gatewayTable) selectLink(sequence uint32, excluded *link) (selected *link) {
+	var totalWeight uint64
+	for _, l := range t.choices {
+		if l != excluded {
+			totalWeight += l.getWeight()
+		}
+	}
+	// Multiples of the golden ratio are evenly spread in any run of pages.
+	point := uint64(sequence*0x9e3779b9>>16) * totalWeight >> 16
+	for _, l := range t.choices {
+		if l == excluded {
+			continue
+		}
+		if point < l.getWeight() {
+			return l
+		}
+		point -= l.getWeight()
+	}
+	return nil
+}
+
+// GetGateways returns the latest directory. The caller must not modify it.
+func (r *Router) GetGateways() []native.Gateway { return r.gateways.directory }
+
+// Announce enters gateway in the directory of every node, with the pings that follow.
+func (r *Router) Announce(gateway native.Gateway) {
+	previous := r.gateways.announcement
+	r.gateways.announcement = &gateway
+	if previous != nil && (previous.Weight == 0) == (gateway.Weight == 0) {
+		return
+	}
+	for _, l := range r.links {
+		if l.isConnected() {
+			r.sendControl(l, native.TypeAnnouncement, &gateway)
+		}
+	}
+}
+
+func (r *Router) appendAnnouncement(frames []byte, l *link) []byte {
+	if r.gateways.announcement == nil || r.now.Sub(l.connection.announcedAt) < queryInterval {
+		return frames
+	}
+	l.connection.announcedAt = r.now
+	return native.AppendFrame(frames, native.TypeAnnouncement, r.gateways.announcement)
+}
+
+func (t *gatewayTable) isListed(member wire.Member) bool {
+	return slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member == member })
+}
+
+func (r *Router) setDirectory(directory native.Directory) {
+	previous := r.gateways
+	r.gateways.directory, r.gateways.digest = directory, directory.ComputeDigest()
+	// A new gateway gets its share of the small clients, which drop their oldest link for it.
+	unlinked := r.listUnlinkedGateways(true)
+	for _, gateway := range unlinked {
+		if previous.mode == modeGateways && !previous.isListed(gateway.Member) && r.config.Random.IntN(len(unlinked)+minGatewayLinkCount) < minGatewayLinkCount {
+			r.addLink(roleGateway, gateway.Member)
+		}
+	}
+	r.updateGateways()
+}
+
+func (r *Router) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway) {
+	for _, gateway := range r.gateways.directory {
+		isLinked := func(l *link) bool {
+			return l.role == roleGateway && l.duty != dutyRetired && l.member == gateway.Member
+		}
+		if (gateway.Member.Region == r.routes.region) == isLocal && !slices.ContainsFunc(r.links, isLinked) {
+			unlinked = append(unlinked, gateway)
+		}
+	}
+	return unlinked
+}
+
+// linkGateway dials a gateway that has no link, chosen by weight, and reports whether there was one.
+func (r *Router) linkGateway(isLocal bool) bool {
+	var chosen wire.Member
+	totalWeight := 0
+	for _, gateway := range r.listUnlinkedGateways(isLocal) {
+		totalWeight += int(gateway.Weight) + 1
+		if r.config.Random.IntN(totalWeight) <= int(gateway.Weight) {
+			chosen = gateway.Member
+		}
+	}
+	if totalWeight > 0 {
+		r.addLink(roleGateway, chosen)
+	}
+	return totalWeight > 0
+}
+
+// gatewayCounts describes the gateway links of the local region, or of the others.
+type gatewayCounts struct {
+	connected, starting, stalled, ready, spare int
+	oldest                                     *link
+}
+
+func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
+	for _, l := range r.links {
+		if l.role != roleGateway || l.duty == dutyRetired || (l.member.Region == r.routes.region) != isLocal {
+			continue
+		}
+		switch {
+		case l.isStarting() || l.duty == dutyRotating && l.connectError == nil:
+			counts.starting++
+			continue
+		case !l.isConnected():
+			continue
+		case l.state == stateStalled:
+			counts.stalled++
+		case l.health == healthReady && l.hasSpareCapacity():
+			counts.spare++
+			counts.ready++
+		case l.health == healthReady:
+			counts.ready++
+		}
+		counts.connected++
+		if counts.oldest == nil {
+			counts.oldest = l
+		}
+	}
+	return counts
+}
+
+// updateGateways keeps links to the local gateways or, while none is ready, to
+// another region's or, while none is responsive, to the nodes.
+func (r *Router) updateGateways() {
+	t := &r.gateways
+	if !r.config.UsesGateways || r.isClosed {
+		return
+	}
+	// The previous state has lasted until now.
+	r.recordGatewayHealth()
+	r.selectChoices()
+	r.recordGatewayHealth()
+	t.isLarge = t.isLarge || t.mode == modeGateways && r.batches.budget.IsExceeded(r.now)
+	local, remote := r.countGateways(true), r.countGateways(false)
+	for (t.isLarge || local.spare+local.starting < minGatewayLinkCount && local.connected+local.starting < maxGatewayLinkCount) && r.linkGateway(true) {
+		local.starting++
+	}
+	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration
+	if usesRemote && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
+		remote.starting++
+	}
+	if !t.isLarge && local.spare > minGatewayLinkCount {
+		local.oldest.duty = dutyRetired
+	}
+	isSettled := local.ready > 0 && r.now.Sub(t.localUnreadyAt) >= fallbackLinger
+	for _, l := range r.links {
+		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.routes.region || !l.isConnected() && !t.isListed(l.member)) {
+			l.duty = dutyRetired
+		}
+	}
+	isWaiting := local.starting+local.stalled+remote.starting > 0
+	switch {
+	case r.routes.placement == nil && isWaiting:
+		t.mode, t.responsiveAt = modeGateways, r.now.Add(ConnectTimeout)
+	case isSettled:
+		r.setMode(modeGateways)
+	case t.level == healthUnusable && (!isWaiting || r.now.Sub(t.responsiveAt) >= nodeFallbackDelay):
+		r.setMode(modeNodes)
+	}
+}
+
+func (r *Router) recordGatewayHealth() {
+	t := &r.gateways
+	if t.level > healthUnusable {
+		t.responsiveAt = r.now
+	}
+	if t.level == healthReady && t.choices[0].member.Region == r.routes.region {
+		t.localReadyAt = r.now
+	} else {
+		t.localUnreadyAt = r.now
+	}
+}
+
+func (r *Router) selectChoices() {
+	t := &r.gateways
+	t.choices, t.level = t.choices[:0], healthUnusable
+	bestRank := 0
+	for _, l := range r.links {
+		if l.role != roleGateway || l.health == healthUnusable {
+			continue
+		}
+		rank := 2 * int(l.health)
+		if l.member.Region == r.routes.region {
+			rank++
+		}
+		if rank > bestRank {
+			bestRank, t.choices, t.level = rank, t.choices[:0], l.health
+		}
+		if rank == bestRank {
+			t.choices = append(t.choices, l)
+		}
+	}
+}
+
+func (r *Router) setMode(next mode) {
+	if r.gateways.mode != next && r.routes.placement != nil {
+		r.gateways.mode = next
+		r.SetPlacement(r.now, r.routes.placement)
+	}
+}

@@ -1,0 +1,221 @@
+package router
+
+import (
+	"errors"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend/native"
+)
+
+const (
+	// ConnectTimeout bounds a dial with its handshake.
+	ConnectTimeout = 2 * time.Second
+	// With many nodes down, the redial delay grows by redialSpacing for each, up to
+	// maxSpacedRedialDelay. That is also the delay for a gateway, which has thousands of clients.
+	redialSpacing        = 8 * time.Millisecond
+	maxSpacedRedialDelay = time.Second
+)
+
+// Transport opens the connections of a Router.
+type Transport interface {
+	// Dial starts connecting. It reports input and failure to connection, in later turns.
+	Dial(region, hostPort string, connection *Connection) Socket
+}
+
+// Socket is the output of a connection. No method blocks.
+type Socket interface {
+	// Write copies data, which is sent once the dial has completed.
+	Write(data []byte)
+	GetUnsentBytes() int
+	// IsLagging reports whether this process has yet to read input that has arrived,
+	// or to start a write. Silence is then not the node's fault.
+	IsLagging() bool
+	Close()
+}
+
+// role is what a link leads to.
+type role uint8
+
+const (
+	roleNode role = iota
+	roleGateway
+	// roleSeed is one query to an address of Config.Seeds.
+	roleSeed
+)
+
+// linkState is the state of a link's connection.
+type linkState uint8
+
+const (
+	// stateWaiting lasts until dueAt, when the link dials.
+	stateWaiting linkState = iota
+	// stateConnecting lasts until the Hello, or fails at dueAt.
+	stateConnecting
+	stateOpen
+	// stateStalled is stateOpen with an overdue ping. It lasts until the pong.
+	stateStalled
+)
+
+// duty says whether a link takes new operations.
+type duty uint8
+
+const (
+	dutyActive duty = iota
+	// dutyRotating lasts until the link has reconnected with new credentials.
+	dutyRotating
+	// dutyRetired links are removed after their last reply.
+	dutyRetired
+)
+
+// health ranks links as targets for new requests.
+type health uint8
+
+const (
+	// healthUnusable means disconnected, stalled, draining or retired.
+	healthUnusable health = iota
+	// healthResponsive means that the node answers but is not ready.
+	healthResponsive
+	healthReady
+)
+
+// link is the router's state for one node or gateway, across reconnections.
+type link struct {
+	health   health
+	state    linkState
+	duty     duty
+	role     role
+	batch    linkBatch
+	attempts attemptTable
+	throttle flow.Throttle
+	status   native.Status
+
+	member wire.Member
+	// peer is the member in the latest Hello.
+	peer       *wire.Member
+	connection *Connection
+	liveness   flow.Liveness
+	backoff    flow.Backoff
+	// connectError is why the latest connection or dial ended. It is nil while the link is open.
+	connectError                          error
+	dueAt, dialedAt, pingedAt, receivedAt clock.Instant
+	// replyDelay is the smoothed time that a gateway takes to answer.
+	replyDelay time.Duration
+
+	// The attempts before these IDs have been considered for a hedge, and for another route.
+	hedgeCursor, rerouteCursor uint64
+	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
+	hedgesResumeAt clock.Instant
+}
+
+func (l *link) isConnected() bool { return l.state >= stateOpen }
+
+// isStarting reports whether the link's first connection attempt has yet to end.
+func (l *link) isStarting() bool {
+	return !l.isConnected() && l.connectError == nil && l.duty != dutyRetired
+}
+
+func (l *link) computeHealth() health {
+	switch {
+	case l.state != stateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
+		return healthUnusable
+	case l.status.IsReady:
+		return healthReady
+	default:
+		return healthResponsive
+	}
+}
+
+func (r *Router) addLink(linkRole role, member wire.Member) *link {
+	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never}
+	r.links = append(r.links, l)
+	r.dial(l)
+	return l
+}
+
+func (r *Router) dial(l *link) {
+	handshake, commands := native.StartHandshake(r.config.Credentials, native.Version2)
+	l.connection = &Connection{router: r, link: l, handshake: handshake, credentials: r.config.Credentials, announcedAt: clock.Never}
+	l.state, l.dialedAt, l.dueAt = stateConnecting, r.now, r.now.Add(ConnectTimeout)
+	l.connection.socket = r.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
+	l.connection.socket.Write(commands)
+	r.outage.isCurrent = false
+	r.resumeTicks()
+}
+
+func (r *Router) handleHello(l *link, hello *native.Hello) error {
+	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
+		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
+	}
+	l.state, l.peer, l.status, l.connectError = stateOpen, &hello.Member, hello.Status, nil
+	if l.duty == dutyRotating {
+		l.duty = dutyActive
+	}
+	// The handshake may have waited for a paused node; the first pong corrects the round trip.
+	l.liveness = flow.NewLiveness(r.now.Sub(l.dialedAt))
+	if r.config.NeedsEvidence {
+		r.sendControl(l, native.TypeEvidenceRequest, nil)
+	}
+	if l.role == roleSeed {
+		r.querySeed(l)
+	}
+	r.requestPing(l, 0)
+	return nil
+}
+
+// disconnect closes l's connection, moves its operations, and schedules the next dial.
+func (r *Router) disconnect(l *link, cause error) {
+	if l.connection == nil {
+		return
+	}
+	l.connection.socket.Close()
+	if l.isConnected() && r.now.Sub(l.dialedAt) > flow.MaxRedialDelay {
+		l.backoff = flow.Backoff{}
+	}
+	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.state == stateConnecting && !isRejected {
+		l.duty = dutyActive
+	}
+	l.connection, l.state, l.connectError = nil, stateWaiting, cause
+	l.batch.control, l.batch.needsPing = nil, false
+	l.dueAt = r.now.Add(l.backoff.TakeDelay(r.config.Random, r.getMaxRedialDelay(l)))
+	r.outage.isCurrent = false
+	r.resumeTicks()
+	r.updateHealth(l)
+	r.abandonSentAttempts(l, cause)
+}
+
+func (r *Router) getMaxRedialDelay(l *link) time.Duration {
+	if l.role == roleGateway {
+		return maxSpacedRedialDelay
+	}
+	unusableCount := len(r.links) - len(r.routes.localLinks[healthResponsive]) - len(r.routes.remoteLinks[healthResponsive])
+	return min(max(flow.MaxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
+}
+
+// updateHealth must follow each change of a link's state. It moves the operations
+// that a link has not sent if that link has become worse.
+func (r *Router) updateHealth(links ...*link) {
+	var worsened []*link
+	hasChanged := false
+	for _, l := range links {
+		previous := l.health
+		l.health = l.computeHealth()
+		hasChanged = hasChanged || l.health != previous
+		if l.health < previous {
+			worsened = append(worsened, l)
+		}
+	}
+	if !hasChanged {
+		return
+	}
+	r.outage.isCurrent = false
+	r.resumeTicks()
+	r.routes.indexLinks(r.links)
+	r.updateGateways()
+	for _, l := range worsened {
+		r.rerouteUnsent(l)
+	}
+	r.releaseParked()
+}

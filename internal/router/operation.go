@@ -1,0 +1,178 @@
+package router
+
+import (
+	"container/heap"
+	"errors"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
+)
+
+// localRetryAfter is the least retry-after of a refusal that the router makes.
+const localRetryAfter = 50 * time.Millisecond
+
+// The causes of an Outcome, besides those passed to Cancel and a *RejectionError.
+var (
+	ErrClosed  = errors.New("lodestar: client is closed")
+	ErrTimeout = errors.New("no node replied by the deadline")
+)
+
+// Handler receives the outcome of an operation, once, in a turn. It may call Submit.
+type Handler interface{ HandleOutcome(outcome *Outcome) }
+
+// Outcome is valid, with its Value, only during the call that receives it. The receiver must not modify it.
+type Outcome struct {
+	frontend.Result
+	// Node replied, or may have received the write. It is nil if the router refused. It may be retained.
+	Node *wire.Member
+	// SentAt is at or before the sending of the attempt that was answered.
+	SentAt, ReceivedAt clock.Instant
+	// Cause is what ended the wait for a reply. It is nil for a reply, and for a plain refusal by the router.
+	Cause error
+}
+
+// Operation is one read or write. The router owns it, with its slices, from Submit
+// until it calls Handler. Its fields have the meaning of those of frontend.Request.
+type Operation struct {
+	Key     []byte
+	Handler Handler
+	native.ReadOptions
+	// Deadline, unless 0, shortens Config.Timeout.
+	Deadline                  clock.Instant
+	Floor                     keyspace.Offset
+	Kind                      frontend.Operation
+	IsFailover, IsLowPriority bool
+	progress
+	Value []byte
+	// WriteID, unless zero, lets the router resend a write that may have been sent.
+	WriteID wire.WriteID
+}
+
+// stage is how far an operation has come.
+type stage uint8
+
+const (
+	stageDone stage = iota
+	// stageUnsent: no node has the operation, or each that had it has refused it.
+	stageUnsent
+	stageSent
+	// stageResent: a write has a second copy, so no refusal shows that it was not applied.
+	stageResent
+)
+
+// progress is the router's state for one operation.
+type progress struct {
+	// primary is the attempt whose refusal or failure counts. From secondary, which the
+	// operation has left or was hedged to, only a fresh answer does.
+	primary, secondary attemptRef
+	page               *page
+	// fallback is a reply that the operation returns if no better one arrives.
+	fallback *Outcome
+	// sentTo is the latest node that may have received a write.
+	sentTo   *wire.Member
+	deadline clock.Instant
+	hash     uint32
+	// timerIndex is 1 plus the index in Router.timers, or 0.
+	timerIndex          int32
+	slot                keyspace.Slot
+	stage               stage
+	routeCount          uint8
+	isHot, isRedirected bool
+}
+
+// page holds what the operations of one Submit share.
+type page struct {
+	startedAt      clock.Instant
+	sequence       uint32
+	remainingCount int
+	// rank is uniform in [0, 1). It makes a throttle refuse whole pages.
+	rank float64
+}
+
+// IsSent reports whether a node may have received the operation. Until then, a
+// read that starts later can share its outcome.
+func (o *Operation) IsSent() bool { return o.stage != stageUnsent || o.isRedirected }
+
+func (o *Operation) isRead() bool { return o.Kind == frontend.OperationRead }
+
+func (o *Operation) canResend() bool { return o.isRead() || o.WriteID != wire.WriteID{} }
+
+// finish passes outcome to the operation's handler, after which the router must not touch it.
+func (r *Router) finish(operation *Operation, outcome *Outcome) {
+	operation.primary.detach()
+	operation.secondary.detach()
+	if operation.timerIndex != 0 {
+		heap.Remove(&r.timers, int(operation.timerIndex-1))
+	}
+	r.pendingKeyCount--
+	r.pendingWriteBytes -= len(operation.Value)
+	operation.page.remainingCount--
+	if operation.page.remainingCount == 0 {
+		r.pendingPageCount--
+		r.freePages = append(r.freePages, operation.page)
+	}
+	operation.stage = stageDone
+	operation.Handler.HandleOutcome(outcome)
+}
+
+// fail ends an operation that has no final reply. A write that may have been sent becomes unknown.
+func (r *Router) fail(operation *Operation, code frontend.RefusalCode, reason string, cause error) {
+	if !operation.isRead() && operation.stage >= stageSent {
+		r.finish(operation, &Outcome{Result: frontend.Result{Status: frontend.StatusUnknown, Reason: reason}, Node: operation.sentTo, Cause: cause})
+		return
+	}
+	if operation.fallback != nil {
+		r.finish(operation, operation.fallback)
+		return
+	}
+	// A handler can cause another refusal, so each depth has its own outcome.
+	if len(r.refusals) == r.refusalDepth {
+		r.refusals = append(r.refusals, new(Outcome))
+	}
+	outcome := r.refusals[r.refusalDepth]
+	retryAfter := localRetryAfter + time.Duration(r.config.Random.Int64N(int64(localRetryAfter)))
+	*outcome = Outcome{Result: frontend.Result{Status: frontend.StatusRefused, Code: code, RetryAfter: retryAfter, Reason: reason}, Cause: cause}
+	r.refusalDepth++
+	r.finish(operation, outcome)
+	r.refusalDepth--
+}
+
+// timerHeap orders operations by deadline. An operation enters it only if it is
+// slow, has left its first route or has a near deadline, so most never do.
+type timerHeap []*Operation
+
+func (h *timerHeap) Len() int           { return len(*h) }
+func (h *timerHeap) Less(i, j int) bool { return (*h)[i].deadline < (*h)[j].deadline }
+
+func (h *timerHeap) Swap(i, j int) {
+	timers := *h
+	timers[i], timers[j] = timers[j], timers[i]
+	timers[i].timerIndex, timers[j].timerIndex = int32(i+1), int32(j+1)
+}
+
+func (h *timerHeap) Push(added any) {
+	operation := added.(*Operation)
+	*h = append(*h, operation)
+	operation.timerIndex = int32(len(*h))
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	(*h)[last].timerIndex = 0
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return nil
+}
+
+// watch adds operation, or moves it after a change of its deadline.
+func (h *timerHeap) watch(operation *Operation) {
+	if operation.timerIndex == 0 {
+		heap.Push(h, operation)
+	} else {
+		heap.Fix(h, int(operation.timerIndex-1))
+	}
+}

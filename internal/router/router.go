@@ -1,0 +1,226 @@
+// Package router sends each key of one fleet to a node that can answer it. It batches
+// requests, detects failed nodes and regions, and fails over within budgets (I9).
+//
+// Router is a state machine without I/O: time, input and randomness are arguments.
+// Driver runs it over sockets. A write that may have reached a node is resent only
+// under a WriteID (I1).
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/placement"
+)
+
+// The defaults of Config.
+const (
+	DefaultTimeout              = 3 * time.Second
+	DefaultMaxPendingKeys       = 1 << 18
+	DefaultMaxPendingWriteBytes = 64 << 20
+)
+
+// forever is later than any deadline.
+const forever = clock.Instant(math.MaxInt64 / 2)
+
+// Config configures a Router. A zero field selects its default.
+type Config struct {
+	// Seeds lists RESP addresses from which to learn the fleet. Without any, call SetPlacement.
+	Seeds []string
+	// Region is that of the first seed that answers, by default.
+	Region      string
+	Credentials native.Credentials
+	// Timeout bounds each operation, to within TickInterval.
+	Timeout                              time.Duration
+	MaxPendingKeys, MaxPendingWriteBytes int
+	// NeedsEvidence asks for each answer's evidence. Nodes of native.Version1 are then unusable.
+	NeedsEvidence bool
+	// UsesGateways sends pages to the region's gateways, if it has any.
+	UsesGateways bool
+	Random       *rand.Rand
+}
+
+// Statistics holds totals since New, and current counts.
+type Statistics struct {
+	MessageCount, ResendCount, HedgeCount, ThrottledCount, StallCount uint64
+	PendingKeyCount, PendingWriteBytes, OpenAttemptCount              int
+	LinkCount, ReadyLinkCount                                         int
+}
+
+// Router routes the operations on one placement map. Its methods, and those of its
+// Connections, are called in turns that do not overlap. Each turn ends with Advance.
+type Router struct {
+	config    Config
+	transport Transport
+	// now is the time of the current turn.
+	now      clock.Instant
+	isClosed bool
+
+	// links includes retired links until they have closed.
+	links []*link
+	// parked never connects. It holds the operations that wait for a link.
+	parked    link
+	routes    routeTable
+	discovery discovery
+	gateways  gatewayTable
+	batches   batchSchedule
+	hotKeys   hotKeyDetector
+	outage    outage
+	timers    timerHeap
+	// resends covers all further attempts but hedges.
+	resends, hedges flow.RetryBudget
+
+	tickAt                                               clock.Instant
+	pendingKeyCount, pendingWriteBytes, pendingPageCount int
+	pageCount, tickedPageCount                           uint32
+	freePages                                            []*page
+	reply                                                Outcome
+	version1Reply                                        native.Reply
+	refusals                                             []*Outcome
+	refusalDepth                                         int
+	statistics                                           Statistics
+}
+
+// New returns a router that starts to connect at its first Advance.
+func New(now clock.Instant, config Config, transport Transport) *Router {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MaxPendingKeys = cmp.Or(config.MaxPendingKeys, DefaultMaxPendingKeys)
+	config.MaxPendingWriteBytes = cmp.Or(config.MaxPendingWriteBytes, DefaultMaxPendingWriteBytes)
+	if config.Random == nil {
+		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	return &Router{
+		config: config, transport: transport, now: now, tickAt: now,
+		routes: routeTable{region: config.Region}, discovery: discovery{queriedAt: clock.Never, seededAt: clock.Never},
+		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never},
+		resends:  flow.RetryBudget{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryBudget{Share: hedgeShare},
+	}
+}
+
+// Submit starts the operations of one page. Their handlers may run before it returns.
+func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
+	if len(operations) == 0 {
+		return
+	}
+	r.now = now
+	r.resumeTicks()
+	current := r.newPage(len(operations))
+	r.pendingKeyCount += len(operations)
+	r.resends.RecordRequests(now, len(operations))
+	r.hedges.RecordRequests(now, len(operations))
+	r.batches.recordPage(r.pendingPageCount)
+	excess := ""
+	if limit := r.config.MaxPendingKeys; r.pendingKeyCount > limit {
+		excess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", r.pendingKeyCount, limit)
+	}
+	for _, operation := range operations {
+		r.initialize(operation, current)
+		switch limit := r.config.MaxPendingWriteBytes; {
+		case excess != "":
+			r.fail(operation, frontend.RefusalOverloaded, excess, nil)
+		case r.pendingWriteBytes > limit && len(operation.Value) > 0:
+			r.fail(operation, frontend.RefusalOverloaded, fmt.Sprintf("pending write bytes would be %d, which exceeds MaxPendingWriteBytes (%d)", r.pendingWriteBytes, limit), nil)
+		default:
+			r.route(operation)
+		}
+	}
+}
+
+func (r *Router) newPage(operationCount int) *page {
+	if len(r.freePages) == 0 {
+		r.freePages = append(r.freePages, new(page))
+	}
+	created := r.freePages[len(r.freePages)-1]
+	r.freePages = r.freePages[:len(r.freePages)-1]
+	r.pageCount++
+	r.pendingPageCount++
+	*created = page{startedAt: r.now, sequence: r.pageCount, remainingCount: operationCount, rank: r.config.Random.Float64()}
+	return created
+}
+
+func (r *Router) initialize(operation *Operation, current *page) {
+	operation.progress = progress{
+		page: current, deadline: r.now.Add(r.config.Timeout), stage: stageUnsent,
+		hash: uint32(xxh3.Hash(operation.Key)), slot: keyspace.GetSlot(operation.Key),
+	}
+	r.pendingWriteBytes += len(operation.Value)
+	if operation.Deadline != 0 {
+		operation.deadline = min(operation.deadline, operation.Deadline)
+	}
+	if operation.deadline.Sub(r.now) <= hedgeDelay+TickInterval {
+		r.timers.watch(operation)
+	}
+	if operation.isRead() && len(r.gateways.choices) == 0 {
+		// Only the owner can answer a strict or minimum-version read without forwarding, and a gateway keeps its own copies.
+		operation.isHot = !r.config.NeedsEvidence && r.hotKeys.recordRead(operation.hash) && !operation.IsStrict && operation.MinVersion == 0
+	}
+}
+
+// Cancel ends an operation with cause, unless it has ended. If it is still queued, it is never sent.
+func (r *Router) Cancel(operation *Operation, cause error) {
+	if operation.stage != stageDone {
+		r.fail(operation, frontend.RefusalTimeout, cause.Error(), cause)
+	}
+}
+
+// Advance runs the timers and sends the batches that are due. It returns when to call it again.
+func (r *Router) Advance(now clock.Instant) clock.Instant {
+	if r.isClosed {
+		return forever
+	}
+	r.now = now
+	if now >= r.tickAt {
+		r.tick()
+	}
+	batchAt := r.sendBatches()
+	return min(r.tickAt, batchAt)
+}
+
+// Close fails the pending and all later operations, and closes the connections.
+func (r *Router) Close(now clock.Instant) {
+	r.now, r.isClosed = now, true
+	for _, l := range r.links {
+		r.disconnect(l, ErrClosed)
+	}
+	r.releaseParked()
+}
+
+// SetCredentials replaces Config.Credentials. The router then replaces its
+// connections a few at a time, each after its last reply.
+func (r *Router) SetCredentials(credentials native.Credentials) {
+	r.config.Credentials = credentials
+	r.resumeTicks()
+}
+
+// GetPlacement returns the latest map, or nil before the first.
+func (r *Router) GetPlacement() *placement.Map { return r.routes.placement }
+
+// IsReady reports whether any node or gateway is ready.
+func (r *Router) IsReady() bool {
+	return r.routes.hasLink(healthReady) || r.gateways.level == healthReady
+}
+
+// GetStatistics returns the router's counts.
+func (r *Router) GetStatistics() Statistics {
+	statistics := r.statistics
+	statistics.PendingKeyCount, statistics.LinkCount = r.pendingKeyCount, len(r.links)
+	statistics.ReadyLinkCount = len(r.routes.localLinks[healthReady]) + len(r.routes.remoteLinks[healthReady])
+	statistics.PendingWriteBytes = r.pendingWriteBytes
+	for _, l := range r.links {
+		statistics.OpenAttemptCount += l.attempts.openCount
+	}
+	return statistics
+}
+
+// GetNow returns the time of the current turn.
+func (r *Router) GetNow() clock.Instant { return r.now }
