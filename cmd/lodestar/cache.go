@@ -27,6 +27,7 @@ import (
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
 
 type cacheCommand struct {
@@ -118,6 +119,10 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	process.HTTPListener = httpapi.Attach(process.HTTPServer, process.Mux, process.HTTPListener, node, budget, process.Authenticator)
 	nativeServer := native.NewServer(node, budget, process.Logger)
 	nativeServer.Shedder = node.GetShedder()
+	nativeServer.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
+		// A fleet that needs no credentials cannot tell a gateway from an application.
+		return grant.GetUser() == secrets.GatewayUser || grant == process.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite
+	}
 	respServer := resp.NewServer(resp.Options{
 		Node: node, Shedder: node.GetShedder(), Budget: budget, Logger: process.Logger, Registerer: process.Registry, Authenticator: process.Authenticator,
 		AdoptNative: nativeServer.Adopt,

@@ -30,6 +30,8 @@ const (
 	phaseOpen
 	// phaseDraining lasts from shutdown until the client closes or closeAt passes.
 	phaseDraining
+	// phaseClosing lasts until the failure frame has been sent or closeAt passes.
+	phaseClosing
 )
 
 // connection is one client. Only its output and its accounts are used outside its loop's goroutine.
@@ -60,6 +62,21 @@ type connection struct {
 // ServeStream implements multiplex.Handler.
 func (c *connection) ServeStream() {
 	now := c.server.GetTime()
+	if c.phase != phaseClosing {
+		c.serveTurn(now)
+	}
+	switch {
+	case c.phase != phaseClosing:
+	case c.isBlocked() && now.Before(c.closeAt):
+		c.stream.WakeAfter(c.closeAt.Sub(now))
+	default:
+		c.stream.Close()
+		c.readMemory.Release(c.unsentBytes)
+		c.idleMemory.ReleaseAll()
+	}
+}
+
+func (c *connection) serveTurn(now time.Time) {
 	err := c.advancePhase(now)
 	if err == nil && !c.isBlocked() {
 		err = c.serveInput(now)
@@ -80,7 +97,7 @@ func (c *connection) advancePhase(now time.Time) error {
 		if !c.idleMemory.ReserveOptional(connectionBytes) {
 			return errNoMemory
 		}
-		c.phase, c.receivedAt = phaseOpen, c.server.ReadClock()
+		c.phase, c.receivedAt, c.writtenAt = phaseOpen, c.server.ReadClock(), now
 		c.sentStatus = c.getStatus(now)
 		if err := c.stream.Write(AppendFrame(nil, TypeHello, &Hello{Member: c.server.node.GetMember(), Status: c.sentStatus})); err != nil {
 			return err
@@ -166,22 +183,22 @@ func (c *connection) getStatus(now time.Time) Status {
 	return status
 }
 
-// close tells the client the cause, if that is the server's decision, and releases everything.
+// close tells the client the cause, if that is the server's decision, and starts phaseClosing.
 func (c *connection) close(now time.Time, cause error) {
+	c.closeAt = now
 	if errors.Is(cause, wire.ErrMalformed) || errors.Is(cause, errRevoked) || errors.Is(cause, errNoMemory) {
 		c.server.logger.Debug("closing a client connection", "error", cause)
 		if c.phase != phaseNew {
 			_ = c.flush(now)
 		}
 		_ = c.stream.Write(AppendFrame(nil, TypeFailure, &FailureError{Reason: cause.Error()}))
+		c.closeAt = now.Add(c.server.drainTimeout)
 	}
-	c.stream.Close()
+	c.phase = phaseClosing
 	c.stopWatching()
 	c.server.registry.remove(c)
 	if c.input != nil {
 		c.input.release()
 	}
 	c.output.discard()
-	c.readMemory.Release(c.unsentBytes)
-	c.idleMemory.ReleaseAll()
 }
