@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/router"
 )
 
@@ -236,7 +235,7 @@ func TestNoWriteIsAppliedTwice(t *testing.T) {
 }
 
 func refuseRequest(*frontend.Request) (frontend.Result, bool) {
-	return frontendtest.Refuse(70*time.Millisecond, "over budget"), true
+	return newRefusal(70*time.Millisecond, "over budget"), true
 }
 
 func TestBudgetRefusalIsNotRetried(t *testing.T) {
@@ -367,7 +366,7 @@ func TestBudgetRefusalPausesHedges(t *testing.T) {
 		node.Evict(keys...)
 		node.SetHolding(true)
 		waitForRefusal := startAsync(func() (Result, error) { return client.Get(t.Context(), keys[0]) })
-		node.TakeHeld(t, 1)[0].Done(frontendtest.Refuse(time.Second, frontend.ReasonOverBudget))
+		node.TakeHeld(t, 1)[0].Done(newRefusal(time.Second, frontend.ReasonOverBudget))
 		if _, err := waitForRefusal(); !errors.As(err, new(*RefusedError)) {
 			t.Fatalf("Get error = %v, expected a refusal", err)
 		}

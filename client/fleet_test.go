@@ -301,3 +301,13 @@ func requireNothingPending(t *testing.T, client *Client) {
 		}
 	})
 }
+
+// newRefusal returns a refusal with the code that a node gives to reason.
+func newRefusal(retryAfter time.Duration, reason string) frontend.Result {
+	refusal := frontendtest.Refuse(retryAfter, reason)
+	refusal.Code = map[string]RefusalCode{
+		frontend.ReasonNoOrigin: RefusalNoOrigin, frontend.ReasonNoHead: RefusalNoHead,
+		frontend.ReasonNameInUse: RefusalNoLease, frontend.ReasonOverBudget: RefusalOverBudget,
+	}[reason]
+	return refusal
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/router"
 )
 
@@ -19,7 +18,7 @@ func TestRefusalThatOtherRegionsDoNotShareIsRedirectedAlsoFromAReadyNode(t *test
 			time.Sleep(regionRoundTrip + router.TickInterval)
 			fleet.nodes[0].Evict(key)
 			fleet.nodes[0].SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
-				return frontendtest.Refuse(time.Second, reason), true
+				return newRefusal(time.Second, reason), true
 			})
 			if result, err := client.Get(t.Context(), key); err != nil || result.Node != "r1-0" {
 				t.Errorf("Get after the refusal %q = %+v, %v, expected the value from r1-0", reason, result, err)
@@ -54,7 +53,7 @@ func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
 				resent := second.TakeHeld(t, 1)
 				first.isPaused.Store(false)
 				time.Sleep(time.Until(startedAt.Add(test.refusalAt)))
-				first.TakeHeld(t, 1)[0].Done(frontendtest.Refuse(time.Second, frontend.ReasonOverBudget))
+				first.TakeHeld(t, 1)[0].Done(newRefusal(time.Second, frontend.ReasonOverBudget))
 				if test.answerAt > 0 {
 					time.Sleep(test.answerAt - test.refusalAt)
 					second.Complete(resent...)

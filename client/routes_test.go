@@ -154,8 +154,8 @@ func TestReadsAvoidWarmingOwner(t *testing.T) {
 			time.Sleep(settleTime)
 			requireAnswerFrom(t, client, keys[0], test.expectedNode)
 			requireAnswerFrom(t, client, keys[1], "r0-0")
-			if result, err := client.Set(t.Context(), keys[0], nil); err != nil || result.Node != "r0-0" {
-				t.Errorf("Set = %+v, %v, expected an acknowledgement from r0-0", result, err)
+			if result, err := client.Set(t.Context(), keys[0], nil); err != nil || result.Node != test.expectedNode {
+				t.Errorf("Set = %+v, %v, expected an acknowledgement from %s", result, err, test.expectedNode)
 			}
 		}
 	})

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/router"
 )
 
 func refuseForNoOrigin(*frontend.Request) (frontend.Result, bool) {
-	return frontendtest.Refuse(70*time.Millisecond, frontend.ReasonNoOrigin), true
+	return newRefusal(70*time.Millisecond, frontend.ReasonNoOrigin), true
 }
 
 func TestWritesAvoidRegionWithoutOrigin(t *testing.T) {

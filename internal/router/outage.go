@@ -33,7 +33,7 @@ func (r *Router) getOutage() *outage {
 		if l.role == roleSeed {
 			continue
 		}
-		if l.state == stateStalled || l.isStarting() {
+		if l.state == stateStalled || l.isStarting() || l.duty == dutyRotating && l.connectError == nil {
 			r.outage.expectsLink = true
 		}
 		if l.connectError == nil {

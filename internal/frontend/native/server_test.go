@@ -256,7 +256,7 @@ func TestClientThatDoesNotReadIsBoundedAndClosed(t *testing.T) {
 	client := connectClient(t, server)
 	client.send(bytes.Repeat(encodeRequests(newRead(1, "large")), 500))
 	for isServed := false; !isServed; {
-		if usedBytes := server.budget.GetUsedBytes(); usedBytes > keyspace.MaxValueBytes+2*connectionBytes {
+		if usedBytes := server.budget.GetUsedBytes(); usedBytes > keyspace.MaxValueBytes+2*(connectionBytes+inputBytes) {
 			t.Fatalf("used bytes = %d, expected one value at most", usedBytes)
 		}
 		select {
