@@ -55,6 +55,9 @@ func switchOver(r *stepRun) error {
 	if isUnfenced {
 		r.client.unfencedUntil.Store(new(time.Now().Add(stalenessBound)))
 	}
+	if err := r.sampleNewPrimary(false); err != nil {
+		return err
+	}
 	resume()
 	if c.isSynchronous {
 		if err := c.restoreStandby(r.ctx); err != nil {
@@ -118,6 +121,11 @@ func (r *stepRun) replacePrimary(mayLoseCommits bool, startNext func() error) er
 	if err := startNext(); err != nil {
 		return err
 	}
+	return r.sampleNewPrimary(mayLoseCommits)
+}
+
+// sampleNewPrimary runs while the application is paused. Neither a crash nor a standby keeps an unlogged table's rows.
+func (r *stepRun) sampleNewPrimary(mayLoseCommits bool) error {
 	hasUnloggedTable, err := runQuery(r.ctx, r.cluster.primary.Load(), "SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u')")
 	if err != nil {
 		return err
