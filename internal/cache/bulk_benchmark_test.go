@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
@@ -43,7 +45,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	}
 	b.Cleanup(n.Close)
 	for index := range n.partitions {
-		n.partitions[index].state = stateVisible
+		n.partitions[index].SetState(coverage.StateVisible)
 		filter, _ := existence.New(int(3**bulkItemCount) / len(n.partitions)).AppendBinary(nil) // never fails
 		if err := n.filters.InstallPart(keyspace.Partition(index), filter, slices.Values([]keyspace.Hash{})); err != nil {
 			b.Fatal(err)
@@ -76,14 +78,14 @@ func BenchmarkBulk(b *testing.B) {
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		installData := func() {
-			if err := n.installEntries(p, data, 0, observation{validAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
+			if err := n.installEntries(p, data, 0, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
 				b.Fatal(err)
 			}
 			data = data[:0]
 		}
-		for key := range items.ListKeysByHash(p.id, base.Items) {
+		for key := range items.ListKeysByHash(p.ID, base.Items) {
 			buildEntry(key.GetFamilyIndex(), key.GetItem())
-			n.filters.GetFilter(p.id).Add(keyspace.HashKey(record.Key))
+			n.filters.GetFilter(p.ID).Add(keyspace.HashKey(record.Key))
 			if data = wire.AppendEntry(data, &record.Entry); len(data) > transfer.MaxChunkBytes {
 				addTime(installData)
 			}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
@@ -112,9 +113,9 @@ func TestChangesCreateNoEntryThatTheFenceRejected(t *testing.T) {
 	f.run(100 * time.Millisecond)
 	node.process.Do(func() {
 		p := &node.partitions[pricePartition]
-		o := observation{Entry: late.Entry, hash: keyspace.HashKey(late.Key), writtenAt: late.Index, asOf: late.Index, validAt: clock.Never}
+		o := fill.Observation{Entry: late.Entry, Hash: keyspace.HashKey(late.Key), WrittenAt: late.Index, AsOf: late.Index, ValidAt: clock.Never}
 		o.Kind, o.Value = keyspace.KindValue, []byte("v1")
-		node.install(p, &o, node.registerFence(p), store.PutSpeculative)
+		node.install(p, &o, p.RegisterFence(), store.PutSpeculative)
 	})
 	node.saveNow()
 	node = node.restartWithoutLog()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -59,8 +60,8 @@ func TestNewLogEndsCopiesAndFills(t *testing.T) {
 	f.run(time.Millisecond)
 	f.write(priceKey)
 	f.backend.replaceLog()
-	if miss.expectStatus(frontend.StatusRefused); miss.Reason != reasonLogReplaced {
-		t.Fatalf("reason = %q, expected %q", miss.Reason, reasonLogReplaced)
+	if miss.expectStatus(frontend.StatusRefused); miss.Reason != fill.ReasonLogReplaced {
+		t.Fatalf("reason = %q, expected %q", miss.Reason, fill.ReasonLogReplaced)
 	}
 	node.getPriceStrictly().expectValue(2, false)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -15,8 +16,8 @@ const discardScanBytes = 64 << 10
 // applyDiscard handles a gap at the origin (I7): p loses its entries, and is then
 // warmed as after a cold start. The origin discards all slots in one commit, so
 // the record of a partition's first slot stands for the others.
-func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
-	if first, _ := n.options.PartitionCount.GetSlotRange(p.id); record.Slot != first {
+func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
+	if first, _ := n.options.PartitionCount.GetSlotRange(p.ID); record.Slot != first {
 		return
 	}
 	if record.Index > n.discardedThrough {
@@ -28,25 +29,26 @@ func (n *Node) applyDiscard(p *partition, record *keyspace.Record) {
 		n.discardFamily(p, record)
 		return
 	}
-	state := p.state
+	state := p.GetState()
 	n.dropPartition(p)
 	n.hotCopies.Decay(math.MaxInt64)
-	p.state, p.floor = state, max(p.floor, record.Index)
-	if state == stateVisible {
+	p.SetState(state)
+	p.Floor = max(p.Floor, record.Index)
+	if state == coverage.StateVisible {
 		n.startTransfer(p)
 	}
 }
 
 // discardFamily invalidates the entries of one family that precede record, and keeps the others.
-func (n *Node) discardFamily(p *partition, record *keyspace.Record) {
+func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
 	isWarming := n.isWarming(p)
 	n.startEpoch(p)
-	p.floor = max(p.floor, record.Index)
+	p.Floor = max(p.Floor, record.Index)
 	n.hotCopies.Decay(math.MaxInt64)
 	var buffer []byte
 	var entry keyspace.Entry
 	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
-		buffer, cursor, isLast = n.store.Scan(p.id, cursor, false, discardScanBytes, buffer[:0])
+		buffer, cursor, isLast = n.store.Scan(p.ID, cursor, false, discardScanBytes, buffer[:0])
 		for entries := buffer; len(entries) > 0; {
 			entries, _ = wire.ParseEntry(entries, &entry) // The store has just encoded it.
 			if entry.Version < record.Version && bytes.Equal(keyspace.GetFamily(entry.Key), record.Key) {

@@ -2,10 +2,11 @@ package cache
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -18,20 +19,20 @@ import (
 // connection that leads nowhere, so it sends and installs nothing.
 func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 	now, key := n.env.Now(), request.Key
-	f := &fill{key: key, hash: keyspace.HashKey(key), partition: n.locateKey(key), demand: demand{isForwarded: request.IsForwarded}}
-	view := n.describePartition(f.partition)
+	p := n.locateKey(key)
+	view := n.describePartition(p)
 	view.Slot, view.Lookup = int(keyspace.GetSlot(key)), status.Lookups[wire.FetchMiss]
 	if !n.isStarted {
-		view.Steps = []status.Step{{Action: status.ActionWait, Reason: reasonStarting}}
+		view.Steps = []status.Step{{Action: status.ActionWait, Reason: fill.ReasonStarting}}
 		return view
 	}
-	local, isResident := n.observeLocal(f.partition, f.hash, key)
+	local, isResident := n.observeLocal(p, keyspace.HashKey(key), key)
 	if isResident {
 		view.Entry = &status.Entry{Version: uint64(local.Version), Exists: local.Kind == keyspace.KindValue, ValueBytes: len(local.Value)}
 		view.AllowsStale = n.canServeStale(&local, now)
 	}
 	recorder := new(replyRecorder)
-	w := waiter{receivedAt: now, deadline: now, conn: recorder}
+	w := fill.Waiter{ReceivedAt: now, Deadline: now, Conn: recorder}
 	lookup, _ := n.classifyLookup(&w, key)
 	if view.Lookup = status.Lookups[lookup]; n.answerFromMemory(&w, key, 0) {
 		reason := fmt.Sprintf("version %d is in memory, and was current %v ago", recorder.version, recorder.age.Round(time.Millisecond))
@@ -40,73 +41,32 @@ func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 		}
 		view.Steps = []status.Step{{Action: status.ActionServe, Reason: reason}}
 	} else {
-		view.Steps = n.traceRoute(f, isResident, request)
+		view.Steps = n.fills.TraceRoute(isResident, request)
 	}
 	return view
 }
 
-// traceRoute follows one round of f, with the other processes' answers from request.
-func (n *Node) traceRoute(f *fill, isResident bool, request *status.ExplainRequest) (steps []status.Step) {
-	for {
-		switch next := n.planStep(f, isResident); next.kind {
-		case stepForward:
-			return append(steps, status.Step{Action: status.ActionForward, Target: n.getPeerName(next.target), Reason: "that node owns the key in this region"})
-		case stepLookUpNearest, stepLookUpAll:
-			name := n.getPeerName(next.target)
-			lookup := findLookupStatus(request.Lookups[name])
-			steps = append(steps, status.Step{Action: status.ActionLookUp, Target: name, Reason: "it answers " + string(status.Lookups[lookup])})
-			if lookup == wire.FetchHit {
-				return append(steps, status.Step{Action: status.ActionServe, Reason: "the fresh value comes from " + name})
-			}
-			f.route.asked = append(f.route.asked, next.target)
-			f.route.recordLookup(lookup)
-		case stepFetchFromOrigin:
-			address := next.target.link.GetAddress().HostPort
-			if !slices.Contains(request.Declined, address) || !n.skipAdmission(f, next.target) {
-				return append(steps, status.Step{Action: status.ActionAskAdmission, Target: address, Reason: "no reachable owner has a fresh value"})
-			}
-		case stepRestartRound:
-			return append(steps, status.Step{Action: status.ActionWait, Reason: next.reason})
-		case stepRefuse:
-			return append(steps, status.Step{Action: status.ActionRefuse, Reason: next.reason})
-		}
-	}
-}
-
-func findLookupStatus(name status.Lookup) wire.FetchStatus {
-	for lookup, lookupName := range status.Lookups {
-		if lookupName == name {
-			return lookup
-		}
-	}
-	return wire.FetchMiss
-}
-
-func (n *Node) getPeerName(target *peer) string {
-	return n.GetPlacement().Nodes[slices.Index(n.membership.peers, target)].Name
-}
-
-func (n *Node) describePartition(p *partition) status.KeyView {
-	view := status.KeyView{Partition: int(p.id), Owners: map[string]string{}, Successors: map[string]string{}}
+func (n *Node) describePartition(p *coverage.Partition) status.KeyView {
+	view := status.KeyView{Partition: int(p.ID), Owners: map[string]string{}, Successors: map[string]string{}}
 	switch {
-	case p.state == stateUnfollowed:
+	case p.GetState() == coverage.StateUnfollowed:
 		view.PartitionState = "unfollowed"
-	case p.isRestoring():
+	case p.IsRestoring():
 		view.PartitionState = "restoring"
-	case p.isWarm:
+	case p.IsWarm:
 		view.PartitionState = "warm"
 	default:
 		view.PartitionState = "warming"
 	}
-	if proof := p.getProof(); proof != clock.Never {
+	if proof := p.GetProof(); proof != clock.Never {
 		view.ProofAgeSeconds = new(n.env.Now().Sub(proof).Seconds())
 	}
 	if current := n.GetPlacement(); current != nil {
 		for _, region := range current.Regions {
-			if owner := region.Owners[p.id]; owner != placement.NoNode {
+			if owner := region.Owners[p.ID]; owner != placement.NoNode {
 				view.Owners[region.Name] = current.Nodes[owner].Name
 			}
-			if successor := region.Successors[p.id]; successor != placement.NoNode {
+			if successor := region.Successors[p.ID]; successor != placement.NoNode {
 				view.Successors[region.Name] = current.Nodes[successor].Name
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
@@ -97,7 +98,7 @@ func (f *testFleet) restartOnSlowDisk(disk vfs.FS) *testNode {
 
 func (n *testNode) waitUntilLoaded() {
 	n.fleet.Helper()
-	n.fleet.waitUntil(time.Second, "the snapshots are loaded", func() bool { return n.isStarted && n.countPartitions(stateLoading) == 0 })
+	n.fleet.waitUntil(time.Second, "the snapshots are loaded", func() bool { return n.isStarted && n.countPartitions(coverage.StateLoading) == 0 })
 }
 
 // waitForChunkRequest returns as soon as the node has requested a chunk of pricePartition in this pass.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/config"
@@ -78,7 +79,7 @@ func TestTransferSlowerThanRetentionDoesNotRestart(t *testing.T) {
 			t.Fatalf("after %v the node has %d requests, expected it warm or at most one for each partition", elapsed, node.recipient.CountRequests())
 		}
 		for index := range node.partitions {
-			if elapsed <= retention && node.partitions[index].isWarm {
+			if elapsed <= retention && node.partitions[index].IsWarm {
 				t.Fatalf("partition %d is warm after %v, expected more than the retention", index, elapsed)
 			}
 		}
@@ -99,23 +100,24 @@ const collidingHash keyspace.Hash = 0x1234_5678_9abc_def0
 func TestCollidingKeysKeepTheirOwnEntries(t *testing.T) {
 	owner := startFleet(t, 1).nodes["r0-0"]
 	p, other := &owner.partitions[pricePartition], keyspace.Entry{Key: []byte(catalogKey), Value: []byte("other"), Version: 5, Kind: keyspace.KindValue}
-	owner.installRecord(p, collidingHash, &other, 1)
-	otherFill := owner.startFill(p, other.Key)
-	otherFill.hash = collidingHash
+	sharedHash := keyspace.HashKey(other.Key)
+	owner.installRecord(p, sharedHash, &other, 1)
+	owner.fills.Join(&fill.Waiter{Required: 100, ReadCount: 1}, other.Key)
+	otherFill := owner.fills.Find(p.ID, other.Key)
 	for index, change := range []keyspace.Entry{
 		{Version: 7, Kind: keyspace.KindValue, Value: []byte("v7")},
 		{Version: 8, Kind: keyspace.KindInvalidated},
 		{Version: 9, Kind: keyspace.KindValue, Value: make([]byte, keyspace.MaxValueBytes+1)}, // evicts the key
 	} {
 		change.Key = []byte(priceKey)
-		owner.installRecord(p, collidingHash, &change, keyspace.Index(index+2))
-		lookups := []store.Lookup{{Key: change.Key, Hash: collidingHash, Partition: p.id}, {Key: other.Key, Hash: collidingHash, Partition: p.id}}
+		owner.installRecord(p, sharedHash, &change, keyspace.Index(index+2))
+		lookups := []store.Lookup{{Key: change.Key, Hash: sharedHash, Partition: p.ID}, {Key: other.Key, Hash: sharedHash, Partition: p.ID}}
 		owner.store.GetBatch(lookups, make([]byte, 0, 100))
 		if expectedKind := []keyspace.Kind{keyspace.KindValue, keyspace.KindInvalidated, 0}[index]; lookups[0].Kind != expectedKind {
 			t.Fatalf("after version %d the changed key has kind %d, expected %d", change.Version, lookups[0].Kind, expectedKind)
 		}
-		if lookups[1].Version != 5 || string(lookups[1].Value) != "other" || otherFill.fence.GetVersion() != 0 {
-			t.Fatalf("after version %d the other key is %+v with fence %+v, expected both unchanged", change.Version, lookups[1], otherFill.fence)
+		if lookups[1].Version != 5 || string(lookups[1].Value) != "other" || otherFill.Fence.GetVersion() != 0 {
+			t.Fatalf("after version %d the other key is %+v with fence %+v, expected both unchanged", change.Version, lookups[1], otherFill.Fence)
 		}
 	}
 }

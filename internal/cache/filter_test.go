@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/existence"
@@ -21,14 +22,14 @@ func TestFilterLearnsAKeyWhoseEntryPredatesIt(t *testing.T) {
 			f, owner := startFleetWithFilters(t)
 			p := &owner.partitions[pricePartition]
 			// As during a restore, the entry arrives before the filter does.
-			filter := owner.filters.EncodeFilter(p.id)
-			owner.filters.DropFilter(p.id)
+			filter := owner.filters.EncodeFilter(p.ID)
+			owner.filters.DropFilter(p.ID)
 			owner.process.Do(func() {
 				entry := keyspace.Entry{Key: []byte(priceKey), Version: residentVersion, Kind: keyspace.KindAbsent}
-				o := observation{Entry: entry, hash: keyspace.HashKey(entry.Key), validAt: clock.Never}
-				owner.install(p, &o, owner.registerFence(p), store.PutDemanded)
+				o := fill.Observation{Entry: entry, Hash: keyspace.HashKey(entry.Key), ValidAt: clock.Never}
+				owner.install(p, &o, p.RegisterFence(), store.PutDemanded)
 			})
-			if err := owner.filters.InstallPart(p.id, filter, slices.Values([]keyspace.Hash{})); err != nil {
+			if err := owner.filters.InstallPart(p.ID, filter, slices.Values([]keyspace.Hash{})); err != nil {
 				t.Fatal(err)
 			}
 			f.write(priceKey)

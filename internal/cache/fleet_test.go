@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -190,7 +191,7 @@ func (n *testNode) setPrice() *call {
 }
 
 func (n *testNode) isWarm() bool {
-	return n.IsReady() && n.recipient.CountTransfers() == 0 && n.countPartitions(stateVisible) == int(testPartitionCount)
+	return n.IsReady() && n.recipient.CountTransfers() == 0 && n.countPartitions(coverage.StateVisible) == int(testPartitionCount)
 }
 
 func (c *call) wait() *call {

@@ -138,7 +138,7 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		runtime.GOMAXPROCS(threadCount)
 		owner := startFleet(t, 1).nodes["r0-0"]
 		p, key := &owner.partitions[pricePartition], []byte(priceKey)
-		start := p.getProof()
+		start := p.GetProof()
 		// The reads' instants outrun the node's clock, and an expired lease would withdraw every hit.
 		owner.lease.Renew(owner.fleet.backend.logID, math.MaxInt64/2)
 		var isFinished atomic.Bool
@@ -146,12 +146,12 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		writer.Go(func() {
 			for version := keyspace.Version(1); version == 1 || !isFinished.Load(); version++ {
 				owner.installRecord(p, keyspace.HashKey(key), &keyspace.Entry{Key: key, Version: version, Kind: keyspace.KindValue}, keyspace.Index(version))
-				p.proof.Store(int64(start + clock.Instant(version)*step))
+				p.RaiseProof(start + clock.Instant(version)*step)
 				runtime.Gosched()
 			}
 		})
 		for readCount := 0; readCount < 2000 && !t.Failed(); readCount++ {
-			receivedAt := p.getProof() + step
+			receivedAt := p.GetProof() + step
 			minVersion := keyspace.Version((receivedAt - start) / step)
 			if result := owner.readPriceLocally(receivedAt); result.Status == frontend.StatusOK && result.Version < minVersion {
 				t.Errorf("version = %d, expected at least %d or a miss", result.Version, minVersion)
@@ -160,7 +160,7 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		}
 		isFinished.Store(true)
 		writer.Wait()
-		if result := owner.readPriceLocally(p.getProof()); result.Status != frontend.StatusOK {
+		if result := owner.readPriceLocally(p.GetProof()); result.Status != frontend.StatusOK {
 			t.Fatalf("result = %+v at the last proof, expected a hit", result)
 		}
 	}

@@ -24,7 +24,7 @@ func startHold(f *testFleet, key string, originLatency time.Duration) *call {
 
 func (n *testNode) waitForHold() {
 	n.fleet.Helper()
-	n.fleet.waitUntil(10*time.Millisecond, "an invalidation is held", func() bool { return len(n.partitions[pricePartition].holders) > 0 })
+	n.fleet.waitUntil(10*time.Millisecond, "an invalidation is held", func() bool { return n.partitions[pricePartition].HeldFrom > 0 })
 }
 
 func TestInvalidationOfResidentEntryIsNotHeld(t *testing.T) {
@@ -33,7 +33,7 @@ func TestInvalidationOfResidentEntryIsNotHeld(t *testing.T) {
 	f.stopRecords("r0-0")
 	f.writeUnseen(priceKey)
 	owner.getPriceStrictly()
-	f.waitUntil(time.Second, "a lookup of the resident key", func() bool { return owner.reads.fetches.count > 0 })
+	f.waitUntil(time.Second, "a lookup of the resident key", func() bool { return owner.fills.GetFetchCount() > 0 })
 	f.deliverThrough(3)
 	owner.getPriceStrictly().expectValue(2, false)
 }
@@ -52,9 +52,9 @@ func TestHeldInvalidationHoldsBackProofBriefly(t *testing.T) {
 	startHold(f, priceKey, 800*time.Millisecond)
 	heldAt, p := f.nodes["r0-0"].process.Now(), &f.nodes["r0-0"].partitions[pricePartition]
 	f.run(200 * time.Millisecond)
-	duringHold := p.getProof().Sub(heldAt)
+	duringHold := p.GetProof().Sub(heldAt)
 	f.run(200 * time.Millisecond)
-	if afterHold := p.getProof().Sub(heldAt); duringHold > 0 || afterHold <= 0 {
+	if afterHold := p.GetProof().Sub(heldAt); duringHold > 0 || afterHold <= 0 {
 		t.Fatalf("the proof is %v past the record during the hold and %v after it, expected at most 0 and above 0", duringHold, afterHold)
 	}
 }

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
@@ -54,7 +56,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 	lookups := r.checkProofs(receivedAt, keys)
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
-		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.asOf.Load()), Age: max(receivedAt.Sub(p.getProof()), 0)}
+		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetProof()), 0)}
 		r.isProved[index] = r.evidence[index].Age < freshness.Bound
 	}
 	count := r.answerLookups(receivedAt, keys, lookups, results)
@@ -63,7 +65,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 		result.Evidence = r.evidence[index]
 		result.Evidence.LogID = keyspace.LogID(logID)
 		if r.isProved[index] && result.Version > 0 {
-			result.Evidence.WrittenAt = keyspace.Index(n.partitions[lookups[index].Partition].writtenAt.Load())
+			result.Evidence.WrittenAt = keyspace.Index(n.partitions[lookups[index].Partition].WrittenAt.Load())
 		}
 	}
 	if logID == 0 || n.logID.Load() != logID {
@@ -101,7 +103,7 @@ func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []sto
 	// A short loop overlaps its cache misses.
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
-		r.isProved[index] = freshness.IsFresh(p.getProof(), receivedAt)
+		r.isProved[index] = freshness.IsFresh(p.GetProof(), receivedAt)
 	}
 	return lookups
 }
@@ -135,7 +137,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			held := n.hotCopies.Get(lookup.Hash, lookup.Key)
 			// If a proof has arrived, a later lookup of this key may have read the
 			// store before this copy was made, and would be the lower version (I5).
-			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].getProof(), receivedAt) {
+			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetProof(), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
@@ -155,30 +157,30 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 }
 
 // isNeverWritten reports whether the partition's existence filter excludes the key.
-func (n *Node) isNeverWritten(p *partition, hash keyspace.Hash, key []byte) bool {
-	filter := n.filters.GetFilter(p.id)
+func (n *Node) isNeverWritten(p *coverage.Partition, hash keyspace.Hash, key []byte) bool {
+	filter := n.filters.GetFilter(p.ID)
 	return filter != nil && !filter.MayContain(hash) && (n.options.IsCanonicalKey == nil || n.options.IsCanonicalKey(key))
 }
 
 // observeLocal returns what the partition's entries say about key, fresh or not.
 // It runs in a turn, and the value is valid until its next call.
-func (n *Node) observeLocal(p *partition, hash keyspace.Hash, key []byte) (observation, bool) {
-	if p.state != stateVisible {
-		return observation{}, false
+func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (fill.Observation, bool) {
+	if p.GetState() != coverage.StateVisible {
+		return fill.Observation{}, false
 	}
-	lookups := [1]store.Lookup{{Key: key, Hash: hash, Partition: p.id}}
+	lookups := [1]store.Lookup{{Key: key, Hash: hash, Partition: p.ID}}
 	_, n.lookupBuffer = n.store.GetBatch(lookups[:], n.lookupBuffer)
 	lookup := &lookups[0]
 	// The store keeps no offsets, so the floor and the applied index stand in for them.
-	o := observation{Entry: keyspace.Entry{Key: key}, hash: hash, validAt: p.getProof()}
+	o := fill.Observation{Entry: keyspace.Entry{Key: key}, Hash: hash, ValidAt: p.GetProof()}
 	switch {
 	case lookup.Kind == keyspace.KindValue || lookup.Kind == keyspace.KindAbsent:
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value
-		o.writtenAt, o.asOf = n.getFloor(p), n.getApplied(p)
+		o.WrittenAt, o.AsOf = p.GetFloor(), p.GetApplied()
 	case lookup.Kind == 0 && n.isNeverWritten(p, hash, key):
-		o.Kind, o.asOf = keyspace.KindAbsent, n.getCompleteThrough(p)
+		o.Kind, o.AsOf = keyspace.KindAbsent, p.GetCompleteThrough()
 	default:
-		return observation{}, false
+		return fill.Observation{}, false
 	}
 	return o, true
 }

@@ -17,11 +17,11 @@ import (
 func TestHotCopyDoesNotPrecedeOlderEntryInOneBatch(t *testing.T) {
 	owner := startFleetWithProduct(t, 1).nodes["r0-0"]
 	p, key := &owner.partitions[pricePartition], []byte(priceKey)
-	reader, receivedAt := owner.NewLocalReader().(*localReader), p.getProof()
+	reader, receivedAt := owner.NewLocalReader().(*localReader), p.GetProof()
 
-	p.proof.Store(int64(clock.Never))
+	p.EndProof()
 	lookups := reader.checkProofs(receivedAt, [][]byte{key, key})
-	p.proof.Store(int64(receivedAt))
+	p.RaiseProof(receivedAt)
 	reader.isProved[1] = true
 	lookups = reader.readEntries(lookups)
 	owner.hotCopies.Put(lookups[0].Hash, hotkey.Copy{

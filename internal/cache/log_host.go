@@ -3,6 +3,8 @@ package cache
 import (
 	"math"
 
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
@@ -56,7 +58,7 @@ func (n logHost) ApplyRecords(records []byte) (err error) {
 func (n logHost) HandleProgress() {
 	n.publishProofs()
 	n.retryParkedLookups()
-	n.retryFillsBehindLog()
+	n.fills.HandleLogProgress()
 	n.donor.DeferRequests()
 }
 
@@ -69,9 +71,9 @@ func (n *Node) subscribe() {
 	var partitions []keyspace.Partition
 	through := keyspace.Index(math.MaxUint64)
 	for index := range n.partitions {
-		if p := &n.partitions[index]; p.isSubscribed() {
-			p.start = n.getApplied(p)
-			partitions, through = append(partitions, p.id), min(through, p.start)
+		if p := &n.partitions[index]; p.IsSubscribed() {
+			p.Start = p.GetApplied()
+			partitions, through = append(partitions, p.ID), min(through, p.Start)
 		}
 	}
 	if len(partitions) == 0 {
@@ -98,10 +100,10 @@ func (n *Node) applyRecordGroup(data []byte) (remainder []byte, err error) {
 	for index := range count {
 		record, p := &records[index], &n.partitions[lookups[index].Partition]
 		switch {
-		case !p.isSubscribed() || record.Index <= p.start:
+		case !p.IsSubscribed() || record.Index <= p.Start:
 		case record.Kind == keyspace.KindDiscarded:
 			n.applyDiscard(p, record)
-		case !n.holdInvalidation(p, record):
+		case !n.fills.HoldInvalidation(p.ID, record):
 			n.installRecord(p, lookups[index].Hash, &record.Entry, record.Index)
 		}
 	}
@@ -114,7 +116,7 @@ func (n logHost) DropTrimmed(trimPoint keyspace.Index) {
 	n.metrics.logGaps.Inc()
 	n.options.Logger.Warn("the log was trimmed past this node; discarding its entries", "applied", n.log.GetThrough(), "trim_point", trimPoint)
 	for index := range n.partitions {
-		if p := &n.partitions[index]; p.isSubscribed() && n.getApplied(p) < trimPoint {
+		if p := &n.partitions[index]; p.IsSubscribed() && p.GetApplied() < trimPoint {
 			n.dropPartition(p)
 		}
 	}
@@ -131,18 +133,13 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 	}
 	for index := range n.partitions {
 		p := &n.partitions[index]
-		if p.state != stateUnfollowed {
+		if p.GetState() != coverage.StateUnfollowed {
 			n.dropPartition(p)
 		}
-		p.floor = head.Index
-		p.writtenAt.Store(0)
+		p.Floor = head.Index
+		p.WrittenAt.Store(0)
 	}
 	n.hotCopies.Decay(math.MaxInt64)
-	for _, f := range n.reads.timers.ListValues() {
-		if !f.isFinished {
-			n.refuseWaiters(f, f.demand.lastDeadline, n.makeRefusal(reasonLogReplaced, 0), nil)
-			n.finishFill(f)
-		}
-	}
+	n.fills.RefuseAll(fill.ReasonLogReplaced)
 	n.logID.Store(uint64(head.LogID))
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -29,7 +31,7 @@ type membership struct {
 	// region is nil until a map assigns this node's region.
 	region *placement.Region
 	// peers is indexed like the map's nodes. This node's element is nil.
-	peers []*peer
+	peers []*fill.Peer
 	// peerLinks holds the links to the other nodes and to admission.
 	peerLinks *rpc.LinkGroup
 	// hasFollowed is set once the node has acted on a head and a map together.
@@ -47,9 +49,9 @@ type membership struct {
 // calls onLeft, in turns, while the map shows that it owns none.
 func (n *Node) Leave(onLeft func()) { n.env.Do(func() { n.membership.onLeft = onLeft }) }
 
-// getOwner returns the owner of p in region, or nil if that is this node or none.
-func (n *Node) getOwner(region *placement.Region, p *partition) *peer {
-	if owner := region.Owners[p.id]; owner != placement.NoNode {
+// getOwner returns the owner of a partition in region, or nil if that is this node or none.
+func (n *Node) getOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
+	if owner := region.Owners[id]; owner != placement.NoNode {
 		return n.membership.peers[owner]
 	}
 	return nil
@@ -70,9 +72,9 @@ func (n *Node) sendHeartbeat() {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
 		for index := range n.partitions {
 			p := &n.partitions[index]
-			canTakeOver := p.isWarm || n.isWarming(p) && n.recipient.GetTransfer(p.id).HasNoWarmDonor()
-			if canTakeOver && p.state == stateVisible && m.region.Successors[index] == m.self {
-				heartbeat.WarmPartitions = append(heartbeat.WarmPartitions, p.id)
+			canTakeOver := p.IsWarm || n.isWarming(p) && n.recipient.GetTransfer(p.ID).HasNoWarmDonor()
+			if canTakeOver && p.GetState() == coverage.StateVisible && m.region.Successors[index] == m.self {
+				heartbeat.WarmPartitions = append(heartbeat.WarmPartitions, p.ID)
 			}
 		}
 	}
@@ -128,12 +130,12 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 // In a large fleet most of them connect in the background, or when first needed.
 func (n *Node) connectNodes(nodes []placement.Node) {
 	m := &n.membership
-	previous := slices.DeleteFunc(m.peers, func(p *peer) bool { return p == nil })
-	unused := make(map[rpc.Address]*peer, len(previous))
+	previous := slices.DeleteFunc(m.peers, func(p *fill.Peer) bool { return p == nil })
+	unused := make(map[rpc.Address]*fill.Peer, len(previous))
 	for _, p := range previous {
-		unused[p.link.GetAddress()] = p
+		unused[p.Link.GetAddress()] = p
 	}
-	m.peers = make([]*peer, len(nodes))
+	m.peers = make([]*fill.Peer, len(nodes))
 	for _, index := range listDialOrder(nodes, n.options.Member.Region, n.env.Random()) {
 		node := &nodes[index]
 		address := rpc.Address{Region: node.Region, HostPort: node.RPCAddr}
@@ -143,8 +145,8 @@ func (n *Node) connectNodes(nodes []placement.Node) {
 		delete(unused, address)
 	}
 	for _, p := range previous {
-		if unused[p.link.GetAddress()] == p {
-			p.link.Close()
+		if unused[p.Link.GetAddress()] == p {
+			p.Link.Close()
 		}
 	}
 }
@@ -177,8 +179,8 @@ func (n *Node) connectOtherOwners(current *placement.Map) {
 			continue
 		}
 		for _, region := range current.Regions {
-			if owner := n.getOwner(&region, &n.partitions[index]); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
-				owner.link.DialNow()
+			if owner := n.getOwner(&region, keyspace.Partition(index)); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
+				owner.Link.DialNow()
 			}
 		}
 	}
@@ -191,18 +193,18 @@ func (n *Node) followPlacement() {
 	if m.region == nil || n.log.GetID() == 0 {
 		return
 	}
-	initialState := stateVisible
+	initialState := coverage.StateVisible
 	if !m.hasFollowed {
-		initialState = stateLoading
+		initialState = coverage.StateLoading
 	}
 	isChanged := false
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		isAssigned := m.isAssigned(index)
-		if isAssigned && p.state == stateUnfollowed {
+		if isAssigned && p.GetState() == coverage.StateUnfollowed {
 			n.followPartition(p, initialState)
 			isChanged = true
-		} else if !isAssigned && p.state != stateUnfollowed {
+		} else if !isAssigned && p.GetState() != coverage.StateUnfollowed {
 			n.dropPartition(p)
 			isChanged = true
 		}
@@ -238,4 +240,27 @@ func (n *Node) handleNameConflict(conflict error) {
 		n.options.Logger.Warn("waiting for this node's name", "cause", conflict)
 	}
 	n.membership.nameConflict = conflict
+}
+
+func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
+	p, group := new(fill.Peer), n.getPeerLinks()
+	if slices.Contains(n.options.Admissions, address) {
+		group = rpc.NewLinkGroup(n.env) // The links of a group share one batch interval.
+	}
+	p.Link = group.NewLink(address, rpc.LinkCallbacks{
+		OnMessage: func(message wire.Message) {
+			switch message := message.(type) {
+			case *wire.FetchReply:
+				n.fills.HandleReply(message)
+			case *wire.TransferChunk:
+				n.recipient.HandleChunk(message)
+				n.requestChunks()
+			}
+		},
+		OnDisconnect: func() {
+			n.fills.AbandonFetches(p)
+			n.recipient.AbandonRequests(p.Link)
+		},
+	})
+	return p
 }

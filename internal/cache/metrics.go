@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
@@ -111,16 +112,16 @@ func (n *Node) updateGauges() {
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		switch {
-		case p.state == stateUnfollowed:
+		case p.GetState() == coverage.StateUnfollowed:
 			continue
-		case p.isRestoring():
+		case p.IsRestoring():
 			restoringCount++
-		case p.isWarm:
+		case p.IsWarm:
 			warmCount++
 		default:
 			warmingCount++
 		}
-		oldestProof, leastApplied = min(oldestProof, p.getProof()), min(leastApplied, max(p.start, n.getApplied(p)))
+		oldestProof, leastApplied = min(oldestProof, p.GetProof()), min(leastApplied, max(p.Start, p.GetApplied()))
 	}
 	m, stats := n.metrics, n.store.GetStats()
 	m.restoringPartitions.Set(restoringCount)
@@ -134,7 +135,7 @@ func (n *Node) updateGauges() {
 	m.logLag.Set(float64(n.log.GetHead() - leastApplied))
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
-	m.fillCount.Set(float64(n.reads.fills.count))
+	m.fillCount.Set(float64(n.fills.GetCount()))
 	m.transferSendRate.Set(n.pacing.Send.GetActiveRate())
 	m.transferReceiveRate.Set(n.pacing.Receive.GetActiveRate())
 }

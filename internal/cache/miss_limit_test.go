@@ -2,9 +2,11 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
@@ -85,7 +87,7 @@ func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
 	if used := f.backend.originReadCount - readCount; used < budget*seconds*95/100 {
 		t.Errorf("origin reads = %d, expected at least 95%% of %d", used, budget*seconds)
 	}
-	pursuedLimit := (missTokenRate+tokensPerOriginHit*budget)*seconds + maxMissTokens
+	pursuedLimit := (fill.MissTokenRate+fill.TokensPerOriginHit*budget)*seconds + fill.MaxMissTokens
 	if result.originFetchCount > pursuedLimit || result.lookupCount > 2*pursuedLimit || result.immediateRefusalCount < floodRate*seconds-pursuedLimit {
 		t.Errorf("result = %+v, expected at most %d misses to leave the node", result, pursuedLimit)
 	}
@@ -93,8 +95,14 @@ func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
 
 func TestRetryAfterCoversLocalRefusals(t *testing.T) {
 	_, node := startOverloadedFleet(t, 1)
-	if mean := node.reads.overload.normal.getMeanRetryAfter(); mean != frontend.MaxMeanRetryAfter {
-		t.Errorf("mean retry-after = %v, expected %v", mean, frontend.MaxMeanRetryAfter)
+	var retryAfters []time.Duration
+	for item := range 1000 {
+		if c := node.get(makeKey(item)); c.Status == frontend.StatusRefused {
+			retryAfters = append(retryAfters, c.RetryAfter)
+		}
+	}
+	if mean := frontend.MaxMeanRetryAfter; slices.Min(retryAfters) < mean/2 || slices.Max(retryAfters) > mean*3/2 {
+		t.Errorf("retry-afters range from %v to %v, expected within half of %v", slices.Min(retryAfters), slices.Max(retryAfters), mean)
 	}
 }
 
@@ -106,7 +114,7 @@ func TestRepeatedMissPassesTheLimit(t *testing.T) {
 	node.floodMisses(time.Second, nil, func() {
 		if len(calls) < 2 {
 			calls = append(calls, node.get(priceKey))
-			isFetched = node.findFill(node.locateKey([]byte(priceKey)), []byte(priceKey)) != nil
+			isFetched = node.fills.Find(pricePartition, []byte(priceKey)) != nil
 		}
 	})
 	if calls[0].latency != 0 || !isFetched {
@@ -117,7 +125,7 @@ func TestRepeatedMissPassesTheLimit(t *testing.T) {
 func TestMissLimitEndsWithTheOverload(t *testing.T) {
 	f, node := startOverloadedFleet(t, 200)
 	f.backend.budget = 0
-	node.floodMisses(missLimitDuration, nil, nil)
+	node.floodMisses(fill.MissLimitDuration, nil, nil)
 	if result := node.floodMisses(time.Second, nil, nil); result.answeredCount != floodRate {
 		t.Errorf("result = %+v, expected %d answers", result, floodRate)
 	}
@@ -128,7 +136,7 @@ func TestLowPriorityMissesAreLimited(t *testing.T) {
 	f.backend.refusesFetches = true
 	node, crawler := f.nodes["r0-0"], &frontend.Session{AbsentMissScore: maxAbsentMissScore}
 	node.floodMisses(2*time.Second, crawler, nil)
-	if result, limit := node.floodMisses(time.Second, crawler, nil), 2*missTokenRate; result.originFetchCount == 0 || result.originFetchCount > limit {
+	if result, limit := node.floodMisses(time.Second, crawler, nil), 2*fill.MissTokenRate; result.originFetchCount == 0 || result.originFetchCount > limit {
 		t.Errorf("fetches from admission = %d, expected 1 to %d", result.originFetchCount, limit)
 	}
 }
@@ -146,7 +154,7 @@ func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 
 func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 	for name, prepare := range map[string]func(*testFleet){
-		"the origin has caught up": func(f *testFleet) { f.run(maxRefillPause) },
+		"the origin has caught up": func(f *testFleet) { f.run(fill.MaxRefillPause) },
 		"the peer returns with a snapshot": func(f *testFleet) {
 			f.nodes["r1-0"].saveNow()
 			f.backend.refusesFetches = true
@@ -167,7 +175,7 @@ func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 			for _, c := range calls {
 				c.expectFresh(1, frontend.SourcePeer)
 			}
-			if limit := 2 * missTokenRate; result.originFetchCount > limit {
+			if limit := 2 * fill.MissTokenRate; result.originFetchCount > limit {
 				t.Errorf("fetches from admission = %d, expected at most %d", result.originFetchCount, limit)
 			}
 		})
@@ -197,12 +205,12 @@ func TestRefillingNodeAsksPeersThatHoldItsMisses(t *testing.T) {
 
 func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
 	const roundTrip = 60 * time.Millisecond
-	for readCount, expected := range map[int]time.Duration{urgentReadCount - 1: 2 * roundTrip, urgentReadCount: roundTrip} {
+	for readCount, expected := range map[int]time.Duration{fill.UrgentReadCount - 1: 2 * roundTrip, fill.UrgentReadCount: roundTrip} {
 		f := startFleet(t, 3)
 		f.writeUnseen(priceKey)
 		f.run(time.Second)
 		node := f.nodes["r0-0"]
-		node.locateKey([]byte(priceKey)).isWarm = false
+		node.locateKey([]byte(priceKey)).IsWarm = false
 		var last *call
 		for range readCount {
 			last = node.get(priceKey)

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/hotkey"
@@ -42,7 +44,7 @@ type Node struct {
 	metrics *metrics
 
 	store      *store.Store
-	partitions []partition
+	partitions []coverage.Partition
 	hotCopies  hotkey.Table
 	placement  atomic.Pointer[placement.Map]
 	isReady    atomic.Bool
@@ -66,17 +68,22 @@ type Node struct {
 	// discardedThrough is the last record of the last gap at the origin that was counted.
 	discardedThrough keyspace.Index
 
-	log        logconsumer.Consumer
-	membership membership
-	lease      *lease.Lease
-	reads      reads
-	writes     writes
-	server     peerServer
-	filters    *filters.Set
-	recipient  *transfer.Recipient
-	donor      *transfer.Donor
-	pacing     *transfer.Pacing
-	snapshots  *persist.Writer
+	log         logconsumer.Consumer
+	membership  membership
+	lease       *lease.Lease
+	fills       *fill.Manager
+	admissions  []*fill.Peer
+	strictReads flow.DeadlineQueue[strictRead]
+	readOutage  outage
+	// warming is read outside the turns. It is nil while no partition is warming.
+	warming   atomic.Pointer[frontend.PartitionSet]
+	writes    writes
+	server    peerServer
+	filters   *filters.Set
+	recipient *transfer.Recipient
+	donor     *transfer.Donor
+	pacing    *transfer.Pacing
+	snapshots *persist.Writer
 	// hasSnapshotGap is set once a snapshot outside the log has been counted as a gap.
 	hasSnapshotGap bool
 }
@@ -90,15 +97,16 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the store: %w", err)
 	}
-	n := &Node{env: env, options: options, store: entries, partitions: newPartitions(options.PartitionCount)}
+	n := &Node{env: env, options: options, store: entries}
+	n.partitions = coverage.NewPartitions(options.PartitionCount, &n.log)
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()
 	n.snapshots = n.newSnapshotWriter()
 	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
 	for _, address := range options.Admissions {
-		n.reads.admissions = append(n.reads.admissions, n.connectPeer(address))
+		n.admissions = append(n.admissions, n.connectPeer(address))
 	}
-	n.reads.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.Memory.MaxFillCount)}
+	n.fills = n.newFillManager()
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
 	n.log.Start(env, logHost{n}, logconsumer.Options{Replicas: options.Logs, Region: options.Member.Region, Logger: options.Logger})
 	env.After(maxAcceptDelay, n.acceptClients)
@@ -136,7 +144,7 @@ func (n *Node) Submit(requests ...*frontend.Request) {
 				isShed = n.shouldShed(receivedAt)
 			}
 			if isShed {
-				n.refuseRequest(request, reasonOverloaded)
+				n.refuseRequest(request, fill.ReasonOverloaded)
 			} else {
 				n.startRequest(request)
 			}
@@ -157,11 +165,11 @@ func (n *Node) startRequest(request *frontend.Request) {
 	case !n.isStarted:
 		n.postponeRequest(request)
 	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):
-		n.refuseRequest(request, reasonNameInUse)
+		n.refuseRequest(request, fill.ReasonNameInUse)
 	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.GetID():
-		n.refuseRequest(request, reasonLogReplaced)
+		n.refuseRequest(request, fill.ReasonLogReplaced)
 	case request.IsFailover && !n.shedder.HasSpareCapacity(n.env.Now()):
-		n.refuseRequest(request, reasonOverloaded)
+		n.refuseRequest(request, fill.ReasonOverloaded)
 	case request.Operation == frontend.OperationRead:
 		n.startClientRead(request)
 	default:
@@ -181,15 +189,15 @@ func (n *Node) postponeRequest(request *frontend.Request) {
 
 func (n *Node) refusePostponedRequest(request *frontend.Request) {
 	if n.isStarted {
-		n.refuseRequest(request, reasonNameExpired)
+		n.refuseRequest(request, fill.ReasonNameExpired)
 	} else {
-		request.Done(n.makeRefusal(reasonStarting, 0))
+		request.Done(n.makeRefusal(fill.ReasonStarting, 0))
 	}
 }
 
 func (n *Node) refuseRequest(request *frontend.Request, reason string) {
 	if request.Operation == frontend.OperationRead {
-		n.refuseWaiter(&waiter{request: request}, n.makeRefusal(reason, 0), nil)
+		n.refuseWaiter(&fill.Waiter{Request: request}, n.makeRefusal(reason, 0), nil)
 	} else {
 		n.completeWrite(request, n.makeRefusal(reason, 0))
 	}
@@ -219,12 +227,13 @@ func (n *Node) tick(dueAt clock.Instant) {
 	}
 	n.earlyRequests.TakeExpired(now, n.refusePostponedRequest)
 	n.tickStrictReads()
-	n.tickFills()
+	n.publishWarmingPartitions()
+	n.fills.Tick()
 	n.tickWrites()
 	n.server.parkedLookups.TakeExpired(now, n.continueLookup)
 	n.donor.ServeRequests()
 	n.requestChunks()
-	pendingCount := n.earlyRequests.GetCount() + n.reads.strictReads.GetCount() + n.reads.timers.GetCount() + n.writes.pending.GetCount() +
+	pendingCount := n.earlyRequests.GetCount() + n.strictReads.GetCount() + n.fills.GetCount() + n.writes.pending.GetCount() +
 		n.server.parkedLookups.GetCount() + n.donor.CountRequests() + n.recipient.CountTransfers()
 	if pendingCount > 0 {
 		n.scheduleTick()
@@ -232,25 +241,11 @@ func (n *Node) tick(dueAt clock.Instant) {
 }
 
 // locateKey returns the partition of key.
-func (n *Node) locateKey(key []byte) *partition {
+func (n *Node) locateKey(key []byte) *coverage.Partition {
 	return &n.partitions[n.options.PartitionCount.LocateKey(key)]
 }
 
 // makeOffset returns index as an offset of the current log.
 func (n *Node) makeOffset(index keyspace.Index) keyspace.Offset {
 	return keyspace.Offset{LogID: n.log.GetID(), Index: index}
-}
-
-// removeIf calls isDone once for each element, in order, and removes those for
-// which it reports true. isDone may modify its element, but not the slice.
-func removeIf[T any](elements []T, isDone func(*T) bool) []T {
-	keptCount := 0
-	for index := range elements {
-		if !isDone(&elements[index]) {
-			elements[keptCount] = elements[index]
-			keptCount++
-		}
-	}
-	clear(elements[keptCount:])
-	return elements[:keptCount]
 }

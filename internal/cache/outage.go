@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/clock"
 )
 
@@ -35,10 +36,10 @@ func (o *outage) recordRefusal(now clock.Instant) time.Duration {
 func (n *Node) getRetryJitter(reason string) time.Duration {
 	var duration time.Duration
 	switch reason {
-	case reasonNoOrigin:
+	case fill.ReasonNoOrigin:
 		duration = n.writes.outage.recordRefusal(n.env.Now())
-	case reasonNoHead, reasonNoAdmission, reasonNameExpired:
-		duration = n.reads.outage.recordRefusal(n.env.Now())
+	case fill.ReasonNoHead, fill.ReasonNoAdmission, fill.ReasonNameExpired:
+		duration = n.readOutage.recordRefusal(n.env.Now())
 	}
 	return min(2*defaultRetryAfter+duration/2, maxOutageRetryAfter-defaultRetryAfter)
 }

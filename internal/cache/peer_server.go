@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
@@ -24,7 +25,7 @@ type peerServer struct {
 
 // parkedLookup waits for the log to reach the index that its sender requires.
 type parkedLookup struct {
-	waiter
+	fill.Waiter
 	key []byte
 }
 
@@ -51,32 +52,32 @@ func (n *Node) HandleClose(conn rpc.Conn, _ error) {
 
 func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 	now := n.env.Now()
-	w := waiter{
-		receivedAt: now, deadline: now.Add(min(message.Timeout, n.options.RequestTimeout) - replyMargin),
-		required: message.Required.Index, isLowPriority: message.IsLowPriority,
-		conn: conn, fetchID: message.ID, readCount: max(message.WaiterCount, 1),
+	w := fill.Waiter{
+		ReceivedAt: now, Deadline: now.Add(min(message.Timeout, n.options.RequestTimeout) - fill.ReplyMargin),
+		Required: message.Required.Index, IsLowPriority: message.IsLowPriority,
+		Conn: conn, FetchID: message.ID, ReadCount: max(message.WaiterCount, 1),
 	}
 	switch {
 	case !n.isStarted || message.Required.LogID != n.log.GetID():
 		n.sendFetchReply(&w, &wire.FetchReply{Status: wire.FetchMiss}, nil)
 	case message.Mode == wire.FetchForward:
 		if !n.answerFromMemory(&w, message.Key, 0) {
-			n.joinFill(&w, message.Key)
+			n.fills.Join(&w, message.Key)
 		}
 	default:
-		w.deadline = now
+		w.Deadline = now
 		if n.server.parkedLookups.GetCount() < n.options.Memory.MaxFillCount {
-			w.deadline = now.Add(logWaitDuration)
+			w.Deadline = now.Add(fill.LogWaitDuration)
 		}
 		if !n.answerLookup(&w, message.Key) {
-			n.server.parkedLookups.Push(parkedLookup{waiter: w, key: bytes.Clone(message.Key)}, w.deadline)
+			n.server.parkedLookups.Push(parkedLookup{Waiter: w, key: bytes.Clone(message.Key)}, w.Deadline)
 		}
 	}
 }
 
 // answerLookup answers from the store, never by a fill. It reports false if the
 // lookup should wait for the log. Another region's reads get only spare capacity (I9).
-func (n *Node) answerLookup(w *waiter, key []byte) bool {
+func (n *Node) answerLookup(w *fill.Waiter, key []byte) bool {
 	status, o := n.classifyLookup(w, key)
 	switch {
 	case status == 0:
@@ -94,25 +95,25 @@ func (n *Node) answerLookup(w *waiter, key []byte) bool {
 }
 
 // classifyLookup returns the answer to a lookup, or 0 if it should wait for the log.
-func (n *Node) classifyLookup(w *waiter, key []byte) (wire.FetchStatus, observation) {
+func (n *Node) classifyLookup(w *fill.Waiter, key []byte) (wire.FetchStatus, fill.Observation) {
 	p := n.locateKey(key)
 	o, isResident := n.observeLocal(p, keyspace.HashKey(key), key)
 	switch {
-	case isResident && w.canAccept(&o):
+	case isResident && w.CanAccept(&o):
 		return wire.FetchHit, o
 	case !n.log.HasRecentHead():
 		// A node that is cut off from the log counts as unreachable.
 		return wire.FetchMiss, o
-	case p.isRestoring():
+	case p.IsRestoring():
 		return wire.FetchRestoring, o
-	case !isResident && p.isWarm && freshness.IsFresh(p.getProof(), w.receivedAt):
-		if n.isRefilling(p) {
+	case !isResident && p.IsWarm && freshness.IsFresh(p.GetProof(), w.ReceivedAt):
+		if n.fills.IsRefilling(p.ID) {
 			return wire.FetchRefillMiss, o
 		}
 		return wire.FetchWarmMiss, o
 	case !isResident:
 		return wire.FetchMiss, o
-	case freshness.IsFresh(o.validAt, w.receivedAt) && n.env.Now() < w.deadline:
+	case freshness.IsFresh(o.ValidAt, w.ReceivedAt) && n.env.Now() < w.Deadline:
 		return 0, o
 	default:
 		return wire.FetchBusy, o
@@ -121,13 +122,13 @@ func (n *Node) classifyLookup(w *waiter, key []byte) (wire.FetchStatus, observat
 
 // retryParkedLookups answers, in their order, the lookups whose index the log has reached.
 func (n *Node) retryParkedLookups() {
-	n.server.parkedLookups.TakeWhile(func(lookup parkedLookup) bool { return lookup.required <= n.log.GetThrough() }, n.continueLookup)
+	n.server.parkedLookups.TakeWhile(func(lookup parkedLookup) bool { return lookup.Required <= n.log.GetThrough() }, n.continueLookup)
 }
 
 // continueLookup answers a lookup that may wait no longer.
 func (n *Node) continueLookup(lookup parkedLookup) {
-	lookup.deadline = n.env.Now()
-	n.answerLookup(&lookup.waiter, lookup.key)
+	lookup.Deadline = n.env.Now()
+	n.answerLookup(&lookup.Waiter, lookup.key)
 }
 
 // reserveReplyBytes reports whether a reply of valueBytes fits in the memory for unsent

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -176,8 +177,8 @@ func TestFillsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 	}
 	f.run(time.Second)
 	owner.get(priceKey).expectAbsent(0)
-	if owner.reads.fills.count != 0 || owner.reads.fetches.count != 0 || owner.reads.waiterCount != 0 {
-		t.Fatalf("%d fills, %d fetches and %d waiters remain, expected none", owner.reads.fills.count, owner.reads.fetches.count, owner.reads.waiterCount)
+	if owner.fills.GetCount() != 0 || owner.fills.GetFetchCount() != 0 || owner.fills.GetWaiterCount() != 0 {
+		t.Fatalf("%d fills, %d fetches and %d waiters remain, expected none", owner.fills.GetCount(), owner.fills.GetFetchCount(), owner.fills.GetWaiterCount())
 	}
 }
 
@@ -235,7 +236,7 @@ func TestHotCopyYieldsToOwnWriteAndExpires(t *testing.T) {
 }
 
 func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
-	for _, readCount := range []int{urgentReadCount - 1, urgentReadCount} {
+	for _, readCount := range []int{fill.UrgentReadCount - 1, fill.UrgentReadCount} {
 		f := startFleet(t, 3)
 		f.writeUnseen(priceKey)
 		f.run(time.Second)
@@ -245,8 +246,8 @@ func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
 			last = f.nodes["r0-0"].get(priceKey)
 		}
 		latency := last.expectFresh(1, frontend.SourceOrigin).latency
-		if hasWaited := latency >= rpc.BriefStallDuration; hasWaited != (readCount < urgentReadCount) {
-			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, rpc.BriefStallDuration, urgentReadCount)
+		if hasWaited := latency >= rpc.BriefStallDuration; hasWaited != (readCount < fill.UrgentReadCount) {
+			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, rpc.BriefStallDuration, fill.UrgentReadCount)
 		}
 		f.expectOriginReads(1)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -38,7 +40,7 @@ func (n *Node) CheckReady() error {
 		return n.lease.Check()
 	case !n.isStarted || n.options.OpenClientPort != nil:
 		return errConnecting
-	case n.countPartitions(stateLoading)+n.countPartitions(stateReplaying) > 0:
+	case n.countPartitions(coverage.StateLoading)+n.countPartitions(coverage.StateReplaying) > 0:
 		return errRestoring
 	default:
 		return nil
@@ -65,9 +67,9 @@ func (n *Node) updateReadiness() {
 
 func (n *Node) hasStartingLink() bool {
 	isStarting := n.writes.origin.GetState() == rpc.LinkStarting
-	for _, peers := range [][]*peer{n.reads.admissions, n.membership.peers} {
+	for _, peers := range [][]*fill.Peer{n.admissions, n.membership.peers} {
 		for _, p := range peers {
-			isStarting = isStarting || p != nil && p.link.GetState() == rpc.LinkStarting
+			isStarting = isStarting || p != nil && p.Link.GetState() == rpc.LinkStarting
 		}
 	}
 	return isStarting
@@ -75,7 +77,7 @@ func (n *Node) hasStartingLink() bool {
 
 // hasUndialedLink reports whether a read might have to wait for a link's first handshake.
 func (n *Node) hasUndialedLink() bool {
-	return slices.ContainsFunc(n.membership.peers, func(p *peer) bool { return p != nil && p.link.IsFirstAttempt() })
+	return slices.ContainsFunc(n.membership.peers, func(p *fill.Peer) bool { return p != nil && p.Link.IsFirstAttempt() })
 }
 
 // acceptClients opens the client port. Cluster clients return to a node as soon as it

@@ -3,7 +3,9 @@ package cache
 import (
 	"time"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/snapshot"
@@ -24,14 +26,14 @@ func (n *Node) newSnapshotWriter() *persist.Writer {
 func (n diskHost) GetPartition(id keyspace.Partition) persist.Partition {
 	p := &n.partitions[id]
 	return persist.Partition{
-		IsFollowed: p.state != stateUnfollowed, IsVisible: p.state == stateVisible, IsWarm: p.isWarm,
+		IsFollowed: p.GetState() != coverage.StateUnfollowed, IsVisible: p.GetState() == coverage.StateVisible, IsWarm: p.IsWarm,
 		IsReceiving: n.isWarming(p) && n.pacing.Receive.GetActiveRate() > 0,
-		Epoch:       p.epoch, CompleteThrough: n.makeOffset(n.getCompleteThrough(p)),
+		Epoch:       p.Epoch, CompleteThrough: n.makeOffset(p.GetCompleteThrough()),
 	}
 }
 
 func (n diskHost) CountFollowedPartitions() int {
-	return len(n.partitions) - n.countPartitions(stateUnfollowed)
+	return len(n.partitions) - n.countPartitions(coverage.StateUnfollowed)
 }
 
 func (n diskHost) EncodeFilter(id keyspace.Partition) []byte { return n.filters.EncodeFilter(id) }
@@ -39,12 +41,12 @@ func (n diskHost) EncodeFilter(id keyspace.Partition) []byte { return n.filters.
 func (n diskHost) GetLogRetention() time.Duration { return n.log.GetRetention() }
 
 func (n diskHost) IsLoading(id keyspace.Partition) bool {
-	return n.partitions[id].state == stateLoading
+	return n.partitions[id].GetState() == coverage.StateLoading
 }
 
 func (n diskHost) BeginLoad(id keyspace.Partition, header snapshot.Header, through keyspace.Index, filter []byte) error {
 	p := &n.partitions[id]
-	if header.Offset.LogID != n.log.GetID() || through < n.log.GetTrimPoint() || through > p.start {
+	if header.Offset.LogID != n.log.GetID() || through < n.log.GetTrimPoint() || through > p.Start {
 		if !n.hasSnapshotGap {
 			n.hasSnapshotGap = true
 			n.metrics.logGaps.Inc()
@@ -53,44 +55,45 @@ func (n diskHost) BeginLoad(id keyspace.Partition, header snapshot.Header, throu
 		}
 		return persist.ErrSkipped
 	}
-	p.start, p.restoreThrough = header.Offset.Index, p.start
+	p.Start, p.RestoreThrough = header.Offset.Index, p.Start
 	// Replay adds to the filter every key that it predates.
 	return n.filters.InstallPart(id, filter, n.newHidingFences(p).GetHashes())
 }
 
 // newHidingFences admits nothing through the floor, so install hides the entries.
-func (n *Node) newHidingFences(p *partition) *fence.Set {
-	return fence.NewSet(n.getFloor(p)+1, p.epoch)
+func (n *Node) newHidingFences(p *coverage.Partition) *fence.Set {
+	return fence.NewSet(p.GetFloor()+1, p.Epoch)
 }
 
 func (n diskHost) LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index) error {
 	p := &n.partitions[id]
-	template := observation{writtenAt: p.start, asOf: p.start, validAt: clock.Never, isReplayed: true}
+	template := fill.Observation{WrittenAt: p.Start, AsOf: p.Start, ValidAt: clock.Never, IsReplayed: true}
 	if err := n.installEntries(p, entries, 0, template, n.newHidingFences(p)); err != nil {
 		return err
 	}
-	p.start = through
+	p.Start = through
 	return nil
 }
 
 func (n diskHost) CompleteLoad(id keyspace.Partition) {
 	p := &n.partitions[id]
-	p.isWarm = true
-	p.refill = refill{}
+	p.IsWarm = true
+	n.fills.RecordRestored(p.ID)
 }
 
 // startReplay subscribes the loaded partitions from their snapshots' offsets.
 func (n *Node) startReplay() {
 	// Partitions that were gained during the load keep their position.
 	for index := range n.partitions {
-		if p := &n.partitions[index]; p.isSubscribed() {
-			p.start = n.getApplied(p)
+		if p := &n.partitions[index]; p.IsSubscribed() {
+			p.Start = p.GetApplied()
 		}
 	}
 	n.log.ResetThrough()
 	for index := range n.partitions {
-		if p := &n.partitions[index]; p.state == stateLoading {
-			p.state, p.restoreThrough, p.hiddenUntil = stateReplaying, p.floor, p.floor
+		if p := &n.partitions[index]; p.GetState() == coverage.StateLoading {
+			p.SetState(coverage.StateReplaying)
+			p.RestoreThrough, p.HiddenUntil = p.Floor, p.Floor
 		}
 	}
 	n.subscribe()

@@ -43,7 +43,7 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 			t.Fatal(err)
 		}
 		for partition := range keyspace.Partition(testPartitionCount) {
-			if hasFiles[partition] && !node.partitions[partition].isWarm {
+			if hasFiles[partition] && !node.partitions[partition].IsWarm {
 				t.Fatalf("partition %d has a file during its transfer, expected none", partition)
 			}
 		}

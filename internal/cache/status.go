@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
@@ -82,14 +83,14 @@ func (n *Node) countOwnedPartitions() (ownedCount int) {
 func (n *Node) measureWarmUp() (followedCount int, remainingPartitions float64) {
 	for index := range n.partitions {
 		p := &n.partitions[index]
-		if p.state == stateUnfollowed {
+		if p.GetState() == coverage.StateUnfollowed {
 			continue
 		}
 		followedCount++
 		switch {
-		case p.isWarm:
+		case p.IsWarm:
 		case n.isWarming(p):
-			remainingPartitions += 1 - n.recipient.GetTransfer(p.id).GetProgress()
+			remainingPartitions += 1 - n.recipient.GetTransfer(p.ID).GetProgress()
 		default:
 			remainingPartitions++
 		}

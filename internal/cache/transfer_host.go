@@ -4,7 +4,9 @@ import (
 	"iter"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
@@ -57,7 +59,7 @@ func (h transferHost) listPeerLinks(yield func(*rpc.Link) bool) {
 	for _, isSameRegion := range []bool{true, false} {
 		for offset := range peers {
 			p := peers[(int(h.membership.self)+offset)%len(peers)]
-			if p != nil && (p.link.GetAddress().Region == h.options.Member.Region) == isSameRegion && !yield(p.link) {
+			if p != nil && (p.Link.GetAddress().Region == h.options.Member.Region) == isSameRegion && !yield(p.Link) {
 				return
 			}
 		}
@@ -69,11 +71,11 @@ func (h transferHost) describePartition(partition keyspace.Partition) (wire.Tran
 		return wire.TransferBusy, wire.Evidence{}
 	}
 	p := &h.partitions[partition]
-	evidence := wire.Evidence{LogID: h.log.GetID(), WrittenAt: h.getFloor(p), AsOf: h.getCompleteThrough(p)}
+	evidence := wire.Evidence{LogID: h.log.GetID(), WrittenAt: p.GetFloor(), AsOf: p.GetCompleteThrough()}
 	switch {
-	case p.state != stateVisible:
+	case p.GetState() != coverage.StateVisible:
 		return wire.TransferBusy, evidence
-	case !p.isWarm:
+	case !p.IsWarm:
 		return wire.TransferCold, evidence
 	default:
 		return wire.TransferOK, evidence
@@ -86,8 +88,8 @@ func (h transferHost) ListOwners(partition keyspace.Partition) iter.Seq[transfer
 		regions := h.GetPlacement().Regions
 		for offset := range regions {
 			region := &regions[(int(partition)+offset)%len(regions)]
-			owner := h.getOwner(region, &h.partitions[partition])
-			if owner != nil && !yield(transfer.Owner{Link: owner.link, IsLocal: region == h.membership.region}) {
+			owner := h.getOwner(region, partition)
+			if owner != nil && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == h.membership.region}) {
 				return
 			}
 		}
@@ -96,20 +98,20 @@ func (h transferHost) ListOwners(partition keyspace.Partition) iter.Seq[transfer
 
 func (h transferHost) RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset) {
 	p := &h.partitions[partition]
-	floor := h.getFloor(p)
-	return fence.NewSet(floor, p.epoch), h.makeOffset(floor)
+	floor := p.GetFloor()
+	return fence.NewSet(floor, p.Epoch), h.makeOffset(floor)
 }
 
 func (h transferHost) InstallChunk(partition keyspace.Partition, chunk *wire.TransferChunk, fences *fence.Set) error {
-	template := observation{writtenAt: chunk.Evidence.WrittenAt, asOf: chunk.Evidence.AsOf, validAt: clock.Never, source: frontend.SourcePeer}
+	template := fill.Observation{WrittenAt: chunk.Evidence.WrittenAt, AsOf: chunk.Evidence.AsOf, ValidAt: clock.Never, Source: frontend.SourcePeer}
 	return h.installEntries(&h.partitions[partition], chunk.Entries, int(chunk.HotBytes), template, fences)
 }
 
 func (h transferHost) HandleTransferEnd(partition keyspace.Partition, outcome transfer.Outcome) {
 	p := &h.partitions[partition]
-	p.isWarm = true
+	p.IsWarm = true
 	if outcome == transfer.AllCold {
-		p.refill.isConfirmed = true
+		h.fills.RecordAllCold(p.ID)
 	} else {
 		h.snapshots.RecordTransfer(partition)
 	}
@@ -120,12 +122,12 @@ func (h transferHost) HandleAllReceived() {
 	h.snapshots.RequestRound()
 }
 
-func (n *Node) startTransfer(p *partition) {
-	n.recipient.StartTransfer(p.id)
+func (n *Node) startTransfer(p *coverage.Partition) {
+	n.recipient.StartTransfer(p.ID)
 	n.scheduleTick()
 }
 
-func (n *Node) isWarming(p *partition) bool { return n.recipient.GetTransfer(p.id) != nil }
+func (n *Node) isWarming(p *coverage.Partition) bool { return n.recipient.GetTransfer(p.ID) != nil }
 
 func (n *Node) requestChunks() {
 	if n.isStarted {

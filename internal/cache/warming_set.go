@@ -7,7 +7,7 @@ import (
 
 // GetWarmingPartitions implements frontend.Node.
 func (n *Node) GetWarmingPartitions() frontend.PartitionSet {
-	if warming := n.reads.warming.Load(); warming != nil {
+	if warming := n.warming.Load(); warming != nil {
 		return *warming
 	}
 	return ""
@@ -23,14 +23,14 @@ func (n *Node) publishWarmingPartitions() {
 	}
 	var partitions []keyspace.Partition
 	for index := range n.partitions {
-		if p := &n.partitions[index]; n.isWarming(p) || isReceiving && previous.Contains(p.id) {
-			partitions = append(partitions, p.id)
+		if p := &n.partitions[index]; n.isWarming(p) || isReceiving && previous.Contains(p.ID) {
+			partitions = append(partitions, p.ID)
 		}
 	}
 	if len(partitions) == 0 {
-		n.reads.warming.Store(nil)
+		n.warming.Store(nil)
 		return
 	}
-	n.reads.warming.Store(new(frontend.NewPartitionSet(partitions...)))
+	n.warming.Store(new(frontend.NewPartitionSet(partitions...)))
 	n.scheduleTick()
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -15,8 +16,6 @@ const (
 	reasonWriteTimeout      = "the origin did not acknowledge the write within the request timeout"
 	reasonWriteDisconnected = "the connection to the origin closed before the acknowledgement"
 )
-
-const reasonOriginClosing = "the origin is shutting down"
 
 // maxBatchedValueBytes bounds the value of a write that waits for a batch, where
 // the limit on unsent bytes does not count it.
@@ -51,15 +50,15 @@ func (n *Node) startWrite(request *frontend.Request) {
 	}
 	switch {
 	case n.env.Now() >= n.getDeadline(request):
-		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
+		n.completeWrite(request, n.makeRefusal(fill.ReasonOverloaded, 0))
 	case w.pending.GetCount() >= n.options.Memory.MaxWaiterCount || w.origin.GetBufferedBytes() > n.options.Memory.PeerBytes:
-		n.completeWrite(request, n.makeRefusal(reasonOverloaded, 0))
+		n.completeWrite(request, n.makeRefusal(fill.ReasonOverloaded, 0))
 	case !n.lease.CanAnswerKey(request.Key):
-		n.completeWrite(request, n.makeRefusal(reasonNameExpired, 0))
+		n.completeWrite(request, n.makeRefusal(fill.ReasonNameExpired, 0))
 	case w.isOriginClosing:
-		n.completeWrite(request, n.makeRefusal(reasonOriginClosing, 0))
+		n.completeWrite(request, n.makeRefusal(fill.ReasonOriginClosing, 0))
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):
-		n.completeWrite(request, n.makeRefusal(reasonNoOrigin, 0))
+		n.completeWrite(request, n.makeRefusal(fill.ReasonNoOrigin, 0))
 	default:
 		w.pending.Push(pendingWrite{request: request, sentAt: n.env.Now()}, n.getDeadline(request))
 		if len(request.Value) > maxBatchedValueBytes {
@@ -70,7 +69,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 
 func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) {
 	if result.Status == frontend.StatusOK && !n.lease.CanAnswerKey(request.Key) {
-		result = frontend.Result{Status: frontend.StatusUnknown, Reason: reasonNameExpired}
+		result = frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonNameExpired}
 	}
 	if result.Status == frontend.StatusRefused {
 		n.metrics.refusalsByCode[result.Code]++
@@ -98,24 +97,24 @@ func (n *Node) handleOriginMessage(message wire.Message) {
 	case reply.Status != wire.WriteSequenced || reply.WrittenAt.LogID != n.log.GetID():
 		// The node cannot raise its floor to another log's offset, so it must not
 		// return the version (I5).
-		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
+		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonLogReplaced})
 	default:
-		o := observation{
+		o := fill.Observation{
 			Entry: keyspace.Entry{Key: request.Key, Value: request.Value, Version: reply.Version, Kind: keyspace.KindValue},
-			hash:  keyspace.HashKey(request.Key), writtenAt: reply.WrittenAt.Index, asOf: reply.WrittenAt.Index,
-			validAt: write.sentAt, source: frontend.SourcePeer,
+			Hash:  keyspace.HashKey(request.Key), WrittenAt: reply.WrittenAt.Index, AsOf: reply.WrittenAt.Index,
+			ValidAt: write.sentAt, Source: frontend.SourcePeer,
 		}
 		if request.Operation == frontend.OperationDelete {
 			o.Kind, o.Value = keyspace.KindAbsent, nil
 		}
 		p := n.locateKey(request.Key)
-		if reply.IsRewritten || reply.IsInvalidation && n.findFill(p, request.Key) == nil {
+		if reply.IsRewritten || reply.IsInvalidation && n.fills.Find(p.ID, request.Key) == nil {
 			o.Kind, o.Value = keyspace.KindInvalidated, nil
 		}
-		n.install(p, &o, n.registerFence(p), store.PutSpeculative)
+		n.install(p, &o, p.RegisterFence(), store.PutSpeculative)
 		n.completeWrite(request, frontend.Result{
 			Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed,
-			Evidence: frontend.Evidence{LogID: n.log.GetID(), WrittenAt: o.writtenAt, AsOf: o.asOf, Age: o.getAge(request.ReceivedAt)},
+			Evidence: frontend.Evidence{LogID: n.log.GetID(), WrittenAt: o.WrittenAt, AsOf: o.AsOf, Age: o.GetAge(request.ReceivedAt)},
 		})
 	}
 }

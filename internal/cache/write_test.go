@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -36,8 +37,8 @@ func TestWriteIsRefusedUnsentWhileOriginIsSilent(t *testing.T) {
 	f.run(rpc.BriefStallDuration / 2)
 	second := node.setPrice()
 	f.run(rpc.BriefStallDuration)
-	if refused := node.setPrice().expectStatus(frontend.StatusRefused); refused.Reason != reasonNoOrigin {
-		t.Fatalf("reason = %q, expected %q", refused.Reason, reasonNoOrigin)
+	if refused := node.setPrice().expectStatus(frontend.StatusRefused); refused.Reason != fill.ReasonNoOrigin {
+		t.Fatalf("reason = %q, expected %q", refused.Reason, fill.ReasonNoOrigin)
 	}
 	f.world.IsBlocked = nil
 	first.expectStatus(frontend.StatusOK)

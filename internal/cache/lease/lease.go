@@ -114,6 +114,7 @@ func (l *Lease) Renew(logID keyspace.LogID, sentAt clock.Instant) {
 	}
 }
 
+// IsHeld reports whether the lease covers every family now.
 func (l *Lease) IsHeld() bool { return l.env.Now().Sub(l.listedAt) < placement.NameLease }
 
 // CanAnswerKey reports whether the lease allows a reply that carries a version of key.

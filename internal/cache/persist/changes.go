@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// ChangeFlushInterval is the time between the appends of half-full buffers.
 	ChangeFlushInterval = time.Second
 	// A snapshot is rewritten once its changes pass MinChangeBytes and 1/changeShareDivisor of its size.
 	changeShareDivisor = 4

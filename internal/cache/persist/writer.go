@@ -29,6 +29,7 @@ const (
 	snapshotPartitionPause = 2 * time.Millisecond
 )
 
+// GetRoundInterval returns the time between rounds.
 func (w *Writer) GetRoundInterval() time.Duration {
 	return min(max(w.host.GetLogRetention()/4, minSnapshotInterval), maxSnapshotInterval)
 }

@@ -1,4 +1,4 @@
-package cache
+package fill
 
 import (
 	"time"
@@ -26,9 +26,9 @@ const (
 	peerSilent
 )
 
-// peer is a process that answers Fetch: a cache node or an admission server.
-type peer struct {
-	link *rpc.Link
+// Peer is a process that answers Fetch: a cache node or an admission server.
+type Peer struct {
+	Link *rpc.Link
 
 	state peerState
 	// fetchCount fetches are in flight, the latest since fetchSentAt.
@@ -42,13 +42,13 @@ type peer struct {
 }
 
 // isUp reports whether the peer answers.
-func (p *peer) isUp() bool { return p.link.GetState() == rpc.LinkUp }
+func (p *Peer) isUp() bool { return p.Link.GetState() == rpc.LinkUp }
 
 // isBrieflyStalled reports whether the peer may only be slow, or this node may be.
-func (p *peer) isBrieflyStalled() bool { return p.link.IsBrieflyStalled() }
+func (p *Peer) isBrieflyStalled() bool { return p.Link.IsBrieflyStalled() }
 
 // recordReply counts a cache node's reply, which has this code if it is a refusal.
-func (p *peer) recordReply(now clock.Instant, code frontend.RefusalCode) {
+func (p *Peer) recordReply(now clock.Instant, code frontend.RefusalCode) {
 	switch code {
 	case frontend.RefusalOverloaded:
 		p.overloadedUntil = now.Add(overloadMemory)
@@ -63,9 +63,9 @@ func (p *peer) recordReply(now clock.Instant, code frontend.RefusalCode) {
 
 // throttleFetch returns the reason for which the cache node target would probably
 // refuse a fetch of f, or "" if the fetch should be sent (I9).
-func (n *Node) throttleFetch(f *fill, target *peer, mode wire.FetchMode) string {
-	now := n.env.Now()
-	if now.Sub(target.throttledAt) >= tickInterval {
+func (m *Manager) throttleFetch(f *Fill, target *Peer, mode wire.FetchMode) string {
+	now := m.env.Now()
+	if now.Sub(target.throttledAt) >= flow.WheelResolution {
 		target.throttledAt = now
 		target.overloadThrottle.Update(now)
 		target.headThrottle.Update(now)
@@ -73,25 +73,25 @@ func (n *Node) throttleFetch(f *fill, target *peer, mode wire.FetchMode) string 
 	// The rank is a hash of the turn's instant, so the keys of a page share it.
 	rank := float64(uint64(now)*0x9e3779b97f4a7c15>>11) / (1 << 53)
 	switch {
-	case target.overloadThrottle.IsRefused(rank) || target.link.GetBufferedBytes() > n.options.Memory.PeerBytes:
+	case target.overloadThrottle.IsRefused(rank) || target.Link.GetBufferedBytes() > m.options.PeerBytes:
 		target.overloadThrottle.RecordRefused()
-		return reasonOverloaded
-	case !target.headThrottle.IsRefused(rank) || n.log.HasRecentHead():
+		return ReasonOverloaded
+	case !target.headThrottle.IsRefused(rank) || m.log.HasRecentHead():
 		// With a head of its own, the node has other sources after the refusal.
 		return ""
-	case mode == wire.FetchForward && n.options.MaxStaleByFamily[string(keyspace.GetFamily(f.key))] > 0:
+	case mode == wire.FetchForward && m.options.MaxStaleByFamily[string(keyspace.GetFamily(f.key))] > 0:
 		// The refusal carries a marked-stale value.
 		return ""
 	default:
 		target.headThrottle.RecordRefused()
-		return reasonNoHead
+		return ReasonNoHead
 	}
 }
 
 // isSilentFromOverload reports whether an overload, of this node or of target, explains
 // why target does not answer. Slowness is not failure: its keys then go neither to
 // another region nor to the origin (I9).
-func (n *Node) isSilentFromOverload(target *peer) bool {
-	now := n.env.Now()
-	return target != nil && target.link.GetState() == rpc.LinkStalled && (now < target.overloadedUntil || n.shedder.GetLoad(now) == flow.LoadOverloaded)
+func (m *Manager) isSilentFromOverload(target *Peer) bool {
+	now := m.env.Now()
+	return target != nil && target.Link.GetState() == rpc.LinkStalled && (now < target.overloadedUntil || m.options.Shedder.GetLoad(now) == flow.LoadOverloaded)
 }

@@ -1,4 +1,4 @@
-package cache
+package fill
 
 import (
 	"time"
@@ -10,17 +10,18 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
+// The parameters of the miss limit.
 const (
-	// missLimitDuration is how long one refusal keeps the limit in force.
-	missLimitDuration = time.Second
-	// missTokenRate is the misses per second that a node pursues even if all are refused.
-	missTokenRate = 100
-	maxMissTokens = 512
+	// MissLimitDuration is how long one refusal keeps the limit in force.
+	MissLimitDuration = time.Second
+	// MissTokenRate is the misses per second that a node pursues even if all are refused.
+	MissTokenRate = 100
+	MaxMissTokens = 512
 
-	// A pursued miss costs one token, and a successful one earns these. Admission is
+	// TokensPerOriginHit is what a successful miss returns for its one token. Admission is
 	// offered twice what it grants, so the budget stays in use, and the rate doubles
 	// with each round trip once it grants more.
-	tokensPerOriginHit = 2
+	TokensPerOriginHit = 2
 	tokensPerPeerHit   = 1
 	// A peer's hit on a key that was read only once shows that peers hold keys which
 	// the limit would refuse. If they hold a tenth of those, every miss is pursued.
@@ -56,13 +57,13 @@ func (l *missLimit) isOverBudget(now clock.Instant) bool { return now < l.overBu
 
 func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
 	if !l.isInForce(now) {
-		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/missTokenRate, maxMissTokens)}
+		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/MissTokenRate, MaxMissTokens)}
 	}
 	if refusal.Code == frontend.RefusalOverBudget {
-		l.overBudgetUntil = now.Add(missLimitDuration)
+		l.overBudgetUntil = now.Add(MissLimitDuration)
 	}
 	l.localPerRemote += (float64(l.localCount) - l.localPerRemote) / refusalSmoothing
-	l.endsAt, l.refusal, l.localCount = now.Add(missLimitDuration), refusal, 0
+	l.endsAt, l.refusal, l.localCount = now.Add(MissLimitDuration), refusal, 0
 }
 
 // admitMiss reports whether to pursue a key that recently missed missCount times.
@@ -70,7 +71,7 @@ func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
 	if !l.isInForce(now) {
 		return true
 	}
-	if l.tokens.GetTokens(now)-1 < maxMissTokens/2/float64(max(missCount, 1)) {
+	if l.tokens.GetTokens(now)-1 < MaxMissTokens/2/float64(max(missCount, 1)) {
 		l.localCount++
 		return false
 	}
@@ -92,7 +93,7 @@ type overload struct {
 	// Each priority has its own limit, so that a crawler's refusals limit no other miss.
 	normal, lowPriority missLimit
 	// The latest overload is the refusals from startedAt to refusedAt, with no gap of
-	// maxRefillPause. missCounts is nil before the first one.
+	// MaxRefillPause. missCounts is nil before the first one.
 	startedAt, refusedAt clock.Instant
 	missCounts           *flow.Sketch
 	countedMisses        uint
@@ -106,95 +107,95 @@ func (o *overload) getLimit(isLowPriority bool) *missLimit {
 }
 
 // countMiss returns how often a key has missed recently, or 0 if misses are not counted.
-func (n *Node) countMiss(w *waiter, hash keyspace.Hash) uint16 {
-	o := &n.reads.overload
-	if w.isLowPriority || !o.normal.isInForce(n.env.Now()) {
+func (m *Manager) countMiss(w *Waiter, hash keyspace.Hash) uint16 {
+	o := &m.overload
+	if w.IsLowPriority || !o.normal.isInForce(m.env.Now()) {
 		return 0
 	}
 	if o.countedMisses++; o.countedMisses%missesPerDecayedBlock == 0 {
 		o.missCounts.DecayBlocks(1)
 	}
-	return o.missCounts.AddReads(hash, w.readCount)
+	return o.missCounts.AddReads(hash, w.ReadCount)
 }
 
-func (n *Node) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
-	o, now := &n.reads.overload, n.env.Now()
-	if o.missCounts == nil || now.Sub(o.refusedAt) >= maxRefillPause {
+func (m *Manager) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
+	o, now := &m.overload, m.env.Now()
+	if o.missCounts == nil || now.Sub(o.refusedAt) >= MaxRefillPause {
 		// The sketch takes a sixteenth of the fills' memory, which the limit leaves mostly unused.
-		o.startedAt, o.missCounts = now, flow.NewSketch(n.options.Memory.MaxFillCount)
+		o.startedAt, o.missCounts = now, flow.NewSketch(m.options.MaxFillCount)
 	}
 	o.refusedAt = now
 	limit := o.getLimit(sent.IsLowPriority)
 	wasOverBudget := limit.isOverBudget(now)
 	limit.recordRefusal(now, refusal)
 	if !wasOverBudget && limit.isOverBudget(now) {
-		n.limitAllWaits()
+		m.limitAllWaits()
 	}
 }
 
 // limitWait shortens the deadline of w while the budget is exhausted. Most misses are
 // then refused, and a late refusal would hold back the hits behind it in a pipeline.
-func (n *Node) limitWait(w *waiter) {
-	if n.reads.overload.getLimit(w.isLowPriority).isOverBudget(n.env.Now()) {
-		w.deadline = min(w.deadline, w.receivedAt.Add(flow.MaxQueueDelay-replyMargin))
+func (m *Manager) limitWait(w *Waiter) {
+	if m.overload.getLimit(w.IsLowPriority).isOverBudget(m.env.Now()) {
+		w.Deadline = min(w.Deadline, w.ReceivedAt.Add(flow.MaxQueueDelay-ReplyMargin))
 	}
 }
 
 // limitAllWaits applies limitWait to the reads that were waiting when the budget ran out.
-func (n *Node) limitAllWaits() {
-	for _, f := range n.reads.timers.ListValues() {
+func (m *Manager) limitAllWaits() {
+	for _, f := range m.timers.ListValues() {
 		for index := range f.waiters {
-			n.limitWait(&f.waiters[index])
-			f.demand.firstDeadline = min(f.demand.firstDeadline, f.waiters[index].deadline)
-			n.wakeFillBy(f, f.demand.firstDeadline)
+			m.limitWait(&f.waiters[index])
+			f.demand.firstDeadline = min(f.demand.firstDeadline, f.waiters[index].Deadline)
+			m.wakeFillBy(f, f.demand.firstDeadline)
 		}
 	}
 }
 
 // makeTimeoutRefusal returns the refusal for the waiters of f whose deadline has passed.
-func (n *Node) makeTimeoutRefusal(f *fill) frontend.Result {
-	if n.reads.overload.getLimit(f.demand.isLowPriority).isOverBudget(n.env.Now()) {
-		return n.makeRefusal(frontend.ReasonOverBudget, 0)
+func (m *Manager) makeTimeoutRefusal(f *Fill) frontend.Result {
+	if m.overload.getLimit(f.demand.isLowPriority).isOverBudget(m.env.Now()) {
+		return m.host.MakeRefusal(frontend.ReasonOverBudget, 0)
 	}
-	return n.makeRefusal(reasonTimeout, 0)
+	return m.host.MakeRefusal(ReasonTimeout, 0)
 }
 
 // recordFetchHit pays the miss limit for a fetch that has found its key.
-func (n *Node) recordFetchHit(sent *fetch) {
-	switch limit, f := n.reads.overload.getLimit(sent.IsLowPriority), sent.fill; {
+func (m *Manager) recordFetchHit(sent *fetch) {
+	switch limit, f := m.overload.getLimit(sent.IsLowPriority), sent.fill; {
 	case !f.route.isAdmitted:
 	case sent.Mode == wire.FetchOrigin:
-		limit.tokens.AddTokens(n.env.Now(), tokensPerOriginHit)
+		limit.tokens.AddTokens(m.env.Now(), TokensPerOriginHit)
 	case f.missCount <= 1:
-		limit.tokens.AddTokens(n.env.Now(), tokensPerUnpopularPeerHit)
+		limit.tokens.AddTokens(m.env.Now(), tokensPerUnpopularPeerHit)
 	default:
-		limit.tokens.AddTokens(n.env.Now(), tokensPerPeerHit)
+		limit.tokens.AddTokens(m.env.Now(), tokensPerPeerHit)
 	}
 }
 
 // issueLimitRefusal counts and returns a refusal by limit.
-func (n *Node) issueLimitRefusal(limit *missLimit) frontend.Result {
-	n.metrics.limitedMisses.Inc()
+func (m *Manager) issueLimitRefusal(limit *missLimit) frontend.Result {
+	m.options.Metrics.LimitedMisses.Inc()
 	mean := limit.getMeanRetryAfter()
-	return n.makeRefusal(limit.refusal.Reason, mean/2+time.Duration(n.env.Random().Int64N(int64(mean))))
+	return m.host.MakeRefusal(limit.refusal.Reason, mean/2+time.Duration(m.env.Random().Int64N(int64(mean))))
 }
 
 // refuseExcessFetch refuses f if its fetch from admission is past the limit, and reports whether it did.
-func (n *Node) refuseExcessFetch(f *fill) bool {
+func (m *Manager) refuseExcessFetch(f *Fill) bool {
 	fetchCount := 0
-	for _, server := range n.reads.admissions {
+	for _, server := range m.options.Admissions {
 		fetchCount += server.fetchCount
 	}
 	// A slow origin must leave room for forwards and lookups.
-	if fetchCount >= n.options.Memory.MaxFillCount*3/4 {
-		n.refuseFill(f, n.makeRefusal(reasonSlowOrigin, 0), nil)
+	if fetchCount >= m.options.MaxFillCount*3/4 {
+		m.refuseFill(f, m.host.MakeRefusal(ReasonSlowOrigin, 0), nil)
 		return true
 	}
-	limit := n.reads.overload.getLimit(f.demand.isLowPriority)
-	if f.route.isAdmitted || limit.admitMiss(n.env.Now(), f.missCount) {
+	limit := m.overload.getLimit(f.demand.isLowPriority)
+	if f.route.isAdmitted || limit.admitMiss(m.env.Now(), f.missCount) {
 		f.route.isAdmitted = true
 		return false
 	}
-	n.refuseFill(f, n.issueLimitRefusal(limit), nil)
+	m.refuseFill(f, m.issueLimitRefusal(limit), nil)
 	return true
 }

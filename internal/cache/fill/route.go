@@ -1,34 +1,35 @@
-package cache
+package fill
 
 import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 )
 
 const (
-	// logWaitDuration is how long a proved entry that is behind a required index
+	// LogWaitDuration is how long a proved entry that is behind a required index
 	// waits for the log before the fill asks other nodes.
-	logWaitDuration = 50 * time.Millisecond
+	LogWaitDuration = 50 * time.Millisecond
 	// roundInterval separates the rounds of a fill that found no usable source.
 	roundInterval = 20 * time.Millisecond
 	// roundsPerRead bounds the further rounds that a lasting load can cause.
 	roundsPerRead = 0.1
 	// similarRoundTrip is the difference within which peers count as equally near.
 	similarRoundTrip = 10 * time.Millisecond
-	// urgentReadCount is the number of waiting reads from which a fill asks all
+	// UrgentReadCount is the number of waiting reads from which a fill asks all
 	// regions at once, and its fetches wait for no batch.
-	urgentReadCount = 32
+	UrgentReadCount = 32
 )
 
 // route is the progress of a fill's current round. A round asks the region's
 // owner, then the owners in other regions, then admission.
 type route struct {
 	startAt clock.Instant
-	asked   []*peer
+	asked   []*Peer
 	// sawBusy keeps the round from reaching admission: a peer may hold the key.
 	sawBusy bool
 	// shedReason, if set, ends the round with a refusal instead: that peer has no room for more rounds.
@@ -64,7 +65,7 @@ const (
 // step has a target if it sends a fetch, and otherwise a reason.
 type step struct {
 	kind   stepKind
-	target *peer
+	target *Peer
 	reason string
 	// position is that of an admission server in the key's order.
 	position int
@@ -79,96 +80,96 @@ const (
 
 // advanceFill takes the next step of f, if it has one. It is called after every
 // event that concerns f, and on each tick.
-func (n *Node) advanceFill(f *fill) {
-	if f.isFinished || n.isAwaitingFetch(f) {
+func (m *Manager) advanceFill(f *Fill) {
+	if f.isFinished || m.isAwaitingFetch(f) {
 		return
 	}
-	now, p := n.env.Now(), f.partition
-	local, isResident := n.observeLocal(p, f.hash, f.key)
+	now, p := m.env.Now(), f.partition
+	local, isResident := m.host.ObserveLocal(p.Partition, f.hash, f.key)
 	if isResident && len(f.waiters) > 0 {
-		n.answerWaiters(f, &answer{observation: local})
+		m.answerWaiters(f, &Answer{Observation: local})
 	}
 	if len(f.waiters) == 0 && (!f.isRefresh || now >= f.demand.lastDeadline) {
-		n.finishFill(f)
+		m.finishFill(f)
 		return
 	}
-	isProved := freshness.IsFresh(p.getProof(), now)
-	if isResident && isProved && now.Sub(f.startedAt) < logWaitDuration {
-		n.wakeFillBy(f, f.startedAt.Add(logWaitDuration))
+	isProved := freshness.IsFresh(p.GetProof(), now)
+	if isResident && isProved && now.Sub(f.startedAt) < LogWaitDuration {
+		m.wakeFillBy(f, f.startedAt.Add(LogWaitDuration))
 		if !f.isBehindLog {
 			f.isBehindLog = true
-			n.reads.fillsBehindLog = append(n.reads.fillsBehindLog, f)
+			m.fillsBehindLog = append(m.fillsBehindLog, f)
 		}
 		return
 	}
 	if now < f.route.startAt {
-		n.wakeFillBy(f, f.route.startAt)
+		m.wakeFillBy(f, f.route.startAt)
 		return
 	}
-	n.dialOwners(f)
+	m.dialOwners(f)
 	for isTaken := false; !isTaken; {
-		isTaken = n.takeStep(f, n.planStep(f, isResident))
+		isTaken = m.takeStep(f, m.planStep(f, isResident))
 	}
 }
 
 // takeStep reports false if it skipped every target of next as throttled.
-func (n *Node) takeStep(f *fill, next step) bool {
+func (m *Manager) takeStep(f *Fill, next step) bool {
 	switch next.kind {
 	case stepForward:
 		// An owner that is slow has not failed, so its load does not move to other regions (I9).
-		if !n.queryOwner(f, next.target, wire.FetchForward) {
-			n.refuseFill(f, n.makeRefusal(f.route.shedReason, 0), nil)
+		if !m.queryOwner(f, next.target, wire.FetchForward) {
+			m.refuseFill(f, m.host.MakeRefusal(f.route.shedReason, 0), nil)
 		}
 	case stepLookUpNearest:
-		return n.queryOwner(f, next.target, wire.FetchLookup)
+		return m.queryOwner(f, next.target, wire.FetchLookup)
 	case stepLookUpAll:
-		return n.queryRemainingOwners(f)
+		return m.queryRemainingOwners(f)
 	case stepFetchFromOrigin:
-		if !n.refuseExcessFetch(f) {
-			n.metrics.originFetches.Inc()
-			n.sendFetch(f, next.target, wire.FetchOrigin)
+		if !m.refuseExcessFetch(f) {
+			m.options.Metrics.OriginFetches.Inc()
+			m.sendFetch(f, next.target, wire.FetchOrigin)
 		}
 	case stepRestartRound:
-		if n.reads.rounds.TakeRetry(n.env.Now()) {
-			n.restartRoute(f, roundInterval)
+		if m.rounds.TakeRetry(m.env.Now()) {
+			m.restartRoute(f, roundInterval)
 		} else {
-			n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
+			m.refuseFill(f, m.host.MakeRefusal(next.reason, 0), nil)
 		}
 	case stepRefuse:
-		n.refuseFill(f, n.makeRefusal(next.reason, 0), nil)
+		m.refuseFill(f, m.host.MakeRefusal(next.reason, 0), nil)
 	}
 	return true
 }
 
 // queryOwner sends a fetch to owner unless that is throttled, and reports whether it did.
-func (n *Node) queryOwner(f *fill, owner *peer, mode wire.FetchMode) bool {
-	if reason := n.throttleFetch(f, owner, mode); reason != "" {
+func (m *Manager) queryOwner(f *Fill, owner *Peer, mode wire.FetchMode) bool {
+	if reason := m.throttleFetch(f, owner, mode); reason != "" {
 		f.route.shedReason = reason
 		f.route.asked = append(f.route.asked, owner)
 		return false
 	}
-	n.sendFetch(f, owner, mode)
+	m.sendFetch(f, owner, mode)
 	return true
 }
 
-func (n *Node) queryRemainingOwners(f *fill) (hasSent bool) {
-	for owner := n.findNearestOwner(f); owner != nil; owner = n.findNearestOwner(f) {
-		hasSent = n.queryOwner(f, owner, wire.FetchLookup) || hasSent
+func (m *Manager) queryRemainingOwners(f *Fill) (hasSent bool) {
+	for owner := m.findNearestOwner(f); owner != nil; owner = m.findNearestOwner(f) {
+		hasSent = m.queryOwner(f, owner, wire.FetchLookup) || hasSent
 	}
 	return hasSent
 }
 
 // restartRoute starts a new round of f after delay.
-func (n *Node) restartRoute(f *fill, delay time.Duration) {
-	f.route = route{startAt: n.env.Now().Add(delay)}
-	n.wakeFillBy(f, f.route.startAt)
+func (m *Manager) restartRoute(f *Fill, delay time.Duration) {
+	f.route = route{startAt: m.env.Now().Add(delay)}
+	m.wakeFillBy(f, f.route.startAt)
 }
 
 // isAwaitingFetch reports whether f has a fetch on a responsive link. A fetch on
 // a stalled link stays in flight, and the fill hedges by moving on.
-func (n *Node) isAwaitingFetch(f *fill) bool {
+func (m *Manager) isAwaitingFetch(f *Fill) bool {
 	for _, pending := range f.fetches {
-		isOverdue := n.env.Now().Sub(pending.sentAt) >= n.getFetchTimeout(pending)
+		isOverdue := m.env.Now().Sub(pending.sentAt) >= m.getFetchTimeout(pending)
 		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
 			return true
 		}
@@ -177,72 +178,72 @@ func (n *Node) isAwaitingFetch(f *fill) bool {
 }
 
 // hasSlowOwner reports whether a cache node that is alive has not yet answered f.
-func (f *fill) hasSlowOwner() bool {
+func (f *Fill) hasSlowOwner() bool {
 	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.Mode == wire.FetchLookup && pending.peer.isUp() })
 }
 
-// expediteFill applies urgentReadCount to the step that f has already taken.
-func (n *Node) expediteFill(f *fill) {
+// expediteFill applies UrgentReadCount to the step that f has already taken.
+func (m *Manager) expediteFill(f *Fill) {
 	isLookingUp := false
 	for _, pending := range f.fetches {
 		if isLookingUp = pending.Mode == wire.FetchLookup; !pending.isInFlight() {
-			pending.peer.link.SendBatch()
+			pending.peer.Link.SendBatch()
 		}
 	}
 	if isLookingUp {
-		n.queryRemainingOwners(f)
+		m.queryRemainingOwners(f)
 	}
 }
 
 // planStep chooses the next step of a fill that memory cannot answer. It changes
 // nothing, so that ExplainKey can call it too.
-func (n *Node) planStep(f *fill, isResident bool) step {
+func (m *Manager) planStep(f *Fill, isResident bool) step {
 	p := f.partition
-	switch owner := n.getOwner(n.membership.region, p); {
+	switch owner := m.host.GetLocalOwner(p.ID); {
 	case f.demand.isForwarded:
 	case f.canQueryPeer(owner):
 		return step{kind: stepForward, target: owner}
-	case n.isSilentFromOverload(owner):
-		return step{kind: stepRefuse, reason: reasonOverloaded}
+	case m.isSilentFromOverload(owner):
+		return step{kind: stepRefuse, reason: ReasonOverloaded}
 	}
 	// A key that a warm, proved partition lacks is probably in no cache, so all
 	// regions are asked at once. Any other key is probably in the nearest.
-	isComplete := p.isWarm && freshness.IsFresh(p.getProof(), n.env.Now())
-	if nearest := n.findNearestOwner(f); nearest != nil && (isComplete || f.demand.isUrgent()) {
+	isComplete := p.IsWarm && freshness.IsFresh(p.GetProof(), m.env.Now())
+	if nearest := m.findNearestOwner(f); nearest != nil && (isComplete || f.demand.isUrgent()) {
 		return step{kind: stepLookUpAll, target: nearest}
 	} else if nearest != nil {
 		return step{kind: stepLookUpNearest, target: nearest}
 	}
 	isNewKey := isComplete || f.route.sawWarmMiss
-	mayHoldKey := isResident || p.isRestoring() && !isNewKey && n.shouldAwaitRestore(f)
+	mayHoldKey := isResident || p.IsRestoring() && !isNewKey && m.shouldAwaitRestore(f)
 	switch {
-	case mayHoldKey && !n.log.HasRecentHead():
-		return step{kind: stepRefuse, reason: reasonNoHead}
+	case mayHoldKey && !m.log.HasRecentHead():
+		return step{kind: stepRefuse, reason: ReasonNoHead}
 	case f.route.shedReason != "":
 		return step{kind: stepRefuse, reason: f.route.shedReason}
 	case mayHoldKey:
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
-	case n.hasOwner(p, n.isSilentFromOverload):
-		return step{kind: stepRefuse, reason: reasonOverloaded}
-	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || f.hasSlowOwner() || n.shouldAwaitStalledOwner(f):
+	case m.hasOwner(p, m.isSilentFromOverload):
+		return step{kind: stepRefuse, reason: ReasonOverloaded}
+	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || f.hasSlowOwner() || m.shouldAwaitStalledOwner(f):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
-		return n.planOriginFetch(f)
+		return m.planOriginFetch(f)
 	}
 }
 
 // shouldAwaitRestore reports whether f should wait for its partition's snapshot instead
 // of spending budget. A fleet of one region has no other copy to answer from, so
 // each restart would refuse the node's keys for as long as the snapshots take to load.
-func (n *Node) shouldAwaitRestore(f *fill) bool {
-	return len(n.GetPlacement().Regions) > 1 || f.partition.state != stateLoading || n.env.Now().Sub(f.startedAt) < n.options.RequestTimeout/4
+func (m *Manager) shouldAwaitRestore(f *Fill) bool {
+	return len(m.host.GetPlacement().Regions) > 1 || f.partition.GetState() != coverage.StateLoading || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
 }
 
 // bypassOwner continues f with the other regions after its region's owner has refused
 // it for lack of a head, and reports whether it did. It does so once, so that a key
 // that no other region holds still gets the owner's refusal or marked-stale value.
-func (n *Node) bypassOwner(f *fill) bool {
-	if f.hasBypassedOwner || !n.log.HasRecentHead() || n.findNearestOwner(f) == nil {
+func (m *Manager) bypassOwner(f *Fill) bool {
+	if f.hasBypassedOwner || !m.log.HasRecentHead() || m.findNearestOwner(f) == nil {
 		return false
 	}
 	f.hasBypassedOwner, f.route.sawBusy = true, true
@@ -250,17 +251,17 @@ func (n *Node) bypassOwner(f *fill) bool {
 }
 
 // canQueryPeer reports whether candidate is responsive and has not been asked in this round.
-func (f *fill) canQueryPeer(candidate *peer) bool {
+func (f *Fill) canQueryPeer(candidate *Peer) bool {
 	return candidate != nil && candidate.isUp() && !slices.Contains(f.route.asked, candidate)
 }
 
 // findNearestOwner returns the nearest owner that this round has not asked, or nil.
-func (n *Node) findNearestOwner(f *fill) (nearest *peer) {
-	regions := n.GetPlacement().Regions
+func (m *Manager) findNearestOwner(f *Fill) (nearest *Peer) {
+	regions := m.host.GetPlacement().Regions
 	for position := range regions {
 		// The rotation spreads the load over regions that are equally near.
-		owner := n.getOwner(&regions[(position+int(f.partition.id))%len(regions)], f.partition)
-		if f.canQueryPeer(owner) && (nearest == nil || owner.link.GetRoundTrip()+similarRoundTrip < nearest.link.GetRoundTrip()) {
+		owner := m.host.GetOwner(&regions[(position+int(f.partition.ID))%len(regions)], f.partition.ID)
+		if f.canQueryPeer(owner) && (nearest == nil || owner.Link.GetRoundTrip()+similarRoundTrip < nearest.Link.GetRoundTrip()) {
 			nearest = owner
 		}
 	}
@@ -270,31 +271,31 @@ func (n *Node) findNearestOwner(f *fill) (nearest *peer) {
 // shouldAwaitStalledOwner reports whether an owner that may hold the key of f is briefly
 // stalled. An urgent fill of a key that is new to the fleet does not wait: the fills
 // of the other nodes are what stalls the owner, and their rounds would keep it so.
-func (n *Node) shouldAwaitStalledOwner(f *fill) bool {
+func (m *Manager) shouldAwaitStalledOwner(f *Fill) bool {
 	if f.demand.isUrgent() && f.route.sawWarmMiss {
 		return false
 	}
-	return n.hasOwner(f.partition, (*peer).isBrieflyStalled)
+	return m.hasOwner(f.partition, (*Peer).isBrieflyStalled)
 }
 
 // dialOwners connects the owners that f is about to need, ahead of the queue of dials.
-func (n *Node) dialOwners(f *fill) {
-	if !f.demand.isForwarded && f.canQueryPeer(n.getOwner(n.membership.region, f.partition)) {
+func (m *Manager) dialOwners(f *Fill) {
+	if !f.demand.isForwarded && f.canQueryPeer(m.host.GetLocalOwner(f.partition.ID)) {
 		return
 	}
-	regions := n.GetPlacement().Regions
+	regions := m.host.GetPlacement().Regions
 	for index := range regions {
-		if owner := n.getOwner(&regions[index], f.partition); owner != nil {
-			owner.link.DialNow()
+		if owner := m.host.GetOwner(&regions[index], f.partition.ID); owner != nil {
+			owner.Link.DialNow()
 		}
 	}
 }
 
 // hasOwner reports whether another node that owns p satisfies condition.
-func (n *Node) hasOwner(p *partition, condition func(*peer) bool) bool {
-	regions := n.GetPlacement().Regions
+func (m *Manager) hasOwner(p *partition, condition func(*Peer) bool) bool {
+	regions := m.host.GetPlacement().Regions
 	for index := range regions {
-		if owner := n.getOwner(&regions[index], p); owner != nil && condition(owner) {
+		if owner := m.host.GetOwner(&regions[index], p.ID); owner != nil && condition(owner) {
 			return true
 		}
 	}
@@ -304,8 +305,8 @@ func (n *Node) hasOwner(p *partition, condition func(*peer) bool) bool {
 // planOriginFetch chooses the key's admission server, or the next responsive one.
 // The first is also the last, because it may be ready by the time that the others
 // have declined, as in a rolling restart.
-func (n *Node) planOriginFetch(f *fill) step {
-	servers := n.reads.admissions
+func (m *Manager) planOriginFetch(f *Fill) step {
+	servers := m.options.Admissions
 	for position := f.route.admissionPosition; position <= len(servers); position++ {
 		if server := servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]; server.isUp() {
 			return step{kind: stepFetchFromOrigin, target: server, position: position}
@@ -314,16 +315,16 @@ func (n *Node) planOriginFetch(f *fill) step {
 			return step{kind: stepRestartRound, reason: reasonServerSilent}
 		}
 	}
-	return step{kind: stepRefuse, reason: reasonNoAdmission}
+	return step{kind: stepRefuse, reason: ReasonNoAdmission}
 }
 
 // skipAdmission moves the round of f past a server that has declined it, and
 // reports whether another remains.
-func (n *Node) skipAdmission(f *fill, declining *peer) bool {
-	if current := n.planOriginFetch(f); current.target == declining {
+func (m *Manager) skipAdmission(f *Fill, declining *Peer) bool {
+	if current := m.planOriginFetch(f); current.target == declining {
 		f.route.admissionPosition = current.position + 1
 	}
-	if n.planOriginFetch(f).kind != stepRefuse {
+	if m.planOriginFetch(f).kind != stepRefuse {
 		return true
 	}
 	f.route.admissionPosition = 0

@@ -1,4 +1,4 @@
-package cache
+package fill
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func TestFillAndFetchTablesMatchMaps(t *testing.T) {
 			if step > 0 && fills.find([]byte(key)) != nil {
 				t.Fatalf("found a fill of %q, expected none", key)
 			}
-			added := &fetch{fill: &fill{key: []byte(key)}}
+			added := &fetch{fill: &Fill{key: []byte(key)}}
 			fills.add(added.fill)
 			fetches.add(added)
 			expectedFetches[key] = added

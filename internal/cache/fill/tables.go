@@ -1,4 +1,4 @@
-package cache
+package fill
 
 import (
 	"bytes"
@@ -14,16 +14,16 @@ var fillSeed = maphash.MakeSeed()
 // fillTable finds fills by key. They are its list nodes, so it allocates nothing
 // per fill. The zero value is ready.
 type fillTable struct {
-	buckets []*fill
+	buckets []*Fill
 	count   int
 }
 
-func (t *fillTable) getBucket(key []byte) **fill {
+func (t *fillTable) getBucket(key []byte) **Fill {
 	return &t.buckets[maphash.Bytes(fillSeed, key)&uint64(len(t.buckets)-1)]
 }
 
 // find requires a table that has held a fill.
-func (t *fillTable) find(key []byte) *fill {
+func (t *fillTable) find(key []byte) *Fill {
 	f := *t.getBucket(key)
 	for f != nil && !bytes.Equal(f.key, key) {
 		f = f.nextInBucket
@@ -31,10 +31,10 @@ func (t *fillTable) find(key []byte) *fill {
 	return f
 }
 
-func (t *fillTable) add(f *fill) {
+func (t *fillTable) add(f *Fill) {
 	// Most lookups miss, and at this load most of those find an empty bucket.
 	if previous := t.buckets; 4*t.count >= len(previous) {
-		*t = fillTable{buckets: make([]*fill, max(2*len(previous), minTableSize))}
+		*t = fillTable{buckets: make([]*Fill, max(2*len(previous), minTableSize))}
 		for _, next := range previous {
 			for next != nil {
 				moved := next
@@ -48,7 +48,7 @@ func (t *fillTable) add(f *fill) {
 	t.count++
 }
 
-func (t *fillTable) remove(f *fill) {
+func (t *fillTable) remove(f *Fill) {
 	link := t.getBucket(f.key)
 	for *link != f {
 		link = &(*link).nextInBucket

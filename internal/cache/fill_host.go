@@ -1,0 +1,68 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/fill"
+	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/placement"
+)
+
+// fillHost implements fill.Host.
+type fillHost struct{ *Node }
+
+func (n *Node) newFillManager() *fill.Manager {
+	o, m := &n.options, n.metrics
+	return fill.NewManager(n.env, fillHost{n}, &n.log, fill.Options{
+		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: n.partitions, Store: n.store, HotCopies: &n.hotCopies,
+		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout, MaxStaleByFamily: o.MaxStaleByFamily,
+		MaxFillCount: o.Memory.MaxFillCount, MaxWaiterCount: o.Memory.MaxWaiterCount, PeerBytes: o.Memory.PeerBytes,
+		Metrics: fill.Metrics{
+			RejectedByFence: m.fillsRejectedByFence, RejectedByFloor: m.fillsRejectedByFloor, Expired: m.fillsExpired,
+			OriginFetches: m.originFetches, LimitedMisses: m.limitedMisses,
+		},
+	})
+}
+
+func (n fillHost) ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (fill.Observation, bool) {
+	return n.observeLocal(p, hash, key)
+}
+
+func (n fillHost) Install(p *coverage.Partition, o *fill.Observation, guard fence.Fence, mode store.PutMode) {
+	n.install(p, o, guard, mode)
+}
+
+func (n fillHost) InstallRecord(p *coverage.Partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index) {
+	n.installRecord(p, hash, entry, index)
+}
+
+func (n fillHost) StoreCopy(p *coverage.Partition, a *fill.Answer) { n.storeCopy(p, a) }
+
+func (n fillHost) AnswerWaiter(w *fill.Waiter, a *fill.Answer) { n.answerWaiter(w, a) }
+
+func (n fillHost) RefuseWaiter(w *fill.Waiter, refusal frontend.Result, lastKnown *fill.Answer) {
+	n.refuseWaiter(w, refusal, lastKnown)
+}
+
+func (n fillHost) MakeRefusal(reason string, retryAfter time.Duration) frontend.Result {
+	return n.makeRefusal(reason, retryAfter)
+}
+
+func (n fillHost) ScheduleTick() { n.scheduleTick() }
+
+func (n fillHost) GetOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
+	return n.getOwner(region, id)
+}
+
+func (n fillHost) GetLocalOwner(id keyspace.Partition) *fill.Peer {
+	return n.getOwner(n.membership.region, id)
+}
+
+func (n fillHost) GetPeerName(p *fill.Peer) string {
+	return n.GetPlacement().Nodes[slices.Index(n.membership.peers, p)].Name
+}
