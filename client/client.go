@@ -8,6 +8,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -53,7 +54,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},
 		Timeout:     options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
-	}, router.DriverOptions{Dial: options.Dial, TLSConfig: options.TLSConfig, Now: c.readClock})
+	}, router.DriverOptions{Dial: options.Dial, GetTLSConfig: func() *tls.Config { return options.TLSConfig }, Now: c.readClock})
 	if err := c.waitForStartup(ctx); err != nil {
 		c.driver.Close()
 		return nil, fmt.Errorf("lodestar: %w", err)

@@ -51,6 +51,7 @@ type commandLine struct {
 	Log       logCommand       `cmd:"" group:"Roles" help:"Run a log replica."`
 	Admission admissionCommand `cmd:"" group:"Roles" help:"Run an admission server."`
 	Cache     cacheCommand     `cmd:"" group:"Roles" help:"Run a cache node."`
+	Gateway   gatewayCommand   `cmd:"" group:"Roles" help:"Run a gateway, which batches and fails over for any number of clients."`
 }
 
 func main() {

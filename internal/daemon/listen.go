@@ -152,3 +152,14 @@ func (p *Process) dialTLS(ctx context.Context, region, hostPort string, config *
 func (p *Process) DialStream(ctx context.Context, region, hostPort string) (net.Conn, error) {
 	return p.network.Dial(ctx, region, hostPort)
 }
+
+// GetClientPortTLSConfig returns the configuration for dialing a node's client port, or nil if clients.tls is false.
+func (p *Process) GetClientPortTLSConfig() *tls.Config {
+	if !p.Fleet.Clients.TLS {
+		return nil
+	}
+	return &tls.Config{
+		RootCAs: p.credentials.identity.Load().RPCServer.RootCAs, ServerName: pki.ServerName,
+		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+	}
+}

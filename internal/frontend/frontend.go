@@ -115,14 +115,6 @@ type Request struct {
 	Done func(result Result)
 }
 
-// Session is the node's state for one client connection. The server allocates a
-// zero Session per connection; only the node accesses its fields.
-type Session struct {
-	// AbsentMissScore rises with each origin read that finds no key, and falls
-	// with each that finds one.
-	AbsentMissScore int
-}
-
 // Status is the outcome of an operation.
 type Status uint8
 

@@ -16,8 +16,8 @@ import (
 type DriverOptions struct {
 	// Dial is plain TCP by default. A turn writes to a TCP connection without a goroutine switch.
 	Dial func(ctx context.Context, region, hostPort string) (net.Conn, error)
-	// TLSConfig, if set, secures each connection. An empty ServerName stands for the address's host.
-	TLSConfig *tls.Config
+	// GetTLSConfig returns what secures the next connection, or nil. An empty ServerName stands for the address's host.
+	GetTLSConfig func() *tls.Config
 	// Now is clock.Now by default.
 	Now func() clock.Instant
 }
@@ -50,6 +50,9 @@ type Driver struct {
 func NewDriver(config Config, options DriverOptions) *Driver {
 	if options.Now == nil {
 		options.Now = clock.Now
+	}
+	if options.GetTLSConfig == nil {
+		options.GetTLSConfig = func() *tls.Config { return nil }
 	}
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, _, hostPort string) (net.Conn, error) {

@@ -102,7 +102,7 @@ func (s *socket) connect(ctx context.Context, region, hostPort string) error {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	backlog := newBacklogConn(rawsocket.Wrap(conn))
 	s.backlog.Store(backlog)
-	config := s.driver.options.TLSConfig
+	config := s.driver.options.GetTLSConfig()
 	if config == nil {
 		s.stream = backlog
 		return nil

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"runtime/debug"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/daemon/heaplimit"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/gateway"
+	"example.com/lodestar/internal/router"
+	"example.com/lodestar/internal/security/pki"
+)
+
+// tokenReloadInterval is the period at which a gateway reads its token for the cache nodes.
+const tokenReloadInterval = time.Second
+
+type gatewayCommand struct {
+	keyServerFlags `embed:""`
+}
+
+// Run serves until ctx ends, and then drains.
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	fleet, err := c.LoadFleet()
+	if err != nil {
+		return err
+	}
+	member, err := c.buildMember(fleet)
+	if err != nil {
+		return err
+	}
+	token, err := fleet.GetSecrets().ReadGatewayToken()
+	if err != nil {
+		return err
+	}
+	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()))
+	debug.SetGCPercent(400)
+	c.ClientBudget = frontend.NewBufferBudget(plan.ClientBytes)
+	process, err := daemon.Start(c.Options, fleet, config.Process{
+		Name: c.Name, Role: pki.RoleGateway, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,
+	})
+	if err != nil {
+		return err
+	}
+	defer heaplimit.Enforce(func() int64 { return plan.HeapBytes }, func(excessBytes int64) {
+		process.Logger.Warn("the live heap needs more than its share of gateway.memory", "share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
+	})()
+	driver := router.NewDriver(
+		router.Config{
+			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true,
+			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount,
+		},
+		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})
+	defer driver.Close()
+	go reloadToken(ctx, process, driver, token)
+
+	server, shedder := newKeyServer(ctx, process, &c.keyServerFlags), new(flow.Shedder)
+	var node *gateway.Gateway
+	process.Loop.Do(func() {
+		node = gateway.New(process.Loop, gateway.Options{
+			Member: member, Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog),
+			Router: driver.Router, RunRouterTurn: driver.Do, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
+			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
+			ShedClients: func(fraction float64) {
+				server.resp.ShedConnections(int(fraction * float64(server.resp.GetConnectionCount())))
+			},
+		})
+		server.attachNode(node, resp.Options{Shedder: shedder, GetEndpoints: node.GetEndpoints})
+		server.native.GetGateways = node.GetGateways
+	})
+	process.HandleLogReplicas(node.SetLogReplicas)
+	return server.serve(ctx, node, node.CheckReady)
+}
+
+// reloadToken follows a rotation of the token until ctx ends.
+func reloadToken(ctx context.Context, process *daemon.Process, driver *router.Driver, token string) {
+	for clock.Sleep(ctx, tokenReloadInterval) == nil {
+		next, err := process.Fleet.GetSecrets().ReadGatewayToken()
+		if err != nil {
+			process.Logger.Error("cannot read the gateway's token; the previous one stays in use", "error", err)
+		} else if next != token {
+			token = next
+			driver.Do(func(clock.Instant) { driver.Router.SetCredentials(native.Credentials{Password: token}) })
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package frontend
+
+// A session is low priority from half of maxAbsentMissScore.
+const maxAbsentMissScore = 64
+
+// Session is the node's state for one client connection. The server allocates a
+// zero Session per connection; only the node accesses its fields.
+type Session struct {
+	// AbsentMissScore rises with each origin read that finds no key, and falls
+	// with each that finds one.
+	AbsentMissScore int
+}
+
+// RecordOriginRead scores a read that the origin has answered. s may be nil.
+func (s *Session) RecordOriginRead(hasFoundKey bool) {
+	switch {
+	case s == nil:
+	case hasFoundKey:
+		s.AbsentMissScore = max(s.AbsentMissScore-1, 0)
+	default:
+		s.AbsentMissScore = min(s.AbsentMissScore+1, maxAbsentMissScore)
+	}
+}
+
+// IsLowPriority reports whether the session's misses are mostly absent keys. s may be nil.
+func (s *Session) IsLowPriority() bool { return s != nil && s.AbsentMissScore >= maxAbsentMissScore/2 }

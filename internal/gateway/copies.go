@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/keyspace"
+)
+
+const (
+	copySlotCount = 1 << 16
+	// A copy that is read is refreshed after copyRefreshAge, and none answers after copyLifetime.
+	copyRefreshAge = 500 * time.Millisecond
+	copyLifetime   = 2 * copyRefreshAge
+	// A key is hot once it has had hotReadCount reads in one copyRefreshAge, with no other key's in its slot between them.
+	hotReadCount      = 3
+	copyOverheadBytes = 128
+)
+
+// hotCopy is a version that answers reads by its own age (I2). Only refreshAt changes.
+type hotCopy struct {
+	hash       keyspace.Hash
+	refreshAt  atomic.Int64
+	expiresAt  clock.Instant
+	key, value []byte
+	version    keyspace.Version
+	exists     bool
+}
+
+func (c *hotCopy) countBytes() int { return copyOverheadBytes + len(c.key) + len(c.value) }
+
+// copyTable is a direct-mapped table. A copy's version is at or past every version of its key that
+// the gateway has returned (I5). findCopy is safe for concurrent use; the rest runs in the router's turns.
+type copyTable struct {
+	slots                 [copySlotCount]copySlot
+	usedBytes, limitBytes int
+	sweepIndex            int
+}
+
+type copySlot struct {
+	held atomic.Pointer[hotCopy]
+	// heldTag is that of held, so that most misses do not load the copy.
+	heldTag atomic.Uint32
+	// The remaining fields count the reads of the last key that missed here.
+	candidateTag      uint16
+	period, readCount uint8
+}
+
+func getTag(hash keyspace.Hash) uint32 { return uint32(hash >> 32) }
+
+func (t *copyTable) findCopy(hash keyspace.Hash, key []byte) *hotCopy {
+	slot := &t.slots[hash%copySlotCount]
+	if slot.heldTag.Load() != getTag(hash) {
+		return nil
+	}
+	if held := slot.held.Load(); held != nil && bytes.Equal(held.key, key) {
+		return held
+	}
+	return nil
+}
+
+// countMiss records a read that no copy answered, and reports whether its key is hot.
+func (t *copyTable) countMiss(now clock.Instant, hash keyspace.Hash) bool {
+	slot, tag, period := &t.slots[hash%copySlotCount], uint16(getTag(hash)), uint8(now/clock.Instant(copyRefreshAge))
+	if slot.candidateTag != tag || slot.period != period {
+		slot.candidateTag, slot.period, slot.readCount = tag, period, 0
+	}
+	slot.readCount = min(slot.readCount+1, hotReadCount)
+	return slot.readCount == hotReadCount
+}
+
+// putCopy empties the slot of candidate, and stores candidate if it fits. Its version was current at validAt.
+func (t *copyTable) putCopy(now, validAt clock.Instant, candidate *hotCopy) {
+	t.removeCopy(candidate.hash)
+	if t.usedBytes+candidate.countBytes() > t.limitBytes {
+		return
+	}
+	candidate.expiresAt = min(now.Add(copyLifetime), validAt.Add(clock.FreshnessBound))
+	candidate.refreshAt.Store(int64(min(now.Add(copyRefreshAge), candidate.expiresAt)))
+	t.usedBytes += candidate.countBytes()
+	slot := &t.slots[candidate.hash%copySlotCount]
+	slot.held.Store(candidate)
+	slot.heldTag.Store(getTag(candidate.hash))
+}
+
+func (t *copyTable) removeCopy(hash keyspace.Hash) {
+	if held := t.slots[hash%copySlotCount].held.Swap(nil); held != nil {
+		t.usedBytes -= held.countBytes()
+	}
+}
+
+// sweepCopies frees the expired copies in the next part of the table.
+func (t *copyTable) sweepCopies(now clock.Instant) {
+	for range copySlotCount / 16 {
+		t.sweepIndex = (t.sweepIndex + 1) % copySlotCount
+		if held := t.slots[t.sweepIndex].held.Load(); held != nil && now >= held.expiresAt {
+			t.removeCopy(held.hash)
+		}
+	}
+}

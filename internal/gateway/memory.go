@@ -1,0 +1,30 @@
+package gateway
+
+const (
+	// executableBytes is reserved for the mapped executable, all of which can be resident.
+	executableBytes = 40 << 20
+	// pendingBytes is an upper estimate of the heap that one fill or write holds, in the gateway and the router.
+	pendingBytes = 512
+)
+
+// MemoryPlan divides a limit on resident memory. The rest of the heap is for the
+// fixed tables, the connections to nodes and the garbage collector.
+type MemoryPlan struct {
+	// HeapBytes bounds the Go runtime's memory, which includes all that follows.
+	HeapBytes int64
+	// ClientBytes bounds client connections, with their pending requests and unsent replies.
+	ClientBytes int64
+	// CopyBytes bounds the hot copies, and WriteBytes the unsent writes.
+	CopyBytes, WriteBytes int
+	// MaxPendingCount bounds the fills, and the pending writes.
+	MaxPendingCount int
+}
+
+// PlanMemory divides limitBytes, which is at least config.MinGatewayMemory.
+func PlanMemory(limitBytes int64) MemoryPlan {
+	heapBytes := limitBytes - executableBytes
+	return MemoryPlan{
+		HeapBytes: heapBytes, ClientBytes: heapBytes / 2, CopyBytes: int(heapBytes / 32), WriteBytes: int(min(heapBytes/32, 32<<20)),
+		MaxPendingCount: int(heapBytes / 8 / pendingBytes),
+	}
+}

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"bytes"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/router"
+)
+
+const (
+	fillSlotCount = 1 << 15
+	// maxKeptWaiters bounds the waiter list that a free fill keeps.
+	maxKeptWaiters = 8
+)
+
+// reader answers the reads that the hit path could not. Its methods run in the router's turns.
+type reader struct {
+	router   Router
+	history  *history
+	outcomes *outcomes
+	// joinable is direct-mapped. A fill that is displaced continues, without further waiters.
+	joinable [fillSlotCount]*fill
+	free     []*fill
+	// unsent holds the operations of the fills that have started since the last submitPage.
+	unsent []*router.Operation
+}
+
+// fill is one read of a node, on behalf of any number of clients' reads.
+type fill struct {
+	router.Operation
+	reader  *reader
+	id      keyID
+	isHot   bool
+	waiters []*frontend.Request
+	// The first waiter and a short key are in the fill's own cache lines.
+	inlineWaiters [1]*frontend.Request
+	inlineKey     [32]byte
+}
+
+// canServe reports whether the fill asks for all that a plain read needs.
+func (f *fill) canServe(request *frontend.Request, floor keyspace.Offset) bool {
+	return f.Floor == floor && (f.AllowsStale || !request.AllowsStale) && bytes.Equal(f.Key, request.Key)
+}
+
+func (r *reader) startRead(now clock.Instant, request *frontend.Request) {
+	if r.history.logID == 0 {
+		r.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
+		return
+	}
+	id := identifyKey(request.Key)
+	if !request.IsStrict && r.answerFromCopy(id, request) {
+		return
+	}
+	if now >= r.outcomes.getDeadline(request) {
+		r.outcomes.refuse(request, frontend.RefusalTimeout, reasonTimeout)
+		return
+	}
+	floor := r.history.getFloor(id)
+	joined := r.joinable[id.hash%fillSlotCount]
+	if joined == nil || !isMergeable(request) || !joined.canServe(request, floor) || r.outcomes.getDeadline(request) < joined.Deadline.Add(-deadlineSlack) {
+		joined = r.startFill(id, request)
+	}
+	joined.isHot = r.history.copies.countMiss(now, id.hash) || joined.isHot
+	joined.waiters = append(joined.waiters, request)
+}
+
+func isMergeable(request *frontend.Request) bool { return !request.IsStrict && request.MinVersion == 0 }
+
+// answerFromCopy reports whether a copy has answered request. It starts the copy's refresh if that is due.
+func (r *reader) answerFromCopy(id keyID, request *frontend.Request) bool {
+	held := r.history.copies.findCopy(id.hash, request.Key)
+	if held == nil || request.ReceivedAt >= held.expiresAt || held.version < request.MinVersion {
+		return false
+	}
+	if int64(request.ReceivedAt) >= held.refreshAt.Load() {
+		held.refreshAt.Store(int64(held.expiresAt))
+		r.startFill(id, request).isHot = true
+	}
+	r.outcomes.complete(request, &frontend.Result{Status: frontend.StatusOK, Exists: held.exists, Version: held.version, Value: held.value})
+	return true
+}
+
+func (r *reader) startFill(id keyID, request *frontend.Request) *fill {
+	if len(r.free) == 0 {
+		created := &fill{reader: r}
+		created.Handler, created.Key, created.waiters = created, created.inlineKey[:0], created.inlineWaiters[:0]
+		r.free = append(r.free, created)
+	}
+	f := r.free[len(r.free)-1]
+	r.free = r.free[:len(r.free)-1]
+	f.id, f.isHot, f.Key = id, false, append(f.inlineKey[:0], request.Key...)
+	f.ReadOptions = native.ReadOptions{MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale}
+	f.Floor, f.Deadline = r.history.getFloor(id), r.outcomes.getDeadline(request)
+	f.IsFailover, f.IsLowPriority = request.IsFailover, request.Session.IsLowPriority()
+	if isMergeable(request) {
+		r.joinable[id.hash%fillSlotCount] = f
+	}
+	r.unsent = append(r.unsent, &f.Operation)
+	return f
+}
+
+// submitPage passes the new fills to the router, whose handlers may start others meanwhile.
+func (r *reader) submitPage(now clock.Instant) {
+	if page := r.unsent; len(page) > 0 {
+		r.unsent = nil
+		r.router.Submit(now, page...)
+		r.unsent = page[:0]
+	}
+}
+
+// HandleOutcome implements router.Handler.
+func (f *fill) HandleOutcome(outcome *router.Outcome) {
+	r, now := f.reader, outcome.ReceivedAt
+	if slot := &r.joinable[f.id.hash%fillSlotCount]; *slot == f {
+		*slot = nil
+	}
+	result, validAt := outcome.Result, outcome.SentAt.Add(-outcome.Evidence.Age)
+	if result.Status == frontend.StatusOK {
+		r.acceptAnswer(f, outcome, validAt, &result)
+	}
+	for _, request := range f.waiters {
+		if !canAnswer(request, &result, validAt, outcome.SentAt) {
+			r.startRead(now, request)
+			continue
+		}
+		if result.Status == frontend.StatusOK && result.Source == frontend.SourceOrigin {
+			request.Session.RecordOriginRead(result.Version != 0)
+		}
+		r.outcomes.complete(request, &result)
+	}
+	clear(f.waiters)
+	f.waiters, f.Key = f.waiters[:0], nil
+	if cap(f.waiters) > maxKeptWaiters {
+		f.waiters = f.inlineWaiters[:0]
+	}
+	r.free = append(r.free, f)
+	r.submitPage(now)
+}
+
+// acceptAnswer records result in the history, or turns it into a refusal if it could be older than an earlier answer.
+func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.Instant, result *frontend.Result) {
+	h, evidence := r.history, &result.Evidence
+	if evidence.LogID != h.logID || evidence.LogID != f.Floor.LogID || evidence.AsOf < f.Floor.Index {
+		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
+		return
+	}
+	result.Value = bytes.Clone(result.Value)
+	if result.Source == frontend.SourceLocal && outcome.Node.Region != r.outcomes.region {
+		result.Source = frontend.SourcePeer
+	}
+	h.updateCopy(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale)
+	h.floors.recordRead(f.id, evidence.WrittenAt)
+}
+
+// canAnswer judges a fill's result by one waiter's own start (I4). The node has
+// judged it for those that started before the fill was sent.
+func canAnswer(request *frontend.Request, result *frontend.Result, validAt, sentAt clock.Instant) bool {
+	switch {
+	case result.Status != frontend.StatusOK:
+		return true
+	case result.IsStale:
+		return request.AllowsStale && request.ReceivedAt <= sentAt
+	default:
+		return request.ReceivedAt <= sentAt || request.ReceivedAt.Sub(validAt) < clock.FreshnessBound
+	}
+}
