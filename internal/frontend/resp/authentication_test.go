@@ -1,9 +1,6 @@
 package resp
 
 import (
-	"context"
-	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -22,9 +19,7 @@ func startSecuredFixture(t *testing.T, adjustments ...func(*Options)) *fixture {
 	f := startFixture(t, defaultBudgetBytes, append([]func(*Options){func(options *Options) {
 		options.Authenticator = auth.NewAuthenticator(auth.AccessNone, readerCredential, writerCredential)
 		options.AuthenticationTimeout = testTimeout
-		options.ServeNative = func(_ context.Context, socket net.Conn, grant *auth.Grant) {
-			_, _ = fmt.Fprintf(socket, "+%v\r\n", grant.GetAccess())
-		}
+		options.AdoptNative = adoptWithEcho
 	}}, adjustments...)...)
 	f.node.Put("k", "v")
 	return f
@@ -87,7 +82,7 @@ func TestReadOnlyCredential(t *testing.T) {
 	client.expect("+OK", "-NOPERM User 'reader' has no permissions to run the 'set' command...", "-NOPERM ...", "-NOPERM ...", "-NOPERM ...",
 		"v", "[v :1 fresh origin]", "-WRONGPASS ...", "-NOPERM ...")
 	client.send("AUTH secret-w", "SET k w", "AUTH secret-r", "SET k x", "GET k", "LS.NATIVE 1")
-	client.expect("+OK", "+OK", "+OK", "-NOPERM ...", "w", "+OK", "+read")
+	client.expect("+OK", "+OK", "+OK", "-NOPERM ...", "w", "+OK", "+read 1")
 }
 
 func TestChangedCredentialAppliesToOpenConnection(t *testing.T) {

@@ -2,14 +2,14 @@ package resp
 
 import (
 	"context"
-	"io"
-	"net"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/security/auth"
 )
 
@@ -159,17 +159,33 @@ func TestMalformedInputClosesOnlyItsConnection(t *testing.T) {
 	bystander.expect("nil")
 }
 
+// echoHandler returns its first input, and closes the stream.
+type echoHandler struct{ stream multiplex.Stream }
+
+func (h echoHandler) ServeStream() {
+	buffer := make([]byte, 64)
+	if size, err := h.stream.Read(buffer); size > 0 || err != nil {
+		_ = h.stream.Write(buffer[:size])
+		h.stream.Close()
+	}
+}
+
+func adoptWithEcho(_ context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
+	_ = stream.Write(fmt.Appendf(nil, "+%v %d\r\n", grant.GetAccess(), version))
+	return echoHandler{stream}
+}
+
 func TestNativeHandOver(t *testing.T) {
 	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
-		options.ServeNative = func(_ context.Context, socket net.Conn, _ *auth.Grant) { _, _ = io.Copy(socket, socket) }
+		options.AdoptNative = adoptWithEcho
 	})
 	client := f.connect()
-	client.send("LS.NATIVE 2")
-	client.expect("-ERR native protocol version is '2', expected 1")
+	client.send("LS.NATIVE 3")
+	client.expect("-ERR native protocol version is '3', expected 1 or 2")
 	client.send("LS.NATIVE 1", "PING")
 	client.expect("-ERR LS.NATIVE must be the last input...", "+PONG")
-	client.send("GET none", "LS.NATIVE 1")
-	client.expect("nil", "+OK")
+	client.send("GET none", "LS.NATIVE 2")
+	client.expect("nil", "+OK", "+write 2")
 	client.sendRaw("+echoed\r\n")
 	client.expect("+echoed")
 }

@@ -50,11 +50,7 @@ type Options struct {
 	// AuthenticationTimeout closes a connection that needs a credential and has
 	// presented none. It includes the TLS handshake. The default is 10 s.
 	AuthenticationTimeout time.Duration
-	// ServeNative takes over a connection after LS.NATIVE 1, and blocks until it
-	// ends. If it is nil, that command is an error. It must check the grant's
-	// access, which can change, for each batch of requests.
-	ServeNative func(context.Context, net.Conn, *auth.Grant)
-	// AdoptNative returns the handler that takes over a stream after LS.NATIVE, and replaces ServeNative. The
+	// AdoptNative returns the handler that takes over a stream after LS.NATIVE, which is an error if it is nil. The
 	// handler checks the grant's access, which can change, and closes the stream soon after ctx ends.
 	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
 	// Shedder is shared by the process's servers. If it is nil, the server has its own.
@@ -148,15 +144,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.startNative = func(c *connection) {
-		if s.options.AdoptNative != nil {
-			c.stream.SetHandler(s.options.AdoptNative(ctx, c.stream, c.authentication.grant, c.nativeVersion))
-			return
-		}
-		socket := multiplex.Detach(c.stream)
-		running.Go(func() {
-			s.options.ServeNative(ctx, socket, c.authentication.grant)
-			_ = socket.Close()
-		})
+		c.stream.SetHandler(s.options.AdoptNative(ctx, c.stream, c.authentication.grant, c.nativeVersion))
 	}
 	var loops []*multiplex.Loop
 	var attachers []func(net.Conn)

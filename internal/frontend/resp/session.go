@@ -130,14 +130,10 @@ func (c *connection) handleTracking(arguments [][]byte) []byte {
 
 func (c *connection) handleNative(arguments [][]byte) []byte {
 	switch {
-	case c.server.options.AdoptNative != nil:
-		if version := string(arguments[0]); version != "1" && version != "2" {
-			return appendErrorf(nil, "ERR native protocol version is %s, expected 1 or 2", quoteText(arguments[0]))
-		}
-	case c.server.options.ServeNative == nil:
+	case c.server.options.AdoptNative == nil:
 		return appendErrorf(nil, "ERR this server does not offer the native protocol")
-	case string(arguments[0]) != "1":
-		return appendErrorf(nil, "ERR native protocol version is %s, expected 1", quoteText(arguments[0]))
+	case string(arguments[0]) != "1" && string(arguments[0]) != "2":
+		return appendErrorf(nil, "ERR native protocol version is %s, expected 1 or 2", quoteText(arguments[0]))
 	}
 	c.phase, c.nativeVersion = phaseNative, int(arguments[0][0]-'0')
 	return okReply
