@@ -28,6 +28,7 @@ writing goroutine behind the same `Stream`, so there is no second protocol path.
 | Pooled replies with storage for keys and small values, an intrusive index, one wake per command | Not measured | 3.1-4.7 µs, no allocation | `BenchmarkRemotePage`: 24 pending keys, without the kernel |
 | A run of `GET`s is answered in one pass | 2.39 (2.10-2.66) | 1.88 (1.26-2.01) | µs per 32 `GET`s in `BenchmarkHitPath`; about 3% of the process |
 | Replies wait up to 20 ms for the commands that arrived with them | 6.55 (6.45-6.59) | 5.38 (5.22-5.40) | Socket writes per page of 24 `GET`s, those to 19 peers included, at 2,000 pages/s. CPU time was 187 (155-207) and 214 (198-256) µs, so only the packets are a proven gain. |
+| A socket leaves the runtime's epoll set | 3.3% | 1.1% | The scheduler's share of unpipelined `GET`, in one profile each |
 | Handshakes past the limit wait, instead of evicting the oldest | 3,973 | 0 | Failed of 5,000 clients that connect at once: `bench reconnect` |
 
 A shortcut for writing a pending page's small values gained nothing (4.4 against 4.5 µs), and was removed. So was replacing the handshakes' pause of 1 ms

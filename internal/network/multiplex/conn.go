@@ -55,7 +55,8 @@ func findConn(conn net.Conn) *Conn {
 	}
 }
 
-// join makes c the socket of s, if register accepts its descriptor.
+// join makes c the socket of s, if register accepts its descriptor. It replaces the descriptor
+// with a duplicate, because the runtime's poller would handle each event of the original too.
 func (c *Conn) join(s *stream, register func(descriptor int) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,12 +64,14 @@ func (c *Conn) join(s *stream, register func(descriptor int) error) error {
 	if err != nil {
 		return err
 	}
-	if err := raw.Control(func(descriptor uintptr) { c.descriptor = int(descriptor) }); err != nil {
-		return err
+	controlErr := raw.Control(func(original uintptr) { c.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if controlErr != nil || err != nil {
+		return errors.Join(controlErr, err)
 	}
 	if err := register(c.descriptor); err != nil {
-		return err
+		return errors.Join(err, unix.Close(c.descriptor))
 	}
+	_ = c.Conn.Close() // Its addresses remain valid.
 	c.stream, c.isJoined, c.isReadable = s, true, true
 	s.socket = &polledSocket{wrapper: s.conn, conn: c}
 	return nil
@@ -149,11 +152,22 @@ func (c *Conn) sendLocked(data []byte) []byte {
 func (c *Conn) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stream != nil {
-		c.stream.wakeForInput()
+	if c.stream == nil {
+		return c.Conn.Close()
 	}
+	c.stream.wakeForInput()
 	c.stream, c.unsent, c.writeErr = nil, nil, net.ErrClosed
-	return c.Conn.Close()
+	return os.NewSyscallError("close", unix.Close(c.descriptor))
+}
+
+// CloseWrite sends FIN.
+func (c *Conn) CloseWrite() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream == nil {
+		return c.Conn.CloseWrite()
+	}
+	return os.NewSyscallError("shutdown", unix.Shutdown(c.descriptor, unix.SHUT_WR))
 }
 
 // polledSocket reads and writes a Conn through its wrappers.
