@@ -70,13 +70,18 @@ func (c *Client) newCall() any {
 
 // runCall performs request on keys, and appends a result for each to results.
 func (c *Client) runCall(ctx context.Context, request *request, keys []string, results []KeyResult) []KeyResult {
-	if err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err(), c.runQueue.checkDelay()); err != nil {
+	err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err())
+	if err == nil {
+		err = c.limiter.startCall()
+	}
+	if err != nil {
 		results = slices.Grow(results, len(keys))[:len(keys)]
 		for index := range results {
 			results[index].Err = err
 		}
 		return results
 	}
+	defer c.limiter.finishCall()
 	call := c.callPool.Get().(*call)
 	var deadline clock.Instant
 	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {

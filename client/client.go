@@ -38,7 +38,7 @@ type Client struct {
 	driver    *router.Driver
 	// callPool holds *call.
 	callPool     sync.Pool
-	runQueue     runQueueMonitor
+	limiter      callLimiter
 	timeoutError error
 }
 
@@ -49,7 +49,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
-	c.callPool.New, c.runQueue.readClock = c.newCall, c.readClock
+	c.callPool.New = c.newCall
 	c.driver = router.NewDriver(router.Config{
 		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},

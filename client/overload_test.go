@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 )
@@ -98,24 +97,25 @@ func TestRedirectsDrawOnTheBudgetAndAreMarked(t *testing.T) {
 }
 
 func TestCallsAreRefusedOnlyWhileTheRunQueueStands(t *testing.T) {
-	now := clock.Instant(time.Second)
-	monitor := runQueueMonitor{readClock: func() clock.Instant { return now }}
-	isRefusedAfter := func(delay time.Duration) bool {
-		monitor.probeStartedAt.Store(int64(now))
-		now = now.Add(delay)
-		defer monitor.finishProbe()
-		return errors.As(monitor.checkDelay(), new(*RefusedError))
-	}
-	for index := range minLateProbeCount + 1 {
-		if isRefused, expected := isRefusedAfter(time.Second), index == minLateProbeCount; isRefused != expected {
-			t.Errorf("isRefused = %v after %d late probes, expected %v", isRefused, index, expected)
+	var limiter callLimiter
+	limiter.activeCount.Store(1000)
+	now := time.Now()
+	isRefusedAfter := func(queueDelay time.Duration, probeCount int) bool {
+		for range probeCount {
+			now = now.Add(queueDelay)
+			limiter.recordDelay(now, queueDelay)
 		}
+		return errors.As(limiter.startCall(), new(*RefusedError))
 	}
-	if isRefusedAfter(flow.TargetQueueDelay) {
-		t.Error("a call was refused at the target delay, expected none")
-	}
-	now = now.Add(flow.LatencyTarget)
-	if isRefusedAfter(time.Second) {
-		t.Error("a call was refused in a burst after the overload, expected none")
+	for range 2 {
+		if isRefusedAfter(time.Second, minLateProbeCount-1) {
+			t.Error("a call was refused in a burst, expected none")
+		}
+		if !isRefusedAfter(time.Second, 1) {
+			t.Error("a call was accepted in an overload, expected a refusal")
+		}
+		if isRefusedAfter(flow.TargetQueueDelay, 50) {
+			t.Error("a call was refused 1 s after the overload, expected none")
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,6 +24,7 @@ import (
 const currentSource = "../../.."
 
 var releasedSource = flag.String("released-source", "", "absolute path of a checkout of the release to upgrade from")
+var roleOrder = flag.String("order", "origin,admission,log,cache", "the order in which the roles are upgraded")
 
 // process is an entry of cluster.json.
 type process struct {
@@ -43,8 +45,10 @@ func TestRollingUpgrade(t *testing.T) {
 	current := buildProgram(t, currentSource, "./cmd/lodestar")
 	applications := map[string]string{"released": buildProgram(t, *releasedSource, applicationSource), "current": buildProgram(t, currentSource, applicationSource)}
 	processes := startFleet(t, buildProgram(t, *releasedSource, "./cmd/lodestar"))
+	seed := processes[slices.IndexFunc(processes, func(p process) bool { return p.Role == "cache" })].RESPAddr
+	slices.SortStableFunc(processes, func(a, b process) int { return strings.Index(*roleOrder, a.Role) - strings.Index(*roleOrder, b.Role) })
 	for name, executable := range applications {
-		defer startApplication(t, name, executable, processes[len(processes)-1].RESPAddr)()
+		defer startApplication(t, name, executable, seed)()
 	}
 	time.Sleep(3 * time.Second)
 	for _, replaced := range processes {

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestar/internal/flow"
+)
+
+const (
+	// probeSpacing is the number of calls per probe.
+	probeSpacing = 64
+	// minLateProbeCount is the number of late probes in a row that show an overload. A burst
+	// of any size, or a pause, delays only the one or two that wait behind it.
+	minLateProbeCount = 4
+	// minCallLimit keeps a process that is busy with other work from refusing a light load.
+	minCallLimit = 256
+)
+
+// callLimiter bounds the concurrent calls while goroutines wait too long for a processor (I9).
+// The goroutines that read replies wait there too, so further calls would make all of them late.
+type callLimiter struct {
+	callCount   atomic.Uint32
+	activeCount atomic.Int64
+	// limit is 0 unless the process is overloaded.
+	limit     atomic.Int64
+	isProbing atomic.Bool
+
+	// These fields belong to the running probe.
+	lateProbeCount int
+	lateDuration   time.Duration
+	adjustedAt     time.Time
+}
+
+// startCall returns a refusal, or nil if the caller must call finishCall.
+func (l *callLimiter) startCall() error {
+	if l.callCount.Add(1)%probeSpacing == 0 && !l.isProbing.Swap(true) {
+		go l.runProbe(time.Now())
+	}
+	if limit := l.limit.Load(); limit > 0 && l.activeCount.Load() >= limit {
+		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process has more runnable goroutines than its processors can serve"}
+	}
+	l.activeCount.Add(1)
+	return nil
+}
+
+func (l *callLimiter) finishCall() { l.activeCount.Add(-1) }
+
+// runProbe passes once through the scheduler's global queue.
+func (l *callLimiter) runProbe(startedAt time.Time) {
+	runtime.Gosched()
+	l.recordDelay(time.Now(), time.Since(startedAt))
+	l.isProbing.Store(false)
+}
+
+func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
+	l.lateProbeCount++
+	l.lateDuration += queueDelay
+	if queueDelay <= flow.TargetQueueDelay {
+		l.lateProbeCount, l.lateDuration = 0, 0
+	}
+	limit, activeCount := l.limit.Load(), l.activeCount.Load()
+	switch {
+	case limit == 0 && l.lateProbeCount >= minLateProbeCount && l.lateDuration > flow.LatencyTarget:
+		limit = minCallLimit
+	case limit == 0 || now.Sub(l.adjustedAt) < flow.TargetQueueDelay:
+		return
+	case l.lateProbeCount > 0:
+		limit = max(limit*3/4, minCallLimit)
+	case activeCount < limit/8:
+		limit = 0
+	default:
+		limit += limit / 8
+	}
+	l.limit.Store(limit)
+	l.adjustedAt = now
+}
