@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/verify/checker"
 )
 
 // The faults of this file are combinations that random ones seldom produce. Each
@@ -47,7 +48,7 @@ func (i *faultInjector) injectSlowReplay(f fault) string {
 		for range 4 {
 			i.world.Schedule(drawUniform(i.random, f.duration/4), func() {
 				if f.target.isRunning() {
-					i.clients.sendWithFollowUp(f.target.process.node, i.clients.drawWrite(i.keys.chooseHotKey()))
+					i.clients.sendWithFollowUp(f.target.process.server, i.clients.drawWrite(i.keys.chooseHotKey()))
 				}
 			})
 		}
@@ -77,4 +78,34 @@ func (i *faultInjector) injectSlowHandover(f fault) string {
 
 func listOthers(machines []*machine, excluded *machine) []*machine {
 	return filter(machines, func(m *machine) bool { return m != excluded })
+}
+
+// injectFailoverToLaggingNodes lets a gateway read from one current node, and then only from lagging ones (floors).
+func (i *faultInjector) injectFailoverToLaggingNodes(f fault) string {
+	current := choose(i.random, filter(i.fleet.caches, func(m *machine) bool { return m.address.Region == f.target.address.Region })...)
+	delay := drawUniform(i.random, f.duration/2)
+	i.world.Schedule(delay, func() { i.fleet.restartMachine(current, f.duration-delay) })
+	return fmt.Sprintf("%v dies after %v, with %s", current, delay, i.delayMessages(f, i.fleet.replicas, listOthers(i.fleet.caches, current)))
+}
+
+// injectOriginCut makes a gateway relay its writes through nodes, while earlier direct ones are delayed.
+func (i *faultInjector) injectOriginCut(f fault) string {
+	i.network.impairNetwork(&impairment{senders: []*machine{f.target}, receivers: []*machine{i.fleet.origin}}, f.duration)
+	return f.target.String()
+}
+
+// injectUnseenLogReplacement gives a gateway evidence from a log of which it has no head.
+func (i *faultInjector) injectUnseenLogReplacement(f fault) string {
+	i.network.impairNetwork(&impairment{senders: i.fleet.replicas, receivers: []*machine{f.target, choose(i.random, i.fleet.caches...)}}, f.duration)
+	i.injectLogReplacement(f)
+	return f.target.String()
+}
+
+// injectSlowAgingReplies lets the nodes' proofs run out while their answers travel to a gateway (ages).
+func (i *faultInjector) injectSlowAgingReplies(f fault) string {
+	f.duration = i.limitToFaultPhase(max(f.duration, 2*checker.StalenessBound))
+	i.network.impairNetwork(&impairment{senders: i.fleet.replicas, receivers: i.fleet.caches}, f.duration)
+	delay := 200*time.Millisecond + drawUniform(i.random, 600*time.Millisecond)
+	i.network.impairNetwork(&impairment{senders: i.fleet.caches, receivers: []*machine{f.target}, delay: delay}, f.duration)
+	return fmt.Sprintf("%v by %v for %v", f.target, delay, f.duration)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -33,21 +34,47 @@ func (l *clients) startLoad() {
 	moveFocus := func() { l.keys.focusKey = choose(l.random, l.keys.hotKeys...) }
 	moveFocus()
 	l.repeatDuringFaults(0.7, moveFocus)
-	l.repeatDuringFaults(l.ReadRate, func() { l.sendWithFollowUp(l.chooseNode(), l.drawRead(l.keys.chooseKey())) })
-	l.repeatDuringFaults(l.WriteRate, func() { l.sendWithFollowUp(l.chooseNode(), l.drawWrite(l.keys.chooseKey())) })
-	l.repeatDuringFaults(l.BurstRate, l.sendBurst)
-	l.repeatDuringFaults(l.PipelineRate, l.sendPipeline)
-	l.repeatDuringFaults(l.SweepRate, l.sweepHitPath)
+	l.loadServers(l.fleet.caches, l.WriteRate)
+	if l.Gateways > 0 {
+		l.loadServers(l.fleet.gateways, l.WriteRate*l.GatewayWriteShare)
+	}
+	if l.RoutedClients > 0 {
+		l.repeatDuringFaults(l.ReadRate/4, l.sendRoutedPage)
+	}
 }
 
-// chooseNode returns a cache node, or nil if the one that it drew is down.
-func (l *clients) chooseNode() *cacheNode {
-	m := choose(l.random, l.fleet.caches...)
-	if l.focusNode != nil && drawBool(l.random, 0.5) {
+func (l *clients) loadServers(machines []*machine, writeRate float64) {
+	l.repeatDuringFaults(l.ReadRate, func() { l.sendWithFollowUp(l.chooseServer(machines), l.drawRead(l.keys.chooseKey())) })
+	l.repeatDuringFaults(writeRate, func() { l.sendWithFollowUp(l.chooseServer(machines), l.drawWrite(l.keys.chooseKey())) })
+	l.repeatDuringFaults(l.BurstRate, func() { l.sendBurst(l.chooseServer(machines)) })
+	l.repeatDuringFaults(l.PipelineRate, func() { l.sendPipeline(l.chooseServer(machines)) })
+	l.repeatDuringFaults(l.SweepRate, func() { l.sweepHitPath(l.chooseServer(machines)) })
+}
+
+// sendRoutedPage sends a few reads through a router, and sometimes a write.
+func (l *clients) sendRoutedPage() {
+	m := choose(l.random, l.fleet.routedClients...)
+	if !m.isRunning() {
+		return
+	}
+	var page []*call
+	for range 1 + l.random.IntN(7) {
+		page = append(page, l.drawRead(l.keys.chooseKey()))
+	}
+	m.process.client.startCalls(page...)
+	if drawBool(l.random, 4*l.WriteRate/l.ReadRate) {
+		m.process.client.startCalls(l.drawWrite(l.keys.chooseKey()))
+	}
+}
+
+// chooseServer returns the server on one of machines, or nil if the one that it drew is down.
+func (l *clients) chooseServer(machines []*machine) *server {
+	m := choose(l.random, machines...)
+	if slices.Contains(machines, l.focusNode) && drawBool(l.random, 0.5) {
 		m = l.focusNode
 	}
 	if m.isRunning() {
-		return m.process.node
+		return m.process.server
 	}
 	return nil
 }
@@ -97,7 +124,7 @@ func (l *clients) drawWrite(key history.Key) *call {
 
 // sendWithFollowUp sends c to n, unless n is nil. Some replies are followed at
 // once by a read of the same key, which the reply then constrains.
-func (l *clients) sendWithFollowUp(n *cacheNode, c *call) {
+func (l *clients) sendWithFollowUp(n *server, c *call) {
 	if n == nil {
 		return
 	}
@@ -109,13 +136,13 @@ func (l *clients) sendWithFollowUp(n *cacheNode, c *call) {
 			next, m := newRead(o.Key), n.process.machine
 			switch l.random.IntN(4) {
 			case 0:
-				l.sendWithFollowUp(l.chooseNode(), newStrictRead(o.Key))
+				l.sendWithFollowUp(l.chooseServer(l.fleet.listServers()), newStrictRead(o.Key))
 			case 1:
 				next.MinVersion, next.request.MinVersion = o.Version, o.Version
-				l.sendWithFollowUp(l.chooseNode(), next)
+				l.sendWithFollowUp(l.chooseServer(l.fleet.listServers()), next)
 			default:
 				if next.request.AllowsStale = true; m.isRunning() {
-					l.sendWithFollowUp(m.process.node, next)
+					l.sendWithFollowUp(m.process.server, next)
 				}
 			}
 		})
@@ -124,8 +151,8 @@ func (l *clients) sendWithFollowUp(n *cacheNode, c *call) {
 }
 
 // sendBurst makes the focus key hot on one node.
-func (l *clients) sendBurst() {
-	if n := l.chooseNode(); n != nil {
+func (l *clients) sendBurst(n *server) {
+	if n != nil {
 		for range burstReadCount {
 			c := newRead(l.keys.focusKey)
 			c.Class = history.ClassBurst
@@ -136,8 +163,8 @@ func (l *clients) sendBurst() {
 
 // sweepHitPath reads every hot key from one node's memory. It starts no fill, so it
 // finds a wrong entry without repairing it.
-func (l *clients) sweepHitPath() {
-	if n := l.chooseNode(); n != nil && n.process.pauseCount == n.process.stallCount {
+func (l *clients) sweepHitPath(n *server) {
+	if n != nil && n.process.pauseCount == n.process.stallCount {
 		for _, key := range l.keys.hotKeys {
 			n.probeHitPath(key)
 		}

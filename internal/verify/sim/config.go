@@ -30,6 +30,7 @@ var staleFamilies = []string{"catalog"}
 type config struct {
 	// Each region has NodesPerRegion cache nodes at the start, and SpareNodes that may join.
 	Regions, NodesPerRegion, SpareNodes int
+	Gateways, RoutedClients             int
 	Replicas, Admissions                int
 	Partitions                          keyspace.PartitionCount
 
@@ -56,8 +57,10 @@ type config struct {
 	RegionDelay, Jitter, DiskLatency time.Duration
 	HasDrift                         bool
 
-	// The rates are per second, for the whole fleet.
+	// The rates are per second. The cache nodes, the gateways and the routed clients each get the whole load.
 	ReadRate, WriteRate, BurstRate, PipelineRate, SweepRate, FaultRate float64
+	// GatewayWriteShare scales the gateways' WriteRate. Their own writes raise their floors, which hides other rules.
+	GatewayWriteShare float64
 	// LargeValueShare is the share of the written values that are large.
 	LargeValueShare float64
 	// StepDelayShare is the share of a client's steps before which it is descheduled.
@@ -111,6 +114,8 @@ func drawConfig(seed uint64) config {
 		c.TransferRate, c.Budget, c.ReadRate, c.WriteRate = 64<<20, max(c.Budget, 50), 30, 6
 		c.PipelineRate, c.BurstRate, c.SweepRate, c.InterleaveShare = 0, 0, min(c.SweepRate, 10), 0
 	}
+	c.Gateways, c.RoutedClients = choose(r, 0, 0, 1, 2), choose(r, 0, 0, 1, 2)
+	c.GatewayWriteShare = choose(r, 0, 0.1, 1)
 	return c
 }
 

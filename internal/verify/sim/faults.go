@@ -29,8 +29,9 @@ type faultKind struct {
 }
 
 var (
-	cacheRole = []role{roleCache}
-	diskRoles = []role{roleCache, roleLog}
+	cacheRole   = []role{roleCache}
+	gatewayRole = []role{roleGateway}
+	diskRoles   = []role{roleCache, roleLog}
 )
 
 var faultKinds = []faultKind{
@@ -40,7 +41,7 @@ var faultKinds = []faultKind{
 	{"pause", 1, nil, (*faultInjector).injectPause},
 	{"suspend", 1, nil, (*faultInjector).injectSuspend},
 	{"event loop stall", 1, cacheRole, (*faultInjector).injectStall},
-	{"clock step", 0.5, diskRoles, (*faultInjector).injectClockStep},
+	{"clock step", 0.5, []role{roleCache, roleLog, roleGateway, roleClient}, (*faultInjector).injectClockStep},
 	{"wall clock step", 0.5, []role{roleLog}, (*faultInjector).injectWallClockStep},
 	{"partition", 1, nil, (*faultInjector).injectPartition},
 	{"delay", 1, nil, (*faultInjector).injectDelay},
@@ -63,8 +64,14 @@ var faultKinds = []faultKind{
 	{"join", 1, nil, (*faultInjector).injectJoin},
 	{"leave", 1, cacheRole, (*faultInjector).injectLeave},
 	{"permanent failure", 0.5, cacheRole, (*faultInjector).injectPermanentFailure},
+	{"removal of silent nodes", 1, cacheRole, (*faultInjector).injectRemoval},
 	{"clean restart", 1, nil, (*faultInjector).injectCleanRestart},
 	{"clean restart of the origin", 1, []role{roleOrigin}, (*faultInjector).injectCleanRestart},
+	{"gateway failover to lagging nodes", 1, gatewayRole, (*faultInjector).injectFailoverToLaggingNodes},
+	{"gateway restart among lagging nodes", 1, gatewayRole, (*faultInjector).injectRestartAmongLaggingPeers},
+	{"slow replies of aging nodes to a gateway", 1, gatewayRole, (*faultInjector).injectSlowAgingReplies},
+	{"gateway cut from the origin", 1, gatewayRole, (*faultInjector).injectOriginCut},
+	{"log replacement unseen by a gateway", 0.5, gatewayRole, (*faultInjector).injectUnseenLogReplacement},
 	{"budget change", 1, []role{roleOrigin}, (*faultInjector).injectBudgetChange},
 }
 
@@ -123,11 +130,11 @@ func (i *faultInjector) pauseProcess(f fault) bool {
 		return false
 	}
 	p.pauseCount++
-	p.disturbanceCount++
+	p.faultCount++
 	p.Pause()
 	i.world.Schedule(f.duration, func() {
 		if p.pauseCount--; p.pauseCount == 0 {
-			p.disturbanceCount++
+			p.faultCount++
 			p.Resume()
 		}
 	})
@@ -166,7 +173,7 @@ func (i *faultInjector) injectClockStep(f fault) string {
 	if p == nil {
 		return ""
 	}
-	p.disturbanceCount++
+	p.faultCount++
 	p.StepClock(f.duration)
 	return f.target.String()
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
@@ -33,6 +34,9 @@ const (
 	roleLog       role = "log"
 	roleAdmission role = "admission"
 	roleCache     role = "cache"
+	roleGateway   role = "gateway"
+	// roleClient is an application process with a router.
+	roleClient role = "client"
 )
 
 // fleet holds the machines of a simulation.
@@ -44,6 +48,7 @@ type fleet struct {
 	machines                     []*machine
 	origin                       *machine
 	replicas, admissions, caches []*machine
+	gateways, routedClients      []*machine
 	machinesByName               map[string]*machine
 }
 
@@ -52,7 +57,9 @@ type machine struct {
 	role    role
 	address rpc.Address
 	// rank is the machine's index among those of its role.
-	rank       int
+	rank int
+	// historyID is history.NoNode unless the machine is a server.
+	historyID  history.NodeID
 	clockDrift float64
 	wallOffset time.Duration
 	disk       *vfs.MemFS
@@ -70,6 +77,10 @@ type machine struct {
 
 func (m *machine) String() string { return m.address.HostPort }
 
+func (m *machine) getMember() wire.Member {
+	return wire.Member{Name: m.String(), Region: m.address.Region, RPCAddr: m.address.HostPort, RESPAddr: m.address.HostPort}
+}
+
 func (m *machine) isRunning() bool { return m.process != nil }
 
 func (m *machine) isReady() bool { return m.isRunning() && m.process.checkReady() == nil }
@@ -86,12 +97,19 @@ type process struct {
 	// pauseCount is the number of active pauses, and stallCount that of those
 	// which leave the hit path running.
 	pauseCount, stallCount int
-	// disturbanceCount rises with each fault that makes the process's timers late.
-	disturbanceCount int
+	// faultCount rises with each fault that makes the process's timers late.
+	faultCount int
 	// injectDiskFault, unless it is nil, is called before each disk operation.
 	injectDiskFault func(errorfs.Op) error
+	// calls holds the unfinished calls, by the time at which they were sent.
+	calls map[time.Duration]*call
+	// server is nil unless the role is roleCache or roleGateway, and client unless it is roleClient.
+	server *server
+	client *routedClient
 	// node is nil unless the role is roleCache.
 	node *cacheNode
+	// replica is nil unless the role is roleLog.
+	replica *changelog.Replica
 	// originServer is nil unless the role is roleOrigin.
 	originServer *simulated.Origin
 }
@@ -111,6 +129,12 @@ func (f *fleet) createFleet() {
 		m.isSpare, m.invalidations = rank >= f.Regions*f.NodesPerRegion, map[history.Key]appliedRecord{}
 		f.caches = append(f.caches, m)
 	}
+	for rank := range f.Gateways {
+		f.gateways = append(f.gateways, f.addMachine(roleGateway, rank, rank%f.Regions))
+	}
+	for rank := range f.RoutedClients {
+		f.routedClients = append(f.routedClients, f.addMachine(roleClient, rank, rank%f.Regions))
+	}
 	requireNoError(simulated.Create(f.origin.disk, dataDirectory, f.Dataset))
 	f.createLog()
 	if f.Preload >= 0 {
@@ -123,7 +147,7 @@ func (f *fleet) addMachine(r role, rank, regionIndex int) *machine {
 	m := &machine{role: r, rank: rank, address: address, disk: vfs.NewCrashableMem()}
 	if f.HasDrift {
 		m.clockDrift = choose(f.random, -1., 0, 1) * maxServerDrift
-		if r == roleCache {
+		if r == roleCache || r == roleGateway {
 			m.clockDrift *= maxCacheDrift / maxServerDrift
 		}
 	}
@@ -185,6 +209,10 @@ func (f *fleet) startMachine(m *machine) {
 		f.startAdmission(p)
 	case roleCache:
 		f.startCacheNode(p)
+	case roleGateway:
+		f.startGateway(p)
+	case roleClient:
+		f.startRoutedClient(p)
 	}
 }
 
@@ -220,3 +248,5 @@ func (f *fleet) restartMachine(m *machine, downtime time.Duration) {
 	f.stopMachine(m)
 	f.world.Schedule(downtime, func() { f.startMachine(m) })
 }
+
+func (f *fleet) listServers() []*machine { return slices.Concat(f.caches, f.gateways) }

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -17,6 +17,13 @@ import (
 // holdTimeout is the 250 ms for which a plain invalidation may wait for its key's
 // fill, and two of the node's ticks.
 const holdTimeout = 270 * time.Millisecond
+
+// cacheNode is a running cache node.
+type cacheNode struct {
+	*cache.Node
+	*server
+	observer
+}
 
 // observer infers from a cache node's messages which records it has applied. A
 // record of the current subscription is applied on delivery, with two exceptions:
@@ -179,9 +186,9 @@ func (n *cacheNode) isFetching(key history.Key) bool {
 
 // applyAfterHold marks record as applied once the node has run for holdTimeout without a pause.
 func (n *cacheNode) applyAfterHold(key history.Key, record appliedRecord) {
-	disturbanceCount := n.process.disturbanceCount
+	faultCount := n.process.faultCount
 	n.process.After(holdTimeout, func() {
-		if n.process.disturbanceCount == disturbanceCount {
+		if n.process.faultCount == faultCount {
 			n.markApplied(key, record)
 		} else {
 			n.applyAfterHold(key, record)
@@ -192,18 +199,5 @@ func (n *cacheNode) applyAfterHold(key history.Key, record appliedRecord) {
 func (n *cacheNode) markApplied(key history.Key, record appliedRecord) {
 	if invalidations := n.process.machine.invalidations; record.version > invalidations[key].version {
 		invalidations[key] = record
-	}
-}
-
-// checkInvalidations judges a read at the moment at which the node answers it.
-func (n *cacheNode) checkInvalidations(read *history.Operation) {
-	applied, exists := n.process.machine.invalidations[read.Key]
-	if !exists {
-		return
-	}
-	n.count("checked: applied invalidation")
-	if read.Version < applied.version {
-		n.addViolation(fmt.Sprintf("%v returned version %d of %v after it applied the record of version %d, delivered at %.6fs",
-			n.process.machine, read.Version, read.Key, applied.version, applied.deliveredAt.Seconds()), n.recorder.formatOperation(read))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/lodestar/internal/admin/status"
 )
 
 const drainPollInterval = 5 * time.Millisecond
@@ -18,7 +20,7 @@ type drainer interface {
 // injectCleanRestart restarts the target as after SIGTERM, mostly without delay.
 func (i *faultInjector) injectCleanRestart(f fault) string {
 	m, p := f.target, f.target.process
-	if p == nil || p.isDraining {
+	if p == nil || p.isDraining || p.drainer == nil {
 		return ""
 	}
 	p.isDraining = true
@@ -76,4 +78,23 @@ func (i *faultInjector) listWrongBudget() []string {
 		return []string{fmt.Sprintf("budget in force is %d, expected one of %v", budget, expected)}
 	}
 	return nil
+}
+
+// injectRemoval cuts nodes off from the log, and removes them as an operator who takes them for dead would.
+func (i *faultInjector) injectRemoval(f fault) string {
+	nodes := filter(i.chooseGroup(f.target), func(m *machine) bool { return m.role == roleCache })
+	i.network.impairNetwork(&impairment{senders: nodes, receivers: i.fleet.replicas}, f.duration)
+	var removal status.Removal
+	for _, m := range nodes {
+		removal.Names = append(removal.Names, m.String())
+	}
+	for _, m := range filter(i.fleet.replicas, (*machine).isRunning) {
+		p := m.process
+		p.Schedule(f.duration*3/4, func() {
+			if p.replica.RemoveNodes(&removal) == nil {
+				i.count("placement: nodes were removed")
+			}
+		})
+	}
+	return fmt.Sprint(nodes)
 }

@@ -39,7 +39,7 @@ func startPageLoad(s *simulation, pageRate float64, sendPage func(int, []*call))
 		l.offerPages(region)
 	}
 	s.repeatDuringFaults(writesPerSecond, func() {
-		n, write := s.clients.chooseNode(), s.clients.drawWrite(history.NewKey(0, l.drawItem()))
+		n, write := s.clients.chooseServer(s.fleet.caches), s.clients.drawWrite(history.NewKey(0, l.drawItem()))
 		n.process.CPU.Enqueue(func() { n.startCall(write) })
 	})
 	return l

@@ -29,7 +29,8 @@ func newRecorder(e *environment) *recorder {
 func (r *recorder) startHistory(servers []*machine) {
 	nodes := make([]history.Node, len(servers))
 	for index, m := range servers {
-		nodes[index] = history.Node{Name: m.String(), Region: m.address.Region}
+		nodes[index] = history.Node{Name: m.String(), Region: m.address.Region, IsGateway: m.role == roleGateway}
+		m.historyID = history.NodeID(index + 1)
 	}
 	r.history = history.New(nodes)
 }

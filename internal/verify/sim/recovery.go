@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/verify/history"
@@ -42,7 +43,7 @@ func (r *recoveryChecker) checkRecovery() {
 	}
 	var probes []*recoveryProbe
 	listFailures := func() []string { return r.listFailedProbes(probes) }
-	nodes := filter(r.fleet.caches, (*machine).isRunning)
+	nodes := filter(slices.Concat(r.fleet.listServers(), r.fleet.routedClients), (*machine).isRunning)
 	for _, m := range nodes {
 		key := choose(r.random, r.keys.hotKeys...)
 		probes = append(probes, r.startProbe(m, func() *call { return r.clients.drawWrite(key) }))
@@ -85,7 +86,11 @@ func (r *recoveryChecker) startProbe(m *machine, newCall func() *call) *recovery
 				r.world.Schedule(retryDelay+drawUniform(r.random, retryDelay), attempt)
 			}
 		}
-		m.process.node.startCall(c)
+		if m.role == roleClient {
+			m.process.client.startCalls(c)
+		} else {
+			m.process.server.startCall(c)
+		}
 	}
 	attempt()
 	return probe
@@ -128,8 +133,8 @@ func (r *recoveryChecker) listUnreadyRoles() (problems []string) {
 }
 
 func (r *recoveryChecker) listUnansweredCalls() (problems []string) {
-	for _, m := range filter(r.fleet.caches, (*machine).isRunning) {
-		if count := len(m.process.node.calls); count > 0 {
+	for _, m := range filter(r.fleet.machines, (*machine).isRunning) {
+		if count := len(m.process.calls); count > 0 {
 			problems = append(problems, fmt.Sprintf("%v has %d unanswered requests", m, count))
 		}
 	}

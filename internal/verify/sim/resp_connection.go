@@ -31,7 +31,7 @@ type respConnection struct {
 	multiplex.Stream
 	frontend.Node
 
-	node   *cacheNode
+	node   *server
 	reader frontend.LocalReader
 	id     uint32
 
@@ -51,8 +51,7 @@ type respConnection struct {
 }
 
 // sendPipeline sends several commands, mostly for one key, on a node's RESP connection.
-func (l *clients) sendPipeline() {
-	n := l.chooseNode()
+func (l *clients) sendPipeline(n *server) {
 	if n == nil {
 		return
 	}
@@ -73,7 +72,7 @@ func (l *clients) sendPipeline() {
 	c.Wake()
 }
 
-func openRESPConnection(n *cacheNode) *respConnection {
+func openRESPConnection(n *server) *respConnection {
 	n.recorder.connectionCount++
 	c := &respConnection{
 		node: n, reader: n.NewLocalReader(), id: n.recorder.connectionCount,

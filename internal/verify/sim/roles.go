@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -10,11 +11,11 @@ import (
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/changelog"
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/checker"
 )
 
@@ -82,7 +83,7 @@ func (f *fleet) startReplica(p *process) {
 		})
 		requireNoError(err)
 		p.Listen(replica)
-		p.checkReady, p.drainer = replica.CheckReady, replica
+		p.checkReady, p.drainer, p.replica = replica.CheckReady, replica, replica
 	})
 }
 
@@ -100,11 +101,11 @@ func (f *fleet) startAdmission(p *process) {
 
 func (f *fleet) startCacheNode(p *process) {
 	m := p.machine
-	n := newCacheNode(f, p)
+	n := &cacheNode{server: f.newServer(p), observer: observer{fetches: map[uint64]observedFetch{}}}
 	p.Do(func() {
 		var err error
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
-			Member:         wire.Member{Name: m.String(), Region: m.address.Region, RPCAddr: m.address.HostPort},
+			Member:         m.getMember(),
 			PartitionCount: f.Partitions, Origin: f.origin.address, Logs: listAddresses(f.replicas), Admissions: listAddresses(f.admissions),
 			Memory: f.Memory, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: f.MaxStale},
 			RequestTimeout: f.RequestTimeout, TransferRate: f.TransferRate,
@@ -113,9 +114,8 @@ func (f *fleet) startCacheNode(p *process) {
 		})
 		requireNoError(err)
 	})
-	n.reader = n.NewLocalReader()
+	n.serve(n.Node, n.GetShedder()).CanAnnounce = func(net.Conn, *auth.Grant) bool { return true }
 	p.Listen(n.Node)
 	p.node, p.checkReady, p.drainer = n, n.CheckReady, n.Node
-	p.onStop = append(p.onStop, n.abandonCalls)
 	f.releases = append(f.releases, n.Close)
 }

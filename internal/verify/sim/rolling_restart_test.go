@@ -42,11 +42,11 @@ func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
 			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.fleet.machines) && len(s.recovery.listColdNodes()) == 0 })
 			s.faultsEndAt, s.keys.focusKey = time.Hour, s.keys.hotKeys[0]
 			s.repeatDuringFaults(100, func() {
-				node := choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.node
+				node := choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.server
 				node.startCall(newRead(history.NewKey(0, s.random.Uint64N(itemCount))))
 			})
 			s.repeatDuringFaults(300, func() {
-				choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.node.startCall(s.clients.drawWrite(s.keys.chooseHotKey()))
+				choose(s.random, filter(s.fleet.caches, (*machine).isReady)...).process.server.startCall(s.clients.drawWrite(s.keys.chooseHotKey()))
 			})
 			s.world.Run(3 * time.Second)
 			for _, m := range s.fleet.machines {

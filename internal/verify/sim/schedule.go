@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/history"
 )
 
 // triggerMessages are the messages after which a fault may wait to strike, so that
@@ -52,7 +53,7 @@ func (i *faultInjector) runFaultSchedule() {
 	}
 	for len(i.enabled) == 0 {
 		share := choose(i.random, 0.15, 0.3, 0.6)
-		i.enabled = filter(faultKinds, func(faultKind) bool { return drawBool(i.random, share) })
+		i.enabled = filter(faultKinds, func(kind faultKind) bool { return len(i.listTargets(kind)) > 0 && drawBool(i.random, share) })
 	}
 	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
 	i.clients.startLoad()
@@ -78,6 +79,9 @@ func (i *faultInjector) drawFault() {
 		}})
 	default:
 		group := choose(i.random, i.fleet.caches, i.fleet.caches, i.fleet.caches, i.fleet.replicas, i.fleet.replicas, i.fleet.admissions, []*machine{i.fleet.origin})
+		if i.Gateways > 0 && drawBool(i.random, 0.25) {
+			group = i.fleet.gateways
+		}
 		i.injectFault(kind, choose(i.random, group...), choose(i.random, i.fleet.machines...))
 	}
 }
@@ -99,7 +103,7 @@ func (i *faultInjector) injectFault(kind faultKind, target, other *machine) {
 		return
 	}
 	if kind.roles != nil && !slices.Contains(kind.roles, target.role) {
-		target = choose(i.random, filter(i.fleet.machines, func(m *machine) bool { return slices.Contains(kind.roles, m.role) })...)
+		target = choose(i.random, i.listTargets(kind)...)
 	}
 	// Half of the faults last about as long as a proof, or longer.
 	duration := choose(i.random, drawLogUniform(i.random, 2*time.Millisecond, 2*time.Second), time.Second+drawUniform(i.random, 3*time.Second))
@@ -107,7 +111,7 @@ func (i *faultInjector) injectFault(kind faultKind, target, other *machine) {
 	if details := kind.inject(i, f); details != "" {
 		i.recordFault(kind.name, fmt.Sprintf("%s (%v)", details, f.duration.Round(time.Microsecond)))
 	}
-	if target.role == roleCache {
+	if target.historyID != history.NoNode {
 		i.clients.focusNode = target
 	}
 	// Faults cluster: the next one hits the same pair during this one or its recovery.
@@ -124,4 +128,8 @@ func (i *faultInjector) recordFault(name, details string) {
 	i.count("fault: " + name)
 	i.writeTrace("FAULT %s: %s", name, details)
 	i.result.Faults = append(i.result.Faults, fmt.Sprintf("%s %s: %s", i.formatTime(), name, details))
+}
+
+func (i *faultInjector) listTargets(kind faultKind) []*machine {
+	return filter(i.fleet.machines, func(m *machine) bool { return kind.roles == nil || slices.Contains(kind.roles, m.role) })
 }

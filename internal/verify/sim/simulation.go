@@ -109,7 +109,7 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 	}()
 	s.fleet.createFleet()
 	s.network.startNetwork()
-	s.recorder.startHistory(s.fleet.caches)
+	s.recorder.startHistory(s.fleet.listServers())
 	s.fleet.startFleet()
 	schedule(s)
 	s.recovery.checkRecovery()

@@ -36,7 +36,8 @@ func TestQuickSeeds(t *testing.T) {
 	expectedPaths := []string{
 		"checked: budget", "checked: bounded staleness", "checked: monotonic per node", "checked: durability",
 		"checked: STRICT", "checked: MINVERSION", "checked: applied invalidation", "checked: evidence", "metric: lodestar_reads_total{stale}",
-		"checked: reply order on a RESP connection",
+		"checked: reply order on a RESP connection", "router: outcome from a cache", "router: outcome from a gateway", "router: resend",
+		"metric: lodestar_gateway_copy_hits_total", "metric: lodestar_gateway_reads_total{stale}",
 		"metric: lodestar_fills_rejected_total{fence}", "metric: lodestar_log_gaps_total", "metric: lodestar_log_rejoins_total",
 		"record: plain invalidation during a fetch of its key", "record: replayed", "chunk: with an existence filter",
 		"origin: budget used fully in one second", "placement: a node handed over its partitions and left",

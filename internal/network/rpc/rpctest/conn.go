@@ -105,6 +105,11 @@ func (c *conn) deliverFrames() {
 			return
 		}
 		c.process.CPU.chargeBytes(len(data))
+		if adapter, isStream := c.handler.(streamAdapter); isStream {
+			adapter.stream.HandleInput(data)
+			clear(data)
+			continue
+		}
 		message, _, err := wire.ParseFrame(data)
 		if err != nil {
 			panic(fmt.Sprintf("a sent message does not decode: %v", err))

@@ -27,15 +27,16 @@ type Process struct {
 	// IsVersion1 keeps the later connections of the process at wire.Version1.
 	IsVersion1 bool
 
-	world     *World
-	address   rpc.Address
-	clockBase clock.Instant
-	handler   rpc.Handler
-	conns     []*conn
-	deferred  rpc.DeferQueue
-	suspended []func() // the turns that became due during a pause
-	isPaused  bool
-	isKilled  bool
+	world        *World
+	address      rpc.Address
+	clockBase    clock.Instant
+	handler      rpc.Handler
+	acceptStream func(Stream) StreamHandler
+	conns        []*conn
+	deferred     rpc.DeferQueue
+	suspended    []func() // the turns that became due during a pause
+	isPaused     bool
+	isKilled     bool
 	// timerDelay is the sum of the arguments of DelayTimers.
 	timerDelay time.Duration
 }
@@ -168,14 +169,25 @@ func (p *Process) DoRequest(callback func()) { p.Do(callback) }
 
 // Dial implements rpc.Env.
 func (p *Process) Dial(address rpc.Address, handler rpc.Handler) rpc.Conn {
+	return p.connect(address, handler, func(target *Process) *conn {
+		if target.handler == nil {
+			return nil
+		}
+		return target.addConn(target.handler)
+	})
+}
+
+// connect returns the local end of a connection. accept returns the remote end, or nil to refuse.
+func (p *Process) connect(address rpc.Address, handler rpc.Handler, accept func(*Process) *conn) *conn {
 	p.world.DialCount++
 	local := p.addConn(handler)
-	target := p.world.processes[address]
-	if target == nil || target.isKilled || target.handler == nil {
+	if target := p.world.processes[address]; target != nil && !target.isKilled {
+		local.peer = accept(target)
+	}
+	if local.peer == nil {
 		p.Schedule(2*p.world.GetDelay(p.address, address), local.fail)
 		return local
 	}
-	local.peer = target.addConn(target.handler)
 	local.peer.peer = local
 	local.peer.IsAccepted = true
 	return local

@@ -1,0 +1,23 @@
+package sim
+
+import (
+	fleetconfig "example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/gateway"
+	"example.com/lodestar/internal/router"
+)
+
+func (f *fleet) startGateway(p *process) {
+	m, shedder := p.machine, new(flow.Shedder)
+	driver := f.startRouter(p, router.Config{NeedsEvidence: true, Timeout: f.RequestTimeout})
+	var g *gateway.Gateway
+	p.Do(func() {
+		g = gateway.New(p, gateway.Options{
+			Member: m.getMember(), Origin: f.origin.address, Logs: listAddresses(f.replicas), Router: driver.Router, RunRouterTurn: driver.runTurn,
+			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory), RequestTimeout: f.RequestTimeout, Shedder: shedder,
+			Logger: f.newLogger(m), Registerer: p.registry,
+		})
+	})
+	f.newServer(p).serve(g, shedder).GetGateways = g.GetGateways
+	p.checkReady, p.drainer = g.CheckReady, g
+}
