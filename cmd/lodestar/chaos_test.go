@@ -7,6 +7,11 @@ func TestChaos(t *testing.T) {
 	startLodestar(t, "verify", "--chaos", "--seed", "2", "--duration", "20s", "--size", "small", "--load-scale", "0.5").expectExit("")
 }
 
+func TestChaosWithGateways(t *testing.T) {
+	acquireFleetSlot(t)
+	startLodestar(t, "verify", "--chaos", "--seed", "2", "--duration", "20s", "--size", "small", "--load-scale", "0.5", "--gateways-per-region", "2").expectExit("")
+}
+
 func TestChaosRejectsBadInput(t *testing.T) {
 	t.Parallel()
 	startLodestar(t, "verify", "--chaos", "--duration", "1s").expectExit("--duration is 1s")

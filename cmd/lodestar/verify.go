@@ -30,21 +30,22 @@ type verifyCommand struct {
 
 	reportFlags `embed:""`
 
-	Seed            *uint64               `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
-	LoadScale       *float64              `group:"Overrides" help:"Factor on every rate in the scenario file."`
-	Capacity        *float64              `group:"Overrides" help:"Key reads per second that the fleet serves, instead of measuring that for a scenario's capacity_share."`
-	Clients         *loadgen.ClientCounts `group:"Overrides" placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover."`
-	FleetExecutable string                `group:"Overrides" type:"existingfile" help:"Another build of lodestar for the fleet's processes."`
-	NodesPerRegion  *int                  `group:"Overrides" help:"As for up."`
-	Items           *uint64               `group:"Overrides" help:"As for up."`
-	Partitions      *int                  `group:"Overrides" help:"As for up."`
-	OriginBudget    *int                  `group:"Overrides" help:"As for up."`
-	CacheMemory     *config.ByteSize      `group:"Overrides" help:"As for up."`
-	TransferRate    *config.ByteSize      `group:"Overrides" help:"As for up."`
-	LogInlineLimit  *config.ByteSize      `group:"Overrides" help:"As for up."`
-	LogRetention    *config.Duration      `group:"Overrides" help:"As for up."`
-	ValueSizes      *config.ValueSizes    `group:"Overrides" help:"As for up."`
-	RegionRTT       *config.Duration      `group:"Overrides" name:"region-rtt" help:"As for up."`
+	Seed              *uint64               `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
+	LoadScale         *float64              `group:"Overrides" help:"Factor on every rate in the scenario file."`
+	Capacity          *float64              `group:"Overrides" help:"Key reads per second that the fleet serves, instead of measuring that for a scenario's capacity_share."`
+	Clients           *loadgen.ClientCounts `group:"Overrides" placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover."`
+	FleetExecutable   string                `group:"Overrides" type:"existingfile" help:"Another build of lodestar for the fleet's processes."`
+	NodesPerRegion    *int                  `group:"Overrides" help:"As for up."`
+	GatewaysPerRegion *int                  `group:"Overrides" help:"As for up. With --chaos, the gateways get faults too."`
+	Items             *uint64               `group:"Overrides" help:"As for up."`
+	Partitions        *int                  `group:"Overrides" help:"As for up."`
+	OriginBudget      *int                  `group:"Overrides" help:"As for up."`
+	CacheMemory       *config.ByteSize      `group:"Overrides" help:"As for up."`
+	TransferRate      *config.ByteSize      `group:"Overrides" help:"As for up."`
+	LogInlineLimit    *config.ByteSize      `group:"Overrides" help:"As for up."`
+	LogRetention      *config.Duration      `group:"Overrides" help:"As for up."`
+	ValueSizes        *config.ValueSizes    `group:"Overrides" help:"As for up."`
+	RegionRTT         *config.Duration      `group:"Overrides" name:"region-rtt" help:"As for up."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
@@ -61,6 +62,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	applyOverride(&loaded.Capacity, c.Capacity)
 	applyOverride(&loaded.Clients, c.Clients)
 	applyOverride(&loaded.Fleet.NodesPerRegion, c.NodesPerRegion)
+	applyOverride(&loaded.Fleet.GatewaysPerRegion, c.GatewaysPerRegion)
 	applyOverride(&loaded.Fleet.Items, c.Items)
 	applyOverride(&loaded.Fleet.Partitions, c.Partitions)
 	applyOverride(&loaded.Fleet.OriginBudget, c.OriginBudget)
@@ -80,9 +82,10 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	if c.NodesPerRegion != nil {
 		return nil, errors.New("--chaos does not take --nodes-per-region, because its faults name their nodes")
 	}
-	seed := uint64(1)
+	seed, gatewaysPerRegion := uint64(1), 0
+	applyOverride(&gatewaysPerRegion, c.GatewaysPerRegion)
 	applyOverride(&seed, c.Seed)
-	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size)
+	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion)
 	if err == nil && c.Postgres != "" {
 		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
 	}

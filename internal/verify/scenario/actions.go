@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,7 +88,8 @@ var actions = map[string]action{
 	"write":  {required: "on key", optional: "count value_bytes", perform: (*invocation).writeKeys},
 	"delete": {required: "on key", optional: "count", perform: (*invocation).writeKeys},
 
-	"strict_read": {required: "on key", optional: "count", perform: (*invocation).readKeysStrictly},
+	"client_burst": {required: "key count", perform: (*invocation).offerClientBurst},
+	"strict_read":  {required: "on key", optional: "count", perform: (*invocation).readKeysStrictly},
 
 	"wait_ready":       {required: "on", perform: (*invocation).waitUntilReady},
 	"wait_warm":        {required: "on", perform: (*invocation).waitUntilWarm},
@@ -210,6 +213,15 @@ func (i *invocation) offerSurge(ctx context.Context) error {
 
 func (i *invocation) sendBurst(ctx context.Context) error {
 	i.generator.Burst(ctx, i.step.Key.key, i.step.Count)
+	return nil
+}
+
+func (i *invocation) offerClientBurst(context.Context) error {
+	count := i.step.Count
+	if i.scenario.Size == SizeSmall {
+		count = int(math.Ceil(float64(count) * i.scenario.LoadScale))
+	}
+	i.generator.OfferClientBurst(i.step.Key.key, count, time.Now())
 	return nil
 }
 

@@ -18,13 +18,16 @@ const (
 	maxChaosDuration = 4 * time.Hour
 )
 
+// chaosGatewayClients are the clients of each region that has gateways.
+const chaosGatewayClients = "native=4,standalone=2,cluster=2"
+
 //go:embed chaos.toml
 var chaosFile []byte
 
-// GenerateChaos returns a scenario whose fleet, load and faults depend only on seed and
-// duration. duration is the sum of the steps' delays; waits for recovery add to it.
+// GenerateChaos returns a scenario whose fleet, load and faults depend only on its
+// arguments. duration is the sum of the steps' delays; waits for recovery add to it.
 // size decides only whether the bound on memory applies.
-func GenerateChaos(seed uint64, duration time.Duration, size Size) (*Scenario, error) {
+func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRegion int) (*Scenario, error) {
 	if duration < minChaosDuration || duration > maxChaosDuration {
 		return nil, fmt.Errorf("--duration is %v, expected %v to %v", duration, minChaosDuration, maxChaosDuration)
 	}
@@ -34,6 +37,12 @@ func GenerateChaos(seed uint64, duration time.Duration, size Size) (*Scenario, e
 	}
 	s.Seed, s.SpareNodes = seed, s.Fleet.GetRegionNames()
 	s.Fleet.BasePort, s.Fleet.NetworkFaults = 0, true
+	s.Fleet.GatewaysPerRegion = gatewaysPerRegion
+	if gatewaysPerRegion != 0 {
+		if err := errors.Join(s.Fleet.Check(), s.Clients.UnmarshalText([]byte(chaosGatewayClients))); err != nil {
+			return nil, err
+		}
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.drawSettings(random)
 	s.Steps = planChaos(random, s.Fleet.ListMembers(s.SpareNodes), len(s.SpareNodes), duration)

@@ -93,10 +93,14 @@ func planChaos(random *rand.Rand, members []localcluster.Member, spareCount int,
 func (c *chaosPlanner) planRound(length time.Duration) {
 	c.round = chaosRound{length: length, damagedReplica: choose(c.random, c.selectProcesses(hasRole(pki.RoleLog))...)}
 	kinds := drawSubset(c.random, chaosFaults)
-	roles := drawSubset(c.random, []pki.Role{
+	roles := []pki.Role{
 		pki.RoleCache, pki.RoleCache, pki.RoleCache, pki.RoleLog, pki.RoleLog,
 		pki.RoleAdmission, pki.RoleOrigin,
-	})
+	}
+	if len(c.selectProcesses(hasRole(pki.RoleGateway))) > 0 {
+		roles = append(roles, pki.RoleGateway, pki.RoleGateway)
+	}
+	roles = drawSubset(c.random, roles)
 	meanInterval := choose(c.random, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	for _, p := range c.processes {
 		p.faultEnd = 0
@@ -145,7 +149,8 @@ func (c *chaosPlanner) planRecovery(waitsUntilWarm bool) {
 		c.steps = append(c.steps, newStep("finish_leave", c.round.leavingNodes...))
 	}
 	nodes := c.selectProcesses(hasRole(pki.RoleCache))
-	read, write := newStep("strict_read", nodes...), newStep("write", nodes...)
+	servers := slices.Concat(nodes, c.selectProcesses(hasRole(pki.RoleGateway)))
+	read, write := newStep("strict_read", servers...), newStep("write", servers...)
 	read.Key, read.Count, write.Key = &keyText{history.NewKey(0, 0)}, recoveryReadCount, &keyText{history.NewKey(0, 0)}
 	c.steps = append(c.steps, newStep("wait_ready", c.selectProcesses()...), read, write)
 	if waitsUntilWarm {

@@ -12,9 +12,9 @@ import (
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
-func generateChaos(t *testing.T, seed uint64, duration time.Duration) *Scenario {
+func generateChaos(t *testing.T, seed uint64, duration time.Duration, gatewaysPerRegion int) *Scenario {
 	t.Helper()
-	generated, err := GenerateChaos(seed, duration, SizeFull)
+	generated, err := GenerateChaos(seed, duration, SizeFull, gatewaysPerRegion)
 	if err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
 	}
@@ -22,7 +22,7 @@ func generateChaos(t *testing.T, seed uint64, duration time.Duration) *Scenario 
 }
 
 func TestChaosDependsOnlyOnItsSeed(t *testing.T) {
-	first, repeated, other := generateChaos(t, 7, time.Minute), generateChaos(t, 7, time.Minute), generateChaos(t, 8, time.Minute)
+	first, repeated, other := generateChaos(t, 7, time.Minute, 0), generateChaos(t, 7, time.Minute, 0), generateChaos(t, 8, time.Minute, 0)
 	if first.Fleet != repeated.Fleet || first.Load != repeated.Load || !reflect.DeepEqual(first.Steps, repeated.Steps) {
 		t.Error("seed 7 gave two different scenarios")
 	}
@@ -108,9 +108,9 @@ func (m *planModel) checkRecovery(awaitedNames []string) {
 
 func TestChaosStaysWithinThePromises(t *testing.T) {
 	stepCounts := map[string]int{}
-	for seed := range uint64(300) {
+	for seed := range uint64(400) {
 		duration := minChaosDuration + time.Duration(seed)*700*time.Millisecond
-		s := generateChaos(t, seed, duration)
+		s := generateChaos(t, seed, duration, int(seed/300)*2)
 		model := newPlanModel(t, s)
 		var totalDelay time.Duration
 		for _, step := range s.Steps {
@@ -136,7 +136,7 @@ func TestChaosStaysWithinThePromises(t *testing.T) {
 	for _, expected := range []string{
 		"kill cache", "kill log", "kill admission", "kill origin", "pause cache", "pause log", "pause admission", "pause origin",
 		"wipe cache", "wipe log", "restore_disk cache", "restore_disk log", "install_export cache",
-		"finish_leave cache", "abort_leave cache", "one-way cut", "surge",
+		"finish_leave cache", "abort_leave cache", "one-way cut", "surge", "kill gateway", "pause gateway", "strict_read gateway",
 	} {
 		if stepCounts[expected] == 0 {
 			t.Errorf("no seed has the step %q", expected)

@@ -77,9 +77,9 @@ func Load(nameOrPath string, size Size) (*Scenario, error) {
 	return scenario, nil
 }
 
-// LoadDemo returns the baseline scenario, sized to this machine and to about a minute.
+// LoadDemo returns the scenario gateway-baseline, sized to this machine and to about a minute.
 func LoadDemo() (*Scenario, error) {
-	scenario, err := Load("baseline", SizeSmall)
+	scenario, err := Load("gateway-baseline", SizeSmall)
 	if err != nil {
 		return nil, err
 	}

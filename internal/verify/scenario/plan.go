@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/scoring"
@@ -130,7 +131,7 @@ func selectNodes(list string, nodes []history.Node) (names []string, err error) 
 		for _, node := range nodes {
 			group := node.Region
 			if node.IsGateway {
-				group = string(roleGateway)
+				group = string(pki.RoleGateway)
 			}
 			if group == region && remainingCount > 0 {
 				names, remainingCount = append(names, node.Name), remainingCount-1

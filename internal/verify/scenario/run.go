@@ -34,10 +34,8 @@ const (
 	primeBatchItems   = 256
 )
 
-const roleGateway pki.Role = "gateway"
-
 // servingRoles are the roles that clients connect to. Each is a node in the promises.
-var servingRoles = []pki.Role{pki.RoleCache, roleGateway}
+var servingRoles = []pki.Role{pki.RoleCache, pki.RoleGateway}
 
 // RunOptions say how to run a scenario.
 type RunOptions struct {
@@ -176,7 +174,7 @@ func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err erro
 		options.TLS, options.Token = operator.TLS, operator.Token
 	}
 	for _, node := range r.fleet.GetProcesses(servingRoles...) {
-		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == roleGateway})
+		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == pki.RoleGateway})
 	}
 	if r.generator, err = loadgen.New(ctx, options); err != nil {
 		return err

@@ -35,6 +35,9 @@ func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scori
 	for _, p := range processes {
 		observed := r.monitor.observeProcess(p)
 		observed.MemoryLimitBytes = int64(fleet.CacheMemory)
+		if p.Role == pki.RoleGateway {
+			observed.MemoryLimitBytes = int64(fleet.GatewayMemory)
+		}
 		scored.Processes = append(scored.Processes, observed)
 	}
 	targets := window.Checks
