@@ -48,7 +48,8 @@ type Operation struct {
 	IsFailover, IsLowPriority bool
 	progress
 	Value []byte
-	// WriteID, unless zero, lets the router resend a write that may have been sent.
+	// WriteID, unless zero, lets the router resend a write that may have been sent. It requires Config.NeedsEvidence,
+	// which excludes the nodes that would drop it.
 	WriteID wire.WriteID
 }
 

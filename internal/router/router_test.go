@@ -1,0 +1,201 @@
+package router
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/placement"
+)
+
+// mockSocket records a connection's output.
+type mockSocket struct {
+	connection          *Connection
+	output              []byte
+	isLagging, isClosed bool
+}
+
+func (s *mockSocket) Write(data []byte) { s.output = append(s.output, data...) }
+func (*mockSocket) GetUnsentBytes() int { return 0 }
+func (s *mockSocket) IsLagging() bool   { return s.isLagging }
+func (s *mockSocket) Close()            { s.isClosed = true }
+
+// fixture is a router in r0 with two nodes of the first release: one in r0 and one in r1.
+type fixture struct {
+	*Router
+	sockets  []*mockSocket
+	outcomes []Outcome
+}
+
+func (f *fixture) Dial(_, _ string, connection *Connection) Socket {
+	f.sockets = append(f.sockets, &mockSocket{connection: connection})
+	return f.sockets[len(f.sockets)-1]
+}
+
+func (f *fixture) HandleOutcome(outcome *Outcome) { f.outcomes = append(f.outcomes, *outcome) }
+
+func newFixture(config Config) *fixture {
+	f := new(fixture)
+	config.Region = "r0"
+	f.Router = New(clock.Instant(time.Hour), config, f)
+	placementMap := &placement.Map{Epoch: 1, PartitionCount: 1}
+	for index, region := range []string{"r0", "r1"} {
+		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: wire.Member{Name: region, Region: region}})
+		placementMap.Regions = append(placementMap.Regions, placement.Region{Name: region, Owners: []placement.NodeIndex{placement.NodeIndex(index)}})
+	}
+	f.SetPlacement(f.now, placementMap)
+	for index, node := range placementMap.Nodes {
+		replies := []byte("-ERR native protocol version is \"2\", expected 1\r\n+OK\r\n")
+		f.deliver(index, native.AppendFrame(replies, native.TypeHello, &native.Hello{Member: node.Member, Status: native.Status{IsReady: true}}))
+	}
+	return f
+}
+
+// deliver passes data to the router one byte at a time.
+func (f *fixture) deliver(socketIndex int, data []byte) {
+	for index := range data {
+		f.sockets[socketIndex].connection.HandleInput(f.now, data[index:index+1])
+	}
+	f.Advance(f.now)
+}
+
+func (f *fixture) deliverResult(socketIndex int, result frontend.Result) {
+	f.deliver(socketIndex, native.AppendFrame(nil, native.TypeReply, &native.Reply{Result: result}))
+}
+
+// runFor advances the time, while the listed sockets answer pings.
+func (f *fixture) runFor(duration time.Duration, responsive ...int) {
+	for range duration / TickInterval {
+		f.Advance(f.now.Add(TickInterval))
+		for _, index := range responsive {
+			f.deliver(index, native.AppendFrame(nil, native.TypePong, nil))
+		}
+	}
+}
+
+func (f *fixture) start(operation Operation) {
+	operation.Handler = f
+	f.Submit(f.now, &operation)
+	f.Advance(f.now)
+}
+
+func TestRouterFallsBackToVersion1UnlessItNeedsEvidence(t *testing.T) {
+	f := newFixture(Config{})
+	if expected := native.FormatUpgradeCommand(2) + native.FormatUpgradeCommand(1); !strings.HasPrefix(string(f.sockets[0].output), expected) {
+		t.Errorf("output = %q, expected it to start with %q", f.sockets[0].output, expected)
+	}
+	f.start(Operation{Key: []byte("a")})
+	f.deliverResult(0, frontend.Result{Status: frontend.StatusRefused, Reason: frontend.ReasonNoHead})
+	if expected := "\x07\x00\x00\x00\x01\x00\x00\x01a\x00\x00\x00"; !strings.HasSuffix(string(f.sockets[1].output), expected) {
+		t.Errorf("output to the other region = %q, expected it to end with %q", f.sockets[1].output, expected)
+	}
+	if f = newFixture(Config{NeedsEvidence: true}); f.IsReady() || !f.sockets[0].isClosed {
+		t.Error("a router that needs evidence uses a node of version 1, expected a closed connection")
+	}
+}
+
+func TestWriteIsResentOnlyUnderAnIDAndIsThenNeverRefused(t *testing.T) {
+	for _, test := range []struct {
+		nonce           uint64
+		reply, expected frontend.Status
+	}{
+		{0, frontend.StatusOK, frontend.StatusUnknown}, {1, frontend.StatusOK, frontend.StatusOK},
+		{1, frontend.StatusRefused, frontend.StatusUnknown}, {1, frontend.StatusInvalid, frontend.StatusUnknown},
+	} {
+		f := newFixture(Config{})
+		for _, socket := range f.sockets {
+			socket.connection.handshake.Version = native.Version2
+		}
+		f.start(Operation{Kind: frontend.OperationDelete, WriteID: wire.WriteID{Nonce: test.nonce}})
+		f.sockets[0].connection.HandleClose(f.now, io.EOF)
+		f.Advance(f.now)
+		f.deliverResult(1, frontend.Result{Status: test.reply})
+		if len(f.outcomes) != 1 || f.outcomes[0].Status != test.expected {
+			t.Errorf("outcomes = %+v for %+v", f.outcomes, test)
+		}
+	}
+}
+
+func TestHedgeRefusalDoesNotEndARead(t *testing.T) {
+	f := newFixture(Config{Timeout: 10 * time.Second})
+	for range int(2 / hedgeShare) {
+		f.start(Operation{})
+	}
+	f.runFor(2*hedgeDelay, 0, 1)
+	f.deliverResult(1, frontend.Result{Status: frontend.StatusRefused})
+	f.runFor(3*time.Second, 0, 1)
+	f.deliverResult(0, frontend.Result{Status: frontend.StatusOK})
+	if f.statistics.HedgeCount == 0 || len(f.outcomes) != 1 || f.outcomes[0].Status != frontend.StatusOK {
+		t.Errorf("outcomes = %+v after %d hedges, expected the first node's answer", f.outcomes, f.statistics.HedgeCount)
+	}
+}
+
+func TestOwnDelayIsNoStall(t *testing.T) {
+	f := newFixture(Config{})
+	f.start(Operation{})
+	f.Advance(f.now.Add(time.Second))
+	f.sockets[0].isLagging = true
+	f.runFor(time.Second, 1)
+	if count := f.statistics.StallCount; count != 0 {
+		t.Errorf("stall count = %d after a pause and a lag of this process, expected 0", count)
+	}
+	f.sockets[0].isLagging = false
+	f.runFor(time.Second, 1)
+	if count := f.statistics.StallCount; count != 1 {
+		t.Errorf("stall count = %d after the node's silence, expected 1", count)
+	}
+}
+
+func TestSocketLagsOnlyByItsOwnDelay(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, dialErr := net.Dial("tcp", listener.Addr().String())
+	peer, err := listener.Accept()
+	if err := errors.Join(dialErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	defer peer.Close()
+	s, backlog := new(socket), newBacklogConn(conn)
+	s.backlog.Store(backlog)
+	backlog.isWriterStarting.Store(true)
+	if !s.IsLagging() {
+		t.Error("IsLagging = false before the writer has run, expected true")
+	}
+	_, _ = backlog.Write(make([]byte, 32<<20))
+	if _, err := peer.Read(make([]byte, 1)); err != nil || s.IsLagging() {
+		t.Errorf("IsLagging = true while a write blocks (%v), expected false", err)
+	}
+	// The second byte arrives with the first, and stays unread.
+	_, _ = peer.Write([]byte{1, 2})
+	if _, err := conn.Read(make([]byte, 1)); err != nil || !s.IsLagging() {
+		t.Errorf("IsLagging = false with unread input (%v), expected true", err)
+	}
+}
+
+func TestReadDoesNotAllocate(t *testing.T) {
+	f := newFixture(Config{})
+	socket, page := f.sockets[0], []*Operation{{Key: []byte("price:{1}"), Handler: f}}
+	socket.connection.handshake.Version = native.Version2
+	frame := []byte{4, 0, 0, 0, byte(native.TypeResults), 0, 0, 1, 0}
+	f.outcomes, socket.output = make([]Outcome, 0, 64), make([]byte, 0, 4096)
+	allocationCount := testing.AllocsPerRun(50, func() {
+		f.Submit(f.now, page...)
+		f.Advance(f.now)
+		socket.connection.HandleInput(f.now, frame)
+		frame[5] += 2 // the next ID, as a signed varint
+	})
+	if allocationCount != 0 || len(f.outcomes) != 51 {
+		t.Errorf("allocationCount = %v with %d outcomes, expected 0 with 51", allocationCount, len(f.outcomes))
+	}
+}
