@@ -171,3 +171,21 @@ func TestClientFindsGatewaysThatStartLater(t *testing.T) {
 		fleet.requireServers(client, "r0-1")
 	})
 }
+
+func TestSilentGatewaysCauseNoDialsToNodesAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startGatewayFleet(t)
+		client := fleet.connectClient(Options{Timeout: 5 * time.Second})
+		for _, gateway := range fleet.gateways {
+			gateway.isPaused.Store(true)
+		}
+		wait := startAsync(func() (Result, error) { return client.Get(t.Context(), fleet.keys[0]) })
+		time.Sleep(2500 * time.Millisecond)
+		if count := fleet.nodes[1].segmentCount.Load(); count != 0 {
+			t.Errorf("a node got %d messages within 2.5 s, expected 0", count)
+		}
+		if result, err := wait(); err != nil || len(result.Node) != len("r0-0") {
+			t.Errorf("Get = %+v, %v, expected an answer from a node", result, err)
+		}
+	})
+}

@@ -143,7 +143,8 @@ func (r *Router) sendQueued(l *link) {
 		if isBlocked && !l.batch.needsPing {
 			return
 		}
-		frames := append(r.batches.frames[:0], l.batch.control...)
+		frames := r.batches.frames[:0]
+		frames = append(frames, l.batch.control...)
 		// A ping travels with the requests to a node, so a link in use needs no additional write.
 		if l.batch.needsPing || l.role == roleNode && l.liveness.IsPingDue(r.now, activeProbeInterval) {
 			frames = r.appendAnnouncement(frames, l)

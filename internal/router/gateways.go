@@ -1,6 +1,8 @@
 package router
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,8 +19,13 @@ const (
 	// loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
 	loadWeightShift = 2
 
-	// nodeFallbackDelay is how long a router waits for stalled or connecting gateways before it dials the nodes.
-	nodeFallbackDelay = 500 * time.Millisecond
+	// nodeFallbackDelay is how long a router waits for stalled or connecting gateways before it dials
+	// the nodes. Thousands of clients dial one gateway at once, so a handshake can take all of its timeout.
+	nodeFallbackDelay = ConnectTimeout + maxRemoteDelay
+	// maxRemoteDelay spreads the dials to other regions when the local gateways are connected but not ready.
+	maxRemoteDelay = time.Second
+	// largeLoadDuration tells a large client from a burst.
+	largeLoadDuration = time.Second
 	// remoteGatewayDuration is how long other regions' gateways stand in for the local
 	// ones. It covers a restart, in which thousands of clients must not dial every node.
 	remoteGatewayDuration = time.Minute
@@ -47,8 +54,12 @@ type gatewayTable struct {
 	announcement *native.Gateway
 	// These are the latest times at which any gateway was responsive, a local one was ready, and none was.
 	responsiveAt, localReadyAt, localUnreadyAt clock.Instant
-	// isLarge is set once the router has exceeded its message budget. It then uses every local gateway.
-	isLarge bool
+	// remoteDelay is this router's draw below maxRemoteDelay.
+	remoteDelay time.Duration
+	// isLarge is set once the router has exceeded its message budget since exceededAt
+	// for largeLoadDuration. It then uses every local gateway.
+	isLarge    bool
+	exceededAt clock.Instant
 }
 
 func (l *link) getWeight() uint64 {
@@ -162,6 +173,9 @@ func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
 		case l.isStarting() || l.duty == dutyRotating && l.connectError == nil:
 			counts.starting++
 			continue
+		case errors.Is(l.connectError, context.DeadlineExceeded):
+			counts.stalled++
+			continue
 		case !l.isConnected():
 			continue
 		case l.state == stateStalled:
@@ -191,13 +205,19 @@ func (r *Router) updateGateways() {
 	r.recordGatewayHealth()
 	r.selectChoices()
 	r.recordGatewayHealth()
-	t.isLarge = t.isLarge || t.mode == modeGateways && r.batches.budget.IsExceeded(r.now)
+	if r.batches.budget.IsExceeded(r.now) {
+		t.exceededAt = min(t.exceededAt, r.now)
+	} else {
+		t.exceededAt = forever
+	}
+	t.isLarge = t.isLarge || r.now.Sub(t.exceededAt) >= largeLoadDuration
 	local, remote := r.countGateways(true), r.countGateways(false)
 	for (t.isLarge || local.spare+local.starting < minGatewayLinkCount && local.connected+local.starting < maxGatewayLinkCount) && r.linkGateway(true) {
 		local.starting++
 	}
 	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration
-	if usesRemote && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
+	isRemoteDue := usesRemote && (local.connected == 0 || r.now.Sub(t.localReadyAt) >= t.remoteDelay)
+	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
 		remote.starting++
 	}
 	if !t.isLarge && local.spare > minGatewayLinkCount {
@@ -212,7 +232,7 @@ func (r *Router) updateGateways() {
 	isWaiting := local.starting+local.stalled+remote.starting > 0
 	switch {
 	case r.routes.placement == nil && isWaiting:
-		t.mode, t.responsiveAt = modeGateways, r.now.Add(ConnectTimeout)
+		t.mode, t.responsiveAt = modeGateways, r.now
 	case isSettled:
 		r.setMode(modeGateways)
 	case t.level == healthUnusable && (!isWaiting || r.now.Sub(t.responsiveAt) >= nodeFallbackDelay):

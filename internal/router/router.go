@@ -102,7 +102,7 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 	return &Router{
 		config: config, transport: transport, now: now, tickAt: now,
 		routes: routeTable{region: config.Region}, discovery: discovery{queriedAt: clock.Never, seededAt: clock.Never},
-		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never},
+		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
 		resends:  flow.RetryBudget{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryBudget{Share: hedgeShare},
 	}
 }

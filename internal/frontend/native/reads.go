@@ -155,6 +155,9 @@ func (c *cursor) takeByte() byte {
 }
 
 func (c *cursor) takeUvarint() uint64 {
+	if len(c.data) > 0 && c.data[0] < 0x80 {
+		return uint64(c.takeByte())
+	}
 	value, size := binary.Uvarint(c.data)
 	if size <= 0 {
 		*c = cursor{isTruncated: true}
