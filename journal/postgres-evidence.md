@@ -34,7 +34,8 @@ runs of 69c906f and c1a9431: median (range). The changes were not timed apart.
 | Writes through Lodestar, per second | 9,907 (9,718-10,447) | 7,665 (7,549-7,933) |
 
 The large transaction probably gains from the default replica identity, which sends no old rows. Writes lost 23%, when each called
-`set_config` and had a subquery. They now call it only if there are synchronous standbys.
+`set_config` and had a subquery. They now call it only if there are synchronous standbys, and lose 17%: 9,444/s (8,993-9,698) at 6100340 against
+11,426/s (10,983-12,877), with `--postgres-only Through --postgres-items 100000 --postgres-duration 3s`. The rest was not traced.
 
 `BenchmarkObservation`, on four busy cores: reading one table's stamp takes 0.7 ms with 1 partition, 1.3 ms with 100 and 5.6 ms with 1,000.
 Each marker does that for every table, and each query of rows for its own.
@@ -48,6 +49,9 @@ Each marker does that for every table, and each query of rows for its own.
 
 ## What remains
 
-- A commit of 2M rows still delays every family's proof, because a head covers all families. Ending that needs a way to suspend one family on each read path of the nodes.
+- A commit of 2M rows still delays every family's proof, because a head covers all families. With `--postgres-only every --postgres-items 2000000`, another
+  family was refused for 935 ms (410-937), against 726 ms (276-1,684) before. Ending that needs a way to suspend one family on each read path of the nodes.
 - A row that PostgreSQL cannot decode is a gap of all families: the error names no table, and the rest of its transaction is lost too.
 - With a synchronous standby, writes through Lodestar are limited to one per round trip. Several connections, divided by key, are the next thing to try.
+- A node discards a family in one turn. At 15M entries on four busy cores, `BenchmarkDiscardFamily` takes 2.0 s (1.6-2.6) for a family without entries, and 3.9 s (3.0-4.0)
+  for a third of them. Spreading the scan over turns would not keep the later partitions proved, since no proof may pass the discard before their scan. That needs a version floor per family on the hit path.

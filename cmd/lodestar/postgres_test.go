@@ -72,6 +72,7 @@ func TestBudgetHoldsAtPostgres(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "budget.toml")
 	content := fmt.Sprintf(`steps = [%s { small_after = "3s" }]
 		read_back_keys = 100
+		recovery_checks = ["answered == 100%%", "acknowledged >= 99%%"]
 		fleet = { preload = 0.0, origin_budget = %d }
 		overall.checks = ["count(fresh_at_any_latency) > 0"]`, steps, budget)
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

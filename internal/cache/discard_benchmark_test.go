@@ -1,0 +1,29 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/dataset"
+)
+
+// BenchmarkDiscardFamily times the discard of a family without entries, and of a third of all entries. Run it with -benchtime 1x.
+func BenchmarkDiscardFamily(b *testing.B) {
+	n := startBulkNode(b)
+	for familyIndex, valueSize := range []int{32, 16, 256} {
+		entry := keyspace.Entry{Kind: keyspace.KindValue, Version: dataset.BaseVersion, Value: make([]byte, valueSize)}
+		for item := range *bulkItemCount {
+			entry.Key = dataset.AppendKey(entry.Key[:0], familyIndex, item)
+			n.installRecord(n.locateKey(entry.Key), keyspace.HashKey(entry.Key), &entry, 0)
+		}
+	}
+	b.ReportMetric(float64(n.store.GetStats().EntryCount), "entries")
+	for _, family := range []string{"empty", "price"} {
+		startedAt := time.Now()
+		for index := range n.partitions {
+			n.discardFamily(&n.partitions[index], &keyspace.Record{Entry: keyspace.Entry{Key: []byte(family), Version: dataset.BaseVersion + 1}, Index: 1})
+		}
+		b.ReportMetric(time.Since(startedAt).Seconds(), "s/"+family)
+	}
+}
