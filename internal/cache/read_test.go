@@ -252,3 +252,14 @@ func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
 		f.expectOriginReads(1)
 	}
 }
+
+func TestKeyThatTwoCompleteCopiesLackDoesNotWaitForASlowOwner(t *testing.T) {
+	f := startFleet(t, 3)
+	f.writeUnseen(priceKey)
+	f.run(fill.MaxRefillPause + time.Second)
+	f.nodes["r1-0"].process.Pause()
+	if c := f.nodes["r0-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin); c.latency > 105*time.Millisecond {
+		t.Errorf("latency = %v, expected at most 105ms: one round trip, a margin and a tick", c.latency)
+	}
+	f.expectOriginReads(1)
+}

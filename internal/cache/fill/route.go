@@ -7,6 +7,7 @@ import (
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	roundsPerRead = 0.1
 	// similarRoundTrip is the difference within which peers count as equally near.
 	similarRoundTrip = 10 * time.Millisecond
+	// lastLookupMargin is how long past its round trip a lookup of a key that is new to the fleet is awaited.
+	lastLookupMargin = flow.StallMargin / 2
 	// UrgentReadCount is the number of waiting reads from which a fill asks all
 	// regions at once, and its fetches wait for no batch.
 	UrgentReadCount = 32
@@ -37,6 +40,8 @@ type route struct {
 	// sawRestoring is as sawBusy, unless sawWarmMiss shows that the key is new
 	// to the fleet. Otherwise one restart would refuse every miss of its partitions.
 	sawRestoring, sawWarmMiss bool
+	// sawCompleteMiss is sawWarmMiss from an owner that is not refilling from the origin.
+	sawCompleteMiss bool
 	// admissionPosition is the number of admission servers to skip, in the key's order.
 	admissionPosition int
 	// isAdmitted is set once the round has passed the node's missLimit.
@@ -47,6 +52,7 @@ type route struct {
 func (r *route) recordLookup(status wire.FetchStatus) {
 	r.sawBusy = r.sawBusy || status == wire.FetchBusy
 	r.sawRestoring = r.sawRestoring || status == wire.FetchRestoring
+	r.sawCompleteMiss = r.sawCompleteMiss || status == wire.FetchWarmMiss
 	r.sawWarmMiss = r.sawWarmMiss || status == wire.FetchWarmMiss || status == wire.FetchRefillMiss
 }
 
@@ -169,12 +175,27 @@ func (m *Manager) restartRoute(f *Fill, delay time.Duration) {
 // a stalled link stays in flight, and the fill hedges by moving on.
 func (m *Manager) isAwaitingFetch(f *Fill) bool {
 	for _, pending := range f.fetches {
-		isOverdue := m.env.Now().Sub(pending.sentAt) >= m.getFetchTimeout(pending)
+		dueAt := pending.sentAt.Add(m.getFetchTimeout(pending))
+		if pending.Mode == wire.FetchLookup && m.isNewToFleet(f) {
+			dueAt = pending.sentAt.Add(pending.peer.Link.GetRoundTrip() + lastLookupMargin)
+			if m.env.Now() < dueAt {
+				m.wakeFillBy(f, dueAt)
+			}
+		}
+		isOverdue := m.env.Now() >= dueAt
 		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
 			return true
 		}
 	}
 	return false
+}
+
+// isNewToFleet reports whether two complete copies of the partition, this node's and another
+// region's, lack the key of f. A further owner that is slow, as one that is warming is,
+// then hardly ever holds it, and waiting for that owner would make every such read late.
+func (m *Manager) isNewToFleet(f *Fill) bool {
+	p := f.partition
+	return f.route.sawCompleteMiss && p.IsWarm && !m.IsRefilling(p.ID) && freshness.IsFresh(p.GetProof(), m.env.Now())
 }
 
 // hasSlowOwner reports whether a cache node that is alive has not yet answered f.
@@ -225,7 +246,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
 	case m.hasOwner(p, m.isSilentFromOverload):
 		return step{kind: stepRefuse, reason: ReasonOverloaded}
-	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || f.hasSlowOwner() || m.shouldAwaitStalledOwner(f):
+	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || !m.isNewToFleet(f) && (f.hasSlowOwner() || m.shouldAwaitStalledOwner(f)):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
 		return m.planOriginFetch(f)
