@@ -71,3 +71,19 @@ func TestResentReadWaitsForOnlyOneRequestTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestReadThatOneRemoteRegionShedsUsesAnother(t *testing.T) {
+	for _, busyIndex := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet := startFleet(t, 3, 1)
+			key := fleet.putKey("price", fleet.nodes[0], "1")
+			client := fleet.connectClient(Options{})
+			time.Sleep(settleTime)
+			fleet.nodes[0].isPaused.Store(true)
+			refuseAll(fleet.nodes[busyIndex], []string{key}, RefusalOverloaded)
+			if result, err := client.Get(t.Context(), key); err != nil {
+				t.Errorf("Get = %+v, %v while node %d sheds, expected the value from the third region", result, err, busyIndex)
+			}
+		})
+	}
+}

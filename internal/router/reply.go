@@ -81,7 +81,10 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 		r.routes.recordNoOrigin(l, r.now)
 		return r.routes.selectWriteLink(operation.slot, r.now)
 	case reply.Code == frontend.RefusalOverloaded:
-		return nil
+		// A region's own overload stays there (I9). A read that had already left its region may use any other with room.
+		if l.member.Region == r.routes.region {
+			return nil
+		}
 	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:
 		// With those codes, a ready node passes on the refusal of an owner that is not ready, or waits for its name.
 		return nil
