@@ -31,9 +31,6 @@ const (
 
 	// The least round trip rises by the elapsed time over baseDriftDivisor, 6 ms per minute, so that it follows a longer route.
 	baseDriftDivisor = 10_000
-
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
 )
 
 // LinkState is a Link's view of the remote process.
@@ -49,6 +46,19 @@ const (
 	LinkStalled
 	// LinkDown means not connected.
 	LinkDown
+)
+
+// linkPhase is a Link's step in its lifecycle.
+type linkPhase uint8
+
+const (
+	// phaseBackground is a first attempt that nothing waits for, and that the group's queue has delayed.
+	phaseBackground linkPhase = iota
+	// phaseStarting is any other first attempt.
+	phaseStarting
+	phaseConnected
+	phaseRedialing
+	phaseClosed
 )
 
 // LinkCallbacks receives a Link's events. OnConnect and OnDisconnect are
@@ -68,14 +78,10 @@ type Link struct {
 	address   Address
 	callbacks LinkCallbacks
 
-	conn        Conn
-	isConnected bool
-	// isFirstAttempt is true until an attempt has ended. isStarting also requires
-	// that the attempt did not wait in the group's queue, or was demanded.
-	isFirstAttempt, isStarting bool
-	isDialQueued               bool
-	isClosed                   bool
-	redialDelay                time.Duration
+	conn         Conn
+	phase        linkPhase
+	isDialQueued bool
+	redials      flow.Backoff
 
 	batch            []wire.Message
 	batchSentAt      clock.Instant
@@ -84,11 +90,10 @@ type Link struct {
 	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
 	expectedSilence time.Duration
 
-	isPingPending    bool
+	liveness         flow.Liveness
 	pingSentAt       clock.Instant
 	receivedAt       clock.Instant
 	silentCheckCount int
-	roundTrip        time.Duration
 	// lastRoundTrip is the latest ping's, which ended at pongReceivedAt, and baseRoundTrip the connection's least.
 	lastRoundTrip, baseRoundTrip time.Duration
 	pongReceivedAt               clock.Instant
@@ -101,7 +106,9 @@ func NewLink(env Env, address Address, callbacks LinkCallbacks) *Link {
 
 // DialNow says that the link is needed now, so that a dial skips the group's queue.
 func (l *Link) DialNow() {
-	l.isStarting = l.isFirstAttempt
+	if l.phase == phaseBackground {
+		l.phase = phaseStarting
+	}
 	if l.isDialQueued {
 		l.group.cancelDial(l)
 		l.dial()
@@ -121,26 +128,26 @@ func (l *Link) SetRequestInterval(interval time.Duration) { l.expectedSilence = 
 
 // GetVersion returns the version of the connection, or wire.Version1 without one.
 func (l *Link) GetVersion() wire.Version {
-	if !l.isConnected {
+	if l.phase != phaseConnected {
 		return wire.Version1
 	}
 	return l.conn.GetVersion()
 }
 
 // IsFirstAttempt reports whether no dial has yet succeeded or failed.
-func (l *Link) IsFirstAttempt() bool { return l.isFirstAttempt }
+func (l *Link) IsFirstAttempt() bool { return l.phase <= phaseStarting }
 
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
 
 // GetRoundTrip returns the smoothed round-trip time, or 0 before the first connection.
-func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
+func (l *Link) GetRoundTrip() time.Duration { return l.liveness.GetRoundTrip() }
 
 // GetQueueDelay returns by how much the latest ping exceeded the least round trip
 // of the connection, or a pending one already does.
 func (l *Link) GetQueueDelay() time.Duration {
 	roundTrip := l.lastRoundTrip
-	if l.isPingPending {
+	if l.isPingPending() {
 		roundTrip = max(roundTrip, l.env.Now().Sub(l.pingSentAt))
 	}
 	return roundTrip - l.baseRoundTrip
@@ -157,7 +164,7 @@ func (l *Link) GetBufferedBytes() int {
 // Send sends message if the link is connected. A false result means that the
 // message was certainly not sent.
 func (l *Link) Send(message wire.Message) bool {
-	if !l.isConnected {
+	if l.phase != phaseConnected {
 		return false
 	}
 	l.conn.Send(message)
@@ -169,12 +176,12 @@ func (l *Link) Send(message wire.Message) bool {
 // message for its next batch. The caller must not modify message until then. It
 // may be sent after later calls of Send, and it is lost with the connection.
 func (l *Link) SendBatched(message wire.Message) bool {
-	if !l.isConnected {
+	if l.phase != phaseConnected {
 		return false
 	}
 	if len(l.batch) == 0 {
 		now, interval := l.env.Now(), l.minBatchInterval
-		if l.roundTrip >= minBatchRoundTrip {
+		if l.liveness.GetRoundTrip() >= minBatchRoundTrip {
 			interval = max(interval, l.group.batchInterval)
 		}
 		if elapsed := now.Sub(l.batchSentAt); elapsed == 0 || elapsed >= interval {
@@ -216,7 +223,7 @@ func (l *Link) Probe() {
 	if now.Sub(l.receivedAt) < l.expectedSilence {
 		interval = maxProbeInterval
 	}
-	if l.isConnected && !l.isPingPending && len(l.batch) == 0 && now.Sub(l.pingSentAt) >= interval {
+	if l.phase == phaseConnected && !l.isPingPending() && len(l.batch) == 0 && now.Sub(l.pingSentAt) >= interval {
 		l.sendPing()
 	}
 }
@@ -232,11 +239,11 @@ func (l *Link) ProbeForRequest(sentAt clock.Instant) {
 // GetState returns the state of the link.
 func (l *Link) GetState() LinkState {
 	switch {
-	case l.isStarting && l.GetSilence() < startTimeout:
+	case l.phase == phaseStarting && l.GetSilence() < startTimeout:
 		return LinkStarting
-	case !l.isConnected:
+	case l.phase != phaseConnected:
 		return LinkDown
-	case l.isPingPending && flow.IsOverdue(l.GetSilence(), l.roundTrip):
+	case l.isPingPending() && flow.IsOverdue(l.GetSilence(), l.liveness.GetRoundTrip()):
 		return LinkStalled
 	default:
 		return LinkUp
@@ -247,17 +254,18 @@ func (l *Link) GetState() LinkState {
 func (l *Link) GetSilence() time.Duration { return l.env.Now().Sub(max(l.pingSentAt, l.receivedAt)) }
 
 // Reset closes the connection, calls OnDisconnect if it was connected, and redials.
-func (l *Link) Reset() {
+func (l *Link) Reset() { l.disconnect(l.phase == phaseConnected) }
+
+func (l *Link) disconnect(wasConnected bool) {
 	if l.conn == nil {
 		return
 	}
 	l.conn.Close()
-	wasConnected := l.isConnected
-	l.conn, l.isConnected, l.isStarting, l.isFirstAttempt = nil, false, false, false
+	l.conn = nil
 	l.clearBatch()
-	if !l.isClosed {
-		l.env.After(l.redialDelay/2+time.Duration(l.env.Random().Int64N(int64(l.redialDelay/2))), func() { l.group.requestDial(l) })
-		l.redialDelay = min(2*l.redialDelay, maxRedialDelay)
+	if l.phase != phaseClosed {
+		l.phase = phaseRedialing
+		l.env.After(l.redials.TakeDelay(l.env.Random(), flow.MaxRedialDelay), func() { l.group.requestDial(l) })
 	}
 	if wasConnected && l.callbacks.OnDisconnect != nil {
 		l.callbacks.OnDisconnect()
@@ -266,9 +274,10 @@ func (l *Link) Reset() {
 
 // Close is Reset without the redial.
 func (l *Link) Close() {
-	l.isClosed, l.isFirstAttempt = true, false
+	wasConnected := l.phase == phaseConnected
+	l.phase = phaseClosed
 	l.group.cancelDial(l)
-	l.Reset()
+	l.disconnect(wasConnected)
 }
 
 // HandleMessage implements Handler.
@@ -278,15 +287,15 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 		l.callbacks.OnMessage(message)
 		return
 	}
-	l.isPingPending = false
-	sample := l.receivedAt.Sub(l.pingSentAt)
+	sample := l.liveness.RecordPong(l.receivedAt)
 	driftedBase := l.baseRoundTrip + l.receivedAt.Sub(l.pongReceivedAt)/baseDriftDivisor
 	l.lastRoundTrip, l.baseRoundTrip, l.pongReceivedAt = sample, sample, l.receivedAt
-	if l.isConnected {
-		l.roundTrip, l.baseRoundTrip = flow.SmoothRoundTrip(l.roundTrip, sample), min(sample, driftedBase)
+	if l.phase == phaseConnected {
+		l.baseRoundTrip = min(sample, driftedBase)
 		return
 	}
-	l.roundTrip, l.isConnected, l.isStarting, l.isFirstAttempt, l.redialDelay = sample, true, false, false, minRedialDelay
+	l.liveness, l.redials = flow.NewLiveness(sample), flow.Backoff{}
+	l.phase = phaseConnected
 	if l.callbacks.OnConnect != nil {
 		l.callbacks.OnConnect()
 	}
@@ -301,6 +310,9 @@ func (l *Link) dial() {
 }
 
 func (l *Link) sendPing() {
-	l.isPingPending, l.pingSentAt, l.silentCheckCount = true, l.env.Now(), 0
+	l.liveness.RecordPing(l.env.Now())
+	l.pingSentAt, l.silentCheckCount = l.env.Now(), 0
 	l.conn.Send(&wire.Ping{})
 }
+
+func (l *Link) isPingPending() bool { return !l.liveness.IsPingDue(l.env.Now(), 0) }

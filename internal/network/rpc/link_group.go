@@ -52,16 +52,18 @@ func NewLinkGroup(env Env) *LinkGroup {
 // NewLink returns a link that connects to address when the group's dial rate
 // allows, or at its first DialNow. It must be called in a turn.
 func (g *LinkGroup) NewLink(address Address, callbacks LinkCallbacks) *Link {
-	link := &Link{env: g.env, group: g, address: address, callbacks: callbacks, isFirstAttempt: true, redialDelay: minRedialDelay}
+	link := &Link{env: g.env, group: g, address: address, callbacks: callbacks, liveness: flow.NewLiveness(0)}
 	g.links = append(g.links, link)
 	g.requestDial(link)
-	link.isStarting = !link.isDialQueued
+	if !link.isDialQueued {
+		link.phase = phaseStarting
+	}
 	g.scheduleCheck()
 	return link
 }
 
 func (g *LinkGroup) requestDial(link *Link) {
-	if !link.isClosed {
+	if link.phase != phaseClosed {
 		link.isDialQueued = true
 		g.dialQueue = append(g.dialQueue, link)
 		g.dialQueuedLinks()
@@ -97,15 +99,15 @@ func (g *LinkGroup) scheduleCheck() {
 
 // checkLinks resets the dead links, and pings the idle ones that have waited longest.
 func (g *LinkGroup) checkLinks() {
-	g.links = slices.DeleteFunc(g.links, func(link *Link) bool { return link.isClosed })
+	g.links = slices.DeleteFunc(g.links, func(link *Link) bool { return link.phase == phaseClosed })
 	pingLimit := max(minIdlePingLimit, (len(g.links)+maxIdleCheckCount-1)/maxIdleCheckCount)
 	var pinged []*Link
 	for _, link := range g.links {
 		link.silentCheckCount++
 		switch {
-		case link.isPingPending && link.silentCheckCount >= deadCheckCount:
+		case link.isPingPending() && link.silentCheckCount >= deadCheckCount:
 			link.Reset()
-		case link.isConnected && link.silentCheckCount >= idleCheckCount && len(pinged) < pingLimit:
+		case link.phase == phaseConnected && link.silentCheckCount >= idleCheckCount && len(pinged) < pingLimit:
 			link.Probe()
 			pinged = append(pinged, link)
 		}
