@@ -134,7 +134,7 @@ func TestMissLimitEndsWithTheOverload(t *testing.T) {
 func TestLowPriorityMissesAreLimited(t *testing.T) {
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
-	node, crawler := f.nodes["r0-0"], &frontend.Session{AbsentMissScore: maxAbsentMissScore}
+	node, crawler := f.nodes["r0-0"], &frontend.Session{AbsentMissScore: frontend.MaxAbsentMissScore}
 	node.floodMisses(2*time.Second, crawler, nil)
 	if result, limit := node.floodMisses(time.Second, crawler, nil), 2*fill.MissTokenRate; result.originFetchCount == 0 || result.originFetchCount > limit {
 		t.Errorf("fetches from admission = %d, expected 1 to %d", result.originFetchCount, limit)
@@ -145,7 +145,7 @@ func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
 	node := f.nodes["r0-0"]
-	node.floodMisses(time.Second, &frontend.Session{AbsentMissScore: maxAbsentMissScore}, nil)
+	node.floodMisses(time.Second, &frontend.Session{AbsentMissScore: frontend.MaxAbsentMissScore}, nil)
 	f.backend.refusesFetches = false
 	if result := node.floodMisses(time.Second/2, nil, nil); result.answeredCount != floodRate/2 {
 		t.Errorf("result = %+v, expected %d answers", result, floodRate/2)

@@ -96,6 +96,7 @@ type unreadConn struct {
 func (c *unreadConn) Send(message wire.Message) {
 	c.bufferedBytes += len(wire.AppendFrame(nil, message))
 }
+func (c *unreadConn) Close()                { c.bufferedBytes = 0 }
 func (c *unreadConn) GetBufferedBytes() int { return c.bufferedBytes }
 
 func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
@@ -116,6 +117,8 @@ func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 	if limit := 2*owner.options.Memory.PeerBytes + valueBytes; totalBytes < valueBytes || totalBytes > limit {
 		t.Errorf("unsent bytes = %d, expected %d to %d", totalBytes, valueBytes, limit)
 	}
+	f.run(unreadReplyTimeout)
+	f.nodes["r0-1"].get(catalogKey).expectStatus(frontend.StatusOK)
 }
 
 func TestSilenceOfAnOverloadedPeerCausesNoOriginRead(t *testing.T) {

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"slices"
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
@@ -17,8 +16,7 @@ import (
 type peerServer struct {
 	fetchCount    float64
 	parkedLookups flow.DeadlineQueue[parkedLookup]
-	// backlogged holds the connections whose unsent replies may exceed idlePeerBytes.
-	backlogged []rpc.Conn
+	backlog       replyBacklog
 	// reply is the encoding source. As a field, it is not allocated per message.
 	reply wire.FetchReply
 }
@@ -47,7 +45,7 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 
 // HandleClose implements rpc.Handler. The requests of conn end by themselves.
 func (n *Node) HandleClose(conn rpc.Conn, _ error) {
-	n.server.backlogged = slices.DeleteFunc(n.server.backlogged, func(other rpc.Conn) bool { return other == conn })
+	n.server.backlog.removeConn(conn)
 }
 
 func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
@@ -129,22 +127,4 @@ func (n *Node) retryParkedLookups() {
 func (n *Node) continueLookup(lookup parkedLookup) {
 	lookup.Deadline = n.env.Now()
 	n.answerLookup(&lookup.Waiter, lookup.key)
-}
-
-// reserveReplyBytes reports whether a reply of valueBytes fits in the memory for unsent
-// replies. Each connection has idlePeerBytes of its own, and all share limitBytes.
-func (s *peerServer) reserveReplyBytes(conn rpc.Conn, valueBytes, limitBytes int) bool {
-	if conn.GetBufferedBytes()+valueBytes <= idlePeerBytes {
-		return true
-	}
-	totalBytes := conn.GetBufferedBytes()
-	s.backlogged = slices.DeleteFunc(s.backlogged, func(other rpc.Conn) bool {
-		return other == conn || other.GetBufferedBytes() <= idlePeerBytes
-	})
-	for _, other := range s.backlogged {
-		totalBytes += other.GetBufferedBytes()
-	}
-	s.backlogged = append(s.backlogged, conn)
-	// One peer that does not read leaves half to the others.
-	return totalBytes+conn.GetBufferedBytes() <= limitBytes
 }

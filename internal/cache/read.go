@@ -16,7 +16,7 @@ type strictRead struct {
 func (n *Node) startClientRead(request *frontend.Request) {
 	w := fill.Waiter{
 		ReceivedAt: request.ReceivedAt, Deadline: n.getDeadline(request), Request: request, ReadCount: 1, Required: request.Floor.Index,
-		IsLowPriority: request.Session != nil && request.Session.AbsentMissScore >= maxAbsentMissScore/2,
+		IsLowPriority: request.IsLowPriority || request.Session.IsLowPriority(),
 	}
 	if !request.IsStrict && n.answerFromMemory(&w, request.Key, request.MinVersion) {
 		return

@@ -185,7 +185,7 @@ func TestFillsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 func TestConnectionThatMissesOnAbsentKeysBecomesLowPriority(t *testing.T) {
 	f := startFleet(t, 1)
 	crawler := new(frontend.Session)
-	for index := range maxAbsentMissScore {
+	for index := range frontend.MaxAbsentMissScore {
 		f.nodes["r0-1"].start(frontend.Request{Key: fmt.Appendf(nil, "k%d", index), Session: crawler}).expectAbsent(0)
 	}
 	wasLowPriority := f.backend.lastFetch.IsLowPriority

@@ -13,8 +13,6 @@ import (
 const (
 	// defaultRetryAfter is the least retry-after of a refusal that this node originates.
 	defaultRetryAfter = 100 * time.Millisecond
-	// A session is low priority from half of maxAbsentMissScore.
-	maxAbsentMissScore = 64
 )
 
 func (n *Node) getDeadline(request *frontend.Request) clock.Instant {
@@ -39,12 +37,8 @@ func (n *Node) answerWaiter(w *fill.Waiter, a *fill.Answer) {
 		w.Request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: fill.ReasonNoSuchVersion})
 		return
 	}
-	if session := w.Request.Session; session != nil && a.Source == frontend.SourceOrigin {
-		if a.Version == 0 {
-			session.AbsentMissScore = min(session.AbsentMissScore+1, maxAbsentMissScore)
-		} else {
-			session.AbsentMissScore = max(session.AbsentMissScore-1, 0)
-		}
+	if a.Source == frontend.SourceOrigin {
+		w.Request.Session.RecordOriginRead(a.Version != 0)
 	}
 	n.countFreshRead(w.Request, a.Source)
 	w.Request.Done(a.MakeResult(n.log.GetID(), w.ReceivedAt))
@@ -97,7 +91,7 @@ func (n *Node) sendFetchReply(w *fill.Waiter, outcome *wire.FetchReply, o *fill.
 	reply := &n.server.reply
 	*reply = *outcome
 	reply.ID = w.FetchID
-	if o != nil && !n.server.reserveReplyBytes(w.Conn, len(o.Value), 2*n.options.Memory.PeerBytes) {
+	if o != nil && !n.server.backlog.reserveBytes(n.env.Now(), w.Conn, len(o.Value), 2*n.options.Memory.PeerBytes) {
 		reply.Status = wire.FetchBusy
 	} else if o != nil {
 		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.Source == frontend.SourceOrigin

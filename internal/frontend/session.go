@@ -1,7 +1,7 @@
 package frontend
 
-// A session is low priority from half of maxAbsentMissScore.
-const maxAbsentMissScore = 64
+// MaxAbsentMissScore is twice the score from which a session is low priority.
+const MaxAbsentMissScore = 64
 
 // Session is the node's state for one client connection. The server allocates a
 // zero Session per connection; only the node accesses its fields.
@@ -18,9 +18,9 @@ func (s *Session) RecordOriginRead(hasFoundKey bool) {
 	case hasFoundKey:
 		s.AbsentMissScore = max(s.AbsentMissScore-1, 0)
 	default:
-		s.AbsentMissScore = min(s.AbsentMissScore+1, maxAbsentMissScore)
+		s.AbsentMissScore = min(s.AbsentMissScore+1, MaxAbsentMissScore)
 	}
 }
 
 // IsLowPriority reports whether the session's misses are mostly absent keys. s may be nil.
-func (s *Session) IsLowPriority() bool { return s != nil && s.AbsentMissScore >= maxAbsentMissScore/2 }
+func (s *Session) IsLowPriority() bool { return s != nil && s.AbsentMissScore >= MaxAbsentMissScore/2 }
