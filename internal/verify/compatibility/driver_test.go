@@ -148,6 +148,8 @@ func startDriver(t *testing.T, v variant, target endpoint) driver {
 		return startRueidis(t, v, target)
 	case "valkey-cli":
 		return newValkeyCLI(t, v, target)
+	case "phpredis":
+		return startDriverProcess(t, v, target, findProgram(t, "php"), "testdata/driver.php")
 	case "redis-py":
 		return startDriverProcess(t, v, target, findPython(t, "redis"), "-B", "testdata/driver.py")
 	default:
