@@ -35,10 +35,14 @@ func writeTable(output io.Writer, rows [][]string) {
 	}
 }
 
-// WriteHeadline writes what clients get on one line, each cause on another, and an empty line.
+// WriteHeadline writes what clients get, a line for each cause, and an empty line.
 func WriteHeadline(output io.Writer, headline *status.Headline) {
 	label := map[status.Health]string{status.HealthGood: "OK", status.HealthImpaired: "IMPAIRED", status.HealthFailing: "FAILING"}[headline.Health]
-	rows := [][]string{{label, strings.Join(headline.Outcomes, " ")}}
+	var rows [][]string
+	for outcomes := range slices.Chunk(headline.Outcomes, 2) {
+		rows = append(rows, []string{"", strings.Join(outcomes, " ")})
+	}
+	rows[0][0] = label
 	for _, cause := range headline.Causes {
 		rows = append(rows, []string{"", cause})
 	}

@@ -86,7 +86,7 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 	h.addRefusalCause(traffic.Refusals)
 	h.addRegionCauses(fleet.Regions, traffic)
 	if lost := fleet.LostNodes; len(lost) > 0 {
-		h.addCause(HealthImpaired, "The fleet has lost %s, such as %s.", english.Plural(len(lost), "cache node", ""), lost[0].Name)
+		h.addCause(HealthImpaired, "The fleet has lost %s.", english.Plural(len(lost), "cache node", ""))
 	}
 	h.addProcessCauses(fleet.Processes)
 	return h

@@ -142,11 +142,15 @@ func listFleetFigures(fleet *status.Fleet, traffic *status.Traffic) []figure {
 	proof := newProofFigure(oldestProof)
 	proof.Name, proof.Note = "Oldest proof", fmt.Sprintf("fresh below %g s", freshness.Bound.Seconds())
 	reads := traffic.Nodes.Reads
-	return []figure{
-		{Name: "Reads/s", Value: formatRate(reads.CountAll(), traffic.Duration), Note: status.FormatShare(reads.Local, reads.CountAll()) + " local"},
-		{Name: "Writes/s", Value: formatRate(traffic.Nodes.Writes.CountAll(), traffic.Duration), Note: "through Lodestar"},
-		originReads, proof,
+	var figures []figure
+	if count := traffic.Gateways.Reads.CountAll(); count > 0 {
+		figures = append(figures, figure{Name: "Reads/s at gateways", Value: formatRate(count, traffic.Duration)})
 	}
+	return append(figures,
+		figure{Name: "Reads/s at nodes", Value: formatRate(reads.CountAll(), traffic.Duration), Note: status.FormatShare(reads.Local, reads.CountAll()) + " local"},
+		figure{Name: "Writes/s", Value: formatRate(traffic.Nodes.Writes.CountAll(), traffic.Duration), Note: "through Lodestar"},
+		originReads, proof,
+	)
 }
 
 func newSuccessFigure(name string, succeeded, total uint64) figure {
