@@ -16,6 +16,8 @@ import (
 const (
 	// maxDialAge is how long a connection attempt shows where the URL leads. A cache node's evidence expires so much before the staleness bound.
 	maxDialAge = 100 * time.Millisecond
+	// maxRunningDials keeps a slow server from getting a backlog of attempts. One that hangs delays no other.
+	maxRunningDials = 2
 	// otherHostTimeout bounds an attempt's wait for each address that precedes the session's.
 	otherHostTimeout = 250 * time.Millisecond
 	// maxDialOutage is how long attempts may fail before the session ends, so that the next one tries each address in full.
@@ -68,29 +70,57 @@ type dial struct {
 
 // dialHistory shares dials among callers.
 type dialHistory struct {
-	mutex  sync.Mutex // guards the fields below
-	latest *dial
+	mutex sync.Mutex // guards the fields below
+	// latest is the last dial to start. queued, unless nil, starts once a running one ends.
+	latest, queued *dial
+	runningCount   int
 	// failure is that of the last dial to end. Dials have failed since failingSince.
 	failure      error
 	failingSince time.Time
 }
 
-// requestDial returns a dial that started at most maxDialAge ago.
+// requestDial returns a dial that started at most maxDialAge ago, or starts later.
 func (s *session) requestDial() *dial {
-	s.dials.mutex.Lock()
-	defer s.dials.mutex.Unlock()
-	if now := clock.Now(); s.dials.latest == nil || now.Sub(s.dials.latest.startedAt) >= maxDialAge {
-		started := &dial{startedAt: now, done: make(chan struct{})}
-		s.dials.latest = started
-		go func() {
-			defer close(started.done)
-			started.err = s.dialPrimary()
-			if s.dials.recordResult(started.err) > maxDialOutage || errors.Is(started.err, errOtherServer) {
-				s.fail(started.err)
-			}
-		}()
+	return s.dials.shareDial(func() error {
+		err := s.dialPrimary()
+		if s.dials.recordResult(err) > maxDialOutage || errors.Is(err, errOtherServer) {
+			s.fail(err)
+		}
+		return err
+	})
+}
+
+// shareDial queues a call of attempt, unless the latest dial is queued or recent.
+func (h *dialHistory) shareDial(attempt func() error) *dial {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.queued == nil && h.latest != nil && clock.Now().Sub(h.latest.startedAt) < maxDialAge {
+		return h.latest
 	}
-	return s.dials.latest
+	if h.queued == nil {
+		h.queued = &dial{done: make(chan struct{})}
+	}
+	shared := h.queued
+	h.startQueuedLocked(attempt)
+	return shared
+}
+
+func (h *dialHistory) startQueuedLocked(attempt func() error) {
+	if h.queued == nil || h.runningCount == maxRunningDials {
+		return
+	}
+	started := h.queued
+	started.startedAt = clock.Now()
+	h.latest, h.queued = started, nil
+	h.runningCount++
+	go func() {
+		started.err = attempt()
+		close(started.done)
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.runningCount--
+		h.startQueuedLocked(attempt)
+	}()
 }
 
 func (s *session) dialPrimary() error {
