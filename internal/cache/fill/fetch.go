@@ -74,6 +74,7 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	}
 	target.state, target.fetchSentAt = peerAwaited, now
 	target.fetchCount++
+	f.unansweredCount++
 	if mode == wire.FetchForward {
 		m.holdForward(sent)
 	} else if target.Link.SendBatched(&sent.Fetch); f.demand.isUrgent() {
@@ -127,6 +128,8 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		return
 	}
 	f := sent.fill
+	f.unansweredCount--
+	defer m.recycleFill(f)
 	fetched := m.admitReply(sent, reply, new(Observation))
 	code := cmp.Or(frontend.RefusalCode(reply.RefusalCode), GetRefusalCode(reply.Reason))
 	sent.peer.recordReply(m.env.Now(), code)

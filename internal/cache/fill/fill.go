@@ -28,9 +28,11 @@ type Fill struct {
 	// missCount is how often the key has missed recently, or 0 if that was not counted.
 	missCount uint16
 
-	route      route
-	fetches    []*fetch
-	isFinished bool
+	route   route
+	fetches []*fetch
+	// unansweredCount also counts the fetches that were abandoned, which a batch may still hold.
+	unansweredCount int
+	isFinished      bool
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
 	isRefresh        bool
 	isBehindLog      bool
@@ -83,7 +85,8 @@ func (m *Manager) startFill(p *partition, key []byte) *Fill {
 	if m.timers.GetCount() >= m.options.MaxFillCount {
 		return nil
 	}
-	f := &Fill{hash: keyspace.HashKey(key), partition: p, Fence: p.RegisterFence(), startedAt: m.env.Now()}
+	f := m.allocateFill()
+	*f = Fill{hash: keyspace.HashKey(key), partition: p, Fence: p.RegisterFence(), startedAt: m.env.Now()}
 	f.key, f.waiters = append(f.storage.key[:0], key...), f.storage.waiters[:0]
 	f.fetches, f.route.asked = f.storage.fetches[:0], f.storage.asked[:0]
 	p.fillCount++

@@ -80,8 +80,9 @@ type Manager struct {
 	partitions []partition
 
 	// fills coalesces reads by key. timers holds the same fills, and the finished ones that still have a fetch.
-	fills  fillTable
-	timers flow.Wheel[*Fill]
+	fills     fillTable
+	timers    flow.Wheel[*Fill]
+	freeFills []*Fill
 	// fillsBehindLog wait for the log to reach an index that a waiter requires.
 	fillsBehindLog []*Fill
 	waiterCount    int

@@ -3,6 +3,7 @@ package fill
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 )
 
 const minTableSize = 64
@@ -98,4 +99,23 @@ func (t *fetchTable) take(id uint64) *fetch {
 	*slot = nil
 	t.count--
 	return sent
+}
+
+// allocateFill reuses a finished fill if there is one, because fills are most of what the slow path allocates.
+func (m *Manager) allocateFill() *Fill {
+	last := len(m.freeFills) - 1
+	if last < 0 {
+		return new(Fill)
+	}
+	f := m.freeFills[last]
+	m.freeFills = slices.Delete(m.freeFills, last, last+1)
+	return f
+}
+
+// recycleFill frees f if nothing refers to it any more. The caller must be the last user on the stack.
+func (m *Manager) recycleFill(f *Fill) {
+	if f.isFinished && f.unansweredCount == 0 && !f.isBehindLog && len(m.freeFills) < m.options.MaxFillCount/8 {
+		*f = Fill{}
+		m.freeFills = append(m.freeFills, f)
+	}
 }
