@@ -15,6 +15,8 @@ import (
 // maxListedSeeds bounds the failing seeds that the final error names.
 const maxListedSeeds = 20
 
+const heapBytesPerWorker = 256 << 20
+
 type simulateCommand struct {
 	Seed  uint64 `default:"1" help:"First seed."`
 	Count uint64 `default:"1000" help:"Number of consecutive seeds. They run on GOMAXPROCS cores."`
@@ -46,6 +48,9 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 func (c *simulateCommand) runBatch(ctx context.Context) error {
 	// A seed's live heap is a few MiB, so the default would collect constantly.
 	debug.SetGCPercent(800)
+	// The runtime's list of sync.Pools keeps a finished seed reachable for two collections,
+	// so without a limit each collection would raise the target of the next.
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapBytesPerWorker)
 	summary := sim.RunBatch(ctx, sim.BatchOptions{
 		FirstSeed: c.Seed, SeedCount: c.Count, WorkerCount: runtime.GOMAXPROCS(0),
 		OnFailure: func(result *sim.Result) { fmt.Print(result) },
