@@ -34,11 +34,11 @@ type balancer struct {
 	weight      uint16
 	decreasedAt clock.Instant
 	weightGauge prometheus.Gauge
-	view        atomic.Pointer[regionView]
+	view        atomic.Pointer[directoryView]
 }
 
-// regionView is immutable.
-type regionView struct {
+// directoryView is immutable.
+type directoryView struct {
 	epoch     uint64
 	gateways  []native.Gateway
 	readiness error
@@ -49,7 +49,7 @@ func newBalancer(options *Options, member wire.Member) *balancer {
 	b.weightGauge = promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "lodestar_gateway_weight", Help: "Weight by which clients choose this gateway: 1 with spare capacity, 0 if it cannot serve.",
 	})
-	b.view.Store(&regionView{gateways: []native.Gateway{{Member: member}}, readiness: errStarting})
+	b.view.Store(&directoryView{gateways: []native.Gateway{{Member: member}}, readiness: errStarting})
 	return b
 }
 
@@ -70,14 +70,18 @@ func (b *balancer) handleTick(now clock.Instant, readiness error) {
 	gateways = append(gateways, own)
 	slices.SortFunc(gateways, func(first, second native.Gateway) int { return cmp.Compare(first.Member.Name, second.Member.Name) })
 	if last := b.view.Load(); !slices.Equal(gateways, last.gateways) || !errors.Is(readiness, last.readiness) {
-		b.view.Store(&regionView{epoch: last.epoch + 1, gateways: gateways, readiness: readiness})
+		b.view.Store(&directoryView{epoch: last.epoch + 1, gateways: gateways, readiness: readiness})
 	}
 }
 
+// listPeers returns the other gateways, and the highest weight among those of this region.
 func (b *balancer) listPeers() (peers []native.Gateway, bestWeight uint16) {
 	for _, listed := range b.options.Router.GetGateways() {
-		if listed.Member.Region == b.member.Region && listed.Member.RESPAddr != b.member.RESPAddr {
-			peers = append(peers, listed)
+		if listed.Member.RESPAddr == b.member.RESPAddr {
+			continue
+		}
+		peers = append(peers, listed)
+		if listed.Member.Region == b.member.Region {
 			bestWeight = max(bestWeight, listed.Weight)
 		}
 	}

@@ -202,14 +202,16 @@ func (g *Gateway) IsReady() bool { return g.CheckReady() == nil }
 // CheckReady returns why new clients should use another gateway, or nil. It is safe for concurrent use.
 func (g *Gateway) CheckReady() error { return g.balancer.view.Load().readiness }
 
-// GetGateways lists the region's gateways, this one included. It is safe for concurrent use.
+// GetGateways lists the gateways of all regions, this one included. It is safe for concurrent use.
 func (g *Gateway) GetGateways() []native.Gateway { return g.balancer.view.Load().gateways }
 
-// GetEndpoints is GetGateways for cluster clients. The epoch rises with each change.
+// GetEndpoints lists this region's gateways for cluster clients. The epoch rises with each change.
 func (g *Gateway) GetEndpoints() (epoch uint64, endpoints []frontend.Endpoint) {
 	view := g.balancer.view.Load()
 	for _, listed := range view.gateways {
-		endpoints = append(endpoints, frontend.Endpoint{Name: listed.Member.Name, RESPAddr: listed.Member.RESPAddr, Weight: int(listed.Weight)})
+		if listed.Member.Region == g.options.Member.Region {
+			endpoints = append(endpoints, frontend.Endpoint{Name: listed.Member.Name, RESPAddr: listed.Member.RESPAddr, Weight: int(listed.Weight)})
+		}
 	}
 	return view.epoch, endpoints
 }

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
+)
+
+func TestNothingIsServedBeforeAHead(t *testing.T) {
+	f := newFixture(t)
+	f.expectStatus(f.read(), frontend.StatusRefused)
+	f.expectStatus(f.write(testKey), frontend.StatusRefused)
+}
+
+func TestBurstCostsOneOperation(t *testing.T) {
+	f := startFixture(t)
+	var results []*frontend.Result
+	for index := range 50000 {
+		if index == 1000 {
+			f.answerOperation(makeAnswer(startHead, 0))
+		}
+		results = append(results, f.read())
+	}
+	for _, result := range results {
+		f.expectStatus(result, frontend.StatusOK)
+	}
+	if len(f.operations) != 0 {
+		t.Fatalf("%d further operations were submitted, expected 0", len(f.operations))
+	}
+}
+
+func TestAnswerOfALaggingNodeIsRefused(t *testing.T) {
+	for name, raiseFloor := range map[string]func(*fixture) keyspace.Index{
+		"the head at the start": func(*fixture) keyspace.Index { return startHead },
+		"an earlier read": func(f *fixture) keyspace.Index {
+			f.read()
+			f.answerOperation(makeAnswer(200, 0))
+			return 200
+		},
+		"a write": func(f *fixture) keyspace.Index { return f.write(testKey).Evidence.WrittenAt },
+		"a write that others have displaced": func(f *fixture) keyspace.Index {
+			writtenAt := f.write(testKey).Evidence.WrittenAt
+			for index := range writesPerSlot {
+				f.write(fmt.Sprint(testKey, index))
+			}
+			return writtenAt
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			floor := raiseFloor(f)
+			f.world.Run(copyLifetime)
+			lagging := f.read()
+			f.answerOperation(makeAnswer(floor-1, 0))
+			f.expectStatus(lagging, frontend.StatusRefused)
+			current := f.read()
+			f.answerOperation(makeAnswer(floor, 0))
+			f.expectStatus(current, frontend.StatusOK)
+		})
+	}
+}
+
+func TestResultsOfAnotherLogAreNotReturned(t *testing.T) {
+	f := startFixture(t)
+	result, answer := f.read(), makeAnswer(200, 0)
+	answer.Evidence.LogID++
+	f.answerOperation(answer)
+	f.expectStatus(result, frontend.StatusRefused)
+	f.editWriteReply = func(reply *wire.WriteReply) { reply.WrittenAt.LogID++ }
+	f.expectStatus(f.write(testKey), frontend.StatusUnknown)
+}
+
+func TestFillThatPrecedesAWriteAnswersNoLaterRead(t *testing.T) {
+	f := startFixture(t)
+	f.editWriteReply = func(reply *wire.WriteReply) { reply.IsRewritten = true }
+	f.startHotFill()
+	f.expectStatus(f.write(testKey), frontend.StatusOK)
+	during := f.read()
+	f.answerOperation(makeAnswer(startHead, 0))
+	f.expectStatus(during, frontend.StatusPending)
+	f.expectStatus(f.read(), frontend.StatusPending)
+}
+
+func TestWriteReplacesOrRemovesTheCopy(t *testing.T) {
+	for isRewritten, expectedValue := range map[bool]string{false: "written", true: ""} {
+		f := startFixture(t)
+		f.editWriteReply = func(reply *wire.WriteReply) { reply.IsRewritten = isRewritten }
+		f.startHotFill()
+		f.answerOperation(makeAnswer(startHead, 0))
+		f.write(testKey)
+		if result := f.read(); string(result.Value) != expectedValue || (result.Status == frontend.StatusPending) != isRewritten {
+			t.Errorf("isRewritten = %t: result = %+v", isRewritten, *result)
+		}
+	}
+}
+
+func TestAgeIsJudgedByEachReadsOwnStart(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	f := startFixture(t)
+	early := f.read()
+	f.startHotFill()
+	f.world.Run(delay)
+	late := f.read()
+	f.answerOperation(makeAnswer(startHead, clock.FreshnessBound-delay/2))
+	f.expectStatus(early, frontend.StatusOK)
+	f.expectStatus(late, frontend.StatusPending)
+	f.expectStatus(f.read(), frontend.StatusPending)
+}
+
+func TestReadOptionsUseNoCopyAndNoOtherFill(t *testing.T) {
+	for _, request := range []frontend.Request{{IsStrict: true}, {MinVersion: 200}} {
+		f := startFixture(t)
+		f.startHotFill()
+		during := f.submit(request)
+		f.answerOperation(makeAnswer(startHead, 0))
+		f.expectStatus(during, frontend.StatusPending)
+		f.expectStatus(f.submit(request), frontend.StatusPending)
+	}
+}
+
+func TestMarkedStaleAnswerGoesOnlyToReadsThatAllowIt(t *testing.T) {
+	f := startFixture(t)
+	tolerant, plain := f.submit(frontend.Request{AllowsStale: true}), f.read()
+	f.startHotFill()
+	answer := makeAnswer(startHead, 0)
+	answer.IsStale = true
+	f.answerOperation(answer)
+	f.expectStatus(tolerant, frontend.StatusOK)
+	f.expectStatus(plain, frontend.StatusPending)
+}
+
+func TestQueueingGatewayShedsOnlyToAPeerOfItsRegion(t *testing.T) {
+	for region, isExpectedToShed := range map[string]bool{"r0": true, "r1": false} {
+		f := startFixture(t)
+		f.peers = []native.Gateway{{Member: wire.Member{Name: "peer", Region: region, RESPAddr: "peer"}, Weight: fullWeight}}
+		for range 300 {
+			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
+			f.world.Run(10 * time.Millisecond)
+		}
+		if f.announced.Weight > fullWeight/4 || (f.shedCount > 0) != isExpectedToShed || f.gateway.IsReady() == isExpectedToShed || len(f.gateway.GetGateways()) != 2 {
+			t.Errorf("with a peer in %s: weight %d, %d sheddings, readiness %v, directory %v", region, f.announced.Weight, f.shedCount, f.gateway.CheckReady(), f.gateway.GetGateways())
+		}
+	}
+}
