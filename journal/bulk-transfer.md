@@ -137,3 +137,21 @@ Holding the minimum has a cost: the stalled recipient is then at 97% CPU, and 0.
 **Snapshots competed with the transfer, and then with the hosts.** A periodic round wrote incomplete partitions, which the next round had to write again. Afterwards 130 nodes wrote 2 GB each at 32 MiB/s, and
 the origin's machine, on the same hosts, lost 330% of a core to steal for 30 s. A round now skips a partition that is being received, and writes first snapshots at 8 MiB/s. It spends at most one interval on them, so that the
 partitions already written append their changes in time. A node is therefore without a whole snapshot for four minutes instead of one, while its donors hold the same data. The gain of these two changes was not measured.
+
+## Compression, and a recipient without clients
+
+One 256 KiB chunk of random keys, 100 times on one busy core, per entry:
+
+| Data | Bytes | Codec | Bytes after | Encode, ns | Decode, ns |
+| --- | ---: | --- | ---: | ---: | ---: |
+| Base | 122 | s2 | 114 | 94 | 7 |
+| | | zstd, fastest | 112 | 637 | 10 |
+| `--text-values` | 110 | s2 (chosen) | 65 | 189 | 23 |
+| | | zstd, fastest | 42 | 684 | 88 |
+
+By arithmetic, zstd is about a fifth faster for a recipient on a network that costs 15 ns per byte. It holds the donor's event loop for 1.6 ms per chunk, though, and on a fast link makes the donor
+three times slower than the recipient. It was not run on a fleet. A chunk that keeps over 80% of its size is sent as it is, and 63 times its size follow without an attempt.
+
+- Mistake: a chunk's size was still bounded by 20 ms of the rate *before* compression. A slow donor of compressible values then sent one entry per round trip, never queued, and so looked like the best donor.
+- The receive rate yielded to other nodes' lookups, of which a warming node always gets a few, so it stayed at its floor although routers sent the node nothing. It now yields only to the node's own clients.
+  Its gain was measured only together with the router's change, which keeps writes away from a warming node.
