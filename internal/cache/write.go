@@ -46,7 +46,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 	w := &n.writes
 	message := wire.Write{
 		ID: w.pending.GetNextID(), Key: request.Key, Value: request.Value,
-		IsDelete: request.Operation == frontend.OperationDelete,
+		IsDelete: request.Operation == frontend.OperationDelete, WriteID: request.WriteID,
 	}
 	switch {
 	case n.env.Now() >= n.getDeadline(request):
@@ -55,6 +55,8 @@ func (n *Node) startWrite(request *frontend.Request) {
 		n.completeWrite(request, n.makeRefusal(fill.ReasonOverloaded, 0))
 	case !n.lease.CanAnswerKey(request.Key):
 		n.completeWrite(request, n.makeRefusal(fill.ReasonNameExpired, 0))
+	case request.WriteID.Nonce != 0 && w.origin.GetVersion() < wire.Version2:
+		n.completeWrite(request, n.makeRefusal(fill.ReasonNoOrigin, 0))
 	case w.isOriginClosing:
 		n.completeWrite(request, n.makeRefusal(fill.ReasonOriginClosing, 0))
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):

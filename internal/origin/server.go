@@ -81,6 +81,7 @@ type Server struct {
 
 	publisher *publisher
 	writer    writePath
+	writeIDs  *writeTable
 	reader    *reader
 	shares    *shareTable
 	budget    budgetState
@@ -108,6 +109,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	}
 	s.reader = &reader{server: s}
 	s.publisher = newPublisher(s, outbox)
+	s.writeIDs = &writeTable{server: s, current: map[uint64]*identifiedWrite{}, minAfter: s.publisher.committed + 1}
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
@@ -129,7 +131,7 @@ func (s *Server) GetSequenced() keyspace.Index { return s.publisher.sequenced }
 func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Write:
-		s.writer.handleWrite(conn, message)
+		s.writeIDs.handleWrite(conn, message)
 	case *wire.OriginRead:
 		s.reader.handleRead(conn, message)
 	case *wire.ShareQuery:
