@@ -46,7 +46,7 @@ func (n *Node) startWrite(request *frontend.Request) {
 	w := &n.writes
 	message := wire.Write{
 		ID: w.pending.GetNextID(), Key: request.Key, Value: request.Value,
-		IsDelete: request.Operation == frontend.OperationDelete, WriteID: request.WriteID,
+		IsDelete: request.Operation == frontend.OperationDelete,
 	}
 	switch {
 	case n.env.Now() >= n.getDeadline(request):
@@ -55,8 +55,6 @@ func (n *Node) startWrite(request *frontend.Request) {
 		n.completeWrite(request, n.makeRefusal(fill.ReasonOverloaded, 0))
 	case !n.lease.CanAnswerKey(request.Key):
 		n.completeWrite(request, n.makeRefusal(fill.ReasonNameExpired, 0))
-	case request.WriteID.Nonce != 0 && w.origin.GetVersion() < wire.Version2:
-		n.completeWrite(request, n.makeRefusal(fill.ReasonNoOrigin, 0))
 	case w.isOriginClosing:
 		n.completeWrite(request, n.makeRefusal(fill.ReasonOriginClosing, 0))
 	case w.isOriginSilent() || !w.origin.SendBatched(&message):

@@ -81,7 +81,7 @@ func New(env rpc.Env, options Options) *Gateway {
 	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes}
 	g.writer = &writer{
 		env: env, options: &g.options, outcomes: g.outcomes,
-		relay: &relay{lastNonce: env.Random().Uint64(), router: options.Router, history: g.history, outcomes: g.outcomes, queues: map[relayKey]*relayQueue{}},
+		relay: &relay{router: options.Router, history: g.history, outcomes: g.outcomes, queues: map[relayKey]*relayQueue{}},
 	}
 	g.writer.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: g.writer.handleMessage, OnDisconnect: g.writer.handleDisconnect})
 	g.log = newLogClient(env, &g.options, g.history)

@@ -12,9 +12,7 @@ import (
 // passes through it before a client gets it. Its methods run in the router's turns.
 type history struct {
 	// logID is 0 until a head has been read.
-	logID keyspace.LogID
-	// latest is the highest index in any evidence.
-	latest keyspace.Index
+	logID  keyspace.LogID
 	floors floorTable
 	copies copyTable
 }
@@ -32,7 +30,6 @@ func (h *history) getFloor(id keyID) keyspace.Offset {
 // updateCopy ensures that no copy of key is below result's version. It precedes the raising of
 // the floor. If shouldKeep is true, it retains result.Value, which was current at validAt.
 func (h *history) updateCopy(now, validAt clock.Instant, id keyID, key []byte, result *frontend.Result, shouldKeep bool) {
-	h.latest = max(h.latest, result.Evidence.AsOf)
 	held := h.copies.findCopy(id.hash, key)
 	isLatest := held != nil && result.Version >= held.version || held == nil && shouldKeep && result.Evidence.AsOf >= h.floors.getFloor(id)
 	switch {

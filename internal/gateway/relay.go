@@ -4,9 +4,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/router"
 )
 
@@ -14,12 +12,10 @@ import (
 // origin. The router keeps no order, so a connection's writes of one key go one at a time.
 // Its methods run in the router's turns.
 type relay struct {
-	router Router
-	// lastNonce starts at a random value.
-	lastNonce uint64
-	history   *history
-	outcomes  *outcomes
-	queues    map[relayKey]*relayQueue
+	router   Router
+	history  *history
+	outcomes *outcomes
+	queues   map[relayKey]*relayQueue
 	// pendingCount is also read outside the router's turns.
 	pendingCount atomic.Int64
 }
@@ -56,19 +52,11 @@ func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 func (q *relayQueue) sendFirst(now clock.Instant) {
 	request := q.requests[0]
 	q.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: q.relay.outcomes.getDeadline(request), Handler: q}
-	q.relay.lastNonce++
-	q.WriteID = wire.WriteID{Nonce: q.relay.lastNonce, After: keyspace.Offset{LogID: q.relay.history.logID, Index: q.relay.history.latest}}
 	q.relay.router.Submit(now, &q.Operation)
 }
 
 // HandleOutcome implements router.Handler.
 func (q *relayQueue) HandleOutcome(outcome *router.Outcome) {
-	if outcome.Status == frontend.StatusRefused && q.WriteID.Nonce != 0 {
-		// The write was never resent, and its ID may be too old for the origin.
-		q.WriteID = wire.WriteID{}
-		q.relay.router.Submit(q.relay.router.GetNow(), &q.Operation)
-		return
-	}
 	r, request := q.relay, q.takeFirst()
 	now := r.router.GetNow()
 	if outcome.Status == frontend.StatusOK {

@@ -69,8 +69,6 @@ func (w *writer) startWrite(request *frontend.Request) {
 	switch {
 	case w.env.Now() >= w.outcomes.getDeadline(request) || len(w.pending) >= memory.MaxPendingCount || w.origin.GetBufferedBytes() > memory.WriteBytes:
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-	case w.origin.GetVersion() >= wire.Version2:
-		w.options.RunRouterTurn(func(now clock.Instant) { w.relay.startWrite(now, request) })
 	case w.isOriginClosing:
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonOriginClosing)
 	case !w.relayWrite(request):

@@ -81,7 +81,6 @@ type Server struct {
 
 	publisher *publisher
 	writer    writePath
-	writeIDs  *writeTable
 	reader    *reader
 	shares    *shareTable
 	budget    budgetState
@@ -109,7 +108,6 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	}
 	s.reader = &reader{server: s}
 	s.publisher = newPublisher(s, outbox)
-	s.writeIDs = &writeTable{server: s, current: map[uint64]*identifiedWrite{}, minAfter: s.publisher.committed + 1}
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
@@ -131,7 +129,7 @@ func (s *Server) GetSequenced() keyspace.Index { return s.publisher.sequenced }
 func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Write:
-		s.writeIDs.handleWrite(conn, message)
+		s.writer.handleWrite(conn, message)
 	case *wire.OriginRead:
 		s.reader.handleRead(conn, message)
 	case *wire.ShareQuery:

@@ -54,13 +54,12 @@ const (
 )
 
 // Write asks the origin to set or delete a key. The origin applies the writes
-// of one connection in order. A Write is resent only under a WriteID (I1).
+// of one connection in order. A Write is never resent (I1).
 type Write struct {
 	ID       uint64
 	Key      []byte
 	Value    []byte
 	IsDelete bool
-	WriteID  WriteID
 }
 
 // Type implements Message.
@@ -72,9 +71,6 @@ func (m *Write) Code(c *Codec) {
 	Bytes(c, &m.Key)
 	Bytes(c, &m.Value)
 	Bool(c, &m.IsDelete)
-	if c.HasFieldsOf(Version2) {
-		m.WriteID.Code(c)
-	}
 }
 
 // WriteReply answers the Write with the same ID.
