@@ -80,6 +80,9 @@ const (
 	OperationDelete
 )
 
+// MaxCopiedValueBytes bounds Request.CopiesValue. Requests share a larger value.
+const MaxCopiedValueBytes = 1 << 10
+
 // Request is one operation on one key. The node owns it, with its slices, from
 // Submit until it calls Done.
 type Request struct {
@@ -106,6 +109,8 @@ type Request struct {
 	IsStrict bool
 	// AllowsStale is true if the caller can receive a marked-stale reply.
 	AllowsStale bool
+	// CopiesValue is true if Done copies a value of up to MaxCopiedValueBytes, which then need not outlive the call.
+	CopiesValue bool
 	// Session identifies the client connection. It may be nil.
 	Session *Session
 

@@ -147,12 +147,19 @@ func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.In
 		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
 		return
 	}
-	result.Value = bytes.Clone(result.Value)
+	if !f.canLendValue(len(result.Value)) {
+		result.Value = bytes.Clone(result.Value)
+	}
 	if result.Source == frontend.SourceLocal && outcome.Node.Region != r.outcomes.region {
 		result.Source = frontend.SourcePeer
 	}
 	h.updateCopy(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale)
 	h.floors.recordRead(f.id, evidence.WrittenAt)
+}
+
+// canLendValue reports whether nothing would retain a value of this size.
+func (f *fill) canLendValue(size int) bool {
+	return !f.isHot && size <= frontend.MaxCopiedValueBytes && len(f.waiters) == 1 && f.waiters[0].CopiesValue
 }
 
 // canAnswer judges a fill's result by one waiter's own start (I4). The node has

@@ -30,7 +30,10 @@ func (o *operation) deliverResult(result frontend.Result) {
 	if m.isClosed {
 		return
 	}
-	m.storeResultLocked(o, &result)
+	isCopied := m.storeResultLocked(o, &result)
+	if !isCopied && o.valueBytes <= frontend.MaxCopiedValueBytes {
+		o.result.Value = bytes.Clone(o.result.Value)
+	}
 	o.nextCompleted, m.completed = m.completed, o
 	if o.reply.group.awaitedCount.Add(-1) == 0 {
 		m.stream.Wake()

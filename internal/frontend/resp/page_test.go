@@ -91,6 +91,19 @@ func TestReplyDoesNotWaitForASlowLaterCommand(t *testing.T) {
 	client.expect("nil")
 }
 
+// The reply's storage holds only the first value.
+func TestDoneCopiesSmallValues(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	client.send("MGET a b c")
+	value := strings.Repeat("v", 500)
+	for _, request := range f.node.TakeHeld(t, 3) {
+		result := makeResult(1, value)
+		request.Done(result)
+		clear(result.Value)
+	}
+	client.expect("[" + value + " " + value + " " + value + "]")
+}
+
 // The first reply's storage is reused while the second still needs its value.
 func TestEarlierValueOutlivesItsReply(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})

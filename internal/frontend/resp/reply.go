@@ -18,7 +18,7 @@ const (
 	maxPooledKeyCount = 128
 	// Such a reply has storageBytesPerKey for its keys and its values of up to maxStoredValueBytes.
 	storageBytesPerKey  = 192
-	maxStoredValueBytes = 1 << 10
+	maxStoredValueBytes = frontend.MaxCopiedValueBytes
 )
 
 // replyPools is indexed by key count.
@@ -113,7 +113,7 @@ func (r *reply) setKeys(keys [][]byte, options readOptions) {
 		request := &o.request
 		*request = frontend.Request{}
 		request.Operation, request.Key, request.Done = definition.operation, r.store(key), o.done
-		request.MinVersion, request.IsStrict = options.minVersion, options.isStrict
+		request.MinVersion, request.IsStrict, request.CopiesValue = options.minVersion, options.isStrict, true
 		request.AllowsStale = definition.format == formatVersioned
 	}
 }
