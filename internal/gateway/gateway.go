@@ -22,6 +22,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/prefetch"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -135,7 +136,11 @@ func (g *Gateway) Submit(requests ...*frontend.Request) {
 	var writes []*frontend.Request
 	g.options.RunRouterTurn(func(now clock.Instant) {
 		var session *frontend.Session
-		for _, request := range requests {
+		var ids [prefetchCount]keyID
+		for index, request := range requests {
+			if index%prefetchCount == 0 {
+				ids = g.reader.identifyRequests(requests[index:min(index+prefetchCount, len(requests))])
+			}
 			if request.Operation != frontend.OperationRead {
 				writes = append(writes, request)
 				continue
@@ -144,7 +149,7 @@ func (g *Gateway) Submit(requests ...*frontend.Request) {
 				g.reader.submitPage(now)
 				session = request.Session
 			}
-			g.reader.startRead(now, request)
+			g.reader.startRead(now, ids[index%prefetchCount], request)
 		}
 		g.reader.submitPage(now)
 	})
@@ -168,6 +173,9 @@ func (g *Gateway) NewLocalReader() frontend.LocalReader { return g }
 
 // ReadLocal implements frontend.LocalReader, for any number of goroutines.
 func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) int {
+	for _, key := range keys {
+		prefetch.Object(&g.history.copies.slots[keyspace.HashKey(key)%copySlotCount])
+	}
 	hitCount := 0
 	for index, key := range keys {
 		hash, result := keyspace.HashKey(key), &results[index]

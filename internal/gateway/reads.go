@@ -45,12 +45,11 @@ func (f *fill) canServe(request *frontend.Request, floor keyspace.Offset) bool {
 	return f.Floor == floor && (f.AllowsStale || !request.AllowsStale) && bytes.Equal(f.Key, request.Key)
 }
 
-func (r *reader) startRead(now clock.Instant, request *frontend.Request) {
+func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Request) {
 	if r.history.logID == 0 {
 		r.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
 		return
 	}
-	id := identifyKey(request.Key)
 	if !request.IsStrict && r.answerFromCopy(id, request) {
 		return
 	}
@@ -123,7 +122,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	}
 	for _, request := range f.waiters {
 		if !canAnswer(request, &result, validAt, outcome.SentAt) {
-			r.startRead(now, request)
+			r.startRead(now, f.id, request)
 			continue
 		}
 		if result.Status == frontend.StatusOK && result.Source == frontend.SourceOrigin {

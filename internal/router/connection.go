@@ -22,6 +22,8 @@ type Connection struct {
 	announcedAt clock.Instant
 	// partial is the start of a line of the handshake, or of a frame.
 	partial []byte
+	// prefetched is the scratch memory of prefetchOperations.
+	prefetched [32]*Operation
 }
 
 func (c *Connection) isOpen() bool { return c.link.connection == c }
@@ -104,7 +106,12 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 	switch frame.Type {
 	case native.TypeResults:
 		decoder := native.NewResultsDecoder(frame.Body)
+		prefetchedCount := 0
 		for id, isDecoded := decoder.DecodeResult(&r.reply.Result); isDecoded; id, isDecoded = decoder.DecodeResult(&r.reply.Result) {
+			if prefetchedCount <= 0 {
+				prefetchedCount = c.prefetchOperations(l, id)
+			}
+			prefetchedCount--
 			r.deliverReply(l, id)
 		}
 		return decoder.GetError()

@@ -5,11 +5,34 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // RefusalHoldTime is the least that a resent read waits for its second node after the first has refused
 // it. It is a node's default request timeout plus a round trip, so the read does not wait for that timeout twice.
 const RefusalHoldTime = 1100 * time.Millisecond
+
+// Prefetcher is a Handler that can start to load the memory for the outcomes of operations, its own among them.
+type Prefetcher interface{ Prefetch(operations []*Operation) }
+
+// prefetchOperations prefetches the operations of the next attempts from firstID on, which a node
+// mostly answers in order. It returns their count.
+func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
+	operations := c.prefetched[:0]
+	for offset := range uint64(len(c.prefetched)) {
+		if found := l.attempts.find(firstID + offset); found != nil && found.operation != nil {
+			prefetch.Object(found.operation)
+			operations = append(operations, found.operation)
+		}
+	}
+	if len(operations) > 1 {
+		if prefetcher, canPrefetch := operations[0].Handler.(Prefetcher); canPrefetch {
+			prefetcher.Prefetch(operations)
+		}
+	}
+	clear(operations)
+	return len(operations)
+}
 
 // deliverReply applies r.reply to the attempt with this id, and to its duplicates.
 func (r *Router) deliverReply(l *link, id uint64) {
