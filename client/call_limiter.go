@@ -16,6 +16,8 @@ const (
 	minLateProbeCount = 4
 	// minCallLimit keeps a process that is busy with other work from refusing a light load.
 	minCallLimit = 256
+	// limitLinger is how long a limit outlasts its last refusal.
+	limitLinger = 2 * flow.LatencyTarget
 )
 
 // callLimiter bounds the concurrent calls while goroutines wait too long for a processor (I9).
@@ -24,13 +26,13 @@ type callLimiter struct {
 	callCount   atomic.Uint32
 	activeCount atomic.Int64
 	// limit is 0 unless the process is overloaded.
-	limit     atomic.Int64
-	isProbing atomic.Bool
+	limit                 atomic.Int64
+	isProbing, hasRefused atomic.Bool
 
 	// These fields belong to the running probe.
-	lateProbeCount int
-	lateDuration   time.Duration
-	adjustedAt     time.Time
+	lateProbeCount        int
+	lateDuration          time.Duration
+	adjustedAt, refusedAt time.Time
 }
 
 // startCall returns a refusal, or nil if the caller must call finishCall.
@@ -39,6 +41,7 @@ func (l *callLimiter) startCall() error {
 		go l.runProbe(time.Now())
 	}
 	if limit := l.limit.Load(); limit > 0 && l.activeCount.Load() >= limit {
+		l.hasRefused.Store(true)
 		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process has more runnable goroutines than its processors can serve"}
 	}
 	l.activeCount.Add(1)
@@ -60,15 +63,18 @@ func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
 	if queueDelay <= flow.TargetQueueDelay {
 		l.lateProbeCount, l.lateDuration = 0, 0
 	}
-	limit, activeCount := l.limit.Load(), l.activeCount.Load()
+	if l.hasRefused.Swap(false) {
+		l.refusedAt = now
+	}
+	limit := l.limit.Load()
 	switch {
 	case limit == 0 && l.lateProbeCount >= minLateProbeCount && l.lateDuration > flow.LatencyTarget:
-		limit = minCallLimit
+		limit, l.refusedAt = minCallLimit, now
 	case limit == 0 || now.Sub(l.adjustedAt) < flow.TargetQueueDelay:
 		return
 	case l.lateProbeCount > 0:
 		limit = max(limit*3/4, minCallLimit)
-	case activeCount < limit/8:
+	case now.Sub(l.refusedAt) >= limitLinger:
 		limit = 0
 	default:
 		limit += limit / 8

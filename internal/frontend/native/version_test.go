@@ -71,12 +71,26 @@ func (c *testClient) readResults() map[uint64]frontend.Result {
 	return results
 }
 
+// laggingNode has hits as of index 499 of log 9.
+type laggingNode struct {
+	frontend.Node
+	frontend.LocalReader
+}
+
+func (n laggingNode) NewLocalReader() frontend.LocalReader { return n }
+
+func (n laggingNode) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) int {
+	count := n.ReadLocal(receivedAt, keys[:1], results)
+	results[0].Evidence = frontend.Evidence{LogID: 9, AsOf: 499}
+	return count
+}
+
 func TestHitBelowTheFloorIsSubmittedAndItsEvidenceReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.Put("a", "old")
 		node.SetHolding(true)
-		client := connectVersion2(t, newTestServer(node, defaultBudgetBytes))
+		client := connectVersion2(t, newTestServer(laggingNode{node, node.NewLocalReader()}, defaultBudgetBytes))
 		read := Request{ID: 7, Key: []byte("a"), Floor: keyspace.Offset{LogID: 9, Index: 500}, IsFailover: true, IsLowPriority: true, Timeout: time.Second}
 		client.send(append(AppendFrame(nil, TypeEvidenceRequest, nil), encodePage(read)...))
 		held := node.TakeHeld(t, 1)[0]
