@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,13 +34,12 @@ type request struct {
 }
 
 // call is the memory for one request. The router's turns own it from start until done.
-// They allocate nothing for small values: the caller does that, outside the driver's mutex.
 type call struct {
 	client     *Client
 	operations []operation
 	submitted  []*router.Operation
-	// keys and values hold the bytes of all keys, and of the small values.
-	keys, values   []byte
+	// keys holds the bytes of all keys.
+	keys           []byte
 	remainingCount int
 	start, finish  router.Task
 	done           chan struct{}
@@ -103,7 +101,7 @@ func (c *Client) runCall(ctx context.Context, request *request, keys []string, r
 
 func (c *call) prepare(request *request, keys []string, deadline clock.Instant) {
 	c.operations = slices.Grow(c.operations[:0], len(keys))[:len(keys)]
-	c.submitted, c.keys, c.values = c.submitted[:0], c.keys[:0], c.values[:0]
+	c.submitted, c.keys = c.submitted[:0], c.keys[:0]
 	for index, key := range keys {
 		o := &c.operations[index]
 		if len(key) > keyspace.MaxKeyBytes {
@@ -119,6 +117,10 @@ func (c *call) prepare(request *request, keys []string, deadline clock.Instant) 
 }
 
 func (c *call) wait(ctx context.Context) {
+	if ctx.Done() == nil {
+		<-c.done
+		return
+	}
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -140,19 +142,29 @@ func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	c := o.call
 	o.version, o.node, o.receivedAt = outcome.Version, outcome.Node, outcome.ReceivedAt
 	o.exists, o.isStale, o.source = outcome.Exists, outcome.IsStale, outcome.Source
-	switch size := len(outcome.Value); {
-	case outcome.Status != frontend.StatusOK:
+	if outcome.Status != frontend.StatusOK {
 		o.err = o.newError(outcome)
-	case size > maxSlabValueBytes:
-		o.value = bytes.Clone(outcome.Value)
-	default:
-		c.values = append(c.values, outcome.Value...)
-		o.value = c.values[len(c.values)-size:]
+	} else if outcome.Exists {
+		o.value = c.client.copyValue(outcome.Value)
 	}
 	c.remainingCount--
 	if c.remainingCount == 0 {
 		c.client.driver.Defer(&c.finish)
 	}
+}
+
+// copyValue is called in a turn.
+func (c *Client) copyValue(value []byte) []byte {
+	if len(value) == 0 || len(value) > maxSlabValueBytes {
+		return append([]byte{}, value...)
+	}
+	if len(value) > len(c.slab) {
+		c.slab = make([]byte, slabBytes)
+	}
+	size := copy(c.slab, value)
+	copied := c.slab[:size:size]
+	c.slab = c.slab[size:]
+	return copied
 }
 
 func (o *operation) newError(outcome *router.Outcome) error {
@@ -187,22 +199,13 @@ func newTimeoutError(timeout time.Duration) error {
 
 // copyResults moves the operations' results to the caller's memory.
 func (c *call) copyResults(results []KeyResult) {
-	slab, remainingBytes := []byte{}, len(c.values)
 	for index := range results {
 		o, result := &c.operations[index], &results[index]
 		result.Version, result.Exists, result.IsStale, result.Source, result.Err = uint64(o.version), o.exists, o.isStale, Source(o.source), o.err
 		if o.receivedAt != 0 {
 			result.Node, result.ReceivedAt = o.node.Name, c.client.startedAt.Add(time.Duration(o.receivedAt))
 		}
-		if size := len(o.value); size > maxSlabValueBytes {
-			result.Value = o.value
-		} else if o.exists {
-			if size > len(slab) {
-				slab = make([]byte, min(remainingBytes, slabBytes))
-			}
-			copy(slab, o.value)
-			result.Value, slab, remainingBytes = slab[:size:size], slab[size:], remainingBytes-size
-		}
+		result.Value = o.value
 		o.Value, o.value, o.err = nil, nil, nil
 	}
 }

@@ -9,11 +9,10 @@ package router
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -32,6 +31,9 @@ const (
 
 // forever is later than any deadline.
 const forever = clock.Instant(math.MaxInt64 / 2)
+
+// keyHashTable selects the CRC that processors compute. xxh3 has a stack frame that makes a new goroutine grow its stack.
+var keyHashTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Config configures a Router. A zero field selects its default.
 type Config struct {
@@ -151,7 +153,7 @@ func (r *Router) newPage(operationCount int) *page {
 func (r *Router) initialize(operation *Operation, current *page) {
 	operation.progress = progress{
 		page: current, deadline: r.now.Add(r.config.Timeout), stage: stageUnsent,
-		hash: uint32(xxh3.Hash(operation.Key)), slot: keyspace.GetSlot(operation.Key),
+		hash: crc32.Checksum(operation.Key, keyHashTable), slot: keyspace.GetSlot(operation.Key),
 	}
 	r.pendingWriteBytes += len(operation.Value)
 	if operation.Deadline != 0 {
