@@ -20,9 +20,10 @@ const (
 	limitLinger = 2 * flow.LatencyTarget
 )
 
-// callLimiter bounds the concurrent calls while goroutines wait too long for a processor (I9).
+// callLimiter bounds the concurrent calls while goroutines wait too long for a processor or a turn (I9).
 // The goroutines that read replies wait there too, so further calls would make all of them late.
 type callLimiter struct {
+	waitForTurn func()
 	callCount   atomic.Uint32
 	activeCount atomic.Int64
 	// limit is 0 unless the process is overloaded.
@@ -42,7 +43,7 @@ func (l *callLimiter) startCall() error {
 	}
 	if limit := l.limit.Load(); limit > 0 && l.activeCount.Load() >= limit {
 		l.hasRefused.Store(true)
-		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process has more runnable goroutines than its processors can serve"}
+		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process starts calls faster than it can finish them"}
 	}
 	l.activeCount.Add(1)
 	return nil
@@ -50,9 +51,10 @@ func (l *callLimiter) startCall() error {
 
 func (l *callLimiter) finishCall() { l.activeCount.Add(-1) }
 
-// runProbe passes once through the scheduler's global queue.
+// runProbe passes once through the scheduler's global queue, and then through the router's.
 func (l *callLimiter) runProbe(startedAt time.Time) {
 	runtime.Gosched()
+	l.waitForTurn()
 	l.recordDelay(time.Now(), time.Since(startedAt))
 	l.isProbing.Store(false)
 }
@@ -76,7 +78,7 @@ func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
 		limit = max(limit*3/4, minCallLimit)
 	case now.Sub(l.refusedAt) >= limitLinger:
 		limit = 0
-	default:
+	case 2*l.activeCount.Load() >= limit:
 		limit += limit / 8
 	}
 	l.limit.Store(limit)
