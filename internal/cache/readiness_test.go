@@ -1,10 +1,13 @@
 package cache
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 func TestClientPortOpensOnceTheNodeCanServe(t *testing.T) {
@@ -25,5 +28,21 @@ func TestClientPortOpensOnceTheNodeCanServe(t *testing.T) {
 		if len(delays) != 1 || (delays[0] < maxAcceptDelay) != hasLog || node.IsReady() != hasLog {
 			t.Errorf("hasLog = %v: the port opened after %v, expected once, and before %v only with a log", hasLog, delays, maxAcceptDelay)
 		}
+	}
+}
+
+func TestNodeKeepsServingStaleWhileItsDatabaseIsSilent(t *testing.T) {
+	f := startFleet(t, 1)
+	f.backend.logID = keyspace.NewLogID(2, true)
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(time.Second, "readiness", node.IsReady)
+	f.backend.withoutHeads = []string{"r0-0"}
+	f.run(20 * time.Second)
+	if !errors.Is(node.CheckReady(), errNoProgress) || node.CheckServing() != nil {
+		t.Errorf("CheckReady = %v and CheckServing = %v, expected %v and nil", node.CheckReady(), node.CheckServing(), errNoProgress)
+	}
+	f.run(node.options.MaxStaleByFamily["catalog"])
+	if node.CheckServing() == nil {
+		t.Error("CheckServing = nil past max_stale, expected an error")
 	}
 }
