@@ -70,7 +70,7 @@ func (c *Client) newCall() any {
 func (c *Client) runCall(ctx context.Context, request *request, keys []string, results []KeyResult) []KeyResult {
 	err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err())
 	if err == nil {
-		err = c.limiter.startCall()
+		err = c.limiter.startCall(len(keys))
 	}
 	if err != nil {
 		results = slices.Grow(results, len(keys))[:len(keys)]
@@ -79,7 +79,7 @@ func (c *Client) runCall(ctx context.Context, request *request, keys []string, r
 		}
 		return results
 	}
-	defer c.limiter.finishCall()
+	defer c.limiter.finishCall(len(keys))
 	call := c.callPool.Get().(*call)
 	var deadline clock.Instant
 	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {

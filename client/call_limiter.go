@@ -14,71 +14,83 @@ const (
 	// minLateProbeCount is the number of late probes in a row that show an overload. A burst
 	// of any size, or a pause, delays only the one or two that wait behind it.
 	minLateProbeCount = 4
-	// minCallLimit keeps a process that is busy with other work from refusing a light load.
-	minCallLimit = 256
+	// minKeyLimit keeps a process that is busy with other work from refusing a light load.
+	minKeyLimit = 4096
+	// maxBurstKeys bounds the backlog that builds up before the probes have shown an overload.
+	maxBurstKeys = 100_000
 	// limitLinger is how long a limit outlasts its last refusal.
 	limitLinger = 2 * flow.LatencyTarget
 )
 
-// callLimiter bounds the concurrent calls while goroutines wait too long for a processor or a turn (I9).
+// callLimiter bounds the keys of concurrent calls while goroutines wait too long for a processor or a turn (I9).
 // The goroutines that read replies wait there too, so further calls would make all of them late.
 type callLimiter struct {
-	waitForTurn func()
-	callCount   atomic.Uint32
-	activeCount atomic.Int64
+	waitForTurn    func()
+	callCount      atomic.Uint32
+	activeKeyCount atomic.Int64
 	// limit is 0 unless the process is overloaded.
-	limit                 atomic.Int64
-	isProbing, hasRefused atomic.Bool
+	limit      atomic.Int64
+	hasRefused atomic.Bool
+	// probeStartedAt is nil unless a probe runs.
+	probeStartedAt atomic.Pointer[time.Time]
+	lateProbeCount atomic.Int64
 
 	// These fields belong to the running probe.
-	lateProbeCount        int
 	lateDuration          time.Duration
 	adjustedAt, refusedAt time.Time
 }
 
 // startCall returns a refusal, or nil if the caller must call finishCall.
-func (l *callLimiter) startCall() error {
-	if l.callCount.Add(1)%probeSpacing == 0 && !l.isProbing.Swap(true) {
-		go l.runProbe(time.Now())
+func (l *callLimiter) startCall(keyCount int) error {
+	if l.callCount.Add(1)%probeSpacing == 0 && l.probeStartedAt.CompareAndSwap(nil, new(time.Now())) {
+		go l.runProbe()
 	}
-	if limit := l.limit.Load(); limit > 0 && l.activeCount.Load() >= limit {
+	limit, activeKeyCount := l.limit.Load(), l.activeKeyCount.Load()
+	if limit > 0 && activeKeyCount >= limit || activeKeyCount >= maxBurstKeys && l.isLate() {
 		l.hasRefused.Store(true)
 		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process starts calls faster than it can finish them"}
 	}
-	l.activeCount.Add(1)
+	l.activeKeyCount.Add(int64(keyCount))
 	return nil
 }
 
-func (l *callLimiter) finishCall() { l.activeCount.Add(-1) }
+func (l *callLimiter) finishCall(keyCount int) { l.activeKeyCount.Add(-int64(keyCount)) }
+
+// isLate reports whether the previous probe was late, or the running one already is.
+func (l *callLimiter) isLate() bool {
+	startedAt := l.probeStartedAt.Load()
+	return l.lateProbeCount.Load() > 0 || startedAt != nil && time.Since(*startedAt) > flow.TargetQueueDelay
+}
 
 // runProbe passes once through the scheduler's global queue, and then through the router's.
-func (l *callLimiter) runProbe(startedAt time.Time) {
+func (l *callLimiter) runProbe() {
 	runtime.Gosched()
 	l.waitForTurn()
-	l.recordDelay(time.Now(), time.Since(startedAt))
-	l.isProbing.Store(false)
+	l.recordDelay(time.Now(), time.Since(*l.probeStartedAt.Load()))
+	l.probeStartedAt.Store(nil)
 }
 
 func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
-	l.lateProbeCount++
+	l.lateProbeCount.Add(1)
 	l.lateDuration += queueDelay
 	if queueDelay <= flow.TargetQueueDelay {
-		l.lateProbeCount, l.lateDuration = 0, 0
+		l.lateProbeCount.Store(0)
+		l.lateDuration = 0
 	}
 	if l.hasRefused.Swap(false) {
 		l.refusedAt = now
 	}
 	limit := l.limit.Load()
 	switch {
-	case limit == 0 && l.lateProbeCount >= minLateProbeCount && l.lateDuration > flow.LatencyTarget:
-		limit, l.refusedAt = minCallLimit, now
+	case limit == 0 && l.lateProbeCount.Load() >= minLateProbeCount && l.lateDuration > flow.LatencyTarget/2:
+		limit, l.refusedAt = minKeyLimit, now
 	case limit == 0 || now.Sub(l.adjustedAt) < flow.TargetQueueDelay:
 		return
-	case l.lateProbeCount > 0:
-		limit = max(limit*3/4, minCallLimit)
+	case l.lateProbeCount.Load() > 0:
+		limit = max(limit*3/4, minKeyLimit)
 	case now.Sub(l.refusedAt) >= limitLinger:
 		limit = 0
-	case 2*l.activeCount.Load() >= limit:
+	case 2*l.activeKeyCount.Load() >= limit:
 		limit += limit / 8
 	}
 	l.limit.Store(limit)

@@ -98,15 +98,21 @@ func TestRedirectsDrawOnTheBudgetAndAreMarked(t *testing.T) {
 
 func TestCallsAreRefusedOnlyWhileTheRunQueueStands(t *testing.T) {
 	var limiter callLimiter
-	limiter.activeCount.Store(1000)
+	limiter.activeKeyCount.Store(50_000)
 	now := time.Now()
 	isRefusedAfter := func(queueDelay time.Duration, probeCount int) bool {
 		for range probeCount {
 			now = now.Add(queueDelay)
 			limiter.recordDelay(now, queueDelay)
 		}
-		return errors.As(limiter.startCall(), new(*RefusedError))
+		return errors.As(limiter.startCall(1), new(*RefusedError))
 	}
+	defer func() {
+		limiter.activeKeyCount.Store(maxBurstKeys)
+		if isRefusedAfter(0, 1) || !isRefusedAfter(time.Second, 1) {
+			t.Error("at maxBurstKeys, expected a refusal only after a late probe")
+		}
+	}()
 	for range 2 {
 		if isRefusedAfter(time.Second, minLateProbeCount-1) {
 			t.Error("a call was refused in a burst, expected none")
