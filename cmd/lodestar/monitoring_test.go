@@ -137,7 +137,8 @@ func checkRuleSelectors(t *testing.T, p prometheusServer) {
 		t.Fatal("rules.yml has no selector")
 	}
 	for _, selector := range selectors {
-		if !strings.HasPrefix(selector, "lodestar_postgres_") { // TestPostgresQuickStart checks those.
+		// TestPostgresQuickStart and TestGatewayJoinsASecuredFleetAndFollowsRotations check the others.
+		if !strings.HasPrefix(selector, "lodestar_postgres_") && !strings.HasPrefix(selector, "lodestar_gateway_") {
 			p.waitForResult(selector)
 		}
 	}

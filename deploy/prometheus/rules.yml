@@ -100,6 +100,24 @@ groups:
         annotations:
           summary: "Prometheus knows no cache node, so the other alerts cannot fire."
 
+      # Gateways
+      - alert: LodestarGatewayFailing
+        expr: |
+          sum by (instance) (rate(lodestar_gateway_reads_total{outcome=~"stale|refused"}[1m]))
+          / sum by (instance) (rate(lodestar_gateway_reads_total[1m])) > 0.001
+          or sum by (instance) (rate(lodestar_gateway_writes_total{outcome=~"refused|unknown"}[1m]))
+          / sum by (instance) (rate(lodestar_gateway_writes_total[1m])) > 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of its reads or of its writes."
+      - alert: LodestarGatewaysSaturated
+        expr: max by (region) (lodestar_gateway_weight) < 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No gateway in {{ $labels.region }} has spare capacity."
+
       # Capacity and recovery
       - alert: LodestarBudgetNearlyExhausted
         expr: rate(lodestar_origin_audited_reads_total[1m]) / lodestar_origin_budget > 0.8

@@ -319,3 +319,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: cache, region: r0}
             exp_annotations: {summary: "The cache role in r0 rejects 1.6 credentials a second."}
+
+  - name: gateways
+    interval: 10s
+    input_series:
+      - {series: 'lodestar_gateway_reads_total{instance="a", outcome="local"}', values: 0+99x60}
+      - {series: 'lodestar_gateway_reads_total{instance="a", outcome="refused"}', values: 0+1x60}
+      - {series: 'lodestar_gateway_writes_total{instance="b", outcome="unknown"}', values: 0+1x60}
+      - {series: 'lodestar_gateway_reads_total{instance="c", outcome="peer"}', values: 0+9999x60}
+      - {series: 'lodestar_gateway_reads_total{instance="c", outcome="refused"}', values: 0+1x60}
+      - {series: 'lodestar_gateway_weight{instance="a", region="us"}', values: 0.1x60}
+      - {series: 'lodestar_gateway_weight{instance="b", region="eu"}', values: 0.1x60}
+      - {series: 'lodestar_gateway_weight{instance="c", region="eu"}', values: 1x60}
+    alert_rule_test:
+      - alertname: LodestarGatewayFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a fails 1% of its reads or of its writes."}
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "b fails 100% of its reads or of its writes."}
+      - alertname: LodestarGatewaysSaturated
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: us}
+            exp_annotations: {summary: "No gateway in us has spare capacity."}
