@@ -97,8 +97,6 @@ type Request struct {
 	IsFailover bool
 	// IsLowPriority marks a read from a client of a gateway whose misses are mostly absent keys.
 	IsLowPriority bool
-	// WriteID, unless zero, is passed to the origin with a write.
-	WriteID wire.WriteID
 
 	// MinVersion makes a read return this version or a later one, fresh.
 	MinVersion keyspace.Version

@@ -187,7 +187,7 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 			}
 			currentPage, pageStartID = operation.page, id
 		}
-		operation.stage = min(operation.stage+1, stageResent)
+		operation.stage = stageSent
 		if !operation.isRead() {
 			operation.sentTo = l.peer
 		} else if r.batches.shareReply(attempts, operation, id, sharedID) {
@@ -221,7 +221,7 @@ func (e *batchEncoder) appendRequest(request *native.Request, operation *Operati
 }
 
 func (e *batchEncoder) appendWrite(write *native.Write, operation *Operation) {
-	write.Value, write.WriteID = operation.Value, operation.WriteID
+	write.Value = operation.Value
 	e.reads.FinishFrame(e.frames)
 	if e.version == native.Version1 {
 		e.frames = native.AppendFrame(e.frames, native.TypeRequest, &write.Request)

@@ -151,7 +151,7 @@ func (r *Router) abandonSentAttempts(l *link, cause error) {
 	for id := range l.attempts.listAddedBefore(new(uint64), forever) {
 		switch operation, isPrimary := l.endAttempt(id); {
 		case !isPrimary:
-		case !operation.canResend():
+		case !operation.isRead():
 			r.fail(operation, frontend.RefusalNoRoute, reason, cause)
 		case r.isClosed || r.takeResend(operation):
 			r.route(operation)
@@ -169,7 +169,7 @@ func (r *Router) rerouteSent(l *link) {
 		return
 	}
 	for id, operation := range l.attempts.listAddedBefore(&l.rerouteCursor, forever) {
-		if operation == nil || operation.primary != (attemptRef{l, id}) || !operation.canResend() || operation.routeCount >= maxRouteCount {
+		if operation == nil || operation.primary != (attemptRef{l, id}) || !operation.isRead() || operation.routeCount >= maxRouteCount {
 			continue
 		}
 		target := r.selectLink(operation, healthReady, l, r.isUrgent(operation))

@@ -48,9 +48,6 @@ type Operation struct {
 	IsFailover, IsLowPriority bool
 	progress
 	Value []byte
-	// WriteID, unless zero, lets the router resend a write that may have been sent. It requires Config.NeedsEvidence,
-	// which excludes the nodes that would drop it.
-	WriteID wire.WriteID
 }
 
 // stage is how far an operation has come.
@@ -61,8 +58,6 @@ const (
 	// stageUnsent: no node has the operation, or each that had it has refused it.
 	stageUnsent
 	stageSent
-	// stageResent: a write has a second copy, so no refusal shows that it was not applied.
-	stageResent
 )
 
 // progress is the router's state for one operation.
@@ -100,8 +95,6 @@ func (o *Operation) IsSent() bool { return o.stage != stageUnsent || o.isRedirec
 
 func (o *Operation) isRead() bool { return o.Kind == frontend.OperationRead }
 
-func (o *Operation) canResend() bool { return o.isRead() || o.WriteID != wire.WriteID{} }
-
 // finish passes outcome to the operation's handler, after which the router must not touch it.
 func (r *Router) finish(operation *Operation, outcome *Outcome) {
 	operation.primary.detach()
@@ -122,7 +115,7 @@ func (r *Router) finish(operation *Operation, outcome *Outcome) {
 
 // fail ends an operation that has no final reply. A write that may have been sent becomes unknown.
 func (r *Router) fail(operation *Operation, code frontend.RefusalCode, reason string, cause error) {
-	if !operation.isRead() && operation.stage >= stageSent {
+	if !operation.isRead() && operation.stage == stageSent {
 		r.finish(operation, &Outcome{Result: frontend.Result{Status: frontend.StatusUnknown, Reason: reason}, Node: operation.sentTo, Cause: cause})
 		return
 	}

@@ -76,12 +76,8 @@ func (r *Router) handleDecline(l *link, operation *Operation) {
 	case target != nil && !operation.isRedirected && r.takeResend(operation):
 		r.keepFallback(operation)
 		operation.isRedirected = true
-		if operation.stage == stageSent {
-			operation.stage = stageUnsent
-		}
+		operation.stage = stageUnsent
 		r.assign(operation, target)
-	case !operation.isRead() && operation.stage == stageResent:
-		r.fail(operation, reply.Code, reply.Reason, nil)
 	case reply.Status != frontend.StatusOK && operation.fallback != nil && operation.fallback.IsStale:
 		r.finish(operation, operation.fallback)
 	default:

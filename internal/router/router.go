@@ -2,8 +2,7 @@
 // requests, detects failed nodes and regions, and fails over within budgets (I9).
 //
 // Router is a state machine without I/O: time, input and randomness are arguments.
-// Driver runs it over sockets. A write that may have reached a node is resent only
-// under a WriteID (I1).
+// Driver runs it over sockets. A write that may have reached a node is never resent (I1).
 package router
 
 import (

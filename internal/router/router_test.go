@@ -101,25 +101,13 @@ func TestRouterFallsBackToVersion1UnlessItNeedsEvidence(t *testing.T) {
 	}
 }
 
-func TestWriteIsResentOnlyUnderAnIDAndIsThenNeverRefused(t *testing.T) {
-	for _, test := range []struct {
-		nonce           uint64
-		reply, expected frontend.Status
-	}{
-		{0, frontend.StatusOK, frontend.StatusUnknown}, {1, frontend.StatusOK, frontend.StatusOK},
-		{1, frontend.StatusRefused, frontend.StatusUnknown}, {1, frontend.StatusInvalid, frontend.StatusUnknown},
-	} {
-		f := newFixture(Config{})
-		for _, socket := range f.sockets {
-			socket.connection.handshake.Version = native.Version2
-		}
-		f.start(Operation{Kind: frontend.OperationDelete, WriteID: wire.WriteID{Nonce: test.nonce}})
-		f.sockets[0].connection.HandleClose(f.now, io.EOF)
-		f.Advance(f.now)
-		f.deliverResult(1, frontend.Result{Status: test.reply})
-		if len(f.outcomes) != 1 || f.outcomes[0].Status != test.expected {
-			t.Errorf("outcomes = %+v for %+v", f.outcomes, test)
-		}
+func TestWriteOnALostConnectionIsUnknownAndNeverResent(t *testing.T) {
+	f := newFixture(Config{})
+	f.start(Operation{Kind: frontend.OperationDelete, Key: []byte("written")})
+	f.sockets[0].connection.HandleClose(f.now, io.EOF)
+	f.Advance(f.now)
+	if len(f.outcomes) != 1 || f.outcomes[0].Status != frontend.StatusUnknown || strings.Contains(string(f.sockets[1].output), "written") {
+		t.Errorf("outcomes = %+v and the other node received %q, expected an unknown result and no write", f.outcomes, f.sockets[1].output)
 	}
 }
 

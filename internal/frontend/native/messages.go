@@ -165,7 +165,6 @@ type Request struct {
 	// Only TypeReads and TypeWrite carry the fields below. Timeout is 0 if there is none.
 	Timeout                   time.Duration
 	Floor                     keyspace.Offset
-	WriteID                   wire.WriteID
 	IsFailover, IsLowPriority bool
 }
 
@@ -177,7 +176,6 @@ func (w *Write) Code(c *wire.Codec) {
 	w.Request.Code(c)
 	wire.Int(c, &w.Timeout)
 	wire.Bool(c, &w.IsFailover)
-	w.WriteID.Code(c)
 }
 
 // Code implements wire.Coder.
