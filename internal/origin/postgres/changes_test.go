@@ -122,8 +122,13 @@ func TestDecodedAndQueriedValuesAreEqual(t *testing.T) {
 		ALTER DATABASE postgres SET bytea_output = 'escape'; ALTER DATABASE postgres SET extra_float_digits = -3;
 		CREATE TYPE mood AS ENUM ('sad');
 		CREATE TABLE t (at timestamptz, span interval, f float8, n numeric, b bool, j jsonb, raw bytea, list int[], m mood, s text, z int,
-			id uuid UNIQUE);
+			id uuid UNIQUE, doubled int GENERATED ALWAYS AS (z * 2) STORED);
 		ALTER TABLE t REPLICA IDENTITY FULL;
+		DO $$BEGIN IF current_setting('server_version_num')::int < 180000 THEN
+			CREATE PUBLICATION lodestar FOR TABLE t;
+		ELSE
+			CREATE PUBLICATION lodestar FOR TABLE t WITH (publish_generated_columns = stored);
+		END IF; END$$;
 		INSERT INTO t VALUES (`+row+`, '00000000-0000-0000-0000-00000000000a')`,
 		config.PostgresTable{Keys: "row:*", Table: "t", KeyColumn: "id", Columns: allColumns, Writes: config.WritesAll}, config.PostgresTable{Keys: "raw:*", Table: "t", KeyColumn: "id", ValueColumn: "raw"})
 	const prefix = "00000000-0000-0000-0000-00000000000"

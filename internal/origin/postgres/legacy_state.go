@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/postgres/mapping"
@@ -37,6 +38,9 @@ FROM (
 	UNION ALL SELECT ROW('field', attrelid, attnum, atttypid)::text
 		FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid WHERE t.oid = ANY ($6::oid[]) AND attnum > 0
 ) facts(fact)`
+
+// oldestUndecodedQuery returns a transaction ID at or before that of each transaction that is still to be decoded.
+const oldestUndecodedQuery = "SELECT catalog_xmin::text::int8 AS oldestID FROM pg_replication_slots WHERE slot_name = $1"
 
 // legacyGeneration is the one generation of all families in formats 1 and 2.
 type legacyGeneration struct {
@@ -76,11 +80,18 @@ func (l *legacyGeneration) convertFamilies(s *session, catalog *catalogReader) (
 	if err != nil {
 		return nil, err
 	}
+	var slot struct{ OldestID transactionID }
+	if err := queryObject(s.ctx, catalog.conn, &slot, oldestUndecodedQuery, s.config.GetSlot()); err != nil {
+		return nil, fmt.Errorf("read the slot's catalog_xmin: %w", err)
+	}
 	var tableIDs, typeIDs []uint32
 	var keys, keyColumns, valueColumns []string
 	for _, settings := range seen.mappings.families {
 		family, _ := mapping.NewFamily(&settings, seen.tables[settings.Table], mapping.Setup{})
 		if family == nil || settings.ValueColumn == "" && !settings.HasAllColumns() || settings.HasJSONArrays() || settings.HasRFC3339Times() {
+			return nil, nil
+		}
+		if isAlteredSince(family, slot.OldestID, &seen.snapshot) {
 			return nil, nil
 		}
 		tableIDs, keys = append(tableIDs, family.Table.ID), append(keys, settings.Keys)
@@ -99,4 +110,12 @@ func (l *legacyGeneration) convertFamilies(s *session, catalog *catalogReader) (
 		return nil, nil
 	}
 	return families, nil
+}
+
+// isAlteredSince reports whether a transaction from oldestID on altered a mapped column. The fingerprint does not show a rename that was reverted.
+func isAlteredSince(family *mapping.Family, oldestID transactionID, seen *transactionSnapshot) bool {
+	creatorID := family.Table.FindMember(family.Table.ID).CreatorID
+	return slices.ContainsFunc(family.Fields, func(field mapping.Field) bool {
+		return field.Version != creatorID && transactionID(field.Version)-oldestID < seen.xmax-oldestID
+	})
 }

@@ -18,7 +18,7 @@ const (
 	maxDialAge = 100 * time.Millisecond
 	// maxRunningDials keeps a slow server from getting a backlog of attempts. One that hangs delays no other.
 	maxRunningDials = 2
-	// otherHostTimeout bounds an attempt's wait for each address that precedes the session's.
+	// otherHostTimeout bounds an attempt's wait for each reply of an address that precedes the session's.
 	otherHostTimeout = 250 * time.Millisecond
 	// maxDialOutage is how long attempts may fail before the session ends, so that the next one tries each address in full.
 	maxDialOutage = 3 * time.Second
@@ -156,11 +156,22 @@ func (s *session) limitOtherHosts(options *pgconn.Config) {
 		ctx, cancel := context.WithTimeout(ctx, otherHostTimeout)
 		defer cancel()
 		conn, err := dialAddress(ctx, network, address)
-		if err == nil {
-			time.AfterFunc(otherHostTimeout, func() { _ = conn.Close() })
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		return &idleTimeoutConn{conn, time.AfterFunc(otherHostTimeout, func() { _ = conn.Close() })}, nil
 	}
+}
+
+// idleTimeoutConn is closed after otherHostTimeout without a reply. A host that keeps replying may be the new primary, however long its handshake takes.
+type idleTimeoutConn struct {
+	net.Conn
+	closeTimer *time.Timer
+}
+
+func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
+	defer c.closeTimer.Reset(otherHostTimeout)
+	return c.Conn.Read(buffer)
 }
 
 // recordResult returns for how long dials have failed.

@@ -27,6 +27,8 @@ type testProxy struct {
 	target atomic.Pointer[postgrestest.Server]
 	// stallCount rises to make the open replication connections drop the server's bytes.
 	stallCount atomic.Int64
+	// delay is the time.Duration that precedes each reply of the server.
+	delay atomic.Int64
 }
 
 func (f *testFleet) startProxy() *testProxy {
@@ -65,6 +67,7 @@ func (p *testProxy) relayConnection(client net.Conn) {
 	}()
 	for err == nil {
 		size, err = server.Read(buffer)
+		time.Sleep(time.Duration(p.delay.Load()))
 		if !isReplication || p.stallCount.Load() == stallCount {
 			_, _ = client.Write(buffer[:size])
 		}
@@ -131,6 +134,28 @@ func TestSwitchoverWithTheOldPrimaryAlive(t *testing.T) {
 			f.expectValue("price:{1}", "7.00")
 		})
 	}
+}
+
+// The new primary precedes the former one in the URL, which is the only fence. Its handshake takes longer than otherHostTimeout.
+func TestSwitchoverToADistantHost(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startStandby()
+	f.stopOrigin()
+	distant := f.startProxy()
+	distant.target.Store(standby)
+	distant.delay.Store(int64(otherHostTimeout * 11 / 20))
+	distantURL, err := url.Parse(f.config.URL)
+	f.requireNoError(err)
+	f.startProxy()
+	f.config.URL = strings.Replace(f.config.URL, "@", "@"+distantURL.Host+",", 1)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.executeAt(standby, "SELECT pg_promote()")
+	time.Sleep(maxDialAge)
+	f.executeAt(standby, "UPDATE products SET price = 7 WHERE id = 1")
+	time.Sleep(2 * time.Second)
+	f.expectValueOrRefusal("price:{1}", "7.00")
+	f.expectValue("price:{1}", "7.00")
 }
 
 func TestLibpqURLParameters(t *testing.T) {
@@ -206,6 +231,21 @@ func TestCommitIsPublishedOnlyOnceItIsVisible(t *testing.T) {
 	f.expectValue("price:{1}", "10.00")
 	f.expectValue("price:{2}", "10.00")
 	f.expectRecordCount(4)
+}
+
+// The commit is decoded before the gap and becomes visible after it, so the new generation has no record of it.
+func TestGenerationWaitsForAnInvisibleCommit(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	makeVisible := f.commitInvisibly("UPDATE products SET price = 10 WHERE id = 1")
+	f.stopOrigin()
+	f.waitUntil("the slot is inactive", func() bool { return f.execute("SELECT active FROM pg_replication_slots") == "f" })
+	f.execute("SELECT pg_replication_slot_advance('lodestar', pg_current_wal_flush_lsn())")
+	f.startOrigin()
+	time.Sleep(3 * time.Second)
+	f.expectRefusal("price:{1}")
+	makeVisible()
+	f.expectValue("price:{1}", "10.00")
 }
 
 func TestStandbyOutageRefusesNoRead(t *testing.T) {

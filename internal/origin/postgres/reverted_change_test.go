@@ -44,6 +44,16 @@ func TestValueThatAMigrationRewritesIsNeverPublished(t *testing.T) {
 	f.expectOnlyAGap("price:{1}", "1.00", "500.00")
 }
 
+func TestMigrationBetweenMarkersIsNeverPublished(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	resume := f.pauseBackend("state = 'idle' AND query LIKE '%''marker%'")
+	f.execute(migration)
+	f.waitUntil("the origin has a record", func() bool { return f.getCommittedIndex() > 0 })
+	resume()
+	f.expectOnlyAGap("price:{1}", "1.00", "500.00")
+}
+
 // Markers commit after the migration here, but their snapshots do not include it.
 func TestInvisibleSchemaChangeIsOneGap(t *testing.T) {
 	for name, change := range map[string]struct{ statement, expected string }{
@@ -119,6 +129,46 @@ func TestChangedMonetaryLocaleIsAGap(t *testing.T) {
 	f.execute("SELECT pg_reload_conf()")
 	f.waitUntil("the gap is committed", func() bool { return f.getCommittedIndex() > 0 })
 	f.expectOnlyAGap("fee:1", "$1.00", "$1.00")
+}
+
+// Only new connections get the setting, and another family's recovery opens a new stream.
+func TestNewStreamWithAnotherMonetaryLocaleIsAGap(t *testing.T) {
+	f := startFleet(t, partitionedSchema+"; CREATE TABLE fees (id int PRIMARY KEY, value money); INSERT INTO fees VALUES (1, 1)",
+		itemTable, config.PostgresTable{Keys: "fee:*", Table: "fees", KeyColumn: "id", ValueColumn: "value"})
+	before := f.expectValue("fee:1", "$1.00")
+	f.execute("ALTER DATABASE postgres SET lc_monetary = 'POSIX'")
+	f.execute("DROP TABLE low")
+	f.expectValue("item:1", absent)
+	if after := f.expectValue("fee:1", "$1.00"); after.Version == before.Version {
+		t.Fatalf("version is still %d, expected that of a new generation", after.Version)
+	}
+}
+
+// The partition stays in the catalogs, but queries of its table omit it.
+func TestPartitionWhoseDetachIsPending(t *testing.T) {
+	f := startFleet(t, partitionedSchema+"; ALTER TABLE low ADD CHECK (id >= 0 AND id < 10)", itemTable)
+	f.execute("UPDATE items SET value = 'second'")
+	f.expectValue("item:1", "second")
+	reader := f.connect()
+	f.executeOn(reader, "BEGIN; TABLE items")
+	detacher := f.connect()
+	f.executeOn(detacher, "SET lock_timeout = '500ms'")
+	if err := detacher.Exec(t.Context(), "ALTER TABLE items DETACH PARTITION low CONCURRENTLY").Close(); !hasCode(err, codeLockNotAvailable) {
+		t.Fatalf("DETACH returned %v, expected a lock timeout", err)
+	}
+	f.executeOn(reader, "COMMIT")
+	f.expectValue("item:1", absent)
+	f.execute("UPDATE low SET value = 'detached'")
+	f.expectValue("item:1", absent)
+}
+
+// The parent's row filter omits the change, and with it the description of the table.
+func TestTemporaryParentWithARowFilterIsAGap(t *testing.T) {
+	f := newFleetAtLeast(t, 15, productsSchema+"; CREATE TABLE parent (LIKE products INCLUDING ALL) PARTITION BY RANGE (id)").start(priceTable)
+	f.execute("ALTER PUBLICATION lodestar ADD TABLE parent WHERE (id > 1)")
+	f.expectValue("price:{1}", "1.00")
+	f.execute("ALTER TABLE parent ATTACH PARTITION products DEFAULT; UPDATE products SET price = 7 WHERE id = 1; ALTER TABLE parent DETACH PARTITION products")
+	f.expectValue("price:{1}", "7.00")
 }
 
 func TestDroppingAnEarlierUnmappedColumnIsNoGap(t *testing.T) {

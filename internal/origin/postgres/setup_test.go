@@ -41,6 +41,12 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 // PostgreSQL rejects the updates of a published table without a replica identity, or whose identity has a column that a publication lacks.
 func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
 	t.Parallel()
+	t.Run("default version", func(t *testing.T) {
+		f := newFleet(t, "CREATE TABLE stored (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY)")
+		f.config.Tables = []config.PostgresTable{{Keys: "k:<id>", Table: "stored", Columns: allColumns}}
+		f.setUpDatabase()
+		f.execute("UPDATE stored SET id = 1")
+	})
 	f := &testFleet{T: t, server: postgrestest.StartAtLeastForTest(t, 18)}
 	for _, test := range []struct{ table, schema, expectedError string }{
 		{"stored", "(doubled int GENERATED ALWAYS AS (id * 2) STORED, id int PRIMARY KEY)", ""},

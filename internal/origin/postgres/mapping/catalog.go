@@ -76,7 +76,7 @@ SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered A
 const membersQuery = `
 SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
 	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity,
-	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition,
+	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
 	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
@@ -94,7 +94,7 @@ SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND con
 FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
 
 const columnsQuery = `
-SELECT attname AS name, attnum AS number, xmin::text AS version, atttypid::int8 AS typeID, atttypmod AS modifier, format_type(atttypid, atttypmod) AS typeName,
+SELECT attname AS name, attnum AS number, xmin::text::int8 AS version, atttypid::int8 AS typeID, atttypmod AS modifier, format_type(atttypid, atttypmod) AS typeName,
 	attgenerated AS generation, attnotnull AS isNotNull, (to_jsonb(a) - ` + harmlessColumnFields + `)::text AS definition,
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (members.ids) AND attname = a.attname AND atthasmissing) AS hasAddedDefault,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS isDeterministic

@@ -15,6 +15,9 @@ type Definition struct {
 	content uint64
 	// publication covers the table's membership in the publication.
 	publication uint64
+	// rowVersions identifies the catalog rows of the table and its columns. Attaching the table to a parent, whose
+	// row filter may then omit its changes, replaces them all. One that remains shows that this has not happened.
+	rowVersions []uint64
 	members     []memberDefinition
 	Layout      Layout
 }
@@ -47,7 +50,7 @@ func (f *Family) setDefinition() {
 		}
 	}
 	content := []any{f.template.Literals, f.objectIndexes, settings.HasJSONArrays(), settings.HasRFC3339Times(), f.findKeyIndex().ID}
-	var versions []string
+	var versions []uint32
 	lastIndex := 0
 	for index := range f.Fields {
 		field := &f.Fields[index]
@@ -62,6 +65,10 @@ func (f *Family) setDefinition() {
 	f.Definition = Definition{
 		content: hashFacts(content...), publication: hashFacts(table.Publication.Definition),
 		Layout: Layout{names: hashFacts(versions), indexes: hashFacts(published[:lastIndex])},
+	}
+	f.Definition.rowVersions = []uint64{hashFacts(table.FindMember(table.ID).Version)}
+	for _, column := range table.Columns {
+		f.Definition.rowVersions = append(f.Definition.rowVersions, hashFacts(column.Number, column.Version))
 	}
 	for _, member := range table.Members {
 		f.Definition.members = append(f.Definition.members, memberDefinition{member.ID, hashFacts(member.Definition), hashFacts(member.Link), member.IsCreatedEmpty})
@@ -89,7 +96,9 @@ func (d *Definition) Continues(earlier *Definition) bool {
 
 // IsPublishedLike reports whether no existing table has joined or left the family's publication since earlier.
 func (d *Definition) IsPublishedLike(earlier *Definition) bool {
-	return d.publication == earlier.publication && d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.link == second.link })
+	hasSameRow := slices.ContainsFunc(d.rowVersions, func(version uint64) bool { return slices.Contains(earlier.rowVersions, version) })
+	return d.publication == earlier.publication && hasSameRow &&
+		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.link == second.link })
 }
 
 // AcceptsIndexes reports whether the columns that had the fields' names, at tupleIndexes, in a change made since
@@ -105,6 +114,7 @@ func (d *Definition) Code(c *wire.Codec) {
 	for _, hash := range []*uint64{&d.content, &d.publication, &d.Layout.names, &d.Layout.indexes} {
 		wire.Int(c, hash)
 	}
+	wire.Slice(c, &d.rowVersions, wire.Int)
 	wire.Slice(c, &d.members, func(c *wire.Codec, member *memberDefinition) {
 		wire.Int(c, &member.id)
 		wire.Int(c, &member.content)

@@ -101,7 +101,7 @@ func (f *Field) normalizeText(text string) (string, bool) {
 	case id == typeUUID:
 		return keytemplate.NormalizeUUID(text)
 	case timeLayouts[id] != "":
-		return normalizeTime(text, timeLayouts[id])
+		return normalizeTime(text, f.getTimeLayout())
 	case f.baseType.isEnum():
 		return text, slices.Contains(f.baseType.Labels, text)
 	case id == typeCharacter:
@@ -114,6 +114,15 @@ func (f *Field) normalizeText(text string) (string, bool) {
 
 // getLengthLimit is negative for a column without a limit.
 func (f *Field) getLengthLimit() int { return f.modifier - lengthModifierOffset }
+
+// getTimeLayout has the column's precision. PostgreSQL would round further digits, and so write another key.
+func (f *Field) getTimeLayout() string {
+	layout := timeLayouts[f.baseType.ID]
+	if f.modifier < 0 {
+		return layout
+	}
+	return strings.Replace(layout, ".999999", strings.TrimSuffix("."+strings.Repeat("9", f.modifier), "."), 1)
+}
 
 func normalizeTime(text, layout string) (string, bool) {
 	for _, accepted := range []string{layout, time.RFC3339Nano} {

@@ -38,8 +38,8 @@ type Member struct {
 	ID                                           uint32
 	Schema, Name, Kind, Persistence              string
 	IsPartition, HasRowSecurity, HasFullIdentity bool
-	// Link changes when the member is attached or detached.
-	Definition, Link string
+	// Link changes when the member is attached or detached, and Version with each update of its catalog row.
+	Definition, Link, Version string
 	// CreatorID is the transaction or subtransaction that created the member.
 	CreatorID uint32
 	// IsCreatedEmpty is set for a partition that has been one, with one file, since it was created. Each of its rows was decoded.
@@ -57,8 +57,9 @@ type Index struct {
 
 // Column is a column of a table.
 type Column struct {
-	// Version changes with each update of the column's catalog row.
-	Name, TypeName, Definition, Version string
+	Name, TypeName, Definition string
+	// Version is the transaction or subtransaction that last wrote the column's catalog row.
+	Version uint32
 	// Generation is empty unless the column is generated.
 	Generation                 string
 	Number                     uint16
