@@ -131,7 +131,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "  %d reads (%d late, %d stale, %d refused, %d failed), %d writes\n",
 			window.Reads, window.Late, window.Stale, window.Refused, window.Failed, window.Writes)
 		if window.SentLate > 0 {
-			fmt.Fprintf(&text, "  the load generator sent %d reads more than %v late: it was short of CPU\n", window.SentLate, history.LateSendDelay)
+			fmt.Fprintf(&text, "  the load generator sent %d reads more than %v late: it was short of CPU, or a RESP client resent them\n", window.SentLate, history.LateSendDelay)
 		}
 		var figures []string
 		for _, figure := range reportedFigures {
