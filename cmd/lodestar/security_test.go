@@ -126,12 +126,15 @@ func (d *deployment) checkRPCPort(m *machine, otherFleet secrets.Directory) {
 			if !mayConnect || slices.Contains(request.senders, sender) {
 				continue
 			}
-			if d.isPingAnswered(m, certificates, request.message) {
-				t.Fatalf("%s accepted %T from role %s", m.Name, request.message, sender)
-			}
 			// The role itself closes a connection whose request is empty, so the log must give the reason.
 			record := fmt.Sprintf("role=%s message=%T", sender, request.message)
-			waitUntil(t, m.Name+" logs "+record, func() bool { return strings.Contains(m.child.stderr.String(), record) })
+			waitUntil(t, m.Name+" logs "+record, func() bool {
+				// The request is repeated, because the logger's rate limit can drop its record.
+				if d.isPingAnswered(m, certificates, request.message) {
+					t.Fatalf("%s accepted %T from role %s", m.Name, request.message, sender)
+				}
+				return strings.Contains(m.child.stderr.String(), record)
+			})
 		}
 	}
 }
