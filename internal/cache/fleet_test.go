@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/cache/coverage"
-	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -83,7 +82,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
-	plan, err := PlanMemory(max(f.memoryLimit, config.MinCacheMemory))
+	plan, err := PlanMemory(max(f.memoryLimit, ExecutableBytes+27<<20))
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// ExecutableBytes is reserved for the mapped executable, all of which can be resident.
-	ExecutableBytes = 33 << 20
+	ExecutableBytes = 34 << 20
 	// bytesPerThread keeps the Go runtime's per-thread caches a small part of the heap.
 	bytesPerThread = 32 << 20
 	// fillBytes is an upper estimate of the heap that one fill holds.

@@ -10,7 +10,7 @@ func TestPeerMemoryComesFromTheStore(t *testing.T) {
 	for _, test := range []struct {
 		limitBytes, expectedBytes int64
 		peerCount                 int
-	}{{256 << 20, 0, 0}, {256 << 20, 25 << 20, 400}, {config.MinCacheMemory, 23 << 17, 400}} {
+	}{{256 << 20, 0, 0}, {256 << 20, 25 << 20, 400}, {config.MinCacheMemory, 19 << 17, 400}} {
 		before, err := PlanMemory(test.limitBytes)
 		if err != nil {
 			t.Fatal(err)

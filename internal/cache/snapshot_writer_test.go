@@ -32,7 +32,7 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 	const itemCount, valueBytes = 2000, 4000
 	f := startFleet(t, 2)
 	for item := range itemCount {
-		f.backend.commit(makeKey(item), make([]byte, valueBytes))
+		f.backend.commit(makeKey(item), makeIncompressibleValue(item, valueBytes))
 	}
 	f.run(time.Second)
 	f.nodes["r1-0"].setTransferRate(512 << 10) // several snapshot intervals
