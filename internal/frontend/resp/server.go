@@ -250,7 +250,7 @@ func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load())
 // stay open. A command that crosses the close is not executed. A call replaces the previous count.
 func (s *Server) ShedConnections(count int) { s.shedCount.Store(int64(count)) }
 
-// TakeShedRequest reports whether the caller's connection is one to shed. Native handlers call it too.
+// TakeShedRequest reports whether the caller's connection is one to shed.
 func (s *Server) TakeShedRequest() bool {
 	isShed := s.shedCount.Load() > 0 && s.shedCount.Add(-1) >= 0
 	if isShed {
