@@ -9,7 +9,7 @@ import (
 
 func (f *fleet) startGateway(p *process) {
 	m, shedder := p.machine, new(flow.Shedder)
-	driver := f.startRouter(p, router.Config{NeedsEvidence: true, Timeout: f.RequestTimeout})
+	driver := f.startRouter(p, router.Config{Region: m.address.Region, NeedsEvidence: true, Timeout: f.RequestTimeout})
 	var g *gateway.Gateway
 	p.Do(func() {
 		g = gateway.New(p, gateway.Options{

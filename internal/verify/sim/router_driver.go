@@ -20,7 +20,7 @@ type routerDriver struct {
 
 func (f *fleet) startRouter(p *process, options router.Config) *routerDriver {
 	d := &routerDriver{fleet: f, process: p}
-	options.Region, options.Random = p.machine.address.Region, f.random
+	options.Random = f.random
 	d.Router = router.New(p.Now(), options, d)
 	d.runTurn(func(clock.Instant) {})
 	p.onStop = append(p.onStop, func() {
