@@ -16,7 +16,7 @@ func TestRemoveDeadNodesAndRegion(t *testing.T) {
 	f.expectResult(false, "expected one that a former address may still hold", "release-name", "cache-r1-0")
 
 	f.signalProcess("cache-r1-0", syscall.SIGKILL)
-	f.waitForOutput("lost 1 cache node, such as cache-r1-0", "status")
+	f.waitForOutput(`(?s)lost 1 cache node.*\ncache-r1-0 `, "status")
 	f.expectResult(false, "expected a dead node", "remove-region", "r1")
 	f.expectResult(true, "cache-r1-0 is removed", "remove-node", "cache-r1-0")
 	f.expectResult(true, "cache-r1-0 is released", "release-name", "cache-r1-0")
