@@ -83,3 +83,45 @@ The first form of the fix dropped the pending group when a session ended, which 
 
 Prepared transactions and a promoted standby with its own slot were correct, and now have tests. One delay is left, from reading: if only the replication connection dies
 silently while two markers are undecoded, nodes refuse until TCP keepalive ends it.
+
+## A third audit, of the evidence rules
+
+A model that wrote none of the origin read it after the [rebuild](postgres-evidence.md). It checked these promises: no replaced row after 2 s, none at all for `STRICT`,
+no uncommitted or invisible row, one value per version, no falling version on a node or gateway, no lost acknowledged write, no write or column beyond `writes` and `columns`,
+an error for a misspelled key, an upgrade and a synchronized slot without a gap, and reads that resume.
+
+### Faults
+
+Each was suspected from the source, and failed as a test at dfeb8df. None had shown under load. 945bf9d fixes them, each with a mutant.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| With `url = new,old` and both writable, the old row stayed fresh if the handshake with the new primary took over 250 ms. | The dial closed any other host after 250 ms in total, which is a few round trips. | The timeout applies to each reply. A host that is silent for that long is still skipped, which the guarantees now say. A distant standby that is listed first makes each dial longer. |
+| Columns were swapped, updated and swapped back while the origin was stopped for its upgrade. The cost became the price. | The conversion took today's column versions as those from before the undecoded WAL. | A mapped column that was altered since the slot's `catalog_xmin` makes the upgrade a gap. |
+| A `DEL` ran while table or column names were swapped between two markers. It was acknowledged, and the existing row read as absent. | A delete that finds no row leaves nothing in the stream to check. | Its transaction checks the names. The outcome is `UNKNOWN`. |
+| A table was attached to a parent that has a row filter in the publication, updated and detached. The old row stayed fresh. | A filtered change has no Relation message, and all compared fields were restored. | The catalog row of the table or of one column must be the same as before. Attaching replaces them all. |
+| `SET` of `10:00:00.96` in a `timestamp(1)` key inserted the row of `10:00:01`. | The key's spelling ignored the precision. | Such a key is an error. |
+
+Wrong guesses: a partition whose concurrent detach is pending, names swapped in a rolled-back part of a streamed transaction, and a family's discard beside transfers and snapshots were all correct.
+
+### Schedules
+
+Each ran on real processes: two regions 20 ms apart, four nodes started from an export, and two gateways except in the upgrade. Two readers per server recorded skewed plain and `STRICT` reads
+of 120 keys in each of five families (four in the upgrade). One SQL writer changed values, keys and TOAST columns under default, index and full identities, and read the table back after each statement as the oracle.
+That limited it to 280-1,170 statements a run. The checker shares no code with Lodestar's. With the family discard removed, it reported 104,195 wrong reads.
+
+| Schedule | Fresh answers at dfeb8df (PostgreSQL version) | At 945bf9d |
+| --- | --- | --- |
+| 27 schema, identity and partition changes, and two reloads | 270,967 (14) | 278,251 (18) |
+| Family gaps beside wipes, snapshots, old disks, an old export, pauses, and kills of the origin and gateways | 214,845 (16) | 210,726 (16) |
+| A synchronous standby's outage with a gap and an origin kill; a switchover, a failover and a crash | 138,887 (18) | 123,128 (18); 111,158 (15) |
+| A rolling upgrade from 17bbe9b, origin first, with family gaps | 94,591 (15) | 96,883 (15) |
+| DDL in streamed and prepared transactions, and while the origin is down | | 157,844 (14); 159,794 (18) |
+| Misspelled keys, and reloads that narrow `writes` and `columns` | | 60,178 (17) |
+
+No run broke a promise. The upgrade, and the switchover and failover on 18, caused no gap. These runs did not measure the budget.
+
+### Tests that the rebuild changed
+
+Three had lost a case, which is back: a generated column in `TestDecodedAndQueriedValuesAreEqual`, versions before 18 in `TestSetUpNeverMakesATableRejectUpdates`, and a gap during an invisible commit,
+now `TestGenerationWaitsForAnInvisibleCommit`. The rules of five dropped mutants still exist, so each has a mutant again.
