@@ -28,6 +28,7 @@ type fixture struct {
 	*testing.T
 	world   *rpctest.World
 	process *rpctest.Process
+	backend *rpctest.Process
 	gateway *Gateway
 	shedder flow.Shedder
 
@@ -49,7 +50,8 @@ type sentOperation struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, world: rpctest.NewWorld(1), head: keyspace.Offset{LogID: testLogID, Index: startHead}}
 	backend := rpc.Address{Region: "r0", HostPort: "backend"}
-	f.world.Start(backend).Listen(f)
+	f.backend = f.world.Start(backend)
+	f.backend.Listen(f)
 	f.process = f.world.Start(rpc.Address{Region: "r0", HostPort: "gateway"})
 	f.process.Do(func() {
 		f.gateway = New(f.process, Options{

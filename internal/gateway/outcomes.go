@@ -28,6 +28,7 @@ const (
 	reasonTimeout           = "no fresh value was available within the request timeout"
 	reasonBelowFloor        = "the node's answer could be older than one that the gateway has returned"
 	reasonOriginClosing     = "the origin is shutting down"
+	reasonPredecessor       = "the origin has not answered the connection's earlier write of this key"
 	reasonLogReplaced       = "the log was replaced"
 	reasonWriteTimeout      = "the origin did not acknowledge the write within the request timeout"
 	reasonWriteDisconnected = "the connection to the origin closed before the acknowledgement"

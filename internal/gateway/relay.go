@@ -25,6 +25,10 @@ type relayKey struct {
 	key     string
 }
 
+func makeRelayKey(request *frontend.Request) relayKey {
+	return relayKey{request.Session, string(request.Key)}
+}
+
 // relayQueue holds the writes of one relayKey. The router has the first.
 type relayQueue struct {
 	router.Operation
@@ -34,12 +38,12 @@ type relayQueue struct {
 }
 
 func (r *relay) hasPredecessor(request *frontend.Request) bool {
-	return r.queues[relayKey{request.Session, string(request.Key)}] != nil
+	return r.queues[makeRelayKey(request)] != nil
 }
 
 func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 	r.pendingCount.Add(1)
-	key := relayKey{request.Session, string(request.Key)}
+	key := makeRelayKey(request)
 	if queue := r.queues[key]; queue != nil {
 		queue.addRequest(request)
 		return

@@ -22,6 +22,8 @@ type writer struct {
 	// pending[i] has the ID firstID+i. A completed write has a nil request.
 	pending []pendingWrite
 	firstID uint64
+	// lastIDs indexes pending. It is nil until a write is to be relayed, and again after each send.
+	lastIDs map[relayKey]uint64
 	// latestDeadline is the greatest deadline of any write that was sent.
 	latestDeadline clock.Instant
 	// acknowledged holds this turn's acknowledgements, which share one turn of the router.
@@ -65,30 +67,47 @@ func (w *writer) canReachOrigin() bool {
 }
 
 func (w *writer) startWrite(request *frontend.Request) {
-	memory := &w.options.Memory
+	memory, canReachOrigin := &w.options.Memory, w.canReachOrigin()
 	switch {
 	case w.env.Now() >= w.outcomes.getDeadline(request) || len(w.pending) >= memory.MaxPendingCount || w.origin.GetBufferedBytes() > memory.WriteBytes:
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
 	case w.isOriginClosing:
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonOriginClosing)
-	case !w.relayWrite(request):
+	case !canReachOrigin && w.hasPredecessor(request):
+		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonPredecessor)
+	case !w.relayWrite(request, canReachOrigin):
 		w.origin.Send(&wire.Write{
 			ID: w.firstID + uint64(len(w.pending)), Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete,
 		})
 		w.watchEarlyDeadline(w.outcomes.getDeadline(request))
 		w.pending = append(w.pending, pendingWrite{request, w.env.Now()})
+		w.lastIDs = nil
 	}
+}
+
+// hasPredecessor reports whether request, if it were relayed, could overtake a pending write of its connection and key.
+func (w *writer) hasPredecessor(request *frontend.Request) bool {
+	if w.lastIDs == nil {
+		w.lastIDs = map[relayKey]uint64{}
+		for index, write := range w.pending {
+			if write.request != nil {
+				w.lastIDs[makeRelayKey(write.request)] = w.firstID + uint64(index)
+			}
+		}
+	}
+	id, wasSent := w.lastIDs[makeRelayKey(request)]
+	return wasSent && id >= w.firstID
 }
 
 // relayWrite reports whether it has passed request to the relay, because the origin is
 // unreachable or because an earlier write that it must follow is there.
-func (w *writer) relayWrite(request *frontend.Request) bool {
-	if w.canReachOrigin() && w.relay.pendingCount.Load() == 0 {
+func (w *writer) relayWrite(request *frontend.Request, canReachOrigin bool) bool {
+	if canReachOrigin && w.relay.pendingCount.Load() == 0 {
 		return false
 	}
 	isRelayed := false
 	w.options.RunRouterTurn(func(now clock.Instant) {
-		isRelayed = !w.canReachOrigin() || w.relay.hasPredecessor(request)
+		isRelayed = !canReachOrigin || w.relay.hasPredecessor(request)
 		if isRelayed {
 			w.relay.startWrite(now, request)
 		}
