@@ -14,7 +14,7 @@ import (
 )
 
 var reconnectionFlags struct {
-	Connections int `default:"9900" help:"Clients that connect, and then stay idle."`
+	Connections int `default:"19900" help:"Clients that connect, and then stay idle."`
 }
 
 // maxConnectingCount is the usual length of a listening socket's queue.
@@ -22,7 +22,7 @@ const maxConnectingCount = 4096
 
 func init() {
 	harness.Register(harness.Benchmark{
-		Name: "reconnect", Summary: "Thousands of TLS clients connect to one core at once", Flags: &reconnectionFlags, Run: measureReconnection,
+		Name: "reconnect", Summary: "Thousands of TLS clients connect to a one-core gateway at once", Flags: &reconnectionFlags, Run: measureReconnection,
 	})
 }
 
@@ -34,12 +34,12 @@ func measureReconnection(ctx context.Context, env *harness.Env) error {
 	count := reconnectionFlags.Connections
 	_, err = env.Compare(ctx, fmt.Sprintf("%d clients", count), env.NewScopedContender("TLS, AUTH and GET", func(ctx context.Context) ([]harness.Figure, error) {
 		config := env.NewFleetConfig()
-		config.Items, config.SecureClients, config.CacheMemory = 1000, true, 4<<30
-		fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": measured})
+		config.Items, config.SecureClients, config.GatewaysPerRegion = 1000, true, 1
+		fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"gateway-r0-0": measured})
 		if err != nil {
 			return nil, err
 		}
-		return connectClients(ctx, env, fleet, fleet.GetServer("cache-r0-0"), count)
+		return connectClients(ctx, env, fleet, fleet.GetServer("gateway-r0-0"), count)
 	}))
 	return err
 }
