@@ -34,6 +34,12 @@ writing goroutine behind the same `Stream`, so there is no second protocol path.
 A shortcut for writing a pending page's small values gained nothing (4.4 against 4.5 µs), and was removed. So was replacing the handshakes' pause of 1 ms
 with a yield to the runtime's poller: 3,000 clients took 1.28-2.01 s against 1.64-1.79 s, and an established client made 306-418 round trips/s against 758-778.
 
+## A fault in the first version
+
+I assumed that a connection gets input once per round, so that it could not run again while its reads waited in the loop's group. A woken connection can take input from its
+backlog, though, and then have its turn to read. It answered those reads twice, and every later reply belonged to an earlier command. No test had both a client that
+reads late and misses. A chaos run through gateways showed a read's reply to a write.
+
 ## Giving up the processor
 
 A saturated loop called `runtime.Gosched` between rounds. That does not poll the network: the scheduler finds the loop runnable again, so other sockets wait for the runtime's

@@ -39,6 +39,8 @@ type connection struct {
 	pipeline pipeline
 	output   output
 	stall    stallTimer
+	// isInGroup is true while the loop has yet to finish a turn, so that no other may start.
+	isInGroup bool
 	// isAwaitedAsWhole is true if all the pending commands arrived together.
 	isAwaitedAsWhole bool
 
@@ -68,6 +70,10 @@ func newConnection(l *loop, stream multiplex.Stream) *connection {
 
 // ServeStream implements multiplex.Handler.
 func (c *connection) ServeStream() {
+	if c.isInGroup {
+		c.stream.Yield()
+		return
+	}
 	c.output.checkUnsent()
 	c.applyShutdown()
 	if c.phase == phaseLingering {

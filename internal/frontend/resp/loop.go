@@ -81,6 +81,7 @@ func (l *loop) joinGroup(c *connection) bool {
 		return false
 	}
 	l.input = l.input[:len(l.input)+len(c.input.buffer)]
+	c.isInGroup = true
 	l.group = append(l.group, groupMember{connection: c, batchEnd: len(w.batch), keyEnd: len(w.keys)})
 	if len(w.keys) >= groupKeyCount || len(l.group) == groupConnectionCount || cap(l.input)-len(l.input) < loopReadBytes {
 		l.executeGroup()
@@ -94,6 +95,7 @@ func (l *loop) executeGroup() {
 	var previous groupMember
 	for _, member := range l.group {
 		c := member.connection
+		c.isInGroup = false
 		w.lookup.copiedBytes = 0
 		w.lookup.seek(previous.keyEnd)
 		c.output.borrowBuffer(l.output)

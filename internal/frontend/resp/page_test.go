@@ -104,6 +104,42 @@ func TestDoneCopiesSmallValues(t *testing.T) {
 	client.expect("[" + value + " " + value + " " + value + "]")
 }
 
+// A woken connection takes input from its backlog, and can have its turn to read in the same round.
+func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
+	node := frontendtest.NewNode(wire.Member{})
+	node.Put("a", "1")
+	node.Put("b", "2")
+	stream := &memoryStream{input: []byte("GET a\nGET b\nPING\n"), readBytes: len("GET a\n")}
+	c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
+	c.connection.ServeStream()
+	for !stream.isClosed {
+		c.ServeStream()
+	}
+	if replies, expected := stream.output.String(), "$1\r\n1\r\n$1\r\n2\r\n+PONG\r\n"; replies != expected {
+		t.Errorf("replies = %q, expected %q", replies, expected)
+	}
+}
+
+// The client reads late, so the server builds a backlog, and the misses wake it while it works that off.
+func TestBacklogOfHitsAndMissesIsAnsweredInOrder(t *testing.T) {
+	f := startFixture(t, 4*defaultBudgetBytes)
+	keys := makeKeys(1000)
+	var pipeline string
+	var values []string
+	for index, key := range keys {
+		key += strings.Repeat("k", 100)
+		pipeline, values = pipeline+encodeCommand("GET", key), append(values, key+key)
+		f.node.Put(key, values[index])
+		if index%7 == 0 {
+			f.node.Evict(key)
+		}
+	}
+	const repeatCount = 120
+	client := f.connect()
+	client.sendRaw(strings.Repeat(pipeline, repeatCount))
+	client.expect(slices.Repeat(values, repeatCount)...)
+}
+
 // The first reply's storage is reused while the second still needs its value.
 func TestEarlierValueOutlivesItsReply(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
