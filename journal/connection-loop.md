@@ -37,7 +37,7 @@ with a yield to the runtime's poller: 3,000 clients took 1.28-2.01 s against 1.6
 ## A fault in the first version
 
 I assumed that a connection gets input once per round, so that it could not run again while its reads waited in the loop's group. A woken connection can take input from its
-backlog, though, and then have its turn to read. It answered those reads twice, and every later reply belonged to an earlier command. No test had both a client that
+backlog, though, and then have its turn to read. It answered those reads twice, and every later reply belonged to an earlier command, or the process panicked. No test had both a client that
 reads late and misses. A chaos run through gateways showed a read's reply to a write.
 
 ## Giving up the processor

@@ -151,3 +151,17 @@ Only the filters' reserve has slack: 28.8M keys need 45 MiB. Trimming it would g
 
 By their sizes, filters are 1.6 B per entry (49 MB at 30M) and the executable at most 35 MB, which leaves about 66 MB of Go heap and runtime. The filters are in the heap, so `SetGCPercent(400)` allows four times their size
 in garbage, and a node that runs longer than this benchmark can grow to that goal. The garbage stays within the reserve and displaces no entry. Moving the filters out of the heap would lower resident memory; that was not tried.
+
+## Beside 2,000 writes of distinct keys a second
+
+`go run ./bench read-cost` measures one core with 64 connections. I expected the writes to explain the gap to the targets. At depth 32 they are about 6% of the process;
+system calls are 48%, `ReadLocal` 31%, and RESP about 12%, with no function above 6%. [connection-loop.md](connection-loop.md) has the two changes that gained 2-3% each.
+
+| Keys per CPU-second, against the best peer | Depth 32 | `MGET` | Unpipelined |
+| --- | ---: | ---: | ---: |
+| Target | 2 | 1.6 | 1 |
+| 3M keys, a machine of its own on a contended host | 1.77 | 0.92 | 0.92 |
+| 15M keys, the same | 2.88 | 1.22 | 0.86 |
+| 3M keys, a busy shared machine | 1.59 | 1.63, 1.44 | 1.25 |
+
+Valkey alone varied by a factor of two within one of these comparisons. Beside the two `MGET` runs of the last row, the goroutine design of 17bbe9b was 4% and 21% ahead, with overlapping ranges.

@@ -109,13 +109,13 @@ func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
 	node.Put("a", "1")
 	node.Put("b", "2")
-	stream := &memoryStream{input: []byte("GET a\nGET b\nPING\n"), readBytes: len("GET a\n")}
+	stream := &memoryStream{input: []byte("GET a\nPING\r\nGET b\n"), readBytes: len("GET a\nPING\r\n")}
 	c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
 	c.connection.ServeStream()
 	for !stream.isClosed {
 		c.ServeStream()
 	}
-	if replies, expected := stream.output.String(), "$1\r\n1\r\n$1\r\n2\r\n+PONG\r\n"; replies != expected {
+	if replies, expected := stream.output.String(), "$1\r\n1\r\n+PONG\r\n$1\r\n2\r\n"; replies != expected {
 		t.Errorf("replies = %q, expected %q", replies, expected)
 	}
 }
