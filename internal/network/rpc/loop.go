@@ -160,6 +160,9 @@ func (l *Loop) Serve(listener net.Listener, handler Handler) error {
 	}
 }
 
+// GetContext returns a context that Close ends before it waits for work in progress.
+func (l *Loop) GetContext() context.Context { return l.ctx }
+
 // Close stops the turns, closes every connection and waits for work in progress.
 func (l *Loop) Close() {
 	l.mutex.Lock()

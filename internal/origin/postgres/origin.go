@@ -85,7 +85,7 @@ var _ origin.ExternalBackend = (*backend)(nil)
 
 // Start opens the data directory, starts the server in env, and keeps connecting
 // to the database. It is called outside the turns.
-func Start(env rpc.Env, options host.Options, settings *config.Postgres) (*Origin, error) {
+func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Origin, error) {
 	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	if err != nil {
 		return nil, err
@@ -105,7 +105,8 @@ func Start(env rpc.Env, options host.Options, settings *config.Postgres) (*Origi
 	if b.host, err = host.Start(env, options, store, b, b.export); err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	// A write can wait for a standby indefinitely, and closing env waits for the write.
+	ctx, stop := context.WithCancel(env.GetContext())
 	o := &Origin{Host: b.host, backend: b, stop: stop}
 	o.goroutines.Go(func() { b.monitorSlot(ctx) })
 	o.goroutines.Go(func() {
