@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -160,7 +161,7 @@ func (s *Session) readReplies() {
 			var value []byte
 			if err == nil {
 				if value, err = replies.readReply(operation); err != nil {
-					s.handleReadError(operation, err)
+					s.handleReadError(pipeline.operations[:index+1], replies, err)
 				}
 			}
 			if err != nil {
@@ -174,9 +175,15 @@ func (s *Session) readReplies() {
 	}
 }
 
-func (s *Session) handleReadError(operation *history.Operation, err error) {
+// handleReadError follows the failure of the last of operations, which are a pipeline's first.
+func (s *Session) handleReadError(operations []history.Operation, replies *replyReader, err error) {
 	if errors.Is(err, errMalformedReply) {
-		s.region.reportProtocolError(fmt.Errorf("node %s, %v %v: %w", s.region.options.Nodes[s.node-1].Name, operation.Kind, operation.Key, err))
+		var lines []string
+		for index := range operations {
+			lines = append(lines, s.region.history.FormatOperation(&operations[index]))
+		}
+		following, _ := replies.Peek(replies.Buffered()) // That cannot fail.
+		s.region.reportProtocolError(fmt.Errorf("%w, followed by %.64q, to the last of:\n%s", err, following, strings.Join(lines, "\n")))
 	}
 	s.disconnect()
 }
