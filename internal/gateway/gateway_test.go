@@ -148,3 +148,15 @@ func TestQueueingGatewayShedsOnlyToAPeerOfItsRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestReadOutlastsTheEarlierDeadlineOfItsFill(t *testing.T) {
+	f := startFixture(t)
+	timeout := frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalTimeout}
+	first, second, third := f.submit(frontend.Request{Deadline: f.GetNow().Add(5 * time.Millisecond)}), f.read(), f.read()
+	f.answerOperation(timeout)
+	f.expectStatus(first, frontend.StatusRefused)
+	f.expectStatus(second, frontend.StatusPending)
+	f.answerOperation(timeout)
+	f.expectStatus(second, frontend.StatusRefused)
+	f.expectStatus(third, frontend.StatusRefused)
+}

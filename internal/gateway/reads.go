@@ -112,7 +112,7 @@ func (r *reader) submitPage(now clock.Instant) {
 
 // HandleOutcome implements router.Handler.
 func (f *fill) HandleOutcome(outcome *router.Outcome) {
-	r, now := f.reader, outcome.ReceivedAt
+	r, now := f.reader, f.reader.router.GetNow()
 	if slot := &r.joinable[f.id.hash%fillSlotCount]; *slot == f {
 		*slot = nil
 	}
@@ -121,7 +121,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 		r.acceptAnswer(f, outcome, validAt, &result)
 	}
 	for _, request := range f.waiters {
-		if !canAnswer(request, &result, validAt, outcome.SentAt) {
+		if !canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
 			r.startRead(now, f.id, request)
 			continue
 		}
@@ -154,6 +154,11 @@ func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.In
 	}
 	h.updateCopy(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale)
 	h.floors.recordRead(f.id, evidence.WrittenAt)
+}
+
+// hasExpiredBefore reports whether result is the timeout of another waiter, whose deadline precedes request's.
+func (f *fill) hasExpiredBefore(request *frontend.Request, result *frontend.Result) bool {
+	return result.Code == frontend.RefusalTimeout && f.reader.outcomes.getDeadline(request) > f.Deadline.Add(deadlineSlack)
 }
 
 // canLendValue reports whether nothing would retain a value of this size.

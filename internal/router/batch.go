@@ -243,6 +243,10 @@ func (s *batchSchedule) shareReply(attempts *attemptTable, read *Operation, id, 
 	if earlier.operation == nil || earlier.duplicateOffset != 0 || !earlier.operation.isSameRead(read) {
 		return false
 	}
+	// Only the earlier read's timeout is sent, and the server refuses it then.
+	if read.deadline.Sub(earlier.operation.deadline) > TickInterval {
+		return false
+	}
 	earlier.duplicateOffset = uint16(distance)
 	return true
 }
