@@ -165,3 +165,4 @@ system calls are 48%, `ReadLocal` 31%, and RESP about 12%, with no function abov
 | 3M keys, a busy shared machine | 1.59 | 1.63, 1.44 | 1.25 |
 
 Valkey alone varied by a factor of two within one of these comparisons. Beside the two `MGET` runs of the last row, the goroutine design of 17bbe9b was 4% and 21% ahead, with overlapping ranges.
+In their profiles system calls are 59% and 58%, which puts the difference near 3%.

@@ -71,8 +71,8 @@ func connectClients(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 	}
 	err = clients.Wait()
 	pingCount := stopPings()
-	if len(conns) == 0 {
-		return nil, err
+	if err != nil {
+		fmt.Fprintf(env.Output, "The first failure was: %v.\n\n", err)
 	}
 	elapsed, heldCount := time.Since(start), float64(len(conns))
 	cpuTime = server.GetCPUTime() - cpuTime

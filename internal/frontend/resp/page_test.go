@@ -109,7 +109,7 @@ func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
 	node.Put("a", "1")
 	node.Put("b", "2")
-	stream := &memoryStream{input: []byte("GET a\nPING\r\nGET b\n"), readBytes: len("GET a\nPING\r\n")}
+	stream := &memoryStream{input: []byte("GET a\nPING\r\nGET b\n"), readBytes: len("GET a\n")}
 	c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
 	c.connection.ServeStream()
 	for !stream.isClosed {
