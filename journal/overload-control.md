@@ -47,6 +47,26 @@ Admission takes the first 500 ms of a backlog for a burst, and cannot know a rea
 arrival while admission refuses for the budget, also the waits that began earlier. `all-wipe-pipelined`: 100% answered or refused in time, with
 98.7% of the budget used.
 
+## Results
+
+Single runs of `lodestar verify --scenario NAME`, with RESP and Go clients. The last column extends each scenario with `cpu_quota = { cache = 0.4 }`.
+
+| Scenario and target | 5fbf8ac: 0.1 core, 8 contended cores | e0a13e5: 0.1 core, 4 cores of a busy machine | 859c101: 0.4 core, 10-12 contended cores |
+| --- | --- | --- | --- |
+| `log-pause`: 99.9% from 3 s after, Go / RESP | 97.0 / 92.2 | 99.93 / 98.7 | 100 / 100, after 0.8 s |
+| `log-pause-long` | 96.2 / 86.0 | 100 / 99.95, after 5.9 s | 100 / 100, after 0.2 s |
+| `load-spike` | 98.7 / 95.9 | 99.95 / 99.75 | 100 / 100, after 1.7 s |
+| `all-pause` | 100 / 100, after 1.3 s | 99.6 / 97.3 | Not run |
+| `overload-2x`, `-5x`, `-10x`: 90% goodput | 50, 39, 43 | 94, 96, 68 | 5x: 148, so the probe understates the peak |
+| The same: 99% fresh or refused in 100 ms | 88, 91, 93 | 89, 87, 94 | 5x: 98.6 |
+| The same: 99.9% again within 3 s | Not reached | Not reached | 5x: 1.4 s |
+| `region-overload`: the others keep 99.99% | 99.93 | 95.4 | 100 |
+| `region-wipe-at-capacity` | 99.93 | 87.4 | 100 |
+
+At 0.1 core on 6 cores, 859c101 gave 99.7 / 98.5 in `log-pause` and 98.9 / 96.6 in `load-spike`. No overload or region run read the origin, no overload run let a proof
+expire, and memory stayed under 59% of its limit. The worst second of `early-return`'s cluster clients was 100% on 20 cores, 17.7% on 8, and 19% and 88% on 4.
+It was 93.5% on 4 cores before the port change, so that change's own gain is not shown.
+
 ## What remains
 
 At a tenth of a core, 25 ms of any other work is a stall of 250 ms. Under load, the mark phase of a garbage collection took 30 to 718 ms of wall time, every 3 to 7 s,
