@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
+// When changes are appended, and when a snapshot is rewritten instead.
 const (
 	// ChangeFlushInterval is the time between the appends of half-full buffers.
 	ChangeFlushInterval = time.Second
