@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -67,11 +68,7 @@ func TestGatewayJoinsASecuredFleetAndFollowsRotations(t *testing.T) {
 	d.waitForStatus(gateway, "GET /v1/keys/intruder?strict=true", reader, http.StatusNotFound)
 	waitUntil(t, "the status lists the gateway", func() bool { return strings.Contains(d.run("status", "--json", "--wait", "1m"), gateway.Name) })
 	_, metrics := d.sendRequest(gateway, "GET /metrics", reader)
-	for _, name := range regexp.MustCompile(`lodestar_gateway_\w+`).FindAllString(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1) {
-		if !strings.Contains(metrics, "# TYPE "+name+" ") {
-			t.Errorf("rules.yml uses %s, which the gateway does not export", name)
-		}
-	}
+	checkGatewaySelectors(t, metrics)
 
 	requireSuccess(t, os.Remove(filepath.Join(roleDirectory, "token")))
 	d.run("certs", "add-ca")
@@ -101,4 +98,23 @@ func TestGatewayJoinsASecuredFleetAndFollowsRotations(t *testing.T) {
 		t.Errorf("the status lists a gateway that has drained:\n%s", output)
 	}
 	d.expectNoSecretInOutput()
+}
+
+// checkGatewaySelectors finds a rule that can never fire because it misspells a gateway's metric, label or label value.
+func checkGatewaySelectors(t *testing.T, metrics string) {
+	selectors := regexp.MustCompile(`(lodestar_gateway_\w+)(?:\{(\w+)=~?"(.*?)")?`).FindAllStringSubmatch(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1)
+	if len(selectors) == 0 {
+		t.Fatal("rules.yml has no selector of a gateway's metric")
+	}
+	for _, selector := range selectors {
+		name, label, values := selector[1], selector[2], selector[3]
+		if !strings.Contains(metrics, "# TYPE "+name+" ") {
+			t.Errorf("rules.yml uses %s, which the gateway does not export", name)
+		}
+		for value := range strings.SplitSeq(values, "|") {
+			if series := fmt.Sprintf("%s{%s=%q}", name, label, value); label != "" && !strings.Contains(metrics, series) {
+				t.Errorf("rules.yml uses %s, which the gateway does not export", series)
+			}
+		}
+	}
 }
