@@ -112,6 +112,10 @@ func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	stream := &memoryStream{input: []byte("GET a\nPING\r\nGET b\n"), readBytes: len("GET a\n")}
 	c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
 	c.connection.ServeStream()
+	c.connection.ServeStream()
+	if len(c.loop.group) != 1 || stream.writeCount > 0 {
+		t.Fatalf("%d turns wait in the group after %d writes, expected 1 and 0", len(c.loop.group), stream.writeCount)
+	}
 	for !stream.isClosed {
 		c.ServeStream()
 	}

@@ -1,10 +1,14 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestar/internal/network/rawsocket"
+)
 
 const (
 	// handshakeSilence is how long a handshake may wait for its peer while others wait for its slot.
-	handshakeSilence      = 500 * time.Millisecond
+	handshakeSilence      = 2 * time.Second
 	handshakePollInterval = 5 * time.Millisecond
 )
 
@@ -28,10 +32,11 @@ func (l *Listener) addHandshake(s *socket) bool {
 	for other, silence := range l.handshakes {
 		switch {
 		case !other.isAwaitingPeer.Load():
-		case silence >= handshakeSilence:
-			_ = other.TCPConn.Close() // Its handshake fails, and drops it.
-		default:
+			l.handshakes[other] = 0
+		case silence < handshakeSilence:
 			l.handshakes[other] += handshakePollInterval
+		case !rawsocket.HasInput(other.TCPConn):
+			_ = other.TCPConn.Close() // Its handshake fails, and drops it.
 		}
 	}
 	return false
