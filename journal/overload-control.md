@@ -70,7 +70,9 @@ It was 93.5% on 4 cores before the port change, so that change's own gain is not
 ## What remains
 
 At a tenth of a core, 25 ms of any other work is a stall of 250 ms. Under load, the mark phase of a garbage collection took 30 to 718 ms of wall time, every 3 to 7 s,
-and single seconds fall below 99.9% before the trigger too. Collections are the suspected cause; that was not confirmed. Reusing fills removed 576 bytes of allocation per
+and single seconds fall below 99.9% before the trigger too. Collections were the suspected cause, but are not the only one: in three alternating pairs of
+`log-pause --capacity 85000 --cache-memory 8GiB`, RESP clients got 98.3, 87.0 and 90.8% from 3 s after the trigger, and 95.6, 93.5 and 96.4% when collecting only at the memory limit.
+Reusing fills removed 576 bytes of allocation per
 forward or lookup, and no measurable CPU time.
 
 Keeping the client port closed until the node's links are dialed did not make `early-return` pass on four or eight cores. Most of its late reads come 3 to 6 s
