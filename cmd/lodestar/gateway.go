@@ -54,7 +54,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	driver := router.NewDriver(
 		router.Config{
 			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true,
-			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount,
+			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount, MaxPendingWriteBytes: plan.WriteBytes,
 		},
 		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})
 	defer driver.Close()

@@ -3,6 +3,8 @@ package gateway
 const (
 	// executableBytes is reserved for the mapped executable, all of which can be resident.
 	executableBytes = 40 << 20
+	// baseHeapBytes is for the runtime, the fixed tables and the large frames in transit, which a small limit does not reduce.
+	baseHeapBytes = 24 << 20
 	// pendingBytes is an upper estimate of the heap that one fill or write holds, in the gateway and the router.
 	pendingBytes = 512
 )
@@ -14,7 +16,7 @@ type MemoryPlan struct {
 	HeapBytes int64
 	// ClientBytes bounds client connections, with their pending requests and unsent replies.
 	ClientBytes int64
-	// CopyBytes bounds the hot copies, and WriteBytes the unsent writes.
+	// CopyBytes bounds the hot copies, and WriteBytes both the unsent and the relayed writes.
 	CopyBytes, WriteBytes int
 	// MaxPendingCount bounds the fills, and the pending writes.
 	MaxPendingCount int
@@ -23,8 +25,9 @@ type MemoryPlan struct {
 // PlanMemory divides limitBytes, which is at least config.MinGatewayMemory.
 func PlanMemory(limitBytes int64) MemoryPlan {
 	heapBytes := limitBytes - executableBytes
+	dividedBytes := heapBytes - baseHeapBytes
 	return MemoryPlan{
-		HeapBytes: heapBytes, ClientBytes: heapBytes / 2, CopyBytes: int(heapBytes / 32), WriteBytes: int(min(heapBytes/32, 32<<20)),
-		MaxPendingCount: int(heapBytes / 8 / pendingBytes),
+		HeapBytes: heapBytes, ClientBytes: dividedBytes / 2, CopyBytes: int(dividedBytes / 32), WriteBytes: int(min(dividedBytes/32, 32<<20)),
+		MaxPendingCount: int(dividedBytes / 8 / pendingBytes),
 	}
 }
