@@ -30,6 +30,7 @@ writing goroutine behind the same `Stream`, so there is no second protocol path.
 | Replies wait up to 20 ms for the commands that arrived with them | 6.55 (6.45-6.59) | 5.38 (5.22-5.40) | Socket writes per page of 24 `GET`s, those to 19 peers included, at 2,000 pages/s. CPU time was 187 (155-207) and 214 (198-256) µs, so only the packets are a proven gain. |
 | A socket leaves the runtime's epoll set | 3.3% | 1.1% | The scheduler's share of unpipelined `GET`, in one profile each |
 | Handshakes past the limit wait, instead of evicting the oldest | 3,973 | 0 | Failed of 5,000 clients that connect at once: `bench reconnect` |
+| A peer counts as silent after 2 s, not 500 ms, and never with unread input | 1-26; 0-356 with only the latter rule | 0 in three runs | Failed of 19,900, at a gateway |
 
 A shortcut for writing a pending page's small values gained nothing (4.4 against 4.5 µs), and was removed. So was replacing the handshakes' pause of 1 ms
 with a yield to the runtime's poller: 3,000 clients took 1.28-2.01 s against 1.64-1.79 s, and an established client made 306-418 round trips/s against 758-778.
