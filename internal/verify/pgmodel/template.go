@@ -100,8 +100,9 @@ func (e *expander) drawReplacement(placeholder string) string {
 		return "ALTER TABLE {name} RENAME a TO swapped; ALTER TABLE {name} RENAME b TO a; ALTER TABLE {name} RENAME swapped TO b"
 	case "{swap_labels}":
 		return "ALTER TYPE {name}_label RENAME VALUE 'red' TO 'swapped'; ALTER TYPE {name}_label RENAME VALUE 'green' TO 'red'; ALTER TYPE {name}_label RENAME VALUE 'swapped' TO 'green'"
-	case "{copy_table}":
-		return "CREATE TABLE {new} (LIKE {name} INCLUDING ALL); INSERT INTO {new} ({key}, a, b) SELECT {key}, '{token}', '{token}' FROM {name}"
+	case "{copy_table}": // The division fails without a primary key, because no repair would give the copy one.
+		return "SELECT 1 / count(*) FROM pg_index WHERE indrelid = '{name}'::regclass AND indisprimary; " +
+			"CREATE TABLE {new} (LIKE {name} INCLUDING ALL); INSERT INTO {new} ({key}, a, b) SELECT {key}, '{token}', '{token}' FROM {name}"
 	default:
 		panic("unknown placeholder " + placeholder)
 	}
