@@ -56,8 +56,9 @@ func (c *connection) advanceClose() {
 }
 
 func (c *connection) linger() {
-	discarded := c.loop.lendInput(loopReadBytes)
-	if _, err := c.stream.Read(discarded[:cap(discarded)]); err != nil || c.stall.hasExpired(c.stream, lingerTimeout) {
+	// The output buffer is free between turns, whereas a group may hold all of the input buffer.
+	discarded := c.loop.output[:loopReadBytes]
+	if _, err := c.stream.Read(discarded); err != nil || c.stall.hasExpired(c.stream, lingerTimeout) {
 		c.closeStream()
 	}
 }

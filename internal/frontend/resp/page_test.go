@@ -207,3 +207,20 @@ func BenchmarkRemotePage(b *testing.B) {
 		readPage()
 	}
 }
+
+func TestConnectionClosesWhileTheGroupHoldsTheLoopsInput(t *testing.T) {
+	node := frontendtest.NewNode(wire.Member{})
+	node.Put("a", "1")
+	value := strings.Repeat("v", loopReadBytes*2/3)
+	closing := &memoryStream{input: []byte("GET a\nQUIT\nECHO " + value + "\n"), readBytes: loopReadBytes}
+	other := &memoryStream{input: []byte("GET a\nECHO " + value + "\n"), readBytes: loopReadBytes}
+	first := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(closing).(soleConnection)
+	first.connection.ServeStream()
+	newConnection(first.loop, other).ServeStream()
+	if replies, expected := closing.output.String(), "$1\r\n1\r\n+OK\r\n"; replies != expected || !closing.isClosed {
+		t.Errorf("replies = %q and isClosed = %v, expected %q and true", replies, closing.isClosed, expected)
+	}
+	if replies := other.output.String(); !strings.HasSuffix(replies, "\r\n"+value+"\r\n") {
+		t.Errorf("the other connection's replies = %.40q, expected them to end with its value", replies)
+	}
+}
