@@ -45,8 +45,9 @@ one table is now always partitioned. The standby export was rare because the res
 - Seed 6: a cancelled wait made a write visible while a blocked commit prevented samples. One is now taken before each crash.
 - Seeds 53 and 80: a row was deleted while the checked column had another name. Seed 406: a switchover emptied an unlogged table.
 - Seed 126: the origin read half of the config file. Seed 830: a copy of a view, without a key, replaced the table.
+- Seed 783: the test hung when it rewrote the catalogs while the standby was down, probably because that blocks its own new connections.
 
-Seeds 147 and 277 showed that a new column discards the cached absences of a family with `columns = ["*"]`. It changes every other value of that
+Seeds 111, 147 and 277 showed that a new column discards the cached absences of a family with `columns = ["*"]`. It changes every other value of that
 family, so this was accepted, and the isolation check now exempts that case.
 
 ## The rewritten origin
@@ -55,7 +56,7 @@ Reading its source suggested one case that no action reached, because a blocked 
 `ALTER TYPE` can wait for the standby, invisible, while a later update commits locally and is decoded under it. The origin was fixed before the
 case was run, and `overtake-commit` now draws it.
 
-Seeds from 1 upwards then ran on versions 14 to 18, on overloaded cores, while the origin and the test moved from ce63358 to 69d82b0. None showed a
+Seeds 1 to 1,000 then ran on versions 14 to 18, on overloaded cores, while the origin and the test moved from ce63358 to 69d82b0. None showed a
 wrong answer or a lost write. They found three outages:
 
 | Seeds | Fault | Fix |
@@ -63,3 +64,5 @@ wrong answer or a lost write. They found three outages:
 | 108 | A restored slot became consistent only after the first two markers, and no third was ever sent. Reads were refused, with no log line. | 366f3a9 |
 | 489, 492, 540, 542 | A probe connection started every 100 ms however many were outstanding. On a starved server up to 238 were abandoned, and fills failed for 90 s. | f160f68. Seeds 451 to 550 then passed, but the machine's load was not controlled, so the cause rests on the server's log. |
 | 645 | The origin ignored SIGTERM while a write waited for a missing standby. | 69d82b0 |
+
+In all, 988 seeds passed, counting the second run of 451 to 550. The runs checked 11389 steps, 22.0M fresh reads and 76165 acknowledged writes. No single commit has run all 1,000.

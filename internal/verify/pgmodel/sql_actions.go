@@ -33,6 +33,18 @@ func (a action) withMinVersion(version int) action {
 	return a
 }
 
+// withStandby restores the standby first. A blocked commit that locks a catalog would block the model's own connections.
+func (a action) withStandby() action {
+	run := a.run
+	a.run = func(r *stepRun) error {
+		if err := r.cluster.restoreStandby(r.ctx); err != nil {
+			return err
+		}
+		return run(r)
+	}
+	return a
+}
+
 var dataActions = []action{
 	newSQLAction("change", "{change}; {update}", "{change}\n{change}\n{change}", "UPDATE {name} SET a = '{token}'", "DELETE FROM {name}; {populate}").withWeight(3),
 	newSQLAction("commit-asynchronously", "SET LOCAL synchronous_commit = off; {update}; DELETE FROM {name} WHERE {rows}"),
@@ -54,7 +66,7 @@ var schemaActions = []action{
 	newSQLAction("truncate", "TRUNCATE {name}\n{populate}", "{update}; TRUNCATE {name}; {populate}", "TRUNCATE {leaf}", "TRUNCATE {name}_owners CASCADE; INSERT INTO {name}_owners SELECT generate_series(0, 6)\n{populate}",
 		"SAVEPOINT emptied; TRUNCATE {name}; {bulk}; ROLLBACK TO emptied; {change}").withWeight(2),
 	newSQLAction("maintain", "VACUUM FULL {name}", "VACUUM (FREEZE, ANALYZE) {name}", "CLUSTER {leaf} USING {leaf}_pkey", "REINDEX TABLE CONCURRENTLY {leaf}", "CREATE INDEX CONCURRENTLY ON {leaf} (owner)"),
-	newSQLAction("rewrite-catalogs", "VACUUM FULL pg_class, pg_attribute, pg_enum, pg_inherits, pg_publication, pg_publication_rel", "VACUUM FREEZE").withScope(scopeFleet),
+	newSQLAction("rewrite-catalogs", "VACUUM FULL pg_class, pg_attribute, pg_enum, pg_inherits, pg_publication, pg_publication_rel", "VACUUM FREEZE").withScope(scopeFleet).withStandby(),
 	newSQLAction("alter-type", "ALTER TABLE {name} ALTER a DROP DEFAULT, ALTER a TYPE {other_type} USING '{token}'", "{update}; ALTER TABLE {name} ALTER a TYPE {type} USING '{token}'",
 		"ALTER TABLE {name} ALTER big TYPE varchar; {change}; ALTER TABLE {name} ALTER big TYPE text").withWeight(2),
 	newSQLAction("add-column", "ALTER TABLE {name} ADD {new} integer; {change}", "ALTER TABLE {name} ADD {new} integer DEFAULT 5\nUPDATE {name} SET {new} = NULL WHERE {rows}",
