@@ -29,7 +29,11 @@ func (m *Manager) prefetchFills(firstID uint64) {
 		}
 	}
 	for _, f := range fills[:fillCount] {
-		if request := f.storage.waiters[0].Request; request != nil && request.Done != nil && *m.fills.getBucket(f.key) != nil {
+		// Once waiters has outgrown storage, that still refers to requests that their servers reuse.
+		if len(f.waiters) == 0 {
+			continue
+		}
+		if request := f.waiters[0].Request; request != nil && request.Done != nil && *m.fills.getBucket(f.key) != nil {
 			m.loadSink += int(request.MinVersion)
 		}
 	}
