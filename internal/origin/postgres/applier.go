@@ -327,8 +327,10 @@ func (a *applier) applyEmptyWrite(t *transaction) error {
 	if !t.write.IsDelete || !a.getViews().continues(t.write.family) {
 		return nil
 	}
+	// After a rename, the write may have looked for the key in another table or column.
+	wasAbsent := a.getViews()[t.write.family.Settings.GetFamily()].HasKeptNames(t.write.family.Family) && !t.write.existed.Load()
 	row, err := a.readLatestRow(t.write.family, t.write.Key)
-	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && !t.write.existed.Load()) {
+	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && wasAbsent) {
 		a.group.addWrite(t.write, false)
 		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true})
 	}

@@ -114,8 +114,7 @@ func (l *legacyGeneration) convertFamilies(s *session, catalog *catalogReader) (
 
 // isAlteredSince reports whether a transaction from oldestID on altered a mapped column. The fingerprint does not show a rename that was reverted.
 func isAlteredSince(family *mapping.Family, oldestID transactionID, seen *transactionSnapshot) bool {
-	creatorID := family.Table.FindMember(family.Table.ID).CreatorID
 	return slices.ContainsFunc(family.Fields, func(field mapping.Field) bool {
-		return field.Version != creatorID && transactionID(field.Version)-oldestID < seen.xmax-oldestID
+		return transactionID(field.Version)-oldestID < seen.xmax-oldestID
 	})
 }

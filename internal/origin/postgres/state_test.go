@@ -40,7 +40,9 @@ func TestStateOfFormatVersion2Continues(t *testing.T) {
 // The schema at the upgrade has the stored fingerprint, and says nothing of the names in the WAL that is still to be decoded.
 func TestNamesSwappedDuringAnUpgradeAreAGap(t *testing.T) {
 	const swap = "ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME cost TO price; ALTER TABLE products RENAME kept TO cost;"
-	for name, prefix := range map[string]string{"swap": "", "drop and swap": "ALTER TABLE products DROP unused;"} {
+	for name, prefix := range map[string]string{
+		"swap": "", "drop and swap": "ALTER TABLE products DROP unused;", "grant and swap": "GRANT SELECT (ctid) ON products TO PUBLIC;",
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, `CREATE TABLE products (id int PRIMARY KEY, unused int, price int, cost int);
 				ALTER TABLE products REPLICA IDENTITY FULL; INSERT INTO products VALUES (1, 0, 100, 60)`, priceTable)

@@ -33,6 +33,28 @@ func TestDeleteUnderSwappedNamesIsNoTombstone(t *testing.T) {
 	}
 }
 
+// A schema's rename takes no lock on its tables, so the names can be restored while the delete runs. A view's function does that here.
+func TestDeleteUnderSwappedSchemasIsNoTombstone(t *testing.T) {
+	const swap = "ALTER SCHEMA public RENAME TO kept; ALTER SCHEMA staged RENAME TO public; ALTER SCHEMA kept RENAME TO staged;"
+	f := startFleet(t, productsSchema+`; CREATE SCHEMA staged;
+		CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER skip_row BEFORE UPDATE OR DELETE ON products FOR EACH ROW EXECUTE FUNCTION skip_row();
+		CREATE FUNCTION swap_schemas() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN `+swap+` RETURN true; END';
+		CREATE TABLE staged.empty (LIKE products); CREATE VIEW staged.products AS SELECT * FROM staged.empty WHERE (SELECT swap_schemas());
+		GRANT USAGE ON SCHEMA staged TO PUBLIC; GRANT ALL ON staged.products TO PUBLIC`, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	resume := f.pauseBackend("state = 'idle' AND query LIKE '%''marker%'")
+	resumeStream := f.pauseBackend("backend_type = 'walsender'")
+	f.execute(swap)
+	awaitOutcomes := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{1}"), IsDelete: true}})
+	resume()
+	resumeStream()
+	if outcome := awaitOutcomes()[0]; outcome.Status != wire.WriteUnknown {
+		t.Errorf("outcome is %+v, expected an unknown one", outcome)
+	}
+	f.expectValue("price:{1}", "1.00")
+}
+
 func TestKeyThatAColumnWouldRoundWritesNoOtherRow(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE rates (at timestamp(1) PRIMARY KEY, value int)",
 		config.PostgresTable{Keys: "rate:<at>", Table: "rates", ValueColumn: "value", Writes: config.WritesAll})

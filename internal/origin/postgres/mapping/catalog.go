@@ -77,6 +77,7 @@ const membersQuery = `
 SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
 	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity,
 	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version,
+	(SELECT xmin::text FROM pg_namespace WHERE oid = relnamespace) AS schemaVersion,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
 	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited

@@ -109,6 +109,12 @@ func (f *Family) AcceptsIndexes(tupleIndexes []int, earlier Layout) bool {
 		current.indexes == earlier.indexes && slices.EqualFunc(f.Fields, tupleIndexes, func(field Field, index int) bool { return field.TupleIndex == index })
 }
 
+// HasKeptNames reports whether the schema, the table and the mapped columns have had their names at all times since earlier.
+func (f *Family) HasKeptNames(earlier *Family) bool {
+	root, earlierRoot := f.Table.FindMember(f.Table.ID), earlier.Table.FindMember(earlier.Table.ID)
+	return root.SchemaVersion == earlierRoot.SchemaVersion && root.Version == earlierRoot.Version && f.Definition.Layout.names == earlier.Definition.Layout.names
+}
+
 // Code implements wire.Coder.
 func (d *Definition) Code(c *wire.Codec) {
 	for _, hash := range []*uint64{&d.content, &d.publication, &d.Layout.names, &d.Layout.indexes} {

@@ -74,7 +74,7 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
 // WriteStatements apply one write. They run with the role's search_path, which
 // triggers may need, so they qualify each function and operator.
 type WriteStatements struct {
-	// Existence is an expression that is true if the key has a value. For a delete, it is false only if the key has none in the mapped columns.
+	// Existence is an expression that is true if the key has a value.
 	Existence Statement
 	// Change returns or affects a row only if it wrote one.
 	Change Statement
@@ -97,7 +97,6 @@ func (f *Family) BuildWriteStatements(write *origin.Write) (*WriteStatements, er
 	s.Existence.Text = fmt.Sprintf("EXISTS (SELECT FROM %s AS target WHERE %s)", f.TableName, f.buildValueCondition(f.addKey(&s.Existence, keyTexts)))
 	key := f.addKey(&s.Change, keyTexts)
 	if write.IsDelete {
-		s.Existence.Text += " OR " + f.buildRenamedCondition(&s.Existence)
 		s.Change.Text = f.buildDelete(key)
 		return s, nil
 	}
@@ -134,16 +133,6 @@ func (f *Family) buildValueCondition(key []string) string {
 	}
 	// IS NOT NULL would be false for a composite value with a NULL field.
 	return f.buildKeyCondition(key) + " AND " + QuoteIdentifier(f.Settings.ValueColumn) + " IS DISTINCT FROM NULL"
-}
-
-// buildRenamedCondition is true if the names in a statement no longer refer to the mapped table and columns.
-func (f *Family) buildRenamedCondition(s *Statement) string {
-	const format = `pg_catalog.concat((pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, '%d', %d)).identity)
-		OPERATOR(pg_catalog.<>) pg_catalog.concat(%s, '.', pg_catalog.quote_ident(%s))`
-	tableName := s.AddText(f.TableName)
-	return joinFormatted(f.Fields, " OR ", func(_ int, field Field) string {
-		return fmt.Sprintf(format, f.Table.ID, field.Number, tableName, s.AddText(field.Name))
-	})
 }
 
 // buildDelete keeps the row if the key can be absent without destroying its other columns.

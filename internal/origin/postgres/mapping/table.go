@@ -40,6 +40,8 @@ type Member struct {
 	IsPartition, HasRowSecurity, HasFullIdentity bool
 	// Link changes when the member is attached or detached, and Version with each update of its catalog row.
 	Definition, Link, Version string
+	// SchemaVersion changes with each update of the catalog row of its schema.
+	SchemaVersion string
 	// CreatorID is the transaction or subtransaction that created the member.
 	CreatorID uint32
 	// IsCreatedEmpty is set for a partition that has been one, with one file, since it was created. Each of its rows was decoded.
