@@ -125,3 +125,27 @@ No run broke a promise. The upgrade, and the switchover and failover on 18, caus
 
 Three had lost a case, which is back: a generated column in `TestDecodedAndQueriedValuesAreEqual`, versions before 18 in `TestSetUpNeverMakesATableRejectUpdates`, and a gap during an invisible commit,
 now `TestGenerationWaitsForAnInvisibleCommit`. The rules of five dropped mutants still exist, so each has a mutant again.
+
+## A fourth audit, of the third's fixes
+
+Another model read the origin at 4158cb4, most closely 945bf9d, f160f68 and 69d82b0. It found no fault in the last two. Two fixes of 945bf9d were
+incomplete, for SQL that an application is unlikely to run. 68d43f4 completes them, with tests that failed before it and with mutants.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| During an upgrade, one transaction swapped two columns, updated them, swapped them back, and ran `GRANT SELECT (ctid)`. On a fleet, 1,502 of 13,534 fresh reads were wrong: the cost was the price. | The check exempted the table's creator, which it took from the catalog row of `ctid`. | No transaction is exempt. |
+| Two schemas were swapped, and swapped back during a `DEL` whose row a trigger then skipped. It was acknowledged, and the row read as absent. | The names were checked at one instant, and a schema's rename waits for no lock on a table. | The catalog rows of the schema, the table and the mapped columns must be the same before and after. This replaces the check in SQL. Any DDL on them, a grant too, can now make a concurrent `DEL` of an absent key `UNKNOWN`. |
+
+Ten attempts at the second on a fleet, without the trigger, gave no wrong answer.
+
+These schedules broke no promise, with SQL as the oracle. None measured the budget.
+
+| Schedule (PostgreSQL version) | Fresh reads at 4158cb4 | With the fixes |
+| --- | --- | --- |
+| Schema changes (18) | 267,643 | 267,626 |
+| Gaps beside faults of nodes (16) | 218,066 | 216,575 |
+| Switchover, failover and crash (17) | 130,197 | 147,894 |
+| Rolling upgrade (15) | 106,315 | 109,279, with no gap at the upgrade |
+| DDL in streamed and prepared transactions (14) | 158,680 | 162,018 |
+| Misspelled keys and reloads (17) | Did not start: its port was in use | 62,230 |
+| Replication origins, temporary parents with row filters, `MERGE`, and `SIGTERM` during writes (18) | 124,502 | Not run |
