@@ -241,3 +241,59 @@ The first guess for the last was the new heap limiter, but 56e45f9 reached 72 Mi
 | 256 KiB, one in flight | 133-146 | 171-217 |
 | 256 KiB, eight in flight | 271-291 | 109-274 |
 | 1 MiB, two in flight | 856-1,179 | 595-647 |
+
+## Gateways, the router and the new servers
+
+A model that wrote none of the audited code used a new recorder and checker, which share only the Go client with the project. Nobody else has checked its fixes.
+The fleet has 3 regions of 2 nodes and 2 gateways at 128 MiB each, a budget of 1,500 and 3 s of retention. It shared four cores with the recorder, at a machine load of 80-250.
+A run kills, pauses and cuts off every role, wipes all but the origin, and floods a node and a gateway. It ends with a strict read-back after every process is killed.
+
+| Promise | Check |
+| --- | --- |
+| 1 to 4, `STRICT`, `MINVERSION`, marked-stale only where allowed | The history of RESP2 (streamed and deep pipelines, `MGET`, `MULTI`), HTTP and Go clients, at nodes and gateways; the origin's audit |
+| Order on a connection; a refused write is not applied, and any other at most once; every byte of a value | The same history. Each value names its write. |
+| Request and client timeouts | 0.5 s of margin, less the recorder's own stalls. Paused and flooded servers and deep pipelines are exempt. |
+| Resident memory, and no exit or panic | The kernel's peak, and the logs |
+
+Only read: name moves, filter parts and growth. Not checked: PostgreSQL, client TLS, RESP3, HTTP batch results, old or corrupt disks, and the gateways' weights.
+
+| Build | Operations | Wrong answers | Replies after 1.5 s | Peak MiB of a gateway |
+| --- | ---: | --- | ---: | ---: |
+| 859c101 | 968,359 | Two writes in reverse order | 90 | within 128 |
+| 47ba483 with the deadline fix, plain invalidations | 825,750 | 0 | 174 | within 128 |
+| e963d29 | 2,574,901 | 0 | 0 | 116 |
+| 9fdb755, floods only | 1,481,525 | 0 | 340 | 131 |
+| The same load with the memory fix | 1,399,902 | 0 | 209 | 122 |
+| ec747fc, floods only, limits of 1 GiB | 1,669,865 | 0 | 260 | 988 |
+| 68d43f4 | 2,620,992 | 0 | 0 | 116 |
+
+The late replies took up to 1.9 s, at the start of a flood or during one. Of two that were examined, one looked like a wait for buffer memory, which the manual exempts, and
+in the other the node's HTTP client stalled too. A shortage of CPU is the probable cause, but these runs do not show that the timeout holds under a flood.
+
+A build with six rules removed gave 15 kinds of wrong answer. Two runs with `-race` gave none, and exceeded the time and memory limits.
+`lodestar verify --chaos` passed for 60 s with gateways (seed 9101) and without (9102), before the fixes.
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| A gateway relayed a write while the connection's previous write of that key was on the stalled link to the origin. Both were acknowledged, and the earlier value won. | Reading, then the recorder | The later write is refused. |
+| A RESP connection that closed while the loop's group held over 16 KiB of input ended the process with a panic. | Reading | It discards input into the output buffer. |
+| A read with a short deadline made a gateway, or a router's batch, refuse all the reads that had merged with it. | Reading | They restart, or are sent separately. |
+| The first form of that fix answered late, because a restarted read took its time from an outcome that has none. | The simulation | It reads the router's clock. |
+| A gateway exceeded 128 MiB. Its plan had no fixed share, and allowed 64 MiB of relayed writes. | The recorder | Both are bounded. The live heap still exceeded its share by 6 MB, which the executable's reserve absorbed. |
+| A fill's prefetch read a request that the native server was reusing. No answer depended on it. | `-race`, on all six nodes | It reads only a current waiter's. The next run had no race in the fleet. |
+
+The last two have no test in the repository.
+
+| Changed test | Verdict |
+| --- | --- |
+| `checkRuleSelectors` | Weaker for gateways: only metric names were checked. Label values now are too. |
+| `TestNoSwitchReachesSafetyRules` | It omitted `gateway`, `router` and `placement`. Added. |
+| `TestOwnDelayIsNoStall`, the `multiplex` tests, the parked-connection and workspace tests | As strict: each assertion has a successor. |
+| The direct HTTP loop's three tests and two mutants | Removed with their code. No other mutant outside PostgreSQL's file is gone. |
+| Four mutants with further edits | Each removes the same rule, which now has two guards or has moved. |
+| `TestClientThatDoesNotReadIsBoundedAndClosed` | Stricter: 52 KiB of overhead instead of 64. |
+| `TestRetryAfterCoversLocalRefusals` | It bounds the replies of 1,000 reads instead of an internal mean. About as strict. |
+| `TestSlowReadTimesOutAndIsNotSharedWhenOld`, `TestReadsAvoidWarmingOwner`, the two dead-node tests, the TLS memory test, the role test | As strict for behavior that changed on purpose. |
+| `TestEveryPortRejectsWrongCredentials` | Each repeated request must still be rejected; only its log record may be dropped. |
+| Scenario defaults, and the simulation's named bounds | Recovery checks were added, and no bound changed. |
+| The other modified tests | Renames, moves and added cases. |
