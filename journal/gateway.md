@@ -43,6 +43,20 @@ A copy is not judged by the floor, which other keys raise. Every returned versio
 A lease, as cache nodes have, would put gateways in the placement map and delay a replacement by 9 s or more. A gateway has nothing to carry to a new
 address, so its name includes the address instead.
 
+## What the hop costs
+
+Steady load on [60 machines](gateway-scale.md). The direct column is one run on another set of machines, with the nodes and the Go client from before the shared router.
+
+| | 2 Go clients per region, direct | 1,000 clients through 3 gateways |
+| --- | --- | --- |
+| Page p50, ms | 6.5 | 9.0, 10.2, 9.0 |
+| Page p99, ms | 27.9 | 22.9, 46.9, 35.7 |
+| Median node CPU | 29.8% | 29.2%, 30.8%, 30.8% |
+| Further cores per region of 20 | None | 12, of which 6.4 are busy: about 2.8 in the gateways, and the rest in the kernel and the machines' tunnels |
+
+Hot copies answer 35% of the reads, which is why three gateways cost the nodes no more than two clients. The same 1,000 clients could not be run directly: two generators per region ran out of
+their 20,000 file descriptors while connecting. Direct clients that the nodes pace were not built.
+
 ## Wrong guesses
 
 - The first design had no link to the log, and made its first reads strict to learn a head. But the config file lists no cache node, so a gateway needs the log for its first map anyway.
