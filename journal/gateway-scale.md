@@ -60,8 +60,8 @@ ee98133's `gateway-restart`: **99.998%**, from 408 late reads. There r1's Go cli
 ## Five times the load
 
 One cold restart of ee98133 at 75,000 reads/s per node, with four direct Go clients per region instead of gateways: r1 was **99.53%** fresh from the restart, the others 99.57%, and r1 was
-not 99% local after 70 s. Of the misses that the generators listed, 45% were refusals by the Go client itself, whose run queue stood on a 4-core machine at 375,000 keys/s. That limit comes
-first, but the warm nodes were also at 70% CPU, where these machines saturate. A run at ten times the load was abandoned. Nothing between one and five times was tried, so the
+still 0% local after 70 s. Of the misses that the generators listed, 45% were refusals by the Go client itself, whose run queue stood on a 4-core machine at 375,000 keys/s. The rest were not
+traced; the warm nodes were at 70% CPU, where these machines saturate. A run at ten times the load was abandoned. Nothing between one and five times was tried, so the
 target of 150,000 reads/s per node is missed, and the highest load shown at 99.999% is 15,000.
 
 ## On one machine
