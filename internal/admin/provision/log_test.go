@@ -62,8 +62,9 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 	requireNoError(t, store.Close())
 
 	minimum := keyspace.Index(time.Now().UnixMicro())
-	if start := replaceLog(t, database, directory, time.Now()); start < minimum {
-		t.Fatalf("the second log starts after %d, expected at least %d", start, minimum)
+	fleet := &config.Fleet{Origin: config.Origin{Postgres: database}}
+	if start, err := CreateLog(t.Context(), fleet, directory, t.TempDir()); err != nil || start.Index < minimum {
+		t.Fatalf("the second log starts after %d (%v), expected at least %d", start.Index, err, minimum)
 	}
 	store = openStore()
 	defer store.Close()

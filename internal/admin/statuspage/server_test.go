@@ -115,6 +115,13 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 			status.HealthFailing, allSucceed + "Budget violated: the origin has rejected 1,200 reads. All 7 processes are ready.",
 		},
 		{
+			func(m *mockFleet) {
+				m.startEmptyNode(&m.processes[6])
+				m.processes[0].Origin = &status.Origin{Budget: 100, RejectedTotal: 1200}
+			},
+			status.HealthFailing, allSucceed + "Budget violated: the origin has rejected 1,200 reads. 7 processes: 6 ready, 1 warming.",
+		},
+		{
 			func(m *mockFleet) { m.processes[6].Cache.Writes.Refused = 200 },
 			status.HealthFailing, "Reads: 100% fresh. Writes: 66.66% acknowledged, 33.33% refused. Requests fail in r1. All 7 processes are ready.",
 		},
