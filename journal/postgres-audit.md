@@ -149,3 +149,22 @@ These schedules broke no promise, with SQL as the oracle. None measured the budg
 | DDL in streamed and prepared transactions (14) | 158,680 | 162,018 |
 | Misspelled keys and reloads (17) | Did not start: its port was in use | 62,230 |
 | Replication origins, temporary parents with row filters, `MERGE`, and `SIGTERM` during writes (18) | 124,502 | Not run |
+
+## A fifth audit, of the final code
+
+Another model read the origin at 0794097, most closely 68d43f4, the export, the stream and the decoder. It found no wrong answer, lost write or leak.
+The nine earlier schedules broke no promise in 1,100,244 fresh reads on PostgreSQL 14 to 18. Neither did these new ones, with the same oracle. None measured the budget.
+
+| Schedule (PostgreSQL version) | Fresh reads | Exports installed on wiped nodes; refused |
+| --- | --- | --- |
+| Exports while keys move, TOAST values stay unchanged, and the schema changes (15) | 85,649 | 4; 2 |
+| One schema change in the middle of each export's scan (18) | 101,292 | 1; 5 |
+| Exports from a standby that lags by 1.5 s (17) | 56,778 | 2; 1 |
+| TOAST values in streamed `COPY`, `ON CONFLICT` and 2,501 subtransactions, also while the origin is down (18) | 107,785 | |
+| Two open streams, one large enough to spill, with nested savepoints and kills of the origin (14) | 60,693 | |
+
+The last one failed at first, with no wrong value: reads did not resume, because three restarted origins found their port in use and exited. The driver had waited only for the
+killed process's main thread. The figure is from one run that waits for all threads, beside fewer other fleets.
+
+Two replaced tests had lost a case, which is back. `TestSecondLogOfAPostgresOriginStartsAboveEveryVersion` passed even if `create-log` did not renumber an existing directory, which is now a mutant.
+`TestHeadlineSaysWhatClientsGetAndWhy` lacked a violated budget beside a warming node.
