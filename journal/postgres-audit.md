@@ -153,7 +153,7 @@ These schedules broke no promise, with SQL as the oracle. None measured the budg
 ## A fifth audit, of the final code
 
 Another model read the origin at 0794097, most closely 68d43f4, the export, the stream and the decoder. It found no wrong answer, lost write or leak.
-The nine earlier schedules broke no promise in 1,100,244 fresh reads on PostgreSQL 14 to 18. Neither did these new ones, with the same oracle. None measured the budget.
+The nine earlier schedules broke no promise in 1,101,244 fresh reads on PostgreSQL 14 to 18. Neither did these new ones, with the same oracle. None measured the budget.
 
 | Schedule (PostgreSQL version) | Fresh reads | Exports installed on wiped nodes; refused |
 | --- | --- | --- |
