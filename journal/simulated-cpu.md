@@ -38,3 +38,9 @@ unbudgeted resends, which made the real six-node case permanent, are not part of
 
 With the server modelled as one loop that yields each millisecond and asks `flow.Shedder` before it reads, all 32 seeds pass. That was before the node's fill
 timer was replaced, so this check does not show that timer's cost: shedding alone ends the overload within the 3 s.
+
+## Input pacing is not modelled
+
+The model calls `ShouldShed`, whereas the RESP server calls `ShouldShedInput`, which also paces input. In one trial with that call, at 30 bytes
+a key times the slowdown of 50, 15 of 16 seeds passed. Seed 14, a pause of six nodes on one core at 80%, recovered about a second late: one region had
+96.12% fresh from 3 s after the pause, against 99.9%. The core was 27% and 49% busy in two seconds of the recovery, which suggests that the rate rises too slowly.
