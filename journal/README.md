@@ -6,11 +6,14 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | --- | --- |
 | [prior-art.md](prior-art.md) | Version fencing, coalescing and leases; why the log carries values |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [first-release-figures.md](first-release-figures.md) | Every figure of the first release, with its conditions |
 | [event-loop.md](event-loop.md) | State machines, batching, and detecting a paused peer |
 | [install-path.md](install-path.md) | The one install path, fenced transfer chunks, gaps and held invalidations |
 | [snapshot-changes.md](snapshot-changes.md) | Snapshots that append their changes |
 | [bulk-transfer.md](bulk-transfer.md) | Warming a node at link speed |
 | [store.md](store.md) | Off-heap layout, lock-free reads and eviction |
+| [churn.md](churn.md) | Tombstones, existence filters that grow, and a logarithmic read counter |
+| [connection-loop.md](connection-loop.md) | Client connections as state machines on a loop |
 | [hit-path.md](hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
 | [large-values.md](large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](log.md) | One Raft group, its storage, elections and rejoin |
@@ -18,27 +21,36 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [log-catch-up.md](log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
 | [postgres.md](postgres.md) | Following a database that applications write directly |
+| [postgres-evidence.md](postgres-evidence.md), [postgres-model-test.md](postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
+| [versions-after-a-lost-origin.md](versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
 | [placement.md](placement.md) | Assigning and moving partitions |
 | [node-names.md](node-names.md) | The lease that keeps two processes from answering under one name |
+| [returning-region.md](returning-region.md) | A region that returns under other names or addresses |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](client.md) | The Go client's protocol, routes and batching |
+| [router.md](router.md) | One router for the Go client, the gateway and the simulation |
+| [gateway.md](gateway.md), [gateway-cost.md](gateway-cost.md), [gateway-scale.md](gateway-scale.md) | The gateway's floors and writes, its CPU time, and 3,000 clients on 60 machines |
 | [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
 | [load-per-core.md](load-per-core.md) | The highest load that survives a cold restart, and raw system calls |
 | [alternatives.md](alternatives.md) | The main job on cache-aside and on Valkey replicas |
 | [stock-clients.md](stock-clients.md) | Testing client settings, client-side caches, and authentication on RESP |
 | [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy, CPU cost, and every region empty at 400 nodes |
+| [overload-control.md](overload-control.md) | One overload design for the node, and the targets that it misses |
+| [load-generator.md](load-generator.md) | Thousands of clients, and the overload scenarios |
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
+| [simulated-cpu.md](simulated-cpu.md), [simulated-gateway.md](simulated-gateway.md) | CPU cost, gateways and routers in the simulation |
 | [chaos.md](chaos.md), [separate-machines.md](separate-machines.md) | Faults on real processes and real machines |
 | [scale.md](scale.md) | The message budget of 400 small machines, and what broke at each size |
 | [stalls.md](stalls.md) | Idle nodes that collected garbage without pause, a write stall, and late reads at the end of an outage |
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
+| [status-headline.md](status-headline.md) | A status that says what clients get |
 | [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
 | [configuration.md](configuration.md) | One config file, and what `init` creates |
 | [transport-security.md](transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
 | [new-user-trial.md](new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](audit.md) | Independent reviews of the promises |
-| [postgres-audit.md](postgres-audit.md) | Two outside checks of the PostgreSQL origin, and the faults that they found |
+| [postgres-audit.md](postgres-audit.md) | Outside checks of the PostgreSQL origin, and the faults that they found |

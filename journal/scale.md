@@ -141,7 +141,7 @@ so about 1.2% of pages lose 20 ms to the hosts alone.
 
 ### The second fleet
 
-A rehearsal on 28 machines first showed that a healed region's backlog swamps the log's leader; [catch-up is now paced](log-catch-up.md). [Performance](../docs/performance.md#separate-machines) has the results.
+A rehearsal on 28 machines first showed that a healed region's backlog swamps the log's leader; [catch-up is now paced](log-catch-up.md). [Performance](first-release-figures.md#separate-machines) has the results.
 
 1. **The hot key's reads timed out: all 50,000 in the first run, and 83% in the second.** They had passed on the first fleet, where r1 had spare CPU. Admission had refused nothing, and saw the first fetch only after a second.
    Admission's new reply batches were the first guess. Small bursts on the running fleet passed, and so did 30 reads on each of r0's nodes; 125 on each failed, 14 s after a restart.
