@@ -53,3 +53,9 @@ The hot pass went from a sixteenth to a thirty-second, because the full pass sen
 | **3 reads; 64** | 77.5 | 80.5 | 45.1 | 53.6 | 37.4 | |
 | 3 reads; 80 | 77.5 | 80.4 | 45.7 | 53.5 | 38.5 | |
 | 4 reads; 80 | 77.6 | 80.8 | 44.9 | 53.5 | 36.7 | The hot pass follows a shift too slowly |
+
+## On a fleet
+
+The `churn` scenario at 9f6e2e5, stretched to an hour: 834 pairs/s, 3,000 reads/s, 300,000 initial keys and 128 MiB per node. Fleet and generator shared one core of a busy machine.
+Afterwards 99.46% of the never-written keys and 100% of the live ones were answered locally, and memory had peaked at 95% of its limit. The run missed its two targets for the hour
+itself, at 99.58% fresh, because the generator sent 0.37% of its reads late.
