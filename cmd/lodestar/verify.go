@@ -11,7 +11,6 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/verify/loadgen"
-	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scenario"
 	"example.com/lodestar/internal/verify/scoring"
 )
@@ -72,7 +71,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	applyOverride(&loaded.Fleet.LogRetention, c.LogRetention)
 	applyOverride(&loaded.Fleet.ValueSizes, c.ValueSizes)
 	applyOverride(&loaded.Fleet.RegionRTT, c.RegionRTT)
-	return c.runScenario(ctx, loaded, nil)
+	return c.runScenario(ctx, loaded, scenario.RunOptions{})
 }
 
 func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
@@ -98,15 +97,14 @@ func applyOverride[Value any](setting, override *Value) {
 	}
 }
 
-func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenario, onFleetReady func(*localcluster.Fleet) error) error {
+func (c *verifyCommand) runScenario(ctx context.Context, loaded *scenario.Scenario, options scenario.RunOptions) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	report, err := scenario.Run(ctx, loaded, scenario.RunOptions{
-		Executable: executable, FleetExecutable: c.FleetExecutable, ExplainsMisses: c.Misses,
-		Progress: getProgressWriter(c.JSON), KeepsDirectory: c.Keep, OnFleetReady: onFleetReady, PostgresURL: c.Postgres,
-	})
+	options.Executable, options.FleetExecutable, options.ExplainsMisses = executable, c.FleetExecutable, c.Misses
+	options.Progress, options.KeepsDirectory, options.PostgresURL = getProgressWriter(c.JSON), c.Keep, c.Postgres
+	report, err := scenario.Run(ctx, loaded, options)
 	if ctx.Err() != nil {
 		return errors.New("interrupted; the fleet has stopped")
 	}

@@ -53,6 +53,8 @@ type RunOptions struct {
 	PostgresURL string
 	// OnFleetReady, if not nil, is called before the load starts. Its error ends the run.
 	OnFleetReady func(*localcluster.Fleet) error
+	// RunBesideSteps, if not nil, runs while the steps do. It returns once ctx has ended.
+	RunBesideSteps func(ctx context.Context, fleet *localcluster.Fleet)
 }
 
 // run is the state of one execution of a scenario.
@@ -137,7 +139,15 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	if err := r.applyCapacityShare(ctx); err != nil {
 		return nil, err
 	}
-	switch stepError := r.runSteps(ctx); {
+	stepContext, endSteps := context.WithCancel(ctx)
+	var besideSteps sync.WaitGroup
+	if options.RunBesideSteps != nil {
+		besideSteps.Go(func() { options.RunBesideSteps(stepContext, r.fleet) })
+	}
+	stepError := r.runSteps(ctx)
+	endSteps()
+	besideSteps.Wait()
+	switch {
 	case stepError == nil:
 		checks := r.listRecoveryCheck(ctx)
 		r.liftQuotas()
