@@ -137,3 +137,18 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestPermitOutlivesTheLongestWait(t *testing.T) {
+	const duration = wire.MaxOriginWait + 5*time.Second
+	f := startTestFleet(t, 100)
+	f.setLatency(2 * duration)
+	client, keyCount := f.startClient("r1"), 0
+	client.offerLoad(500, duration, func() {
+		keyCount++
+		client.sendFetch(wire.Fetch{Key: fmt.Append(nil, keyCount)})
+	})
+	f.world.Run(2 * time.Second)
+	checkRange(t, "utilization until every permit is in flight", f.getUtilization(2*time.Second), 0.4, 0.55)
+	f.world.Run(duration - 2*time.Second)
+	checkRange(t, "utilization without a response", f.getUtilization(wire.MaxOriginWait), 0, 0)
+}
