@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/gomodule/redigo/redis"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/security/pki"
@@ -38,13 +38,18 @@ func readWithStockClient(ctx context.Context, fleet *localcluster.Fleet) {
 	const readInterval = 10 * time.Millisecond
 	gateways := fleet.GetProcesses(pki.RoleGateway)
 	target := gateways[slices.IndexFunc(gateways, func(process *localcluster.Process) bool { return process.Region == "r1" })]
-	stock := redis.NewClient(&redis.Options{Addr: target.RESPAddr})
+	// redigo is small: go-redis would add 10 MiB to the executable, which counts against cache.memory.
+	stock, err := redis.DialContext(ctx, "tcp", target.RESPAddr)
+	if err != nil {
+		fmt.Printf("redigo cannot connect to %s: %v\n", target.Name, err)
+		return
+	}
 	defer stock.Close()
 	readCount, failedCount := 0, 0
 	for ; clock.Sleep(ctx, readInterval) == nil; readCount++ {
-		if stock.Get(context.WithoutCancel(ctx), fmt.Sprintf("price:{%d}", readCount)).Err() != nil {
+		if _, err := redis.Bytes(stock.Do("GET", fmt.Sprintf("price:{%d}", readCount))); err != nil {
 			failedCount++
 		}
 	}
-	fmt.Printf("go-redis with default options, through %s: %d reads, %d failed\n", target.Name, readCount, failedCount)
+	fmt.Printf("The Redis client redigo, with default options, through %s: %d reads, %d failed\n", target.Name, readCount, failedCount)
 }
