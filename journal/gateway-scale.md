@@ -74,3 +74,12 @@ The gateway scenarios at 4158cb4, four at once on 32 cores, three times. The hos
 | `gateway-silent-region`, 7 | The same | **99.53%; 92%**. **99.92%; 96%**. Met |
 | `gateway-restart`, 6 | 99.99% | **99.67%**. **99.76%**. Met |
 | `gateway-overload`, 12 | 99.9% within 3 s | **Back only to 99.6% for Go and 98.2% for RESP**. 0.6 s. 0.7 s |
+
+Alone on 32 idle cores at 91bccc1, `gateway-baseline` met every target in three runs, and `gateway-overload` missed in all three. The contended runs had passed at a measured
+capacity of only 55,000 to 65,000 reads/s. The cause was not traced.
+
+| Measured capacity, reads/s | Every second at 99.9% after | Fresh from 3 s on, Go / RESP |
+| ---: | --- | --- |
+| 240,000; only 99.27% fresh before the spike | Not within 15 s | 86.43% / 80.08% |
+| 142,705 | 11.2 s | 99.99% / 99.96% |
+| 240,000 | 12.2 s | 99.97% / 99.73% |
