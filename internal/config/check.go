@@ -51,9 +51,11 @@ func (c *checker) require(isValid bool, setting string, value any, expected stri
 	if _, isText := value.(string); isText {
 		value = fmt.Sprintf("%q", value)
 	}
-	c.problems = append(c.problems, problem{
-		c.lines.findLine(setting), fmt.Sprintf("%s is %v, expected %s", setting, value, fmt.Sprintf(expected, arguments...)),
-	})
+	c.report(setting, fmt.Sprintf("is %v, expected %s", value, fmt.Sprintf(expected, arguments...)))
+}
+
+func (c *checker) report(setting, text string) {
+	c.problems = append(c.problems, problem{c.lines.findLine(setting), setting + " " + text})
 }
 
 func (f *Fleet) findProblems(lines lineIndex) []problem {
@@ -84,16 +86,24 @@ func (c *checker) checkTopology() {
 		c.require(IsValidName(region), setting, region, ExpectedName)
 		c.require(slices.Index(c.Regions, region) == index, setting, region, "each region once")
 	}
-	replicaCount := len(c.Log.Replicas)
-	c.require(replicaCount >= 1 && replicaCount <= MaxReplicaCount, "log.replicas", listLength(replicaCount), "1 to %d", MaxReplicaCount)
-	c.require(len(c.Admission.Servers) >= 1, "admission.servers", listLength(0), "at least 1")
-	for _, process := range c.ListServers() {
+	if c.checkShards() {
+		for _, shard := range c.ListShards() {
+			c.checkServers(shard)
+		}
+	}
+	c.checkHosts("cache.hosts", c.Cache.Hosts)
+	c.checkHosts("gateway.hosts", c.Gateway.Hosts)
+}
+
+func (c *checker) checkServers(shard *Fleet) {
+	replicaCount := len(shard.Log.Replicas)
+	c.require(replicaCount >= 1 && replicaCount <= MaxReplicaCount, shard.getServerSetting(pki.RoleLog), listLength(replicaCount), "1 to %d", MaxReplicaCount)
+	c.require(len(shard.Admission.Servers) >= 1, shard.getServerSetting(pki.RoleAdmission), listLength(0), "at least 1")
+	for _, process := range shard.ListServers() {
 		c.checkLocation(process.setting, process.Region, process.Host)
 		c.checkAddress(process.setting+".http_port", process.HTTPAddr)
 		c.checkAddress(process.setting+".rpc_port", process.RPCAddr)
 	}
-	c.checkHosts("cache.hosts", c.Cache.Hosts)
-	c.checkHosts("gateway.hosts", c.Gateway.Hosts)
 }
 
 func (c *checker) checkHosts(listSetting string, hosts []string) {
@@ -117,9 +127,10 @@ func (c *checker) checkLocation(setting, region, host string) {
 	}
 	c.require(c.Clients.RequireCredentials || IsLoopback(host), setting+".host", host,
 		"a loopback address, because clients.require_credentials is false on line %d", c.lines.findLine("clients.require_credentials"))
-	originHost := c.Origin.Server.Host
-	c.require(!IsValidHost(originHost) || IsLoopback(host) == IsLoopback(originHost), setting+".host", host,
-		"all hosts or none to be loopback addresses, but origin.server.host is %q on line %d", originHost, c.lines.findLine("origin.server.host"))
+	origin := c.ListShards()[0].GetOrigin()
+	originSetting := origin.setting + ".host"
+	c.require(!IsValidHost(origin.Host) || IsLoopback(host) == IsLoopback(origin.Host), setting+".host", host,
+		"all hosts or none to be loopback addresses, but %s is %q on line %d", originSetting, origin.Host, c.lines.findLine(originSetting))
 }
 
 func (c *checker) checkAddress(setting, address string) {
@@ -142,6 +153,7 @@ func (c *checker) checkLimits() {
 	c.require(c.Partitions <= keyspace.SlotCount && c.Partitions > 0 && c.GetPartitionCount().Validate() == nil,
 		"partitions", c.Partitions, "a power of two from 1 to %d", keyspace.SlotCount)
 	c.require(c.SecretsDirectory != "", "secrets_directory", c.SecretsDirectory, "a path")
+	c.checkShardLimits()
 
 	c.require(c.Origin.Budget >= 1, "origin.budget", c.Origin.Budget, "at least 1")
 	c.require(c.Origin.InlineLimit >= 0, "origin.inline_limit", c.Origin.InlineLimit, "at least 0")

@@ -29,9 +29,14 @@ type Fleet struct {
 	Clients          Clients           `toml:"clients"`
 	Families         map[string]Family `toml:"families"`
 	Emulation        Emulation         `toml:"emulation"`
+	// Shards, unless empty, replaces Origin.Server, Log.Replicas and Admission.Servers.
+	Shards []Shard `toml:"shards,omitempty"`
 
 	// directory holds the file. Relative paths start from it.
 	directory string
+	// whole and shard are set in the view of one element of Shards.
+	whole *Fleet
+	shard keyspace.Shard
 }
 
 // Server locates a process that the file lists. A zero port is the role's default.

@@ -71,6 +71,11 @@ func load(path string, findProblems func(*Fleet, lineIndex) []problem) (*Fleet, 
 	if database := fleet.Origin.Postgres; database != nil {
 		database.PasswordFile = fleet.ResolvePath(database.PasswordFile)
 	}
+	for _, shard := range fleet.Shards {
+		if database := shard.Postgres; database != nil {
+			database.PasswordFile = fleet.ResolvePath(database.PasswordFile)
+		}
+	}
 	return fleet, nil
 }
 

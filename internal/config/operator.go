@@ -92,7 +92,7 @@ func (o *Operator) NewStatusClient() *status.Client {
 	client := &status.Client{HTTP: o.HTTPClient}
 	for _, process := range o.Fleet.ListServers() {
 		client.Seeds = append(client.Seeds,
-			status.Member{Name: process.Name, Role: process.Role, Region: process.Region, HTTPAddr: process.HTTPAddr})
+			status.Member{Name: process.Name, Role: process.Role, Region: process.Region, HTTPAddr: process.HTTPAddr, Shard: process.Shard.GetIndex()})
 	}
 	return client
 }

@@ -26,8 +26,5 @@ func (c *checker) checkPostgres() {
 	if c.Origin.Postgres == nil {
 		return
 	}
-	c.Origin.Postgres.CheckSettings(func(name, text string) {
-		setting := postgresSetting + "." + name
-		c.problems = append(c.problems, problem{c.lines.findLine(setting), setting + " " + text})
-	})
+	c.Origin.Postgres.CheckSettings(func(name, text string) { c.report(postgresSetting+"."+name, text) })
 }

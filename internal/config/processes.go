@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
@@ -28,8 +29,9 @@ type Process struct {
 	Role              pki.Role
 	Region, Host      string
 	HTTPAddr, RPCAddr string
-	// Index is the process's position among those of its role.
+	// Index is the process's position among those of its role in its shard.
 	Index int
+	Shard keyspace.Shard
 
 	// setting is the path of its table in the file.
 	setting string
@@ -44,29 +46,64 @@ func IsLoopback(host string) bool {
 	return address.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
-// ListServers returns the origin, the log replicas and the admission servers,
-// or only those of the given roles.
+// ListServers returns each shard's origin, log replicas and admission servers,
+// or only those of the given roles. The view of a shard lists only its own.
 func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
-	add := func(server Server, role pki.Role, index, defaultHTTPPort int, name, setting string) {
-		if len(roles) == 0 || slices.Contains(roles, role) {
+	if len(f.Shards) > 0 {
+		for _, shard := range f.ListShards() {
+			processes = append(processes, shard.ListServers(roles...)...)
+		}
+		return processes
+	}
+	add := func(role pki.Role, defaultHTTPPort int, servers ...Server) {
+		if len(roles) > 0 && !slices.Contains(roles, role) {
+			return
+		}
+		for index, server := range servers {
+			setting := f.getServerSetting(role)
+			if role != pki.RoleOrigin {
+				setting += fmt.Sprintf("[%d]", index)
+			}
 			processes = append(processes, Process{
-				Name: name, Role: role, Region: server.Region, Host: server.Host, Index: index, setting: setting,
+				Name: FormatServerName(role, f.shard, index), Role: role, Region: server.Region, Host: server.Host,
+				Index: index, Shard: f.shard, setting: setting,
 				HTTPAddr: JoinHostPort(server.Host, cmp.Or(server.HTTPPort, defaultHTTPPort)),
 				RPCAddr:  JoinHostPort(server.Host, cmp.Or(server.RPCPort, defaultHTTPPort+1)),
 			})
 		}
 	}
-	add(f.Origin.Server, pki.RoleOrigin, 0, defaultOriginHTTPPort, "origin", "origin.server")
-	for index, server := range f.Log.Replicas {
-		add(server, pki.RoleLog, index, defaultLogHTTPPort, fmt.Sprintf("log-%d", index), fmt.Sprintf("log.replicas[%d]", index))
-	}
-	for index, server := range f.Admission.Servers {
-		add(server, pki.RoleAdmission, index, defaultAdmissionHTTPPort, fmt.Sprintf("admission-%d", index), fmt.Sprintf("admission.servers[%d]", index))
-	}
+	add(pki.RoleOrigin, defaultOriginHTTPPort, f.Origin.Server)
+	add(pki.RoleLog, defaultLogHTTPPort, f.Log.Replicas...)
+	add(pki.RoleAdmission, defaultAdmissionHTTPPort, f.Admission.Servers...)
 	return processes
 }
 
-// GetOrigin returns the origin's process.
+// FormatServerName returns a name such as origin or log-1 or, with several shards, origin-s2 or log-s2-1.
+func FormatServerName(role pki.Role, shard keyspace.Shard, index int) string {
+	name := string(role)
+	if !shard.IsWhole() {
+		name += fmt.Sprintf("-s%d", shard.GetIndex())
+	}
+	if role != pki.RoleOrigin {
+		name += fmt.Sprintf("-%d", index)
+	}
+	return name
+}
+
+// serverSettingsByRole holds the setting that lists a role's servers, outside and inside [[shards]].
+var serverSettingsByRole = map[pki.Role]struct{ inFleet, inShard string }{
+	pki.RoleOrigin: {"origin.server", "origin"}, pki.RoleLog: {"log.replicas", "log_replicas"}, pki.RoleAdmission: {"admission.servers", "admission_servers"},
+}
+
+// getServerSetting returns the path of the setting that lists the servers of role in the view of a shard.
+func (f *Fleet) getServerSetting(role pki.Role) string {
+	if f.whole == nil {
+		return serverSettingsByRole[role].inFleet
+	}
+	return fmt.Sprintf("shards[%d].%s", f.shard.GetIndex(), serverSettingsByRole[role].inShard)
+}
+
+// GetOrigin returns the origin's process in the view of a shard.
 func (f *Fleet) GetOrigin() Process { return f.ListServers(pki.RoleOrigin)[0] }
 
 // FindServer returns the process of role that has name.

@@ -28,9 +28,11 @@ const (
 	RefusalNoRoute
 	// RefusalInvalidKey means that the origin rejected the key. It travels only between processes: a client gets StatusInvalid.
 	RefusalInvalidKey
+	// RefusalWrongShard means that the key belongs to another shard. No retry at this process can succeed.
+	RefusalWrongShard
 )
 
-var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key"}
+var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard"}
 
 func (c RefusalCode) String() string {
 	if int(c) >= len(refusalNames) {

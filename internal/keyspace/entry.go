@@ -18,7 +18,7 @@ const (
 	progressTag     LogID = 0xe57e << 48
 )
 
-// NewLogID makes an ID from random bits.
+// NewLogID makes the ID of a fleet's only log from random bits.
 func NewLogID(random uint64, needsProgress bool) LogID {
 	id := LogID(random | 1)
 	switch {
@@ -35,6 +35,26 @@ func NewLogID(random uint64, needsProgress bool) LogID {
 // so that a head must cover the origin's progress (I4). It is part of the ID, so
 // that no replica's configuration or lost disk can omit the rule.
 func (id LogID) NeedsProgress() bool { return id&progressTagMask == progressTag }
+
+// The ID of a fleet's only log is odd. Any other is even, and its next bits hold its Shard.
+const shardMask LogID = 1<<(1+2*shardIndexBits) - 1
+
+// WithShard turns an ID from NewLogID into that of shard's log.
+func (id LogID) WithShard(shard Shard) LogID {
+	if shard.IsWhole() {
+		return id
+	}
+	return id&^shardMask | LogID(shard)<<1
+}
+
+// GetShard returns the shard whose records the log holds. It is part of the ID, so that every data
+// directory, snapshot, head and piece of evidence says for which keys it is valid.
+func (id LogID) GetShard() Shard {
+	if shard := Shard(id & shardMask >> 1); id%2 == 0 && shard.IsValid() {
+		return shard
+	}
+	return 0
+}
 
 // Index is a record's position in one log. It is the origin's publish
 // sequence, so indexes are contiguous.

@@ -24,7 +24,8 @@ type Node struct {
 	IsAlive bool
 }
 
-// Region assigns every partition within one region. Both slices are indexed by partition.
+// Region assigns a shard's partitions within one region. Both slices are indexed by
+// partition, and hold NoNode for the partitions of other shards.
 type Region struct {
 	Name   string
 	Owners []NodeIndex
@@ -32,11 +33,12 @@ type Region struct {
 	Successors []NodeIndex
 }
 
-// Map is the placement of the whole fleet. It is immutable once published.
+// Map is the placement of one shard in all regions. It is immutable once published.
 type Map struct {
 	// Epoch rises with each change, from 1.
 	Epoch          uint64
 	PartitionCount keyspace.PartitionCount
+	Shard          keyspace.Shard
 	Nodes          []Node
 	// Regions lists the regions that have had their first assignment.
 	Regions []Region
@@ -63,17 +65,14 @@ func (m *Map) FindNode(name string) NodeIndex {
 // Code implements wire.Coder. A decoded map has no out-of-range index.
 func (m *Map) Code(c *wire.Codec) {
 	wire.Int(c, &m.Epoch)
-	wire.Int(c, &m.PartitionCount)
-	if err := m.PartitionCount.Validate(); err != nil && c.IsDecoding() {
-		c.Fail("%v", err)
-	}
+	m.codeRange(c)
 	wire.Slice(c, &m.Nodes, func(c *wire.Codec, node *Node) {
 		node.Code(c)
 		wire.Bool(c, &node.IsAlive)
 	})
 	wire.Slice(c, &m.Regions, func(c *wire.Codec, region *Region) {
 		wire.String(c, &region.Name)
-		wire.Slice(c, &region.Owners, wire.Int)
+		m.codeOwners(c, region)
 		m.codeSuccessors(c, region)
 		if c.IsDecoding() {
 			m.checkAssignment(c, region.Owners)
@@ -81,6 +80,34 @@ func (m *Map) Code(c *wire.Codec) {
 		}
 	})
 	wire.TrailingSlice(c, &m.FormerHolders, codeFormerHolder)
+}
+
+// codeRange packs the shard above the partition count, so the only shard of a fleet takes no bytes.
+func (m *Map) codeRange(c *wire.Codec) {
+	packed := uint32(m.Shard)<<16 | uint32(m.PartitionCount)
+	if wire.Int(c, &packed); !c.IsDecoding() {
+		return
+	}
+	m.Shard, m.PartitionCount = keyspace.Shard(packed>>16), keyspace.PartitionCount(uint16(packed))
+	if err := m.PartitionCount.Validate(); err != nil {
+		c.Fail("%v", err)
+	} else if !m.Shard.IsValid() || m.PartitionCount < m.Shard.GetCount().GetMinPartitionCount() {
+		c.Fail("%v is no range of %d partitions", m.Shard, m.PartitionCount)
+	}
+}
+
+// codeOwners lists only the owners of the shard's partitions.
+func (m *Map) codeOwners(c *wire.Codec, region *Region) {
+	partitions := m.Shard.GetPartitions(m.PartitionCount)
+	laterCount := int(m.PartitionCount) - int(partitions.End)
+	var owners []NodeIndex
+	if !c.IsDecoding() {
+		owners = region.Owners[partitions.First : len(region.Owners)-laterCount]
+	}
+	if wire.Slice(c, &owners, wire.Int); c.IsDecoding() {
+		none := []NodeIndex{NoNode}
+		region.Owners = slices.Concat(slices.Repeat(none, int(partitions.First)), owners, slices.Repeat(none, laterCount))
+	}
 }
 
 // codeSuccessors lists only the partitions that have a successor, which are few.

@@ -35,6 +35,8 @@ type Member struct {
 	Role     pki.Role `json:"role"`
 	Region   string   `json:"region"`
 	HTTPAddr string   `json:"http_addr"`
+	// Shard is the index of the process's shard. A gateway has none.
+	Shard int `json:"shard,omitempty"`
 }
 
 // Process is the status of one process. Unless it is unreachable, exactly the
