@@ -1,17 +1,12 @@
 package cache
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
 	"example.com/lodestar/internal/cache/coverage"
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
-
-// discardScanBytes bounds the copy of entries that discardFamily examines at once.
-const discardScanBytes = 64 << 10
 
 // applyDiscard handles a gap at the origin (I7): p loses its entries, and is then
 // warmed as after a cold start. The origin discards all slots in one commit, so
@@ -45,17 +40,7 @@ func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
 	n.startEpoch(p)
 	p.Floor = max(p.Floor, record.Index)
 	n.hotCopies.Decay(math.MaxInt64)
-	var buffer []byte
-	var entry keyspace.Entry
-	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
-		buffer, cursor, isLast = n.store.Scan(p.ID, cursor, false, discardScanBytes, buffer[:0])
-		for entries := buffer; len(entries) > 0; {
-			entries, _ = wire.ParseEntry(entries, &entry) // The store has just encoded it.
-			if entry.Version < record.Version && bytes.Equal(keyspace.GetFamily(entry.Key), record.Key) {
-				n.installRecord(p, keyspace.HashKey(entry.Key), &keyspace.Entry{Key: entry.Key, Kind: keyspace.KindInvalidated, Version: record.Version}, record.Index)
-			}
-		}
-	}
+	n.store.DiscardFamily(record.Key, record.Version)
 	if isWarming {
 		n.startTransfer(p)
 	}

@@ -76,9 +76,12 @@ func (s *Store) GetBatch(lookups []Lookup, buffer []byte) (count int, grown []by
 		return len(lookups), buffer
 	}
 	if len(lookups) > groupSize {
-		return s.readLargeBatch(lookups, buffer)
+		count, grown = s.readLargeBatch(lookups, buffer)
+	} else {
+		count, grown = s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)})
 	}
-	return s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)})
+	s.getFamilyFloors().invalidateDiscarded(lookups[:count])
+	return count, grown
 }
 
 // readLargeBatch has a frame of its own, which a small batch neither clears nor grows its stack for.

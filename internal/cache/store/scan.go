@@ -135,6 +135,9 @@ func (s *Store) appendEntries(output *scanOutput, entries []leafEntry, maxBytes 
 			s.prefetchEntries(entries[ahead:], math.MaxInt)
 		}
 		s.decodeEntry(entries[index].cell, &view)
+		if s.getFamilyFloors().isDiscarded(view.getKey(), view.version) {
+			continue
+		}
 		if size+view.keySize+view.valueSize+maxEncodingOverhead > maxBytes {
 			*output.read, *output.unread = (*output.read)[:readSize], (*output.unread)[:unreadSize]
 			return false

@@ -63,6 +63,8 @@ type Store struct {
 	partitionCount keyspace.PartitionCount
 	hashKey        func([]byte) keyspace.Hash // tests replace it to force collisions
 
+	familyFloors atomic.Pointer[familyFloors]
+
 	readers readerRegistry
 	locks   [tagCount]sequenceLock
 	_       [cacheLineBytes]byte

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+func TestDiscardFamilyHidesOnlyItsEarlierVersions(t *testing.T) {
+	s := newTestStore(t, MinMemoryLimit, 1)
+	versions := map[string]keyspace.Version{"price:0": 0, "price:4": 4, "price:5": 5, "price:6": 1, "prices:1": 1, "price": 1, "stock:1": 1, "stock:2": 2}
+	for key, version := range versions {
+		putEntry(s, makeEntry([]byte(key), version, 10), PutDemanded)
+	}
+	s.DiscardFamily([]byte("price"), 2)
+	s.DiscardFamily([]byte("stock"), 2)
+	s.DiscardFamily([]byte("price"), 5)
+	s.DiscardFamily([]byte("price"), 3) // A partition that replays the log repeats earlier discards.
+	putEntry(s, makeEntry([]byte("price:6"), 6, 10), PutUpdate)
+
+	expected := []string{"price", "price:5", "price:6", "prices:1", "stock:2"}
+	for key := range versions {
+		if entry := getEntry(s, []byte(key)); (entry.Kind == keyspace.KindValue) != slices.Contains(expected, key) {
+			t.Errorf("%s has kind %d, expected values only for %q", key, entry.Kind, expected)
+		}
+	}
+	var scanned []string
+	for _, entry := range scanPartition(t, s, 0, false, 1<<10) {
+		scanned = append(scanned, string(entry.Key))
+	}
+	if slices.Sort(scanned); !slices.Equal(scanned, expected) {
+		t.Errorf("the scan has %q, expected %q", scanned, expected)
+	}
+}
