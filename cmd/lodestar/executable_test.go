@@ -2,8 +2,8 @@ package main
 
 import (
 	"bytes"
-	"debug/elf"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"example.com/lodestar/internal/cache"
 )
@@ -50,21 +52,27 @@ func TestExecutableFitsItsShareOfCacheMemory(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the executable is not an ELF file")
 	}
-	file, err := elf.Open(executable)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = file.Close() }()
-	var mappedBytes uint64
-	for _, segment := range file.Progs {
-		if segment.Type == elf.PT_LOAD {
-			mappedBytes += segment.Filesz
+	acquireFleetSlot(t)
+	up, processes := startUp(t, t.TempDir(), "--regions", "1", "--gateways-per-region", "1", "--items", "1000", "--preload", "0.5", "--cache-memory", "60MiB")
+	for _, name := range []string{"cache-r0-0", "gateway-r0-0"} {
+		for item := 0; item < 1000; item += 100 {
+			key := fmt.Sprintf("price:%%7B%d%%7D", item)
+			fetchUntilOK(t, processes[name], http.MethodGet, "/v1/keys/"+key, "")
+			fetchUntilOK(t, processes[name], http.MethodPut, "/v1/keys/"+key, name)
+			expectValue(t, processes[name], key, name)
 		}
+		fetchUntilOK(t, processes[name], http.MethodGet, "/metrics", "")
+		process, err := procfs.NewProc(processes[name].PID)
+		requireSuccess(t, err)
+		status, err := process.NewStatus()
+		requireSuccess(t, err)
+		// The last third is for code that these requests do not run.
+		if limitBytes := uint64(cache.ExecutableBytes * 2 / 3); status.RssFile > limitBytes {
+			t.Errorf("%s has %d resident bytes of mapped files, expected at most %d", name, status.RssFile, limitBytes)
+		}
+		t.Logf("%s: %d resident bytes of mapped files", name, status.RssFile)
 	}
-	const sharedLibraryBytes = 2 << 20
-	if mappedBytes+sharedLibraryBytes > cache.ExecutableBytes {
-		t.Fatalf("the executable maps %d bytes, expected at most %d: raise cache.ExecutableBytes", mappedBytes, cache.ExecutableBytes-sharedLibraryBytes)
-	}
+	up.stopWithSignal(syscall.SIGINT, "")
 }
 
 func acquireFleetSlot(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/daemon/codepages"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/httpapi"
@@ -66,6 +67,9 @@ type keyServer struct {
 func newKeyServer(ctx context.Context, process *daemon.Process, flags *keyServerFlags) *keyServer {
 	if !process.IsHostInCertificate() {
 		process.Logger.Warn(fmt.Sprintf("cluster clients will reject this node's certificate; change --host, or add it to %s.hosts and run lodestar certs renew", process.Self.Role), "host", flags.Host)
+	}
+	if err := codepages.Release(); err != nil {
+		process.Logger.Warn("cannot release the unused pages of the executable; they count as resident memory", "error", err)
 	}
 	s := &keyServer{flags: flags, process: process, respListeners: make(chan net.Listener, 1)}
 	s.clientContext, s.closeClients = context.WithCancelCause(context.WithoutCancel(ctx))

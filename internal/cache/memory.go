@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// ExecutableBytes is reserved for the mapped executable, all of which can be resident.
+	// ExecutableBytes is reserved for the pages of the executable and its libraries that a node uses. See package codepages.
 	ExecutableBytes = 34 << 20
 	// bytesPerThread keeps the Go runtime's per-thread caches a small part of the heap.
 	bytesPerThread = 32 << 20
