@@ -75,7 +75,7 @@ func (c *Client) waitForStartup(ctx context.Context) (err error) {
 		time.Sleep(startupPollInterval)
 		c.driver.Do(func(clock.Instant) {
 			hasEnded, err = c.driver.Router.CheckStartup()
-			hasPlacement = c.driver.Router.GetPlacement() != nil
+			hasPlacement = c.driver.Router.HasPlacement()
 		})
 	}
 	if rejection, isRejected := errors.AsType[*native.RejectionError](err); isRejected {

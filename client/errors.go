@@ -40,6 +40,8 @@ const (
 	RefusalNoRoute = frontend.RefusalNoRoute
 	// RefusalInvalidKey means that the origin rejected the key. It travels only between processes: a client gets StatusInvalid.
 	RefusalInvalidKey = frontend.RefusalInvalidKey
+	// RefusalWrongShard means that the client's only node belongs to another shard, and has no placement map yet.
+	RefusalWrongShard = frontend.RefusalWrongShard
 )
 
 // RefusedError reports an operation that was not performed and may be retried.

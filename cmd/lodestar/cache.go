@@ -19,6 +19,8 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/placement/follower"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
@@ -92,12 +94,29 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return grant.GetUser() == secrets.GatewayUser || grant == process.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite
 	}
 	handleCacheOperations(process, node, stop)
+	server.native.GetShardPlacement = followLogs(process, node).GetPlacement
 	return server.serve(ctx, node, node.CheckServing)
+}
+
+// followLogs returns the follower of the other shards' maps, and keeps its and the node's log addresses current.
+func followLogs(process *daemon.Process, node *cache.Node) (otherShards *follower.Follower) {
+	var logs [][]rpc.Address
+	for _, shard := range process.Fleet.ListShards() {
+		logs = append(logs, shard.ListRPCAddresses(pki.RoleLog))
+	}
+	process.Loop.Do(func() { otherShards = follower.New(process.Loop, logs, process.Logger) })
+	process.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {
+		otherShards.SetLogReplicas(shardIndex, addresses)
+		if shardIndex != process.Fleet.GetShard().GetIndex() {
+			return nil
+		}
+		return node.SetLogReplicas(addresses)
+	})
+	return otherShards
 }
 
 // handleCacheOperations adds the operator's routes. A drained node calls stop.
 func handleCacheOperations(process *daemon.Process, node *cache.Node, stop func()) {
-	process.HandleLogReplicas(node.SetLogReplicas)
 	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
 		reply(node.ExplainKey(request), nil)
 	})

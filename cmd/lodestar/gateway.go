@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/gateway"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -64,7 +65,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	var node *gateway.Gateway
 	process.Loop.Do(func() {
 		node = gateway.New(process.Loop, gateway.Options{
-			Member: member, Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog),
+			Member: member, Shards: listShardAddresses(fleet),
 			Router: driver.Router, RunRouterTurn: driver.Do, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
 			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
 			ShedClients: func(fraction float64) {
@@ -74,8 +75,18 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		server.attachNode(node, resp.Options{Shedder: shedder, GetEndpoints: node.GetEndpoints})
 		server.native.GetGateways = node.GetGateways
 	})
-	process.HandleLogReplicas(node.SetLogReplicas)
+	process.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {
+		node.SetLogReplicas(shardIndex, addresses)
+		return nil
+	})
 	return server.serve(ctx, node, node.CheckReady)
+}
+
+func listShardAddresses(fleet *config.Fleet) (shards []gateway.ShardAddresses) {
+	for _, shard := range fleet.ListShards() {
+		shards = append(shards, gateway.ShardAddresses{Origin: shard.ListRPCAddresses(pki.RoleOrigin)[0], Logs: shard.ListRPCAddresses(pki.RoleLog)})
+	}
+	return shards
 }
 
 // reloadToken follows a rotation of the token until ctx ends.

@@ -111,6 +111,8 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.GatewayHeartbeat:
 		r.gateways.recordHeartbeat(r.env.Now(), message)
 		r.followPlacement(r.getClient(conn))
+	case *wire.PlacementQuery:
+		r.followPlacement(r.getClient(conn))
 	case *wire.RelayedHeartbeat:
 		r.recordHeartbeat(&message.Heartbeat)
 	case *wire.RaftMessage:

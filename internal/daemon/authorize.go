@@ -25,7 +25,7 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 		return (sender == pki.RoleCache || sender == pki.RoleOrigin || sender == pki.RoleGateway) && receiver == pki.RoleLog
 	case *wire.GatewayHeartbeat:
 		return sender == pki.RoleGateway && receiver == pki.RoleLog
-	case *wire.Subscribe, *wire.Heartbeat:
+	case *wire.Subscribe, *wire.Heartbeat, *wire.PlacementQuery:
 		return sender == pki.RoleCache && receiver == pki.RoleLog
 	case *wire.OriginRead, *wire.ShareQuery:
 		return sender == pki.RoleAdmission && receiver == pki.RoleOrigin

@@ -29,6 +29,7 @@ func TestOnlyOneRoleMaySendEachPrivilegedMessage(t *testing.T) {
 		{&wire.Publish{}, pki.RoleOrigin, pki.RoleLog},
 		{&wire.RaftMessage{}, pki.RoleLog, pki.RoleLog},
 		{&wire.Subscribe{}, pki.RoleCache, pki.RoleLog},
+		{&wire.PlacementQuery{}, pki.RoleCache, pki.RoleLog},
 		{&wire.GatewayHeartbeat{}, pki.RoleGateway, pki.RoleLog},
 		{&wire.OriginRead{}, pki.RoleAdmission, pki.RoleOrigin},
 		{&wire.Write{}, pki.RoleCache, pki.RoleOrigin},

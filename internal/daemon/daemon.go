@@ -107,7 +107,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	p.dropCounts = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "lodestar_listener_connections_dropped_total", Help: "Connections that a listener closed, by port and reason.",
 	}, []string{"port", "reason"})
-	p.recordRoles(fleet.ListServers())
+	p.recordRoles(fleet)
 	if p.HTTPListener, err = p.listenHTTP(); err != nil {
 		return nil, err
 	}

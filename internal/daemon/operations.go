@@ -77,8 +77,18 @@ func HandleOperation[Request any](p *Process, access auth.Access, pattern string
 }
 
 // HandleLogReplicas serves status.LogReplicasPath. setAddresses runs in a turn,
-// with as many addresses as the process started with.
+// with as many addresses of its own shard's replicas as the process started with.
 func (p *Process) HandleLogReplicas(setAddresses func([]rpc.Address) error) {
+	p.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {
+		if shardIndex != p.Fleet.GetShard().GetIndex() {
+			return nil
+		}
+		return setAddresses(addresses)
+	})
+}
+
+// HandleAllLogReplicas is HandleLogReplicas with one call of setAddresses for each shard.
+func (p *Process) HandleAllLogReplicas(setAddresses func(shardIndex int, addresses []rpc.Address) error) {
 	p.Handle(auth.AccessAdmin, "POST "+status.LogReplicasPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		addresses, err := p.reloadLogReplicas(setAddresses)
 		if err != nil {
@@ -93,24 +103,35 @@ func (p *Process) HandleLogReplicas(setAddresses func([]rpc.Address) error) {
 	}))
 }
 
-func (p *Process) reloadLogReplicas(setAddresses func([]rpc.Address) error) ([]rpc.Address, error) {
+func (p *Process) reloadLogReplicas(setAddresses func(int, []rpc.Address) error) (reloaded []rpc.Address, err error) {
 	fleet, err := p.options.LoadFleet()
 	if err != nil {
 		return nil, err
 	}
-	addresses := fleet.ListRPCAddresses(pki.RoleLog)
-	if expected := len(p.Fleet.Log.Replicas); len(addresses) != expected {
-		return nil, fmt.Errorf("log.replicas has %d replicas, expected the %d that the process started with", len(addresses), expected)
+	if count, expected := fleet.GetShardCount(), p.Fleet.GetShardCount(); count != expected {
+		return nil, fmt.Errorf("shards has %d shards, expected the %d that the process started with", count, expected)
 	}
-	p.recordRoles(fleet.ListServers(pki.RoleLog))
-	err = errStopping
-	p.Loop.Do(func() { err = setAddresses(addresses) })
-	return addresses, err
+	p.recordRoles(fleet)
+	for index, shard := range fleet.ListShards() {
+		addresses := shard.ListRPCAddresses(pki.RoleLog)
+		if expected := len(p.Fleet.ListShards()[index].Log.Replicas); len(addresses) != expected {
+			return nil, fmt.Errorf("log.replicas has %d replicas, expected the %d that the process started with", len(addresses), expected)
+		}
+		err = errStopping
+		p.Loop.Do(func() { err = setAddresses(index, addresses) })
+		if err != nil {
+			return nil, err
+		}
+		reloaded = append(reloaded, addresses...)
+	}
+	return reloaded, nil
 }
 
-// recordRoles notes which certificate to expect at the address of each server.
-func (p *Process) recordRoles(servers []config.Process) {
-	for _, server := range servers {
-		p.rolesByAddress.Store(server.RPCAddr, server.Role)
+// recordRoles notes which certificate to expect at the address of each shard's servers.
+func (p *Process) recordRoles(fleet *config.Fleet) {
+	for _, shard := range fleet.ListShards() {
+		for _, server := range shard.ListServers() {
+			p.rolesByAddress.Store(server.RPCAddr, server.Role)
+		}
 	}
 }

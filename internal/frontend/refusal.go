@@ -30,9 +30,11 @@ const (
 	RefusalInvalidKey
 	// RefusalWrongShard means that the key belongs to another shard. No retry at this process can succeed.
 	RefusalWrongShard
+	// RefusalNotResident means that a warming node does not yet hold the key. It travels only to a router, which asks elsewhere.
+	RefusalNotResident
 )
 
-var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard"}
+var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard", "not_resident"}
 
 func (c RefusalCode) String() string {
 	if int(c) >= len(refusalNames) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -54,13 +55,10 @@ func newBalancer(options *Options, member wire.Member) *balancer {
 }
 
 // handleTick announces the weight and publishes the view. readiness is why the gateway cannot serve, or nil.
-func (b *balancer) handleTick(now clock.Instant, readiness error) {
+func (b *balancer) handleTick(now clock.Instant, servedShare float64, readiness error) {
 	gateways, bestWeight := b.listPeers()
 	b.adjustWeight(now, bestWeight)
-	own := native.Gateway{Member: b.member}
-	if readiness == nil {
-		own.Weight = b.weight
-	}
+	own := native.Gateway{Member: b.member, Weight: uint16(math.Ceil(servedShare * float64(b.weight)))}
 	if readiness == nil && bestWeight >= unreadyRatio*b.weight {
 		readiness = errNoSpareCapacity
 	}

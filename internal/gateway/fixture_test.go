@@ -47,7 +47,7 @@ type sentOperation struct {
 	sentAt clock.Instant
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, otherShards ...ShardAddresses) *fixture {
 	f := &fixture{T: t, world: rpctest.NewWorld(1), head: keyspace.Offset{LogID: testLogID, Index: startHead}}
 	backend := rpc.Address{Region: "r0", HostPort: "backend"}
 	f.backend = f.world.Start(backend)
@@ -55,7 +55,8 @@ func newFixture(t *testing.T) *fixture {
 	f.process = f.world.Start(rpc.Address{Region: "r0", HostPort: "gateway"})
 	f.process.Do(func() {
 		f.gateway = New(f.process, Options{
-			Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"}, Origin: backend, Logs: []rpc.Address{backend},
+			Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"},
+			Shards: append([]ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}}, otherShards...),
 			Router: f, RunRouterTurn: func(turn func(clock.Instant)) { turn(f.GetNow()) },
 			Memory: PlanMemory(1 << 30), RequestTimeout: time.Second, Shedder: &f.shedder,
 			ShedClients: func(float64) { f.shedCount++ }, Logger: slog.New(slog.DiscardHandler),
@@ -80,7 +81,7 @@ func (f *fixture) SetPlacement(clock.Instant, *placement.Map) {}
 func (f *fixture) Announce(own native.Gateway)                { f.announced = own }
 func (f *fixture) GetGateways() []native.Gateway              { return f.peers }
 func (f *fixture) GetNow() clock.Instant                      { return f.process.Now() }
-func (f *fixture) IsReady() bool                              { return true }
+func (f *fixture) IsReady(int) bool                           { return true }
 func (f *fixture) HandleClose(rpc.Conn, error)                {}
 
 // HandleMessage gives each write its index as its version.

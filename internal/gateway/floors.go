@@ -11,8 +11,8 @@ const writesPerSlot = 4
 // An acknowledgement arrives before its record reaches the key's owner. It therefore
 // raises only its own key's floor, until later writes of the slot displace it.
 type floorTable struct {
-	// base applies to every key.
-	base  keyspace.Index
+	// bases apply to every key of a shard.
+	bases [keyspace.MaxShardCount]keyspace.Index
 	slots [keyspace.SlotCount]slotFloor
 }
 
@@ -24,15 +24,14 @@ type slotFloor struct {
 
 // keyID is what the tables need to know of a key. Distinct keys can have equal IDs.
 type keyID struct {
-	hash keyspace.Hash
-	slot keyspace.Slot
+	hash       keyspace.Hash
+	slot       keyspace.Slot
+	shardIndex uint8
 }
-
-func identifyKey(key []byte) keyID { return keyID{keyspace.HashKey(key), keyspace.GetSlot(key)} }
 
 func (t *floorTable) getFloor(id keyID) keyspace.Index {
 	slot := &t.slots[id.slot]
-	floor := max(t.base, slot.shared)
+	floor := max(t.bases[id.shardIndex], slot.shared)
 	for index, hash := range slot.writeHashes {
 		if hash == uint32(id.hash) {
 			floor = max(floor, slot.writeIndexes[index])

@@ -7,7 +7,6 @@
 package gateway
 
 import (
-	"errors"
 	"log/slog"
 	"time"
 
@@ -40,14 +39,13 @@ type Router interface {
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway
 	GetNow() clock.Instant
-	IsReady() bool
+	IsReady(shardIndex int) bool
 }
 
 // Options configure a Gateway.
 type Options struct {
 	Member wire.Member
-	Origin rpc.Address
-	Logs   []rpc.Address
+	Shards []ShardAddresses
 	Router Router
 	// RunRouterTurn runs its argument in a turn of Router, and returns after it.
 	RunRouterTurn  func(func(now clock.Instant))
@@ -70,64 +68,42 @@ type Gateway struct {
 	history  *history
 	outcomes *outcomes
 	reader   *reader
-	writer   *writer
-	log      *logClient
+	shards   []shard
+	phase    phase
 	balancer *balancer
 }
 
 // New starts a gateway. It must be called in a turn of env.
 func New(env rpc.Env, options Options) *Gateway {
-	g := &Gateway{env: env, options: options, history: new(history), outcomes: newOutcomes(&options)}
+	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options)}
+	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
 	g.history.copies.limitBytes = options.Memory.CopyBytes
-	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes}
-	g.writer = &writer{
-		env: env, options: &g.options, outcomes: g.outcomes,
-		relay: &relay{router: options.Router, history: g.history, outcomes: g.outcomes, queues: map[relayKey]*relayQueue{}},
+	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes, waiterLimit: options.Memory.getWaiterLimit()}
+	for index, addresses := range options.Shards {
+		writeRelay := &relay{router: options.Router, history: g.history, outcomes: g.outcomes, queues: map[relayKey]*relayQueue{}}
+		w := &writer{env: env, options: &g.options, outcomes: g.outcomes, relay: writeRelay}
+		w.origin = rpc.NewLink(env, addresses.Origin, rpc.LinkCallbacks{OnMessage: w.handleMessage, OnDisconnect: w.handleDisconnect})
+		g.shards = append(g.shards, shard{writer: w, log: newLogClient(env, &g.options, g.history, index)})
 	}
-	g.writer.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: g.writer.handleMessage, OnDisconnect: g.writer.handleDisconnect})
-	g.log = newLogClient(env, &g.options, g.history)
 	g.balancer = newBalancer(&g.options, g.GetMember())
 	rpc.Repeat(env, tickInterval, g.handleTick)
-	env.After(maxClosedPortDuration, g.openClientPort)
+	env.After(maxClosedPortDuration, g.endStartup)
 	return g
 }
 
 func (g *Gateway) handleTick() {
-	g.writer.handleTick()
-	var servingError error
+	for _, s := range g.shards {
+		s.writer.handleTick()
+	}
+	isServing := false
 	g.options.RunRouterTurn(func(now clock.Instant) {
 		g.history.copies.sweepCopies(now)
-		servingError = g.checkServing()
-		g.balancer.handleTick(now, servingError)
+		servedShare, err := g.checkServing()
+		g.balancer.handleTick(now, servedShare, err)
+		isServing = err == nil
 	})
-	if servingError == nil {
-		g.openClientPort()
-	}
-}
-
-func (g *Gateway) openClientPort() {
-	if open := g.options.OpenClientPort; open != nil {
-		g.options.OpenClientPort = nil
-		open()
-	}
-}
-
-var (
-	errStarting = errors.New(reasonStarting)
-	errStopping = errors.New(reasonStopped)
-	errNoNode   = errors.New("no cache node is ready and accepts the gateway's token")
-)
-
-func (g *Gateway) checkServing() error {
-	switch {
-	case g.log.isStopping:
-		return errStopping
-	case g.log.logID == 0:
-		return errStarting
-	case !g.options.Router.IsReady():
-		return errNoNode
-	default:
-		return nil
+	if isServing {
+		g.endStartup()
 	}
 }
 
@@ -160,11 +136,7 @@ func (g *Gateway) Submit(requests ...*frontend.Request) {
 
 func (g *Gateway) startWrites(requests []*frontend.Request) {
 	for _, request := range requests {
-		if g.log.logID == 0 {
-			g.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
-		} else {
-			g.writer.startWrite(request)
-		}
+		g.shards[g.history.shardCount.LocateKey(request.Key)].startWrite(request)
 	}
 }
 
@@ -224,17 +196,16 @@ func (g *Gateway) GetEndpoints() (epoch uint64, endpoints []frontend.Endpoint) {
 	return view.epoch, endpoints
 }
 
-// SetLogReplicas changes the addresses of the log replicas, but not their number.
-func (g *Gateway) SetLogReplicas(addresses []rpc.Address) error {
-	for index, link := range g.log.links {
+// SetLogReplicas changes the addresses of one shard's log replicas, but not their number.
+func (g *Gateway) SetLogReplicas(shardIndex int, addresses []rpc.Address) {
+	for index, link := range g.shards[shardIndex].log.links {
 		link.SetAddress(addresses[index])
 	}
-	return nil
 }
 
 // GetStatus implements status.Reporter.
 func (g *Gateway) GetStatus(bool) status.Process {
-	process := status.NewProcess(pki.RoleGateway, g.CheckReady(), g.log.isStopping)
+	process := status.NewProcess(pki.RoleGateway, g.CheckReady(), g.phase == phaseStopping)
 	reads, writes := g.outcomes.getCounts()
 	process.Gateway = &status.Gateway{RESPAddr: g.options.Member.RESPAddr, Reads: reads, Writes: writes}
 	return process
@@ -242,8 +213,11 @@ func (g *Gateway) GetStatus(bool) status.Process {
 
 // BeginDrain tells clients to use other gateways. This one keeps serving.
 func (g *Gateway) BeginDrain() {
-	g.log.isStopping = true
-	g.log.sendHeartbeats()
+	g.phase = phaseStopping
+	for _, s := range g.shards {
+		s.log.isStopping = true
+		s.log.sendHeartbeats()
+	}
 	g.handleTick()
 }
 

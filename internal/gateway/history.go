@@ -11,20 +11,27 @@ import (
 // history summarizes the versions that the gateway has returned (I5). Every version
 // passes through it before a client gets it. Its methods run in the router's turns.
 type history struct {
-	// logID is 0 until a head has been read.
-	logID  keyspace.LogID
+	shardCount keyspace.ShardCount
+	// logIDs has 0 for a shard until a head of its log has been read.
+	logIDs [keyspace.MaxShardCount]keyspace.LogID
 	floors floorTable
 	copies copyTable
 }
 
 // adoptLog starts from a head that was read after every earlier answer, those of an earlier process included.
-func (h *history) adoptLog(head keyspace.Offset) {
-	h.logID, h.floors.base = head.LogID, head.Index
-	clear(h.floors.slots[:])
+func (h *history) adoptLog(shardIndex int, head keyspace.Offset) {
+	h.logIDs[shardIndex], h.floors.bases[shardIndex] = head.LogID, head.Index
+	first, last := h.shardCount.GetShard(shardIndex).GetSlotRange()
+	clear(h.floors.slots[first : last+1])
+}
+
+func (h *history) identifyKey(key []byte) keyID {
+	slot := keyspace.GetSlot(key)
+	return keyID{keyspace.HashKey(key), slot, uint8(h.shardCount.LocateSlot(slot))}
 }
 
 func (h *history) getFloor(id keyID) keyspace.Offset {
-	return keyspace.Offset{LogID: h.logID, Index: h.floors.getFloor(id)}
+	return keyspace.Offset{LogID: h.logIDs[id.shardIndex], Index: h.floors.getFloor(id)}
 }
 
 // updateCopy ensures that no copy of key is below result's version. It precedes the raising of

@@ -18,7 +18,7 @@ type MemoryPlan struct {
 	ClientBytes int64
 	// CopyBytes bounds the hot copies, and WriteBytes both the unsent and the relayed writes.
 	CopyBytes, WriteBytes int
-	// MaxPendingCount bounds the fills, and the pending writes.
+	// MaxPendingCount bounds the fills, and the pending writes. The shards divide the limits on unsent and pending writes equally.
 	MaxPendingCount int
 }
 
@@ -31,3 +31,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		MaxPendingCount: int(dividedBytes / 8 / pendingBytes),
 	}
 }
+
+// getWaiterLimit is the number of pending reads among which the shards have reserves. They take about
+// half of ClientBytes, because the replies to other shards' keys wait behind them in pages and pipelines.
+func (p MemoryPlan) getWaiterLimit() int { return int(p.ClientBytes / 2 / pendingBytes) }

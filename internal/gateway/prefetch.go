@@ -25,7 +25,7 @@ func (r *reader) prefetchSlots(id keyID) {
 // identifyRequests returns the IDs of up to prefetchCount requests, and prefetches what startRead needs for them.
 func (r *reader) identifyRequests(requests []*frontend.Request) (ids [prefetchCount]keyID) {
 	for index, request := range requests {
-		ids[index] = identifyKey(request.Key)
+		ids[index] = r.history.identifyKey(request.Key)
 		r.prefetchSlots(ids[index])
 		if index < len(r.free) {
 			prefetch.Object(r.free[len(r.free)-1-index])

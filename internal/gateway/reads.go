@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
@@ -26,6 +27,9 @@ type reader struct {
 	free     []*fill
 	// unsent holds the operations of the fills that have started since the last submitPage.
 	unsent []*router.Operation
+	// These count the reads that wait for a fill.
+	waiterCounts                  [keyspace.MaxShardCount]int
+	totalWaiterCount, waiterLimit int
 }
 
 // fill is one read of a node, on behalf of any number of clients' reads.
@@ -46,7 +50,7 @@ func (f *fill) canServe(request *frontend.Request, floor keyspace.Offset) bool {
 }
 
 func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Request) {
-	if r.history.logID == 0 {
+	if r.history.logIDs[id.shardIndex] == 0 {
 		r.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
 		return
 	}
@@ -57,6 +61,10 @@ func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Reques
 		r.outcomes.refuse(request, frontend.RefusalTimeout, reasonTimeout)
 		return
 	}
+	if flow.ExceedsReserve(r.waiterCounts[id.shardIndex], r.totalWaiterCount, r.waiterLimit, int(r.history.shardCount)) {
+		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonShardBacklog)
+		return
+	}
 	floor := r.history.getFloor(id)
 	joined := r.joinable[id.hash%fillSlotCount]
 	if joined == nil || !isMergeable(request) || !joined.canServe(request, floor) || r.outcomes.getDeadline(request) < joined.Deadline.Add(-deadlineSlack) {
@@ -64,6 +72,12 @@ func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Reques
 	}
 	joined.isHot = r.history.copies.countMiss(now, id.hash) || joined.isHot
 	joined.waiters = append(joined.waiters, request)
+	r.countWaiters(id, 1)
+}
+
+func (r *reader) countWaiters(id keyID, change int) {
+	r.waiterCounts[id.shardIndex] += change
+	r.totalWaiterCount += change
 }
 
 func isMergeable(request *frontend.Request) bool { return !request.IsStrict && request.MinVersion == 0 }
@@ -120,6 +134,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	if result.Status == frontend.StatusOK {
 		r.acceptAnswer(f, outcome, validAt, &result)
 	}
+	r.countWaiters(f.id, -len(f.waiters))
 	for _, request := range f.waiters {
 		if !canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
 			r.startRead(now, f.id, request)
@@ -142,7 +157,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 // acceptAnswer records result in the history, or turns it into a refusal if it could be older than an earlier answer.
 func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.Instant, result *frontend.Result) {
 	h, evidence := r.history, &result.Evidence
-	if evidence.LogID != h.logID || evidence.LogID != f.Floor.LogID || evidence.AsOf < f.Floor.Index {
+	if evidence.LogID != h.logIDs[f.id.shardIndex] || evidence.LogID != f.Floor.LogID || evidence.AsOf < f.Floor.Index {
 		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
 		return
 	}

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// writer sends writes straight to the origin, so that no cache node's failure can lose one. They
+// writer sends writes straight to one shard's origin, so that no cache node's failure can lose one. They
 // share a connection, so they apply in order, and none is resent (I1). Its methods run in turns of env.
 type writer struct {
 	env      rpc.Env
@@ -46,11 +46,11 @@ type acknowledgement struct {
 // acknowledgeWrite returns a write's version, once later reads cannot go below it (I5).
 // The value answers reads until its record has reached the owner.
 func acknowledgeWrite(now clock.Instant, h *history, o *outcomes, a *acknowledgement) {
-	if a.result.Evidence.LogID != h.logID {
+	id, state := h.identifyKey(a.request.Key), a.result
+	if a.result.Evidence.LogID != h.logIDs[id.shardIndex] {
 		o.complete(a.request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
 		return
 	}
-	id, state := identifyKey(a.request.Key), a.result
 	state.Exists = a.request.Operation == frontend.OperationSet
 	if a.hasValue && state.Exists {
 		state.Value = bytes.Clone(a.request.Value)
@@ -67,9 +67,9 @@ func (w *writer) canReachOrigin() bool {
 }
 
 func (w *writer) startWrite(request *frontend.Request) {
-	memory, canReachOrigin := &w.options.Memory, w.canReachOrigin()
+	memory, shardCount, canReachOrigin := &w.options.Memory, len(w.options.Shards), w.canReachOrigin()
 	switch {
-	case w.env.Now() >= w.outcomes.getDeadline(request) || len(w.pending) >= memory.MaxPendingCount || w.origin.GetBufferedBytes() > memory.WriteBytes:
+	case w.env.Now() >= w.outcomes.getDeadline(request) || len(w.pending) >= memory.MaxPendingCount/shardCount || w.origin.GetBufferedBytes() > memory.WriteBytes/shardCount:
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
 	case w.isOriginClosing:
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonOriginClosing)

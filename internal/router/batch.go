@@ -165,7 +165,7 @@ func (r *Router) sendQueued(l *link) {
 }
 
 func (r *Router) appendOperations(frames []byte, l *link) []byte {
-	attempts, isRemote := &l.attempts, l.member.Region != r.routes.region
+	attempts, isRemote := &l.attempts, l.member.Region != r.region
 	encoder := batchEncoder{version: l.connection.handshake.Version, frames: frames, reads: native.ReadsEncoder{IsPage: l.role == roleGateway}}
 	// The reads from sharedID onwards can share a reply.
 	sharedID, endID := attempts.unsentID, min(attempts.nextID, attempts.unsentID+maxBatchOperations)

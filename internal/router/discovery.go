@@ -17,10 +17,6 @@ const (
 	startupGrace = time.Second
 	// rediscoveryInterval is the period of seed queries while no link is connected.
 	rediscoveryInterval = time.Second
-	// queryInterval is the least time between queries for the map or the directory.
-	queryInterval = 100 * time.Millisecond
-	// weightQueryInterval is the period with which a gateway reads the other gateways' weights.
-	weightQueryInterval = 250 * time.Millisecond
 )
 
 // seed is one query to an address of Config.Seeds. It has a connection of its
@@ -32,19 +28,19 @@ type seed struct {
 	isAnswered bool
 }
 
-// discovery is the state of the queries for the map and the directory.
+// discovery is the state of the queries of the seeds.
 type discovery struct {
 	// seeds is parallel to Config.Seeds while they are being queried.
 	seeds []seed
 	// seededAt is when the latest query of the seeds began, or succeeded.
-	seededAt, queriedAt clock.Instant
+	seededAt clock.Instant
 	// err is the result of the latest query of the seeds.
 	err error
 }
 
 // CheckStartup reports whether the first query of the seeds, and the connection attempts after it, have ended.
 func (r *Router) CheckStartup() (hasEnded bool, err error) {
-	if r.routes.placement == nil {
+	if !r.HasPlacement() {
 		return r.discovery.err != nil, r.discovery.err
 	}
 	r.resumeTicks()
@@ -128,70 +124,19 @@ func (r *Router) endSeeding(err error) {
 }
 
 func (r *Router) applySeed(answer *seed) error {
-	region, seedRegion := r.routes.region, answer.link.peer.Region
+	region, seedRegion := r.region, answer.link.peer.Region
 	hasNode := slices.ContainsFunc(answer.placement.Nodes, func(node placement.Node) bool { return node.Region == region })
 	switch {
-	case r.routes.placement != nil && answer.placement.Epoch == 0:
+	case r.HasPlacement() && answer.placement.Epoch == 0:
 		return nil
 	case region == "":
-		r.routes.region = seedRegion
-	case r.routes.placement == nil && region != seedRegion && !hasNode && len(answer.placement.Regions) > 0 && answer.placement.FindRegion(region) == nil:
+		r.region = seedRegion
+	case !r.HasPlacement() && region != seedRegion && !hasNode && len(answer.placement.Regions) > 0 && answer.placement.FindRegion(region) == nil:
 		return fmt.Errorf("Options.Region is %q, expected a region of the fleet, such as %q", region, seedRegion)
 	}
 	r.setDirectory(answer.directory)
 	r.SetPlacement(r.now, answer.placement)
 	return nil
-}
-
-// queryChanges asks for the newest map that a connected link has, and for a directory that
-// has changed. The newest map can have a lower epoch than the router's, because a new log restarts the epochs.
-func (r *Router) queryChanges() {
-	d := &r.discovery
-	var newest, nearest *link
-	for _, l := range r.links {
-		if l.health == healthUnusable {
-			continue
-		}
-		if newest == nil || l.status.MapEpoch > newest.status.MapEpoch || l.status.MapEpoch == newest.status.MapEpoch && l.isNearerThan(newest) {
-			newest = l
-		}
-		if nearest == nil || l.status.DirectoryDigest != 0 && (nearest.status.DirectoryDigest == 0 || l.isNearerThan(nearest)) {
-			nearest = l
-		}
-	}
-	if newest == nil {
-		return
-	}
-	// A router that uses only gateways needs no more of the map than an address at which to ask for it.
-	needsMap := r.routes.nodeLinks != nil && newest.status.MapEpoch != 0 && newest.status.MapEpoch != r.routes.getEpoch() &&
-		(len(r.config.Seeds) > 0 || newest.status.MapEpoch > r.routes.getEpoch())
-	isGateway := r.gateways.announcement != nil
-	needsDirectory := (r.config.UsesGateways || isGateway) && nearest.status.DirectoryDigest != r.gateways.digest
-	dueAt := d.queriedAt.Add(queryInterval)
-	switch {
-	case needsMap || needsDirectory:
-	case isGateway:
-		dueAt = d.queriedAt.Add(weightQueryInterval)
-	default:
-		return
-	}
-	r.tickAt = min(r.tickAt, dueAt)
-	if r.now < dueAt {
-		return
-	}
-	d.queriedAt = r.now
-	if needsMap {
-		r.sendControl(newest, native.TypeMapQuery, nil)
-	}
-	if nearest.connection.handshake.Version == native.Version1 {
-		r.setDirectory(nil)
-	} else if needsDirectory || isGateway {
-		r.sendControl(nearest, native.TypeDirectoryQuery, nil)
-	}
-}
-
-func (l *link) isNearerThan(other *link) bool {
-	return l.liveness.GetRoundTrip() < other.liveness.GetRoundTrip()
 }
 
 func (r *Router) handlePlacement(l *link, placementMap *placement.Map) {
@@ -208,37 +153,4 @@ func (r *Router) handleDirectory(l *link, directory native.Directory) {
 	} else {
 		r.setDirectory(directory)
 	}
-}
-
-// SetPlacement opens links to the nodes that joined, and retires those of the
-// nodes that left once they have answered.
-func (r *Router) SetPlacement(now clock.Instant, placementMap *placement.Map) {
-	if r.isClosed || len(placementMap.Nodes) == 0 {
-		return
-	}
-	r.now = now
-	unclaimed := make(map[wire.Member]*link)
-	for _, l := range r.links {
-		if l.role == roleNode && l.duty != dutyRetired {
-			unclaimed[l.member] = l
-		}
-	}
-	var nodeLinks []*link
-	for _, node := range placementMap.Nodes {
-		if r.gateways.mode == modeGateways {
-			break
-		}
-		l := unclaimed[node.Member]
-		if l == nil {
-			l = r.addLink(roleNode, node.Member)
-		}
-		nodeLinks = append(nodeLinks, l)
-		delete(unclaimed, node.Member)
-	}
-	r.routes.setPlacement(placementMap, nodeLinks)
-	for _, l := range unclaimed {
-		l.duty = dutyRetired
-	}
-	r.routes.indexLinks(r.links)
-	r.updateHealth(r.links...)
 }

@@ -36,7 +36,7 @@ func (r *Router) route(operation *Operation) {
 	if target == nil {
 		target = r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
 	}
-	switch {
+	switch s := r.locateShard(operation); {
 	case r.isClosed:
 		r.Cancel(operation, ErrClosed)
 	case operation.routeCount >= maxRouteCount:
@@ -47,13 +47,13 @@ func (r *Router) route(operation *Operation) {
 		r.fail(operation, frontend.RefusalOverloaded, "the key's node has no capacity for the request", nil)
 	case target != nil:
 		r.assign(operation, target)
-	case r.hasLink(healthResponsive):
+	case r.hasLink(s, healthResponsive):
 		r.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
-	case r.getOutage().expectsLink:
+	case r.getOutage(s).expectsLink:
 		r.timers.watch(operation)
-		operation.primary = attemptRef{&r.parked, r.parked.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})}
+		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})}
 	default:
-		r.fail(operation, frontend.RefusalNoRoute, r.outage.reason, r.outage.cause)
+		r.fail(operation, frontend.RefusalNoRoute, s.outage.reason, s.outage.cause)
 	}
 }
 
@@ -61,8 +61,8 @@ func (r *Router) isUrgent(operation *Operation) bool {
 	return r.now.Sub(operation.page.startedAt) >= urgentAge
 }
 
-func (r *Router) hasLink(level health) bool {
-	return r.gateways.level >= level || r.routes.hasLink(level)
+func (r *Router) hasLink(s *shard, level health) bool {
+	return r.gateways.level >= level || s.hasLink(level)
 }
 
 // selectLink prefers a gateway.
@@ -72,9 +72,10 @@ func (r *Router) selectLink(operation *Operation, level health, excluded *link, 
 			return target
 		}
 	}
-	target := r.routes.selectLink(operation, level, excluded, isUrgent)
-	if target != nil && !operation.isRead() && r.routes.lacksOrigin(target, r.now) {
-		return cmp.Or(r.routes.selectWriteLink(operation.slot, r.now), target)
+	s := r.locateShard(operation)
+	target := s.selectLink(operation, level, excluded, isUrgent)
+	if target != nil && !operation.isRead() && s.lacksOrigin(target, r.now) {
+		return cmp.Or(s.selectWriteLink(operation.slot, r.now), target)
 	}
 	return target
 }
@@ -104,7 +105,7 @@ func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
 
 // takeResend charges the budget for another attempt of an operation that has been sent.
 func (r *Router) takeResend(operation *Operation) bool {
-	if operation.routeCount >= maxRouteCount || !r.resends.TakeRetry(r.now) {
+	if operation.routeCount >= maxRouteCount || !r.locateShard(operation).resends.TakeRetry(r.now) {
 		return false
 	}
 	r.statistics.ResendCount++
@@ -136,8 +137,10 @@ func (r *Router) rerouteUnsent(l *link) {
 
 // releaseParked routes the parked operations if that can now succeed or must fail.
 func (r *Router) releaseParked() {
-	if r.parked.attempts.openCount > 0 && (r.isClosed || r.hasLink(healthResponsive) || !r.getOutage().expectsLink) {
-		r.rerouteUnsent(&r.parked)
+	for _, s := range r.shards {
+		if s.parked.attempts.openCount > 0 && (r.isClosed || r.hasLink(s, healthResponsive) || !r.getOutage(s).expectsLink) {
+			r.rerouteUnsent(&s.parked)
+		}
 	}
 }
 
@@ -165,7 +168,7 @@ func (r *Router) abandonSentAttempts(l *link, cause error) {
 // ready, if a healthier link exists. l may still answer them first.
 func (r *Router) rerouteSent(l *link) {
 	isStalled := l.state == stateStalled
-	if l.health == healthReady || l.health == healthUnusable && !isStalled || !r.hasLink(l.health+1) {
+	if l.health == healthReady || l.health == healthUnusable && !isStalled || l.shard != nil && !r.hasLink(l.shard, l.health+1) {
 		return
 	}
 	for id, operation := range l.attempts.listAddedBefore(&l.rerouteCursor, forever) {
@@ -199,13 +202,14 @@ func (r *Router) handleSlowAttempts(l *link) {
 		if !canHedge || !operation.isRead() || operation.primary.link != l || operation.secondary.link != nil {
 			continue
 		}
+		s := r.locateShard(operation)
 		// Another node of the owner's region would forward the read to the same owner.
-		target := r.routes.findOwner(r.routes.localRegion, operation.slot, healthReady, l)
+		target := s.findOwner(s.localRegion, operation.slot, healthReady, l)
 		if target != nil {
-			target = r.routes.avoidWarmingOwner(target, operation.slot, l)
+			target = s.avoidWarmingOwner(target, operation.slot, l)
 		}
-		target = cmp.Or(target, r.routes.findRemoteOwner(operation.slot, healthReady, l))
-		if target != nil && target.status.Load == flow.LoadNormal && r.hedges.TakeRetry(r.now) {
+		target = cmp.Or(target, s.findRemoteOwner(operation.slot, healthReady, l))
+		if target != nil && target.status.Load == flow.LoadNormal && s.hedges.TakeRetry(r.now) {
 			r.statistics.HedgeCount++
 			operation.secondary = r.addAttempt(operation, target)
 		}

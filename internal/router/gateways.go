@@ -135,7 +135,7 @@ func (r *Router) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway) 
 		isLinked := func(l *link) bool {
 			return l.role == roleGateway && l.duty != dutyRetired && l.member == gateway.Member
 		}
-		if (gateway.Member.Region == r.routes.region) == isLocal && !slices.ContainsFunc(r.links, isLinked) {
+		if (gateway.Member.Region == r.region) == isLocal && !slices.ContainsFunc(r.links, isLinked) {
 			unlinked = append(unlinked, gateway)
 		}
 	}
@@ -166,7 +166,7 @@ type gatewayCounts struct {
 
 func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
 	for _, l := range r.links {
-		if l.role != roleGateway || l.duty == dutyRetired || (l.member.Region == r.routes.region) != isLocal {
+		if l.role != roleGateway || l.duty == dutyRetired || (l.member.Region == r.region) != isLocal {
 			continue
 		}
 		switch {
@@ -225,13 +225,13 @@ func (r *Router) updateGateways() {
 	}
 	isSettled := local.ready > 0 && r.now.Sub(t.localUnreadyAt) >= fallbackLinger
 	for _, l := range r.links {
-		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.routes.region || !l.isConnected() && !t.isListed(l.member)) {
+		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.region || !l.isConnected() && !t.isListed(l.member)) {
 			l.duty = dutyRetired
 		}
 	}
 	isWaiting := local.starting+local.stalled+remote.starting > 0
 	switch {
-	case r.routes.placement == nil && isWaiting:
+	case !r.HasPlacement() && isWaiting:
 		t.mode, t.responsiveAt = modeGateways, r.now
 	case isSettled:
 		r.setMode(modeGateways)
@@ -245,7 +245,7 @@ func (r *Router) recordGatewayHealth() {
 	if t.level > healthUnusable {
 		t.responsiveAt = r.now
 	}
-	if t.level == healthReady && t.choices[0].member.Region == r.routes.region {
+	if t.level == healthReady && t.choices[0].member.Region == r.region {
 		t.localReadyAt = r.now
 	} else {
 		t.localUnreadyAt = r.now
@@ -261,7 +261,7 @@ func (r *Router) selectChoices() {
 			continue
 		}
 		rank := 2 * int(l.health)
-		if l.member.Region == r.routes.region {
+		if l.member.Region == r.region {
 			rank++
 		}
 		if rank > bestRank {
@@ -274,8 +274,15 @@ func (r *Router) selectChoices() {
 }
 
 func (r *Router) setMode(next mode) {
-	if r.gateways.mode != next && r.routes.placement != nil {
-		r.gateways.mode = next
-		r.SetPlacement(r.now, r.routes.placement)
+	if r.gateways.mode == next || !r.HasPlacement() {
+		return
 	}
+	r.gateways.mode = next
+	for _, s := range r.shards {
+		if s.placement != nil {
+			r.linkNodes(s, s.placement)
+		}
+	}
+	r.indexLinks()
+	r.updateHealth(r.links...)
 }

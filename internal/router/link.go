@@ -93,6 +93,8 @@ type link struct {
 	status   native.Status
 
 	member wire.Member
+	// shard is nil unless the role is roleNode.
+	shard *shard
 	// peer is the member in the latest Hello.
 	peer       *wire.Member
 	connection *Connection
@@ -141,7 +143,7 @@ func (r *Router) dial(l *link) {
 	l.state, l.dialedAt, l.dueAt = stateConnecting, r.now, r.now.Add(ConnectTimeout)
 	l.connection.socket = r.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
 	l.connection.socket.Write(commands)
-	r.outage.isCurrent = false
+	r.invalidateOutages()
 	r.resumeTicks()
 }
 
@@ -180,7 +182,7 @@ func (r *Router) disconnect(l *link, cause error) {
 	l.connection, l.state, l.connectError = nil, stateWaiting, cause
 	l.batch.control, l.batch.needsPing = nil, false
 	l.dueAt = r.now.Add(l.backoff.TakeDelay(r.config.Random, r.getMaxRedialDelay(l)))
-	r.outage.isCurrent = false
+	r.invalidateOutages()
 	r.resumeTicks()
 	r.updateHealth(l)
 	r.abandonSentAttempts(l, cause)
@@ -190,7 +192,10 @@ func (r *Router) getMaxRedialDelay(l *link) time.Duration {
 	if l.role == roleGateway {
 		return maxSpacedRedialDelay
 	}
-	unusableCount := len(r.links) - len(r.routes.localLinks[healthResponsive]) - len(r.routes.remoteLinks[healthResponsive])
+	unusableCount := len(r.links)
+	for _, s := range r.shards {
+		unusableCount -= len(s.localLinks[healthResponsive]) + len(s.remoteLinks[healthResponsive])
+	}
 	return min(max(flow.MaxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
 }
 
@@ -210,12 +215,15 @@ func (r *Router) updateHealth(links ...*link) {
 	if !hasChanged {
 		return
 	}
-	r.outage.isCurrent = false
 	r.resumeTicks()
-	r.routes.indexLinks(r.links)
+	r.indexLinks()
 	r.updateGateways()
 	for _, l := range worsened {
 		r.rerouteUnsent(l)
 	}
 	r.releaseParked()
+}
+
+func (l *link) isNearerThan(other *link) bool {
+	return l.liveness.GetRoundTrip() < other.liveness.GetRoundTrip()
 }

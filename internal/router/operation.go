@@ -73,8 +73,10 @@ type progress struct {
 	deadline clock.Instant
 	hash     uint32
 	// timerIndex is 1 plus the index in Router.timers, or 0.
-	timerIndex          int32
-	slot                keyspace.Slot
+	timerIndex int32
+	slot       keyspace.Slot
+	// shardIndex is that of the shard whose pending counts include the operation.
+	shardIndex          uint8
 	stage               stage
 	routeCount          uint8
 	isHot, isRedirected bool
@@ -102,8 +104,8 @@ func (r *Router) finish(operation *Operation, outcome *Outcome) {
 	if operation.timerIndex != 0 {
 		heap.Remove(&r.timers, int(operation.timerIndex-1))
 	}
-	r.pendingKeyCount--
-	r.pendingWriteBytes -= len(operation.Value)
+	r.pending.add(operation, -1)
+	r.shards[operation.shardIndex].pending.add(operation, -1)
 	operation.page.remainingCount--
 	if operation.page.remainingCount == 0 {
 		r.pendingPageCount--

@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend/native"
 )
 
@@ -12,7 +13,7 @@ type RejectionError struct{ Node, Reason string }
 func (e *RejectionError) Error() string { return e.Reason }
 
 // outage is what happens to an operation for which no link is responsive. It is
-// computed once per change of a link, because a scan of all links per operation
+// computed once per tick or change of a link, because a scan of all links per operation
 // would take longer than operations take to arrive.
 type outage struct {
 	isCurrent bool
@@ -23,29 +24,45 @@ type outage struct {
 	reason string
 }
 
-func (r *Router) getOutage() *outage {
-	if r.outage.isCurrent {
-		return &r.outage
+func (r *Router) invalidateOutages() {
+	for _, s := range r.shards {
+		s.outage.isCurrent = false
 	}
-	r.outage = outage{isCurrent: true, reason: "no cache node is reachable"}
+}
+
+func (r *Router) getOutage(s *shard) *outage {
+	o := &s.outage
+	if o.isCurrent {
+		return o
+	}
+	*o = outage{isCurrent: true, reason: "no cache node is reachable"}
+	if r.shardCount > 1 {
+		o.reason = "no cache node of the key's shard is reachable"
+	}
 	var lastError error
 	for _, l := range r.links {
-		if l.role == roleSeed {
+		if l.role != roleGateway && l.shard != s {
 			continue
 		}
-		if l.state == stateStalled || l.isStarting() || l.duty == dutyRotating && l.connectError == nil {
-			r.outage.expectsLink = true
+		if r.expectsRecovery(l) || l.isStarting() || l.duty == dutyRotating && l.connectError == nil {
+			o.expectsLink = true
 		}
 		if l.connectError == nil {
 			continue
 		}
 		lastError = l.connectError
-		if rejection, isRejected := errors.AsType[*native.RejectionError](lastError); isRejected && r.outage.cause == nil {
-			r.outage.cause = &RejectionError{Node: l.member.Name, Reason: rejection.Line}
+		if rejection, isRejected := errors.AsType[*native.RejectionError](lastError); isRejected && o.cause == nil {
+			o.cause = &RejectionError{Node: l.member.Name, Reason: rejection.Line}
 		}
 	}
 	if lastError != nil {
-		r.outage.reason += ": " + lastError.Error()
+		o.reason += ": " + lastError.Error()
 	}
-	return &r.outage
+	return o
+}
+
+// expectsRecovery reports whether l is stalled and worth waiting for. With several shards
+// that wait is short, because it also delays the other keys of a page or a pipeline.
+func (r *Router) expectsRecovery(l *link) bool {
+	return l.state == stateStalled && (r.shardCount == 1 || l.role == roleGateway || l.liveness.GetSilence(r.now) < flow.LatencyTarget)
 }

@@ -97,11 +97,12 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 			return nil
 		}
 	case reply.Code == frontend.RefusalNoOrigin && !operation.isRead():
-		r.routes.recordNoOrigin(l, r.now)
-		return r.routes.selectWriteLink(operation.slot, r.now)
+		s := r.locateShard(operation)
+		s.recordNoOrigin(l, r.now)
+		return s.selectWriteLink(operation.slot, r.now)
 	case reply.Code == frontend.RefusalOverloaded:
 		// A region's own overload stays there (I9). A read that had already left its region may use any other with room.
-		if l.member.Region == r.routes.region {
+		if l.member.Region == r.region {
 			return nil
 		}
 	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:

@@ -14,11 +14,9 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/placement"
 )
 
 // The defaults of Config.
@@ -58,7 +56,7 @@ type Statistics struct {
 	LinkCount, ReadyLinkCount                                         int
 }
 
-// Router routes the operations on one placement map. Its methods, and those of its
+// Router routes the operations on the placement maps of a fleet's shards. Its methods, and those of its
 // Connections, are called in turns that do not overlap. Each turn ends with Advance.
 type Router struct {
 	config    Config
@@ -69,27 +67,28 @@ type Router struct {
 
 	// links includes retired links until they have closed.
 	links []*link
-	// parked never connects. It holds the operations that wait for a link.
-	parked    link
-	routes    routeTable
-	discovery discovery
-	gateways  gatewayTable
-	batches   batchSchedule
-	hotKeys   hotKeyDetector
-	outage    outage
-	timers    timerHeap
-	// resends covers all further attempts but hedges.
-	resends, hedges flow.RetryBudget
+	// region is empty until a seed has answered, unless Config has it.
+	region string
+	// shards has at least shardCount elements. The count is 1 until a map gives another.
+	shards     []*shard
+	shardCount keyspace.ShardCount
+	discovery  discovery
+	queries    queries
+	gateways   gatewayTable
+	batches    batchSchedule
+	hotKeys    hotKeyDetector
+	timers     timerHeap
 
-	tickAt                                               clock.Instant
-	pendingKeyCount, pendingWriteBytes, pendingPageCount int
-	pageCount, tickedPageCount                           uint32
-	freePages                                            []*page
-	reply                                                Outcome
-	version1Reply                                        native.Reply
-	refusals                                             []*Outcome
-	refusalDepth                                         int
-	statistics                                           Statistics
+	tickAt                     clock.Instant
+	pending                    pendingCounts
+	pendingPageCount           int
+	pageCount, tickedPageCount uint32
+	freePages                  []*page
+	reply                      Outcome
+	version1Reply              native.Reply
+	refusals                   []*Outcome
+	refusalDepth               int
+	statistics                 Statistics
 }
 
 // New returns a router that starts to connect at its first Advance.
@@ -100,12 +99,13 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 	if config.Random == nil {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
-	return &Router{
+	r := &Router{
 		config: config, transport: transport, now: now, tickAt: now,
-		routes: routeTable{region: config.Region}, discovery: discovery{queriedAt: clock.Never, seededAt: clock.Never},
+		region: config.Region, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
 		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
-		resends:  flow.RetryBudget{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryBudget{Share: hedgeShare},
 	}
+	r.setShardCount(1)
+	return r
 }
 
 // Submit starts the operations of one page. Their handlers may run before it returns.
@@ -116,24 +116,21 @@ func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
 	r.now = now
 	r.resumeTicks()
 	current := r.newPage(len(operations))
-	r.pendingKeyCount += len(operations)
-	r.resends.RecordRequests(now, len(operations))
-	r.hedges.RecordRequests(now, len(operations))
 	r.batches.recordPage(r.pendingPageCount)
-	excess := ""
-	if limit := r.config.MaxPendingKeys; r.pendingKeyCount > limit {
-		excess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", r.pendingKeyCount, limit)
+	pageExcess := ""
+	if count, limit := r.pending.keyCount+len(operations), r.config.MaxPendingKeys; count > limit {
+		pageExcess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", count, limit)
 	}
 	for _, operation := range operations {
 		r.initialize(operation, current)
-		switch limit := r.config.MaxPendingWriteBytes; {
-		case excess != "":
+		if excess := cmp.Or(pageExcess, r.describeExcess(operation)); excess != "" {
 			r.fail(operation, frontend.RefusalOverloaded, excess, nil)
-		case r.pendingWriteBytes > limit && len(operation.Value) > 0:
-			r.fail(operation, frontend.RefusalOverloaded, fmt.Sprintf("pending write bytes would be %d, which exceeds MaxPendingWriteBytes (%d)", r.pendingWriteBytes, limit), nil)
-		default:
+		} else {
 			r.route(operation)
 		}
+	}
+	for _, s := range r.shards {
+		s.creditBudgets(now)
 	}
 }
 
@@ -154,7 +151,11 @@ func (r *Router) initialize(operation *Operation, current *page) {
 		page: current, deadline: r.now.Add(r.config.Timeout), stage: stageUnsent,
 		hash: crc32.Checksum(operation.Key, keyHashTable), slot: keyspace.GetSlot(operation.Key),
 	}
-	r.pendingWriteBytes += len(operation.Value)
+	operation.shardIndex = uint8(r.shardCount.LocateSlot(operation.slot))
+	s := r.shards[operation.shardIndex]
+	r.pending.add(operation, 1)
+	s.pending.add(operation, 1)
+	s.uncreditedCount++
 	if operation.Deadline != 0 {
 		operation.deadline = min(operation.deadline, operation.Deadline)
 	}
@@ -203,20 +204,14 @@ func (r *Router) SetCredentials(credentials native.Credentials) {
 	r.resumeTicks()
 }
 
-// GetPlacement returns the latest map, or nil before the first.
-func (r *Router) GetPlacement() *placement.Map { return r.routes.placement }
-
-// IsReady reports whether any node or gateway is ready.
-func (r *Router) IsReady() bool {
-	return r.routes.hasLink(healthReady) || r.gateways.level == healthReady
-}
-
 // GetStatistics returns the router's counts.
 func (r *Router) GetStatistics() Statistics {
 	statistics := r.statistics
-	statistics.PendingKeyCount, statistics.LinkCount = r.pendingKeyCount, len(r.links)
-	statistics.ReadyLinkCount = len(r.routes.localLinks[healthReady]) + len(r.routes.remoteLinks[healthReady])
-	statistics.PendingWriteBytes = r.pendingWriteBytes
+	statistics.PendingKeyCount, statistics.LinkCount = r.pending.keyCount, len(r.links)
+	for _, s := range r.shards {
+		statistics.ReadyLinkCount += len(s.localLinks[healthReady]) + len(s.remoteLinks[healthReady])
+	}
+	statistics.PendingWriteBytes = r.pending.writeBytes
 	for _, l := range r.links {
 		statistics.OpenAttemptCount += l.attempts.openCount
 	}

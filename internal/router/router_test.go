@@ -96,7 +96,7 @@ func TestRouterFallsBackToVersion1UnlessItNeedsEvidence(t *testing.T) {
 	if expected := "\x07\x00\x00\x00\x01\x00\x00\x01a\x00\x00\x00"; !strings.HasSuffix(string(f.sockets[1].output), expected) {
 		t.Errorf("output to the other region = %q, expected it to end with %q", f.sockets[1].output, expected)
 	}
-	if f = newFixture(Config{NeedsEvidence: true}); f.IsReady() || !f.sockets[0].isClosed {
+	if f = newFixture(Config{NeedsEvidence: true}); f.IsReady(0) || !f.sockets[0].isClosed {
 		t.Error("a router that needs evidence uses a node of version 1, expected a closed connection")
 	}
 }

@@ -16,7 +16,7 @@ const MaxSubstituteRegionSize = 32
 // outage would receive the load of hundreds.
 const MaxSubstituteBacklog = 128
 
-// routeTable selects the link for a key.
+// routeTable selects the link for a key of one shard.
 type routeTable struct {
 	region string
 	// placement is nil before the first map.
@@ -32,8 +32,8 @@ type routeTable struct {
 	noOriginUntil map[string]clock.Instant
 }
 
-func (t *routeTable) setPlacement(placementMap *placement.Map, nodeLinks []*link) {
-	t.placement, t.nodeLinks, t.localRegion, t.remoteRegions = placementMap, nodeLinks, nil, nil
+func (t *routeTable) setPlacement(region string, placementMap *placement.Map, nodeLinks []*link) {
+	t.region, t.placement, t.nodeLinks, t.localRegion, t.remoteRegions = region, placementMap, nodeLinks, nil, nil
 	if nodeLinks == nil {
 		return
 	}
@@ -53,13 +53,12 @@ func (t *routeTable) getEpoch() uint64 {
 	return t.placement.Epoch
 }
 
-// indexLinks must follow each change of links or of a link's health.
-func (t *routeTable) indexLinks(links []*link) {
+func (t *routeTable) indexLinks() {
 	for level := range healthReady + 1 {
 		t.localLinks[level], t.remoteLinks[level] = t.localLinks[level][:0], t.remoteLinks[level][:0]
-		for _, l := range links {
+		for _, l := range t.nodeLinks {
 			switch {
-			case l.role != roleNode || l.duty == dutyRetired || l.health < level:
+			case l.health < level:
 			case l.member.Region == t.region:
 				t.localLinks[level] = append(t.localLinks[level], l)
 			default:

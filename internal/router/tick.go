@@ -46,13 +46,16 @@ func (r *Router) tick() {
 		r.tickAt = min(r.tickAt, dueAt)
 	}
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.duty == dutyRetired && l.connection == nil })
-	r.expireAttempts(&r.parked)
+	for _, s := range r.shards {
+		r.expireAttempts(&s.parked)
+	}
+	r.invalidateOutages()
 	r.updateGateways()
 	r.releaseParked()
 	r.discover()
-	r.batches.linkCount = len(r.routes.localLinks[healthUnusable]) + len(r.gateways.choices)
-	r.hotKeys.advanceWindow(r.now, len(r.routes.localLinks[healthUnusable]))
-	if r.pendingKeyCount > 0 || r.pageCount != r.tickedPageCount {
+	r.batches.linkCount = r.countLocalNodes() + len(r.gateways.choices)
+	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())
+	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
 		r.resumeTicks()
 	}
 	r.tickedPageCount, r.tickAt = r.pageCount, max(r.tickAt, r.now.Add(TickInterval))

@@ -24,6 +24,7 @@ const (
 	typeProgressQuery
 	typeProgressReply
 	typeGatewayHeartbeat
+	typePlacementQuery
 )
 
 func newLogMessage(messageType Type) Message {
@@ -62,6 +63,8 @@ func newLogMessage(messageType Type) Message {
 		return new(ProgressReply)
 	case typeGatewayHeartbeat:
 		return new(GatewayHeartbeat)
+	case typePlacementQuery:
+		return new(PlacementQuery)
 	default:
 		return nil
 	}
@@ -225,6 +228,15 @@ func (m *GatewayHeartbeat) Code(c *Codec) {
 	m.Member.Code(c)
 	Bool(c, &m.IsStopping)
 }
+
+// PlacementQuery asks for the current Placement and every later one, for a cache node of another shard.
+type PlacementQuery struct{}
+
+// Type implements Message.
+func (*PlacementQuery) Type() Type { return typePlacementQuery }
+
+// Code implements Coder.
+func (*PlacementQuery) Code(*Codec) {}
 
 // Placement carries a placement map.
 type Placement struct {

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 )
 
@@ -53,6 +54,8 @@ type input struct {
 	submissions []*frontend.Request
 	// answeredQueries has a bit for each Type that has been answered since the last socket read.
 	answeredQueries uint16
+	// answeredShards does the same for each shard's map.
+	answeredShards uint64
 }
 
 // serveInput handles the requests that wait, or else those of one socket read.
@@ -113,7 +116,7 @@ func (in *input) receive() error {
 		in.progressAt = in.now
 	}
 	in.receivedAt = in.server.ReadClock()
-	in.answeredQueries, in.shedding = 0, in.selectShedding(queueDelay, size)
+	in.answeredQueries, in.answeredShards, in.shedding = 0, 0, in.selectShedding(queueDelay, size)
 	if in.large.MissingBytes == 0 {
 		in.unread = in.buffer[:keptBytes+size]
 		return nil
@@ -222,6 +225,8 @@ func (in *input) handleFrame(frame Frame) (err error) {
 		var write Write
 		err = wire.Decode(frame.Body, &write)
 		in.reads[in.readCount] = write.Request
+	case TypeShardMapQuery:
+		return in.handleShardMapQuery(frame.Body)
 	case TypeAnnouncement:
 		return in.handleAnnouncement(frame.Body)
 	default:
@@ -243,7 +248,7 @@ func (in *input) handleAnnouncement(body []byte) error {
 }
 
 // handleQuery handles a frame without a body. Those that arrive together share one answer.
-func (in *input) handleQuery(frame Frame) error {
+func (in *input) handleQuery(frame Frame) (err error) {
 	switch {
 	case len(frame.Body) > 0:
 		return newFrameError(frame)
@@ -256,12 +261,33 @@ func (in *input) handleQuery(frame Frame) error {
 		in.output.addFrame(TypeDirectory, &in.server.getListing(in.now).directory, in.now)
 	case frame.Type != TypeMapQuery:
 		return newFrameError(frame)
-	case in.server.node.GetPlacement() != nil:
+	default:
+		err = in.sendPlacement(in.server.node.GetPlacement())
+	}
+	in.answeredQueries |= 1 << frame.Type
+	return err
+}
+
+func (in *input) handleShardMapQuery(body []byte) error {
+	var query ShardMapQuery
+	if err := wire.Decode(body, &query); err != nil || in.answeredShards&(1<<query.ShardIndex) != 0 {
+		return err
+	}
+	in.answeredShards |= 1 << query.ShardIndex
+	return in.sendPlacement(in.server.GetShardPlacement(int(query.ShardIndex)))
+}
+
+// sendPlacement does nothing if placementMap is nil.
+func (in *input) sendPlacement(placementMap *placement.Map) error {
+	switch {
+	case placementMap == nil:
+	case in.output.version < Version2 && !placementMap.Shard.IsWhole():
+		return fmt.Errorf("%w: the fleet has shards, which need protocol version 2: upgrade the client, or give it a gateway's address", wire.ErrMalformed)
+	default:
 		// Applications are upgraded after the fleet, and earlier clients reject FormerHolders.
-		routes := *in.server.node.GetPlacement()
+		routes := *placementMap
 		routes.FormerHolders = nil
 		in.output.addFrame(TypeMap, &routes, in.now)
 	}
-	in.answeredQueries |= 1 << frame.Type
 	return nil
 }

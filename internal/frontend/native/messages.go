@@ -64,6 +64,8 @@ const (
 	TypeDirectoryQuery
 	// TypeAnnouncement (Version2) carries the sender's Gateway.
 	TypeAnnouncement
+	// TypeShardMapQuery (Version2) carries a ShardMapQuery. It is ignored until the node has read that map.
+	TypeShardMapQuery
 )
 
 // The frames that a server sends.
@@ -138,6 +140,12 @@ func (h *Hello) Code(c *wire.Codec) {
 	h.Status.Code(c)
 }
 
+// ShardMapQuery asks a node for the map of another shard.
+type ShardMapQuery struct{ ShardIndex uint8 }
+
+// Code implements wire.Coder.
+func (q *ShardMapQuery) Code(c *wire.Codec) { wire.Int(c, &q.ShardIndex) }
+
 // FailureError says why the server closes the connection.
 type FailureError struct{ Reason string }
 
@@ -166,6 +174,8 @@ type Request struct {
 	Timeout                   time.Duration
 	Floor                     keyspace.Offset
 	IsFailover, IsLowPriority bool
+	// IsResidentOnly makes the server refuse a read that its hit path cannot answer.
+	IsResidentOnly bool
 }
 
 // Write is a set or a delete with the fields of Version2.

@@ -30,6 +30,7 @@ const (
 	readHasFloor
 	readHasLogID
 	readIsLowPriority
+	readIsResidentOnly
 )
 
 // ReadsEncoder appends reads to frames of TypeReads. The zero value is ready.
@@ -57,7 +58,7 @@ func (e *ReadsEncoder) AppendRead(destination []byte, read *Request) []byte {
 	e.previousID = read.ID
 	flagsIndex := len(destination)
 	destination = append(destination, encodeBool(read.IsStrict)*readIsStrict|encodeBool(read.AllowsStale)*readAllowsStale|
-		encodeBool(read.IsFailover)*readIsFailover|encodeBool(read.IsLowPriority)*readIsLowPriority)
+		encodeBool(read.IsFailover)*readIsFailover|encodeBool(read.IsLowPriority)*readIsLowPriority|encodeBool(read.IsResidentOnly)*readIsResidentOnly)
 	if read.MinVersion != 0 {
 		destination[flagsIndex] |= readHasMinVersion
 		destination = binary.AppendUvarint(destination, uint64(read.MinVersion))
@@ -115,7 +116,7 @@ func (d *readsDecoder) decodeRead(read *Request) bool {
 	d.previousID += d.takeUvarint()
 	flags := d.takeByte()
 	*read = Request{ID: d.previousID, Timeout: d.timeout, IsFailover: flags&readIsFailover != 0, IsLowPriority: flags&readIsLowPriority != 0}
-	read.IsStrict, read.AllowsStale = flags&readIsStrict != 0, flags&readAllowsStale != 0
+	read.IsStrict, read.AllowsStale, read.IsResidentOnly = flags&readIsStrict != 0, flags&readAllowsStale != 0, flags&readIsResidentOnly != 0
 	if flags&readHasMinVersion != 0 {
 		read.MinVersion = keyspace.Version(d.takeUvarint())
 	}

@@ -58,6 +58,9 @@ func (in *input) answerPrefix() {
 		if !isAcceptable(&results[index], &reads[index]) {
 			results[index].Status = frontend.StatusPending
 		}
+		if reads[index].IsResidentOnly && results[index].Status == frontend.StatusPending {
+			results[index] = frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalNotResident}
+		}
 	}
 	in.output.addHits(reads, results, in.page, in.now)
 	for index := range results {

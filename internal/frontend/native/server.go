@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 )
 
@@ -32,6 +33,8 @@ type Server struct {
 	CanAnnounce func(conn net.Conn, grant *auth.Grant) bool
 	// GetGateways returns the directory. By default it lists the connections that have announced themselves.
 	GetGateways func() []Gateway
+	// GetShardPlacement returns the map of the shard with any index, or nil. By default it has none.
+	GetShardPlacement func(shardIndex int) *placement.Map
 	// ReadClock dates requests (I4), and GetTime drives the connections' timers.
 	ReadClock func() clock.Instant
 	GetTime   func() time.Time
@@ -61,6 +64,7 @@ func NewServer(node frontend.Node, budget *frontend.BufferBudget, logger *slog.L
 	}
 	s.registry.announcements = make(map[*connection]announcement)
 	s.GetGateways = func() []Gateway { return s.registry.listGateways(s.GetTime()) }
+	s.GetShardPlacement = func(int) *placement.Map { return nil }
 	s.lookups.New = func() any { return &lookup{reader: node.NewLocalReader()} }
 	return s
 }

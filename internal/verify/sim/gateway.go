@@ -13,7 +13,8 @@ func (f *fleet) startGateway(p *process) {
 	var g *gateway.Gateway
 	p.Do(func() {
 		g = gateway.New(p, gateway.Options{
-			Member: m.getMember(), Origin: f.origin.address, Logs: listAddresses(f.replicas), Router: driver.Router, RunRouterTurn: driver.runTurn,
+			Member: m.getMember(), Shards: []gateway.ShardAddresses{{Origin: f.origin.address, Logs: listAddresses(f.replicas)}},
+			Router: driver.Router, RunRouterTurn: driver.runTurn,
 			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory), RequestTimeout: f.RequestTimeout, Shedder: shedder,
 			Logger: f.newLogger(m), Registerer: p.registry,
 		})

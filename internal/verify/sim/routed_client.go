@@ -35,7 +35,7 @@ func (f *fleet) startRoutedClient(p *process) {
 	p.client = &routedClient{caller: f.newCaller(p), driver: f.startRouter(p, options)}
 	// A router refuses to start in a region that the fleet lacks. Its application is then deployed without one.
 	rpc.Repeat(p, time.Second, func() {
-		if options.Region != "" && !f.hasRegion(options.Region) && p.client.driver.GetPlacement() == nil {
+		if options.Region != "" && !f.hasRegion(options.Region) && !p.client.driver.HasPlacement() {
 			f.restartMachine(p.machine, 0)
 		}
 	})
@@ -43,7 +43,7 @@ func (f *fleet) startRoutedClient(p *process) {
 		if _, err := p.client.driver.CheckStartup(); err != nil {
 			return err
 		}
-		if !p.client.driver.IsReady() {
+		if !p.client.driver.IsReady(0) {
 			return errors.New("the router has no ready node or gateway")
 		}
 		return nil

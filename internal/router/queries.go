@@ -1,0 +1,125 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend/native"
+)
+
+const (
+	// queryInterval is the least time between queries for the maps or the directory.
+	queryInterval = 100 * time.Millisecond
+	// weightQueryInterval is the period with which a gateway reads the other gateways' weights.
+	weightQueryInterval = 250 * time.Millisecond
+	// mapSourceDuration is how long one node is asked for other shards' maps. It
+	// ignores the queries that arrive while it connects to those shards' logs.
+	mapSourceDuration = 3 * rediscoveryInterval
+)
+
+// queries is the state of the queries that follow the seeds' answer.
+type queries struct {
+	sentAt clock.Instant
+	// mapSource is asked, until mapSourceEndsAt, for the map of each shard that has no connected node.
+	mapSource       *link
+	mapSourceEndsAt clock.Instant
+}
+
+// queryChanges asks for the maps, and for a directory, that have changed.
+func (r *Router) queryChanges() {
+	for index := range int(r.shardCount) {
+		r.queryMap(index)
+	}
+	r.queryDirectory()
+}
+
+// takeQuery reports whether interval has passed since the queries of an earlier turn, or else schedules a tick.
+func (r *Router) takeQuery(interval time.Duration) bool {
+	if dueAt := r.queries.sentAt.Add(interval); r.now < dueAt && r.now != r.queries.sentAt {
+		r.tickAt = min(r.tickAt, dueAt)
+		return false
+	}
+	r.queries.sentAt, r.tickAt = r.now, min(r.tickAt, r.now.Add(interval))
+	return true
+}
+
+// queryMap asks for the newest map that a node of the shard has. That map can have
+// a lower epoch than the router's, because a new log restarts the epochs.
+func (r *Router) queryMap(shardIndex int) {
+	s, hasSeeds := r.shards[shardIndex], len(r.config.Seeds) > 0
+	var newest *link
+	for _, l := range s.nodeLinks {
+		if l.health == healthUnusable {
+			continue
+		}
+		if newest == nil || l.status.MapEpoch > newest.status.MapEpoch || l.status.MapEpoch == newest.status.MapEpoch && l.isNearerThan(newest) {
+			newest = l
+		}
+	}
+	if newest == nil {
+		// A router that uses only gateways needs no more of the maps than an address at which to ask for them.
+		if hasSeeds && r.gateways.mode == modeNodes && r.shardCount > 1 {
+			r.queryOtherShard(shardIndex)
+		}
+		return
+	}
+	epoch := newest.status.MapEpoch
+	if (epoch > s.getEpoch() || hasSeeds && epoch != 0 && epoch != s.getEpoch()) && r.takeQuery(queryInterval) {
+		r.sendControl(newest, native.TypeMapQuery, nil)
+	}
+}
+
+// queryOtherShard asks for the map of a shard whose nodes are unknown, or may all have changed their addresses.
+func (r *Router) queryOtherShard(shardIndex int) {
+	s := r.shards[shardIndex]
+	if s.placement != nil && r.now < s.requeryAt {
+		r.tickAt = min(r.tickAt, s.requeryAt)
+		return
+	}
+	if source := r.selectMapSource(); source != nil && r.takeQuery(queryInterval) {
+		s.requeryAt = r.now.Add(rediscoveryInterval)
+		r.sendControl(source, native.TypeShardMapQuery, &native.ShardMapQuery{ShardIndex: uint8(shardIndex)})
+	}
+}
+
+// selectMapSource returns nil if no node is usable.
+func (r *Router) selectMapSource() *link {
+	q := &r.queries
+	if q.mapSource != nil && q.mapSource.health != healthUnusable && r.now < q.mapSourceEndsAt {
+		return q.mapSource
+	}
+	usable := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return l.role != roleNode || l.health == healthUnusable })
+	if len(usable) == 0 {
+		return nil
+	}
+	q.mapSource, q.mapSourceEndsAt = usable[r.config.Random.IntN(len(usable))], r.now.Add(mapSourceDuration)
+	return q.mapSource
+}
+
+func (r *Router) queryDirectory() {
+	isGateway := r.gateways.announcement != nil
+	if !r.config.UsesGateways && !isGateway {
+		return
+	}
+	var nearest *link
+	for _, l := range r.links {
+		if l.health == healthUnusable {
+			continue
+		}
+		if nearest == nil || l.status.DirectoryDigest != 0 && (nearest.status.DirectoryDigest == 0 || l.isNearerThan(nearest)) {
+			nearest = l
+		}
+	}
+	if nearest == nil {
+		return
+	}
+	hasChanged := nearest.status.DirectoryDigest != r.gateways.digest
+	switch isDue := hasChanged && r.takeQuery(queryInterval) || isGateway && r.takeQuery(weightQueryInterval); {
+	case !isDue:
+	case nearest.connection.handshake.Version == native.Version1:
+		r.setDirectory(nil)
+	default:
+		r.sendControl(nearest, native.TypeDirectoryQuery, nil)
+	}
+}
