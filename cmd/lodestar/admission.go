@@ -12,7 +12,7 @@ import (
 
 type admissionCommand struct {
 	daemon.Options `embed:""`
-	Name           string `required:"" env:"LODESTAR_NAME" help:"admission-N, where N is this server's index in admission.servers, from 0."`
+	Name           string `required:"" env:"LODESTAR_NAME" help:"admission-N, where N is this server's index in admission.servers, from 0. With shards, admission-sS-N."`
 }
 
 func (c *admissionCommand) Run(ctx context.Context) error {
@@ -23,7 +23,7 @@ func (c *admissionCommand) Run(ctx context.Context) error {
 	fleet := process.Fleet
 	options := admission.Options{
 		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], ServerIndex: process.Self.Index, ServerCount: len(fleet.Admission.Servers),
-		FamilyWeights: fleet.GetWeightByFamily(), Logger: process.Logger, Registerer: process.Registry,
+		Shard: fleet.GetShard(), FamilyWeights: fleet.GetWeightByFamily(), Logger: process.Logger, Registerer: process.Registry,
 	}
 	var server *admission.Server
 	process.Loop.Do(func() { server, err = admission.NewServer(process.Loop, options) })

@@ -27,13 +27,14 @@ import (
 )
 
 type cacheCommand struct {
-	keyServerFlags `embed:""`
+	keyServerFlags   `embed:""`
+	config.ShardFlag `embed:""`
 }
 
 // Run serves until ctx ends or, after lodestar drain, until the node has handed over
 // its partitions. It drains, and the client servers stop first, so pending requests are answered.
 func (c *cacheCommand) Run(ctx context.Context) error {
-	fleet, err := c.LoadFleet()
+	fleet, err := c.LoadShard(c.FileFlags)
 	if err != nil {
 		return err
 	}
@@ -53,6 +54,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	c.ClientBudget = budget
 	process, err := daemon.Start(c.Options, fleet, config.Process{
 		Name: c.Name, Role: pki.RoleCache, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,
+		Shard: fleet.GetShard(),
 	})
 	if err != nil {
 		return err
@@ -130,7 +132,7 @@ func handleCacheOperations(process *daemon.Process, node *cache.Node, stop func(
 func makeCacheOptions(process *daemon.Process, member wire.Member, plan cache.MemoryPlan) cache.Options {
 	fleet := process.Fleet
 	return cache.Options{
-		Member: member, PartitionCount: fleet.GetPartitionCount(),
+		Member: member, PartitionCount: fleet.GetPartitionCount(), Shard: fleet.GetShard(),
 		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog), Admissions: fleet.ListRPCAddresses(pki.RoleAdmission),
 		Memory: plan, MaxStaleByFamily: fleet.GetMaxStaleByFamily(), IsCanonicalKey: fleet.Origin.Postgres.BuildKeyCheck(),
 		RequestTimeout: fleet.Cache.RequestTimeout.Duration, TransferRate: int64(fleet.Cache.TransferRate),

@@ -12,12 +12,13 @@ import (
 
 type createLogCommand struct {
 	config.FileFlags `embed:""`
+	config.ShardFlag `embed:""`
 	OriginDir        string `placeholder:"DIR" help:"Data directory of the origin, which must be stopped. The default is data/origin beside the config file."`
 	Output           string `placeholder:"DIR" help:"Directory in which to create log-0, log-1 and so on. The default is data beside the config file."`
 }
 
 func (c *createLogCommand) Run(ctx context.Context) error {
-	fleet, err := c.LoadFleet()
+	fleet, err := c.LoadShard(c.FileFlags)
 	if err != nil {
 		return err
 	}

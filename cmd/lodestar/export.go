@@ -18,7 +18,8 @@ import (
 type exportCommand struct {
 	config.OperatorFlags `embed:""`
 	DataDir              string               `placeholder:"DIR" help:"Data directory of a stopped origin. Without it, the running origin writes the export on its own machine."`
-	Output               string               `required:"" type:"path" help:"Directory for the export; it must be empty or absent."`
+	Output               string               `required:"" type:"path" help:"Directory for the export; it must be absent, or hold only other shards' exports."`
+	Shard                *int                 `placeholder:"INDEX" help:"Export only this shard. The default is all, one after another."`
 	Preload              float64              `default:"1" help:"Export this fraction of the base items, or of each table, in key order."`
 	Only                 []keyspace.Partition `help:"Export only these partitions, such as one cache node's. The default is all."`
 	RowsPerSecond        int                  `default:"20000" help:"Rate at which a PostgreSQL origin scans its tables."`
@@ -41,27 +42,43 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case c.Standby:
 		options.Server = host.ServerStandby
 	}
-	if options.RowsPerSecond = c.RowsPerSecond; c.DataDir != "" {
+	options.RowsPerSecond = c.RowsPerSecond
+	shards, err := c.selectShards(fleet)
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		options.Shard = shard.GetShard()
+		if err := c.exportShard(ctx, shard, options); err != nil {
+			return err
+		}
+		fmt.Printf("The export is in %s, on the machine of %s.\n", c.Output, shard.GetOrigin().Name)
+	}
+	return nil
+}
+
+// selectShards returns every shard, unless a flag applies to one only.
+func (c *exportCommand) selectShards(fleet *config.Fleet) ([]*config.Fleet, error) {
+	if c.Shard == nil && c.DataDir == "" && len(c.Only) == 0 {
+		return fleet.ListShards(), nil
+	}
+	shard, err := config.ShardFlag{Shard: c.Shard}.LoadShard(c.FileFlags)
+	return []*config.Fleet{shard}, err
+}
+
+func (c *exportCommand) exportShard(ctx context.Context, shard *config.Fleet, options host.ExportOptions) error {
+	if c.DataDir != "" {
 		reporter := progress.NewReporter(os.Stderr)
 		options.OnProgress = func(doneCount, partitionCount int) {
 			reporter.ReportCount("Exporting", int64(doneCount), int64(partitionCount), "partitions")
 		}
-		err = simulated.Export(ctx, vfs.Default, c.DataDir, options)
-	} else {
-		err = c.exportRunningOrigin(ctx, fleet, options)
+		return simulated.Export(ctx, vfs.Default, c.DataDir, options)
 	}
-	if err == nil {
-		fmt.Printf("The export is in %s, on the origin's machine.\n", c.Output)
-	}
-	return err
-}
-
-func (c *exportCommand) exportRunningOrigin(ctx context.Context, fleet *config.Fleet, options host.ExportOptions) error {
-	loaded, err := fleet.LoadOperator(c.TokenFile)
+	loaded, err := shard.LoadOperator(c.TokenFile)
 	if err != nil {
 		return err
 	}
 	return newOperator(loaded).FollowExport(ctx, func() error {
-		return host.RequestExport(ctx, loaded.HTTPClient, fleet.GetOrigin().HTTPAddr, options)
+		return host.RequestExport(ctx, loaded.HTTPClient, shard.GetOrigin().HTTPAddr, options)
 	})
 }

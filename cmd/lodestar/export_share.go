@@ -16,12 +16,12 @@ import (
 
 type exportShareCommand struct {
 	config.FileFlags `embed:""`
-	LogStart         keyspace.Offset `required:"" placeholder:"OFFSET" help:"The offset that init printed."`
+	LogStart         keyspace.Offset `required:"" placeholder:"OFFSET" help:"The offset that init printed for the node's shard."`
 	PreloadedItems   uint64          `required:"" help:"Number of items to export, from item 0."`
 	DataDir          string          `required:"" help:"Data directory of the node, which must have no snapshot."`
 	Name             string          `required:"" help:"Name of the node."`
 	Region           string          `required:"" help:"Region of the node."`
-	RegionNodes      []string        `required:"" help:"Names of all nodes that will join the region before its first assignment."`
+	RegionNodes      []string        `required:"" help:"Names of all nodes of the shard that will join the region before its first assignment."`
 }
 
 func (c *exportShareCommand) Run(ctx context.Context) error {
@@ -30,18 +30,21 @@ func (c *exportShareCommand) Run(ctx context.Context) error {
 		return err
 	}
 	base := simulated.NewBase(fleet.Origin.Simulated.BaseData)
+	shard := c.LogStart.LogID.GetShard()
 	switch {
+	case shard.GetCount() != fleet.GetShardCount():
+		return fmt.Errorf("--log-start is an offset of %v, expected one of the config file's %d", shard, fleet.GetShardCount())
 	case c.LogStart.Index != 0:
 		return fmt.Errorf("--log-start has index %d, expected 0: an origin that has had writes needs lodestar export", c.LogStart.Index)
 	case c.PreloadedItems == 0 || c.PreloadedItems > base.Items:
 		return fmt.Errorf("--preloaded-items is %d, expected 1 to %d", c.PreloadedItems, base.Items)
 	}
-	partitions, err := placement.ListFirstPartitions(c.Region, c.RegionNodes, c.Name, fleet.GetPartitionCount())
+	partitions, err := placement.ListFirstPartitions(c.Region, c.RegionNodes, c.Name, fleet.GetPartitionCount(), shard)
 	if err != nil || len(partitions) == 0 {
 		return err
 	}
 	return simulated.ExportBase(ctx, vfs.Default, base, c.LogStart.LogID, host.ExportOptions{
 		OutputDirectory: snapshot.GetDirectory(vfs.Default, c.DataDir), PartitionCount: fleet.GetPartitionCount(),
-		Preload: float64(c.PreloadedItems) / float64(base.Items), Only: partitions,
+		Preload: float64(c.PreloadedItems) / float64(base.Items), Only: partitions, Shard: shard,
 	})
 }

@@ -16,14 +16,19 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	start, err := provision.Initialize(fleet)
+	starts, err := provision.Initialize(fleet)
 	if err != nil {
 		return err
 	}
-	fmt.Printf(`Created a log that starts after offset %v.
-Copy the config file and %[2]s/ROLE to each machine. Keep %[2]s/authority here.
+	for _, start := range starts {
+		if shard := start.LogID.GetShard(); !shard.IsWhole() {
+			fmt.Printf("Shard %d: ", shard.GetIndex())
+		}
+		fmt.Printf("Created a log that starts after offset %v.\n", start)
+	}
+	fmt.Printf(`Copy the config file and %[1]s/ROLE to each machine. Keep %[1]s/authority here.
 Move each directory in %s to the machine of the process of that name, and keep no copy.
 The operator's token is in %s.
-`, start, fleet.GetSecrets(), fleet.GetDataRoot(), fleet.GetSecrets().GetTokenPath())
+`, fleet.GetSecrets(), fleet.GetDataRoot(), fleet.GetSecrets().GetTokenPath())
 	return nil
 }

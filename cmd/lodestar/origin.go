@@ -24,22 +24,27 @@ import (
 )
 
 type originCommand struct {
-	daemon.Options `embed:""`
+	daemon.Options   `embed:""`
+	config.ShardFlag `embed:""`
 }
 
 func (c *originCommand) Run(ctx context.Context) error {
-	process, err := daemon.StartServer(c.Options, pki.RoleOrigin, "origin")
+	fleet, err := c.LoadShard(c.FileFlags)
+	if err != nil {
+		return err
+	}
+	process, err := daemon.Start(c.Options, fleet, fleet.GetOrigin())
 	if err != nil {
 		return err
 	}
 	// Pebble keeps its memory off the heap, which is so small that it would be collected 17 times a second.
 	debug.SetGCPercent(400)
-	settings := process.Fleet.Origin
+	settings := fleet.Origin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	server, closeOrigin, err := startOrigin(process, &c.FileFlags, host.Options{
 		Options: origin.Options{
-			Logs: process.Fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
+			Shard: fleet.GetShard(), Logs: fleet.ListRPCAddresses(pki.RoleLog), Budget: settings.Budget,
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,

@@ -31,6 +31,10 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		s.sendRefusal(conn, fetch.ID, refusalInvalid, "")
 		return
 	}
+	if !s.options.Shard.ContainsKey(fetch.Key) {
+		s.sendRefusal(conn, fetch.ID, refusalWrongShard, "")
+		return
+	}
 	if found := s.findKeptResult(fetch, conn.GetVersion()); found != nil {
 		s.sendResult(conn, fetch.ID, found)
 		return

@@ -29,6 +29,7 @@ const (
 	refusalInvalid
 	refusalInvalidKey
 	refusalDraining
+	refusalWrongShard
 	refusalCount
 )
 
@@ -52,6 +53,7 @@ var refusals = [refusalCount]struct {
 	refusalInvalid:           {"invalid", "fetch mode is not FetchOrigin, or the key exceeds the size limit", time.Second},
 	refusalInvalidKey:        {"invalid_key", "origin rejected the read", time.Second},
 	refusalDraining:          {"draining", "admission server is shutting down", 500 * time.Millisecond},
+	refusalWrongShard:        {"wrong_shard", "the key is outside the admission server's shard", time.Second},
 }
 
 // sendResult answers a Fetch with a result. Its age counts from the sending of

@@ -19,6 +19,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -32,7 +33,9 @@ const (
 // Options configures a Server.
 type Options struct {
 	Origin rpc.Address
-	// ServerIndex is this server's index among the fleet's ServerCount servers.
+	// Shard holds the keys that Origin serves.
+	Shard keyspace.Shard
+	// ServerIndex is this server's index among the shard's ServerCount servers.
 	ServerIndex, ServerCount int
 	// FamilyWeights divides the permits under overload. The families that it
 	// omits share a weight of 1.

@@ -99,6 +99,10 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 		n.options.OnFatal(fmt.Errorf("partition count is %d on this node and %d in the log", n.options.PartitionCount, next.PartitionCount))
 		return
 	}
+	if next.Shard != n.options.Shard {
+		n.options.OnFatal(fmt.Errorf("this node is configured for %v, and its log replicas serve %v", n.options.Shard, next.Shard))
+		return
+	}
 	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
 		return
 	}

@@ -162,6 +162,8 @@ func (n *Node) shouldShed(receivedAt clock.Instant) bool {
 func (n *Node) startRequest(request *frontend.Request) {
 	n.scheduleTick()
 	switch {
+	case !n.options.Shard.ContainsKey(request.Key):
+		n.refuseRequest(request, fill.ReasonWrongShard)
 	case !n.isStarted:
 		n.postponeRequest(request)
 	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):

@@ -21,8 +21,10 @@ import (
 type Options struct {
 	Member         wire.Member
 	PartitionCount keyspace.PartitionCount
-	Origin         rpc.Address
-	Logs           []rpc.Address
+	// Shard holds the keys that the node serves. Origin, Logs and Admissions are its servers.
+	Shard  keyspace.Shard
+	Origin rpc.Address
+	Logs   []rpc.Address
 	// Admissions is in the same order on every node, so that all requests for
 	// one key meet at one server.
 	Admissions []rpc.Address

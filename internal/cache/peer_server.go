@@ -56,7 +56,7 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 		Conn: conn, FetchID: message.ID, ReadCount: max(message.WaiterCount, 1),
 	}
 	switch {
-	case !n.isStarted || message.Required.LogID != n.log.GetID():
+	case !n.isStarted || message.Required.LogID != n.log.GetID() || !n.options.Shard.ContainsKey(message.Key):
 		n.sendFetchReply(&w, &wire.FetchReply{Status: wire.FetchMiss}, nil)
 	case message.Mode == wire.FetchForward:
 		if !n.answerFromMemory(&w, message.Key, 0) {

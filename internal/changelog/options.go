@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -23,6 +24,8 @@ type Options struct {
 	// order is the same everywhere, and ReplicaIndex selects this replica.
 	Replicas     []rpc.Address
 	ReplicaIndex int
+	// Shard is that of the only log that the replica opens or joins.
+	Shard keyspace.Shard
 	// GetWallTime dates stored entries, so that their age survives a restart. It is required.
 	GetWallTime func() time.Time
 	// OnFailure runs in a turn after a failed write. The replica acknowledges
@@ -64,7 +67,7 @@ func (o *Options) validateAndSetDefaults() error {
 
 func (o *Options) getStorageOptions() *storage.Options {
 	return &storage.Options{
-		FS: o.FS, Directory: o.Directory, ReplicaIndex: o.ReplicaIndex, ReplicaCount: len(o.Replicas), GetWallTime: o.GetWallTime,
+		Shard: o.Shard, FS: o.FS, Directory: o.Directory, ReplicaIndex: o.ReplicaIndex, ReplicaCount: len(o.Replicas), GetWallTime: o.GetWallTime,
 		OnFailure: o.OnFailure, Retention: o.Retention, RetentionBytes: o.RetentionBytes, TailBytes: o.TailBytes, Logger: o.Logger,
 	}
 }

@@ -126,7 +126,7 @@ func (r *raftDriver) startController() {
 		}
 	}
 	r.leadership.controller = placement.NewController(placement.ControllerOptions{
-		PartitionCount: r.storage.PartitionCount, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
+		PartitionCount: r.storage.PartitionCount, Shard: r.options.Shard, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
 		MaxStale: r.options.MaxStale, LockedNodes: r.options.LockedNodes,
 	}, committed, r.env.Now())
 }

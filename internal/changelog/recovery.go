@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -121,7 +122,7 @@ func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {
 	if r.recovery.isVerified() || confirmation.RunID != r.recovery.runID {
 		return nil
 	}
-	if err := confirmation.PartitionCount.Validate(); err != nil {
+	if err := cmp.Or(confirmation.PartitionCount.Validate(), confirmation.LogID.CheckShard(r.options.Shard)); err != nil {
 		return err
 	}
 	if confirmation.LogID != r.storage.LogID {

@@ -49,7 +49,7 @@ type Server struct {
 
 // Origin holds the settings of any origin, and one table for each kind of origin.
 type Origin struct {
-	Server      Server          `toml:"server,inline"`
+	Server      Server          `toml:"server,inline,omitempty"`
 	Budget      int             `toml:"budget"`
 	InlineLimit ByteSize        `toml:"inline_limit"`
 	Simulated   SimulatedOrigin `toml:"simulated"`
@@ -67,14 +67,14 @@ type SimulatedOrigin struct {
 
 // Log holds the settings of the log replicas.
 type Log struct {
-	Replicas       []Server `toml:"replicas"`
+	Replicas       []Server `toml:"replicas,omitempty"`
 	Retention      Duration `toml:"retention"`
 	RetentionBytes ByteSize `toml:"retention_bytes"`
 }
 
 // Admission holds the settings of the admission servers.
 type Admission struct {
-	Servers []Server `toml:"servers"`
+	Servers []Server `toml:"servers,omitempty"`
 }
 
 // Cache holds the settings of the cache nodes.

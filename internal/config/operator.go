@@ -33,6 +33,26 @@ func (f FileFlags) LoadFleet() (*Fleet, error) {
 	return fleet, err
 }
 
+// ShardFlag selects one shard.
+type ShardFlag struct {
+	Shard *int `env:"LODESTAR_SHARD" placeholder:"INDEX" help:"Index in the config file's [[shards]], from 0. It is required if there are several."`
+}
+
+// LoadShard reads the selected file, and returns the view of the selected shard.
+func (f ShardFlag) LoadShard(files FileFlags) (*Fleet, error) {
+	fleet, err := files.LoadFleet()
+	switch {
+	case err != nil:
+		return nil, err
+	case f.Shard != nil:
+		return fleet.SelectShard(*f.Shard)
+	case fleet.GetShardCount() > 1:
+		return nil, fmt.Errorf("--shard is missing, expected 0 to %d", fleet.GetShardCount()-1)
+	default:
+		return fleet.SelectShard(0)
+	}
+}
+
 // OperatorFlags are embedded by the commands that connect to a running fleet.
 type OperatorFlags struct {
 	FileFlags `embed:""`
@@ -91,8 +111,7 @@ func (o *Operator) NewHTTPClient(transport *http.Transport) *http.Client {
 func (o *Operator) NewStatusClient() *status.Client {
 	client := &status.Client{HTTP: o.HTTPClient}
 	for _, process := range o.Fleet.ListServers() {
-		client.Seeds = append(client.Seeds,
-			status.Member{Name: process.Name, Role: process.Role, Region: process.Region, HTTPAddr: process.HTTPAddr, Shard: process.Shard.GetIndex()})
+		client.Seeds = append(client.Seeds, process.GetStatusMember())
 	}
 	return client
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/security/pki"
@@ -35,6 +36,11 @@ type Process struct {
 
 	// setting is the path of its table in the file.
 	setting string
+}
+
+// GetStatusMember identifies the process in a status.
+func (p Process) GetStatusMember() status.Member {
+	return status.Member{Name: p.Name, Role: p.Role, Region: p.Region, HTTPAddr: p.HTTPAddr, Shard: p.Shard.GetIndex()}
 }
 
 // JoinHostPort returns host:port.

@@ -48,6 +48,7 @@ type Options struct {
 
 // Process is the plumbing of one running role.
 type Process struct {
+	// Fleet is the view of the process's shard or, in a gateway, the whole fleet.
 	Fleet         *config.Fleet
 	Self          config.Process
 	DataDirectory string
@@ -86,7 +87,7 @@ func StartServer(options Options, role pki.Role, name string) (*Process, error) 
 	if err != nil {
 		return nil, err
 	}
-	return Start(options, fleet, self)
+	return Start(options, fleet.ListShards()[self.Shard.GetIndex()], self)
 }
 
 // Start loads the credentials of self's role and binds the listeners. The caller
@@ -158,7 +159,7 @@ type Role interface {
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
 	p.registerMetrics(checkReady)
-	p.Handle(auth.AccessMonitor, "GET "+status.Path, status.NewHandler(p.Self.Name, p.Self.Region, p.Loop, handler, p.getAuthorityStatus))
+	p.Handle(auth.AccessMonitor, "GET "+status.Path, status.NewHandler(p.Self.GetStatusMember(), p.Loop, handler, p.getAuthorityStatus))
 	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
 		err := errStopping
 		if !p.isDraining.Load() {

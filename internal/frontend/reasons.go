@@ -18,5 +18,8 @@ const ReasonNameInUse = "a process that had this node's name at another address 
 // do than its budget allows. All regions share that budget.
 const ReasonOverBudget = "origin read budget is exhausted"
 
+// ReasonWrongShard is the Reason of a request to a cache node for a key outside its shard.
+const ReasonWrongShard = "the key belongs to another shard: send it to a gateway, or to a node of that shard"
+
 // MaxMeanRetryAfter bounds the retry-after of ReasonOverBudget, before jitter.
 const MaxMeanRetryAfter = 8 * time.Second

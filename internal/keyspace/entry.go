@@ -56,6 +56,14 @@ func (id LogID) GetShard() Shard {
 	return 0
 }
 
+// CheckShard returns an error unless the log is that of expected.
+func (id LogID) CheckShard(expected Shard) error {
+	if shard := id.GetShard(); shard != expected {
+		return fmt.Errorf("log %016x belongs to %v, expected %v: check the data directory and the order of [[shards]], whose number is fixed by lodestar init", uint64(id), shard, expected)
+	}
+	return nil
+}
+
 // Index is a record's position in one log. It is the origin's publish
 // sequence, so indexes are contiguous.
 type Index uint64

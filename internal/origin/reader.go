@@ -82,7 +82,7 @@ func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
 	case r.pendingCount/maxPendingWindows >= r.server.options.Budget:
 		return errTooManyReads
 	default:
-		return cmp.Or(keyspace.CheckKeySize(len(request.Key)), r.server.CheckReady())
+		return cmp.Or(r.server.checkKey(request.Key), r.server.CheckReady())
 	}
 }
 

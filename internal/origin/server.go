@@ -24,6 +24,8 @@ const tickInterval = 100 * time.Millisecond
 
 // Options configure a Server.
 type Options struct {
+	// Shard holds the keys that the server reads and writes. The backend must be bound to its log.
+	Shard keyspace.Shard
 	// Logs lists every log replica.
 	Logs []rpc.Address
 	// Budget is the number of read permits. A value from SetBudget overrides it,
@@ -98,6 +100,9 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	if err != nil {
 		return nil, fmt.Errorf("load the outbox: %w", err)
 	}
+	if err := outbox.TrimPoint.LogID.CheckShard(options.Shard); err != nil {
+		return nil, fmt.Errorf("the origin's data is not this shard's: %w", err)
+	}
 	s := &Server{env: env, outbox: backend, options: options, metrics: newMetrics(options.Registerer)}
 	if err := s.setBackend(backend, outbox.TrimPoint.LogID); err != nil {
 		return nil, err
@@ -120,6 +125,15 @@ func (s *Server) CheckReady() error {
 		return errStarting
 	}
 	return s.failure
+}
+
+// checkKey rejects a key of another shard. Its writes are in another log, so this
+// backend would return a replaced version as the latest.
+func (s *Server) checkKey(key []byte) error {
+	if !s.options.Shard.ContainsKey(key) {
+		return fmt.Errorf("slot %d is outside the origin's range, which is %v", keyspace.GetSlot(key), s.options.Shard)
+	}
+	return keyspace.CheckKeySize(len(key))
 }
 
 // GetSequenced returns the last index that is known to be committed in the log.

@@ -112,7 +112,7 @@ func (s *Server) refuseWrite(client requester, reason string) {
 }
 
 func (s *Server) checkWrite(request *wire.Write) error {
-	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)), s.checkWritable()); err != nil {
+	if err := cmp.Or(s.checkKey(request.Key), keyspace.CheckValueSize(len(request.Value)), s.checkWritable()); err != nil {
 		return err
 	}
 	if s.publisher.isLeaderless() {

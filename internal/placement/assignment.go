@@ -24,7 +24,7 @@ type regionState struct {
 	// owners and successors are indexed by partition. They are nil before the
 	// first assignment.
 	owners, successors []*member
-	// order is the region's own permutation of the partitions.
+	// order is the region's own permutation of the shard's partitions.
 	order []keyspace.Partition
 
 	needsRebalance          bool
@@ -58,18 +58,18 @@ func (r *regionState) listReceivers() []*member {
 	return slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.canReceive() })
 }
 
-func (r *regionState) createAssignment(count int) {
-	r.owners, r.successors, r.order = make([]*member, count), make([]*member, count), make([]keyspace.Partition, count)
+func (r *regionState) createAssignment(count keyspace.PartitionCount, shard keyspace.Shard) {
+	r.owners, r.successors, r.order = make([]*member, count), make([]*member, count), shard.GetPartitions(count).List()
 	ranks := make([]uint64, count)
-	for partition := range count {
-		r.order[partition], ranks[partition] = keyspace.Partition(partition), xxh3.HashStringSeed(r.name, uint64(partition))
+	for _, partition := range r.order {
+		ranks[partition] = xxh3.HashStringSeed(r.name, uint64(partition))
 	}
 	slices.SortStableFunc(r.order, func(first, second keyspace.Partition) int { return cmp.Compare(ranks[first], ranks[second]) })
 }
 
 // restoreAssignment loads a committed assignment, whose indexes refer to members.
-func (r *regionState) restoreAssignment(assignment Region, members []*member, now clock.Instant) {
-	r.createAssignment(len(assignment.Owners))
+func (r *regionState) restoreAssignment(assignment Region, shard keyspace.Shard, members []*member, now clock.Instant) {
+	r.createAssignment(keyspace.PartitionCount(len(assignment.Owners)), shard)
 	for partition, owner := range assignment.Owners {
 		if owner != NoNode {
 			r.setOwner(keyspace.Partition(partition), members[owner])
@@ -80,15 +80,15 @@ func (r *regionState) restoreAssignment(assignment Region, members []*member, no
 	}
 	// A map has no join times, but a node that is below its share has not finished joining.
 	for _, m := range r.members {
-		if m.ownedCount < len(r.owners)/len(r.members) {
+		if m.ownedCount < len(r.order)/len(r.members) {
 			m.addedAt = now
 		}
 	}
 }
 
 // assignPartitions makes the region's first assignment.
-func (r *regionState) assignPartitions(count keyspace.PartitionCount) {
-	r.createAssignment(int(count))
+func (r *regionState) assignPartitions(count keyspace.PartitionCount, shard keyspace.Shard) {
+	r.createAssignment(count, shard)
 	receivers := r.listReceivers()
 	for index, partition := range r.order {
 		r.setOwner(partition, receivers[index%len(receivers)])
@@ -171,8 +171,8 @@ func (r *regionState) computeQuotas() {
 		return cmp.Or(comparePlannedCounts(second, first), cmp.Compare(second.ownedCount, first.ownedCount))
 	})
 	for rank, m := range staying {
-		m.quota = len(r.owners) / len(staying)
-		if rank < len(r.owners)%len(staying) {
+		m.quota = len(r.order) / len(staying)
+		if rank < len(r.order)%len(staying) {
 			m.quota++
 		}
 	}
@@ -192,7 +192,7 @@ func (r *regionState) cancelSurplusMoves() {
 
 // startMoves names successors for the partitions of members above their quota.
 func (r *regionState) startMoves(receivers []*member) {
-	moveLimit := max(minMoveLimit, len(r.owners)/moveLimitDivisor)
+	moveLimit := max(minMoveLimit, len(r.order)/moveLimitDivisor)
 	isFull := func(m *member) bool { return m.plannedCount >= m.quota || m.incomingCount >= moveLimit }
 	receivers = slices.DeleteFunc(receivers, isFull)
 	for _, partition := range r.order {

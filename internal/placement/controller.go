@@ -33,6 +33,8 @@ const (
 // ControllerOptions configures a Controller.
 type ControllerOptions struct {
 	PartitionCount keyspace.PartitionCount
+	// Shard selects the partitions to assign.
+	Shard keyspace.Shard
 	// InitialNodes is the number of nodes that a region's first assignment
 	// waits for, or 0 if that is unknown.
 	InitialNodes int
@@ -110,7 +112,7 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now, lease: c.getLongestLease()})
 	}
 	for _, assignment := range committed.Regions {
-		c.ensureRegion(assignment.Name).restoreAssignment(assignment, members, now)
+		c.ensureRegion(assignment.Name).restoreAssignment(assignment, options.Shard, members, now)
 	}
 	return c
 }
@@ -195,7 +197,7 @@ func (c *Controller) updateRegion(now clock.Instant, region *regionState) {
 	switch {
 	case !region.isAssigned():
 		if c.isReadyForAssignment(now, region) {
-			region.assignPartitions(c.options.PartitionCount)
+			region.assignPartitions(c.options.PartitionCount, c.options.Shard)
 			c.hasChanges = true
 		}
 	case hasAllReports && region.needsRebalance:
@@ -266,7 +268,7 @@ func (c *Controller) removeMember(m *member) {
 }
 
 func (c *Controller) buildMap() *Map {
-	built := &Map{Epoch: c.epoch, PartitionCount: c.options.PartitionCount, Nodes: make([]Node, 0, len(c.members))}
+	built := &Map{Epoch: c.epoch, PartitionCount: c.options.PartitionCount, Shard: c.options.Shard, Nodes: make([]Node, 0, len(c.members))}
 	for _, region := range c.regions {
 		for _, m := range region.members {
 			m.index = NodeIndex(len(built.Nodes))

@@ -24,11 +24,11 @@ func TestListFirstPartitionsPredictsTheController(t *testing.T) {
 				expected = append(expected, keyspace.Partition(partition))
 			}
 		}
-		if listed, err := ListFirstPartitions("r1", names, name, 64); err != nil || len(listed) == 0 || !slices.Equal(listed, expected) {
+		if listed, err := ListFirstPartitions("r1", names, name, 64, 0); err != nil || len(listed) == 0 || !slices.Equal(listed, expected) {
 			t.Errorf("partitions of %s = %v, %v, expected %v", name, listed, err, expected)
 		}
 	}
-	if _, err := ListFirstPartitions("r1", names, "n3", 64); err == nil {
+	if _, err := ListFirstPartitions("r1", names, "n3", 64, 0); err == nil {
 		t.Error("ListFirstPartitions accepted a node that is not listed")
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-// CreateLog replaces a lost log. It binds the stopped origin to a new log that starts after
+// CreateLog replaces the lost log of one shard. It binds the stopped origin to a new log that starts after
 // its last commit (I8), writes a data directory for each replica under dataRoot, and returns
 // that offset. The origin is unchanged unless each of those is empty or absent.
 func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
@@ -30,7 +30,7 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 		}
 	}
 	if database := fleet.Origin.Postgres; database != nil {
-		if err := renumberOrigin(ctx, database, originDirectory, time.Now()); err != nil {
+		if err := renumberOrigin(ctx, database, fleet.GetShard(), originDirectory, time.Now()); err != nil {
 			return keyspace.Offset{}, err
 		}
 	}
@@ -38,7 +38,7 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 }
 
 func bindNewLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
-	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil)
+	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil).WithShard(fleet.GetShard())
 	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
@@ -57,12 +57,12 @@ func bindNewLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace
 
 // renumberOrigin makes a PostgreSQL origin restart with a gap, above every earlier version. Its directory
 // holds only versions, and may be lost. Without the old log nothing shows whether it is an old copy.
-func renumberOrigin(ctx context.Context, database *config.Postgres, directory string, now time.Time) error {
+func renumberOrigin(ctx context.Context, database *config.Postgres, shard keyspace.Shard, directory string, now time.Time) error {
 	start, err := reserveVersions(ctx, database, now)
 	if err != nil {
 		return fmt.Errorf("reserve the new log's versions in PostgreSQL, which must accept commits: %w", err)
 	}
-	err = rowstore.Renumber(vfs.Default, directory, start)
+	err = rowstore.Renumber(vfs.Default, directory, shard, start)
 	if errors.Is(err, rowstore.ErrNoDatabase) {
 		err = postgres.Create(vfs.Default, directory, start)
 	}

@@ -38,7 +38,7 @@ func startDatabase(t *testing.T) *config.Postgres {
 }
 
 func replaceLog(t *testing.T, database *config.Postgres, directory string, now time.Time) keyspace.Index {
-	requireNoError(t, renumberOrigin(t.Context(), database, directory, now))
+	requireNoError(t, renumberOrigin(t.Context(), database, 0, directory, now))
 	start, err := rowstore.BindLog(vfs.Default, directory, keyspace.NewLogID(2, true))
 	requireNoError(t, err)
 	return start

@@ -19,31 +19,43 @@ import (
 )
 
 // Initialize creates the fleet's secrets directory and data root, and returns the
-// offset after which its log starts. It changes nothing if either exists.
-func Initialize(fleet *config.Fleet) (start keyspace.Offset, err error) {
+// offset after which each shard's log starts. It changes nothing if either exists.
+func Initialize(fleet *config.Fleet) (starts []keyspace.Offset, err error) {
 	for _, path := range []string{string(fleet.GetSecrets()), fleet.GetDataRoot()} {
 		if _, err := os.Lstat(path); err == nil {
-			return start, fmt.Errorf("%s exists, so this fleet is already initialized; a process that lost its disk needs no init", path)
+			return nil, fmt.Errorf("%s exists, so this fleet is already initialized; a process that lost its disk needs no init", path)
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return start, err
+			return nil, err
 		}
 	}
 	staging, err := os.MkdirTemp(filepath.Dir(fleet.GetDataRoot()), "data.incomplete-")
 	if err != nil {
-		return start, err
+		return nil, err
 	}
 	defer os.RemoveAll(staging)
-	if start, err = CreateData(fleet, staging); err != nil {
-		return start, err
+	if starts, err = CreateData(fleet, staging); err != nil {
+		return nil, err
 	}
 	if err := fleet.GetSecrets().Create(fleet.ListCertificateHosts()); err != nil {
-		return start, err
+		return nil, err
 	}
-	return start, fileutil.Rename(staging, fleet.GetDataRoot())
+	return starts, fileutil.Rename(staging, fleet.GetDataRoot())
 }
 
-// CreateData creates the data directories of the origin and of the log replicas under dataRoot.
-func CreateData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
+// CreateData creates the data directories of every origin and log replica under dataRoot,
+// and returns the offset after which each shard's log starts.
+func CreateData(fleet *config.Fleet, dataRoot string) (starts []keyspace.Offset, err error) {
+	for _, shard := range fleet.ListShards() {
+		start, err := createShardData(shard, dataRoot)
+		if err != nil {
+			return nil, err
+		}
+		starts = append(starts, start)
+	}
+	return starts, nil
+}
+
+func createShardData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
 	originDirectory := filepath.Join(dataRoot, fleet.GetOrigin().Name)
 	var err error
 	if fleet.Origin.Postgres != nil {

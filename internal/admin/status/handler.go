@@ -21,7 +21,7 @@ type Reporter interface {
 }
 
 // NewHandler returns the handler of Path for a process that starts now.
-func NewHandler(name, region string, env rpc.Env, reporter Reporter, getAuthorities func() *Authorities) http.Handler {
+func NewHandler(self Member, env rpc.Env, reporter Reporter, getAuthorities func() *Authorities) http.Handler {
 	startedAt := time.Now()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var process Process
@@ -31,7 +31,7 @@ func NewHandler(name, region string, env rpc.Env, reporter Reporter, getAuthorit
 			http.Error(writer, "process is stopping", http.StatusServiceUnavailable)
 			return
 		}
-		process.Name, process.Region, process.HTTPAddr = name, region, request.Host
+		process.Name, process.Region, process.Shard, process.HTTPAddr = self.Name, self.Region, self.Shard, request.Host
 		process.StartedUnixMS, process.UptimeSeconds = startedAt.UnixMilli(), time.Since(startedAt).Seconds()
 		process.Authorities = getAuthorities()
 		WriteJSON(writer, process)
@@ -58,7 +58,7 @@ func NewPlacement(current *placement.Map) *Placement {
 		}
 	}
 	for _, node := range current.Nodes {
-		member := Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr}
+		member := Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr, Shard: current.Shard.GetIndex()}
 		if node.IsAlive || listed.OwnedPartitions[node.Name] > 0 {
 			listed.Nodes = append(listed.Nodes, member)
 		} else {

@@ -21,6 +21,8 @@ func GetRefusalCode(reason string) frontend.RefusalCode {
 		return frontend.RefusalStarting
 	case ReasonTimeout:
 		return frontend.RefusalTimeout
+	case ReasonWrongShard:
+		return frontend.RefusalWrongShard
 	default:
 		return frontend.RefusalOther
 	}
@@ -38,6 +40,7 @@ const (
 	ReasonNameExpired   = "the node has not reached the log for too long to answer under its name"
 	ReasonNameInUse     = frontend.ReasonNameInUse
 	ReasonOriginClosing = "the origin is shutting down"
+	ReasonWrongShard    = frontend.ReasonWrongShard
 	ReasonLogReplaced   = "the log was replaced"
 	ReasonNoSuchVersion = "MINVERSION is above the key's current version"
 )

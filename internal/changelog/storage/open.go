@@ -49,6 +49,9 @@ func (s *Log) recoverLog(stored *checkpoint) error {
 	if rank, count := stored.MemberID.GetRank(), len(stored.base.Members); rank != s.options.ReplicaIndex || count != s.options.ReplicaCount {
 		return fmt.Errorf("the directory belongs to replica index %d of %d replicas, expected index %d of %d", rank, count, s.options.ReplicaIndex, s.options.ReplicaCount)
 	}
+	if err := stored.LogID.CheckShard(s.options.Shard); err != nil {
+		return err
+	}
 	s.Identity, s.CurrentTerm, s.Vote, s.firstSegment = stored.Identity, stored.term, stored.vote, stored.firstSegment
 	s.ResetTo(stored.base)
 	s.Writer.end = diskPosition{segment: s.firstSegment}

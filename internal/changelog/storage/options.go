@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 // Options configures a Log. All fields are required, and mean what they do in changelog.Options.
 type Options struct {
+	Shard                      keyspace.Shard
 	FS                         vfs.FS
 	Directory                  string
 	ReplicaIndex, ReplicaCount int

@@ -33,6 +33,12 @@ func getChangePath(fs vfs.FS, directory string, partition keyspace.Partition) st
 	return strings.TrimSuffix(getPath(fs, directory, partition), fileSuffix) + changeSuffix
 }
 
+// ParseFileName returns the partition that a file of this name belongs to, if there is one.
+func ParseFileName(name string) (partition keyspace.Partition, isParsed bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &partition)
+	return partition, err == nil
+}
+
 // ListPartitions returns the set of the partitions that have any file. A missing directory is not an error.
 func ListPartitions(fs vfs.FS, directory string) (map[keyspace.Partition]bool, error) {
 	names, err := fs.List(directory)
@@ -41,8 +47,7 @@ func ListPartitions(fs vfs.FS, directory string) (map[keyspace.Partition]bool, e
 	}
 	partitions := map[keyspace.Partition]bool{}
 	for _, name := range names {
-		var partition keyspace.Partition
-		if _, err := fmt.Sscanf(name, fileNameFormat, &partition); err == nil {
+		if partition, isParsed := ParseFileName(name); isParsed {
 			partitions[partition] = true
 		}
 	}

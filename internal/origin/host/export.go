@@ -30,7 +30,7 @@ const (
 
 // ExportOptions select what an export holds. They are also the body of POST /v1/export.
 type ExportOptions struct {
-	// OutputDirectory must be empty or absent.
+	// OutputDirectory must be absent, or hold only the exports of other shards.
 	OutputDirectory string                  `json:"directory"`
 	PartitionCount  keyspace.PartitionCount `json:"partitions"`
 	// Preload is the fraction of the base items, from item 0, that is exported.
@@ -41,6 +41,8 @@ type ExportOptions struct {
 	RowsPerSecond int `json:"rows_per_second,omitempty"`
 	// Server is the external database's server to scan: ServerStandby, or empty for the primary.
 	Server string `json:"server,omitempty"`
+	// Shard is the origin's. Only its partitions are exported.
+	Shard keyspace.Shard `json:"-"`
 	// OnProgress, if set, is called after each partition. Calls do not overlap.
 	OnProgress func(doneCount, partitionCount int) `json:"-"`
 }
@@ -50,11 +52,7 @@ func (o *ExportOptions) ListPartitions() []keyspace.Partition {
 	if len(o.Only) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(o.Only)))
 	}
-	partitions := make([]keyspace.Partition, o.PartitionCount)
-	for index := range partitions {
-		partitions[index] = keyspace.Partition(index)
-	}
-	return partitions
+	return o.Shard.GetPartitions(o.PartitionCount).List()
 }
 
 // Validate returns an error if an option is out of range, or the output directory has files.
@@ -62,6 +60,10 @@ func (o *ExportOptions) Validate(fs vfs.FS) error {
 	if err := o.PartitionCount.Validate(); err != nil {
 		return err
 	}
+	if least := o.Shard.GetCount().GetMinPartitionCount(); o.PartitionCount < least {
+		return fmt.Errorf("partition count is %d, expected at least %d for %v", o.PartitionCount, least, o.Shard)
+	}
+	own := o.Shard.GetPartitions(o.PartitionCount)
 	if !(o.Preload >= 0 && o.Preload <= 1) {
 		return fmt.Errorf("preload is %v, expected 0 to 1", o.Preload)
 	}
@@ -75,6 +77,9 @@ func (o *ExportOptions) Validate(fs vfs.FS) error {
 		if int(partition) >= int(o.PartitionCount) {
 			return fmt.Errorf("selected partition is %d, expected below the partition count of %d", partition, o.PartitionCount)
 		}
+		if !own.Contains(partition) {
+			return fmt.Errorf("selected partition is %d, expected %d to %d in %v", partition, own.First, own.End-1, o.Shard)
+		}
 	}
 	if o.OutputDirectory == "" {
 		return errors.New("the export's output directory is not set")
@@ -83,6 +88,10 @@ func (o *ExportOptions) Validate(fs vfs.FS) error {
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return fmt.Errorf("list the export's output directory: %w", err)
 	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		partition, isParsed := snapshot.ParseFileName(name)
+		return isParsed && int(partition) < int(o.PartitionCount) && !own.Contains(partition)
+	})
 	if len(names) > 0 {
 		return fmt.Errorf("output directory %s has %d files, expected none", o.OutputDirectory, len(names))
 	}

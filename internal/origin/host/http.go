@@ -92,7 +92,7 @@ func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Host) parseExportRequest(writer http.ResponseWriter, request *http.Request) (ExportOptions, error) {
-	options := ExportOptions{Preload: 1}
+	options := ExportOptions{Preload: 1, Shard: h.store.GetLogID().GetShard()}
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxExportRequestBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&options); err != nil {

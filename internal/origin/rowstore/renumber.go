@@ -13,7 +13,7 @@ import (
 // Renumber makes the stopped origin in directory number its records above start, and
 // deletes its backend's state. BindLog must follow. A store that is not yet bound to a
 // log, or whose rows are the only copy of the data, is left unchanged.
-func Renumber(fs vfs.FS, directory string, start keyspace.Index) (err error) {
+func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.Index) (err error) {
 	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
 	if err != nil {
 		return err
@@ -21,6 +21,9 @@ func Renumber(fs vfs.FS, directory string, start keyspace.Index) (err error) {
 	defer func() { err = errors.Join(err, s.Close()) }()
 	if !s.logID.NeedsProgress() {
 		return nil
+	}
+	if err := s.logID.CheckShard(shard); err != nil {
+		return err
 	}
 	batch := s.pebble.NewBatch()
 	return s.commitBatch(batch, pebble.Sync, errors.Join(

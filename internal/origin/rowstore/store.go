@@ -87,6 +87,9 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if err := s.logID.CheckShard(logID.GetShard()); err != nil && s.logID != 0 {
+		return 0, err
+	}
 	s.logID = logID
 	batch := s.pebble.NewBatch()
 	return s.committed, s.commitBatch(batch, pebble.Sync, errors.Join(

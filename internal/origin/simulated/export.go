@@ -33,6 +33,9 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options host.Expor
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	if err := d.GetLogID().CheckShard(options.Shard); err != nil {
+		return err
+	}
 	view, err := d.OpenView()
 	if err != nil {
 		return err
@@ -44,7 +47,7 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options host.Expor
 // ExportBase writes the export of an origin that holds base, is bound to logID and
 // has had no write. It needs no origin directory. base must equal the origin's.
 func ExportBase(ctx context.Context, fs vfs.FS, base dataset.Dataset, logID keyspace.LogID, options host.ExportOptions) error {
-	if err := errors.Join(base.Validate(), options.Validate(fs)); err != nil {
+	if err := errors.Join(base.Validate(), logID.CheckShard(options.Shard), options.Validate(fs)); err != nil {
 		return err
 	}
 	return exportView(ctx, fs, base, nil, keyspace.Offset{LogID: logID}, options)

@@ -24,7 +24,8 @@ func Start(env rpc.Env, options host.Options) (*Origin, error) {
 		return nil, err
 	}
 	o := &Origin{fs: options.FS, database: database}
-	options.CountKeys = database.dataset.CountKeys
+	keyCount := uint64(options.Shard.GetPart(int(database.dataset.CountKeys())))
+	options.CountKeys = func() uint64 { return keyCount }
 	if o.Host, err = host.Start(env, options, database.Store, database, o.exportRunning); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 )
 
 const maxCacheNodeCount = 1000
@@ -20,6 +21,7 @@ type Layout struct {
 	NodesPerRegion  int `toml:"nodes_per_region" json:"nodes_per_region" default:"2" help:"Cache nodes in each region."`
 	config.BaseData `embed:""`
 	Partitions      int `toml:"partitions" json:"partitions" default:"256" help:"Partition count, a power of two."`
+	Shards          int `toml:"shards" json:"shards" default:"1" help:"Number of shards, among which --nodes-per-region and --origin-budget are divided."`
 }
 
 // Config describes a fleet. Its fields are the flags of `lodestar up` and the
@@ -70,6 +72,9 @@ func (c *Config) Check() error {
 	maxNodesPerRegion := maxCacheNodeCount / min(max(c.Regions, 1), maxCacheNodeCount)
 	require(c.NodesPerRegion >= 1 && c.NodesPerRegion <= maxNodesPerRegion, "nodes-per-region", c.NodesPerRegion,
 		fmt.Sprintf("1 to %d", maxNodesPerRegion))
+	maxShardCount := min(max(c.NodesPerRegion, 1), keyspace.MaxShardCount)
+	require(c.Shards >= 1 && c.Shards <= maxShardCount, "shards", c.Shards,
+		fmt.Sprintf("1 to %d, and at most --nodes-per-region, which is %d", keyspace.MaxShardCount, c.NodesPerRegion))
 	require(c.GatewaysPerRegion >= 0 && c.GatewaysPerRegion <= maxNodesPerRegion, "gateways-per-region", c.GatewaysPerRegion,
 		fmt.Sprintf("0 to %d", maxNodesPerRegion))
 	require(c.Preload >= 0 && c.Preload <= 1, "preload", c.Preload, "0 to 1")
@@ -86,6 +91,9 @@ func (c *Config) Check() error {
 func (c *Config) GetStaleFamilies() []string {
 	return strings.FieldsFunc(c.StaleFamilies, func(character rune) bool { return character == ',' })
 }
+
+// GetShardCount returns the number of shards.
+func (l Layout) GetShardCount() keyspace.ShardCount { return keyspace.ShardCount(l.Shards) }
 
 // GetRegionNames returns r0, r1 and so on.
 func (l Layout) GetRegionNames() []string {

@@ -73,7 +73,12 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 	return metrics, nil
 }
 
-// ExportOrigin makes the running origin write an export to a new directory.
+// ExportOrigin makes each running origin write its export to one new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
-	return host.RequestExport(ctx, f.httpClient, f.GetProcesses(pki.RoleOrigin)[0].HTTPAddr, f.newExportOptions(exportDirectory))
+	for _, origin := range f.GetProcesses(pki.RoleOrigin) {
+		if err := host.RequestExport(ctx, f.httpClient, origin.HTTPAddr, f.newExportOptions(exportDirectory)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,6 +21,8 @@ type Process struct {
 	Name   string   `json:"name"`
 	Role   pki.Role `json:"role"`
 	Region string   `json:"region"`
+	// Shard is the index of the process's shard. It is nil for a gateway, and in a fleet of one shard.
+	Shard *int `json:"shard,omitempty"`
 	// PID is the process ID of the first launch.
 	PID      int      `json:"pid"`
 	Argv     []string `json:"argv"`
@@ -36,6 +38,14 @@ type Process struct {
 	Environment []string `json:"-"`
 
 	launch atomic.Pointer[launch]
+}
+
+// GetShardIndex returns Shard, or 0 if that is nil.
+func (p *Process) GetShardIndex() int {
+	if p.Shard == nil {
+		return 0
+	}
+	return *p.Shard
 }
 
 // launch is one run of a Process.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/security/pki"
@@ -76,6 +77,9 @@ func (c *Config) buildLimits(directory string) *config.Fleet {
 	if c.GatewaysPerRegion > 0 {
 		settings.Gateway.Memory = c.GatewayMemory
 	}
+	if c.Shards > 1 {
+		settings.Shards = make([]config.Shard, min(c.Shards, keyspace.MaxShardCount))
+	}
 	return settings
 }
 
@@ -89,18 +93,28 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	for _, family := range flags.GetStaleFamilies() {
 		settings.Families[family] = config.Family{MaxStale: &config.Duration{Duration: maxStale}}
 	}
-	for _, process := range f.processes {
-		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
-		switch process.Role {
-		case pki.RoleOrigin:
-			settings.Origin.Server = server
-		case pki.RoleLog:
-			settings.Log.Replicas = append(settings.Log.Replicas, server)
-		case pki.RoleAdmission:
-			settings.Admission.Servers = append(settings.Admission.Servers, server)
-		}
+	if shards := f.listShardServers(); len(shards) > 1 {
+		settings.Shards = shards
+	} else {
+		settings.Origin.Server, settings.Log.Replicas, settings.Admission.Servers = shards[0].Origin, shards[0].LogReplicas, shards[0].AdmissionServers
 	}
 	return settings
+}
+
+func (f *Fleet) listShardServers() []config.Shard {
+	shards := make([]config.Shard, f.config.Shards)
+	for _, process := range f.processes {
+		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
+		switch shard := &shards[process.GetShardIndex()]; process.Role {
+		case pki.RoleOrigin:
+			shard.Origin = server
+		case pki.RoleLog:
+			shard.LogReplicas = append(shard.LogReplicas, server)
+		case pki.RoleAdmission:
+			shard.AdmissionServers = append(shard.AdmissionServers, server)
+		}
+	}
+	return shards
 }
 
 // listLockedNodes returns the RPC addresses of the cache nodes, and then those of earlier starts.

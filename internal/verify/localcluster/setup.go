@@ -45,7 +45,7 @@ func readLayout(directory string) (*Layout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s exists and is not the data of a fleet: %w", dataDirectory, err)
 	}
-	var stored layoutFile
+	stored := layoutFile{Layout: Layout{Shards: 1}}
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -69,6 +69,7 @@ func (l Layout) checkMatches(stored Layout, isFlagOmitted func(flagName string) 
 	compare("value-sizes", l.ValueSizes, stored.ValueSizes)
 	compare("text-values", l.TextValues, stored.TextValues)
 	compare("partitions", l.Partitions, stored.Partitions)
+	compare("shards", l.Shards, stored.Shards)
 	return errors.Join(problems...)
 }
 
@@ -90,9 +91,8 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	if _, err := provision.CreateData(f.settings, staging); err != nil {
 		return err
 	}
-	originDirectory := directoriesByRole[pki.RoleOrigin][0]
 	if f.config.Preload > 0 && f.config.Postgres == nil {
-		if err := f.preloadNodes(ctx, originDirectory, filepath.Join(staging, "export"), directoriesByRole[pki.RoleCache]); err != nil {
+		if err := f.preloadNodes(ctx, directoriesByRole[pki.RoleOrigin], filepath.Join(staging, "export"), directoriesByRole[pki.RoleCache]); err != nil {
 			return fmt.Errorf("preload the cache nodes: %w", err)
 		}
 	}
@@ -109,13 +109,17 @@ func (f *Fleet) newExportOptions(exportDirectory string) host.ExportOptions {
 	}
 }
 
-func (f *Fleet) preloadNodes(ctx context.Context, originDirectory, exportDirectory string, nodeDirectories []string) error {
+func (f *Fleet) preloadNodes(ctx context.Context, originDirectories []string, exportDirectory string, nodeDirectories []string) error {
 	options := f.newExportOptions(exportDirectory)
-	options.OnProgress = func(doneCount, partitionCount int) {
-		f.progress.ReportCount("Preloading", int64(doneCount), int64(partitionCount), "partitions")
-	}
-	if err := simulated.Export(ctx, vfs.Default, originDirectory, options); err != nil {
-		return err
+	for index, originDirectory := range originDirectories {
+		options.Shard = f.config.GetShardCount().GetShard(index)
+		earlierCount := int(options.Shard.GetPartitions(options.PartitionCount).First)
+		options.OnProgress = func(doneCount, _ int) {
+			f.progress.ReportCount("Preloading", int64(earlierCount+doneCount), int64(options.PartitionCount), "partitions")
+		}
+		if err := simulated.Export(ctx, vfs.Default, originDirectory, options); err != nil {
+			return err
+		}
 	}
 	return installExport(exportDirectory, nodeDirectories)
 }

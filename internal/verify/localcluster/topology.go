@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
 )
 
@@ -18,6 +20,8 @@ const (
 type Member struct {
 	Role         pki.Role
 	Name, Region string
+	// Shard is the index of the process's shard. It is 0 for a gateway.
+	Shard int
 }
 
 // ListMembers returns a fleet's processes, with one more cache node for each
@@ -27,7 +31,7 @@ func (c Config) ListMembers(addedNodeRegions []string) (members []Member) {
 	regions := c.GetRegionNames()
 	nodeCounts := map[string]int{}
 	addNode := func(region string) {
-		members = append(members, Member{pki.RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region})
+		members = append(members, Member{pki.RoleCache, fmt.Sprintf("cache-%s-%d", region, nodeCounts[region]), region, nodeCounts[region] % c.Shards})
 		nodeCounts[region]++
 	}
 	for _, region := range regions {
@@ -35,20 +39,30 @@ func (c Config) ListMembers(addedNodeRegions []string) (members []Member) {
 			addNode(region)
 		}
 	}
-	members = append(members, Member{pki.RoleOrigin, "origin", regions[0]})
-	for index := range logReplicaCount {
-		members = append(members, Member{pki.RoleLog, fmt.Sprintf("log-%d", index), regions[index%len(regions)]})
-	}
-	for index := range admissionCount {
-		members = append(members, Member{pki.RoleAdmission, fmt.Sprintf("admission-%d", index), regions[0]})
+	for index := range c.Shards {
+		members = append(members, listServerMembers(c.GetShardCount().GetShard(index), regions)...)
 	}
 	for _, region := range regions {
 		for index := range c.GatewaysPerRegion {
-			members = append(members, Member{pki.RoleGateway, fmt.Sprintf("gateway-%s-%d", region, index), region})
+			members = append(members, Member{pki.RoleGateway, fmt.Sprintf("gateway-%s-%d", region, index), region, 0})
 		}
 	}
 	for _, region := range addedNodeRegions {
 		addNode(region)
+	}
+	return members
+}
+
+func listServerMembers(shard keyspace.Shard, regions []string) (members []Member) {
+	addServer := func(role pki.Role, index int, region string) {
+		members = append(members, Member{role, config.FormatServerName(role, shard, index), region, shard.GetIndex()})
+	}
+	addServer(pki.RoleOrigin, 0, regions[0])
+	for index := range logReplicaCount {
+		addServer(pki.RoleLog, index, regions[index%len(regions)])
+	}
+	for index := range admissionCount {
+		addServer(pki.RoleAdmission, index, regions[0])
 	}
 	return members
 }
@@ -97,6 +111,9 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 		DataDir: filepath.Join(f.directory, dataDirectoryName, next.Name),
 		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}
+	if f.config.Shards > 1 && next.Role != pki.RoleGateway {
+		process.Shard = &next.Shard
+	}
 	addresses := []*string{&process.HTTPAddr, &process.RPCAddr}
 	if next.Role.ServesKeys() {
 		addresses = slices.Insert(addresses, 0, &process.RESPAddr)
@@ -117,6 +134,9 @@ func (f *Fleet) buildArgv(process *Process) []string {
 	argv := []string{f.executable, string(process.Role), "--config", f.GetConfigPath(), "--data-dir", process.DataDir}
 	if process.Role != pki.RoleOrigin {
 		argv = append(argv, "--name", process.Name)
+	}
+	if process.Shard != nil && (process.Role == pki.RoleOrigin || process.Role == pki.RoleCache) {
+		argv = append(argv, "--shard", strconv.Itoa(*process.Shard))
 	}
 	if process.Role.ServesKeys() {
 		argv = append(argv, "--region", process.Region, "--host", loopbackHost, "--drain-delay", "0s")
