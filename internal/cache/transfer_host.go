@@ -24,7 +24,8 @@ func (h transferHost) connect() {
 	memory := h.options.Memory
 	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: h.releaseStoreMemory})
 	h.pacing = transfer.NewPacing(h.env, transfer.PacingOptions{
-		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks, QueueDelay: h.metrics.transferQueueDelay,
+		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks,
+		Shedder: &h.shedder, QueueDelay: h.metrics.transferQueueDelay,
 	})
 	h.donor = transfer.NewDonor(h.env, transfer.DonorOptions{
 		Store: h.store, Filters: h.filters, Pacing: h.pacing, DescribePartition: h.describePartition,

@@ -35,7 +35,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			node, getDelay, isDelayed := f.nodes[test.observedNode], f.world.GetDelay, false
 			f.world.GetDelay = func(from, to rpc.Address) time.Duration {
 				if isDelayed && from.HostPort == test.delayedNode {
-					return getDelay(from, to) + 2*transfer.TargetQueueDelay
+					return getDelay(from, to) + 4*transfer.TargetQueueDelay
 				}
 				return getDelay(from, to)
 			}
@@ -43,7 +43,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 				for range duration / time.Millisecond {
 					node.process.Do(func() {
 						node.pacing.MarkUsed()
-						for _, controller := range []*flow.Controller{&node.pacing.Send, &node.pacing.Receive} {
+						for _, controller := range []*flow.SpareRate{&node.pacing.Send, &node.pacing.Receive} {
 							if controller.GetWait(node.process.Now()) == 0 {
 								controller.ChargeBytes(node.process.Now(), transfer.MaxChunkBytes)
 							}
@@ -57,10 +57,10 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			}
 			runTransfer(2 * time.Second)
 			isDelayed = true
-			runTransfer(500 * time.Millisecond)
+			runTransfer(15 * time.Second)
 			node.process.Do(node.updateGauges)
 			sendRate, receiveRate := testutil.ToFloat64(node.metrics.transferSendRate), testutil.ToFloat64(node.metrics.transferReceiveRate)
-			if test.isExpectedAtMinimum && (sendRate != transfer.MinSendRate || receiveRate != transfer.MinReceiveRate) {
+			if test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate != transfer.MinRate) {
 				t.Fatalf("the rates are %.0f and %.0f, expected their minimums", sendRate, receiveRate)
 			}
 			if !test.isExpectedAtMinimum && (sendRate != float64(f.transferRate) || receiveRate < sendRate) {

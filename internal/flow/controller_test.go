@@ -21,25 +21,36 @@ func newTestController(maxRate float64) Controller {
 // bottleneck is a first-in, first-out queue behind a sender that always has a
 // chunk. The controller sees its delay one sample late.
 type bottleneck struct {
-	controller  Controller
+	controller interface {
+		GetRate() float64
+		GetWait(clock.Instant) time.Duration
+		ChargeBytes(clock.Instant, int)
+		RecordSample(clock.Instant, time.Duration, bool)
+	}
+	sampleInterval time.Duration
+	// drawStall, unless nil, returns what the host adds to a sample.
+	drawStall   func() time.Duration
 	now, idleAt clock.Instant
 	lastDelay   time.Duration
 }
 
 func newBottleneck(maxRate float64) *bottleneck {
-	return &bottleneck{controller: newTestController(maxRate)}
+	return &bottleneck{controller: new(newTestController(maxRate)), sampleInterval: SampleInterval}
 }
 
 // run returns the throughput in MiB/s and the longest delay, at a capacity in MiB/s.
 func (b *bottleneck) run(duration time.Duration, capacity float64) (throughput float64, maxDelay time.Duration) {
 	const chunkBytes = 64 << 10
 	byteCount := 0
-	for range duration / SampleInterval {
-		for range SampleInterval / time.Millisecond {
+	for range duration / b.sampleInterval {
+		for range b.sampleInterval / time.Millisecond {
 			for b.now = b.now.Add(time.Millisecond); b.controller.GetWait(b.now) == 0; byteCount += chunkBytes {
 				b.controller.ChargeBytes(b.now, chunkBytes)
 				b.idleAt = max(b.idleAt, b.now).Add(time.Duration(chunkBytes / (capacity * mebibyte) * float64(time.Second)))
 			}
+		}
+		if b.drawStall != nil {
+			b.lastDelay += b.drawStall()
 		}
 		b.controller.RecordSample(b.now, b.lastDelay, true)
 		b.lastDelay = max(b.idleAt.Sub(b.now), 0)
@@ -70,8 +81,8 @@ func TestRateFollowsAChangeOfCapacity(t *testing.T) {
 	if _, maxDelay := b.run(time.Second, 32); maxDelay > 150*time.Millisecond || b.lastDelay > targetQueueDelay {
 		t.Errorf("the delay rose to %v and is %v, expected at most 150ms and %v", maxDelay, b.lastDelay, targetQueueDelay)
 	}
-	if b.run(8*time.Second, 100); b.controller.rate != 64*mebibyte {
-		t.Errorf("rate is %.0f after the capacity returned, expected the maximum", b.controller.rate)
+	if b.run(8*time.Second, 100); b.controller.GetRate() != 64*mebibyte {
+		t.Errorf("rate is %.0f after the capacity returned, expected the maximum", b.controller.GetRate())
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// MinSendRate warms a node of 2 GB within 100 s, given two donors per recipient.
-	MinSendRate = 10 << 20
-	// MinReceiveRate is the same bound for the recipient.
-	MinReceiveRate = 24 << 20
+	// MinRate keeps a transfer going on a node without spare capacity, which may lack it
+	// because a region is cold.
+	MinRate = 2 << 20
+	// The search for the spare capacity starts at these rates. A recipient has two donors when one region of three restarts.
+	initialSendRate    = 16 << 20
+	initialReceiveRate = 2 * initialSendRate
 	// TargetQueueDelay is the delay of small messages above which a rate falls.
 	TargetQueueDelay = 10 * time.Millisecond
 	// MaxRateCredit covers a late timer, and maxReceiveCredit a stall.
@@ -38,6 +40,7 @@ type PacingOptions struct {
 	CountRequests func() (clientCount, peerCount float64)
 	// Peers lists the links to other nodes, those whose replies come soonest first.
 	Peers      iter.Seq[*rpc.Link]
+	Shedder    *flow.Shedder
 	QueueDelay prometheus.Observer
 }
 
@@ -46,7 +49,7 @@ type PacingOptions struct {
 // the process and the network. Neither depends on which process uses the processor.
 type Pacing struct {
 	PacingOptions
-	Send, Receive flow.Controller
+	Send, Receive flow.SpareRate
 
 	env rpc.Env
 	// isActive is set while samples are taken. usedAt is when a transfer last needed the rates.
@@ -66,7 +69,7 @@ func newRequestActivity(now clock.Instant, count float64) requestActivity {
 		return requestActivity{activeUntil: now}
 	}
 	// The next samples show whether those requests were recent.
-	return requestActivity{count, now.Add(4 * flow.SampleInterval)}
+	return requestActivity{count, now.Add(8 * flow.SpareSampleInterval)}
 }
 
 func (a *requestActivity) recordCount(now clock.Instant, count float64) (isActive bool) {
@@ -81,9 +84,9 @@ func NewPacing(env rpc.Env, options PacingOptions) *Pacing {
 	return &Pacing{PacingOptions: options, env: env}
 }
 
-// RestartSendRate applies MaxSendRate, and starts again from the least rate.
+// RestartSendRate applies MaxSendRate, and starts again from the initial rate.
 func (p *Pacing) RestartSendRate() {
-	p.Send = flow.NewController(p.env.Now(), flow.Limits{MinRate: MinSendRate, MaxRate: float64(p.MaxSendRate), TargetDelay: TargetQueueDelay, MaxCredit: MaxRateCredit})
+	p.Send = flow.NewSpareRate(p.env.Now(), flow.Limits{MinRate: MinRate, MaxRate: float64(p.MaxSendRate), TargetDelay: TargetQueueDelay, MaxCredit: MaxRateCredit}, initialSendRate)
 }
 
 // MarkUsed keeps the rates adjusted, and starts them if no transfer was in progress.
@@ -95,7 +98,7 @@ func (p *Pacing) MarkUsed() {
 	}
 	p.isActive = true
 	p.RestartSendRate()
-	p.Receive = flow.NewController(now, flow.Limits{MinRate: MinReceiveRate, MaxRate: flow.Unlimited, TargetDelay: TargetQueueDelay, MaxCredit: maxReceiveCredit})
+	p.Receive = flow.NewSpareRate(now, flow.Limits{MinRate: MinRate, MaxRate: flow.Unlimited, TargetDelay: TargetQueueDelay, MaxCredit: maxReceiveCredit}, initialReceiveRate)
 	clientCount, peerCount := p.CountRequests()
 	p.clients, p.peers = newRequestActivity(now, clientCount), newRequestActivity(now, peerCount)
 	p.sampleQueueDelay(now)
@@ -105,21 +108,32 @@ func (p *Pacing) MarkUsed() {
 func (p *Pacing) sampleQueueDelay(dueAt clock.Instant) {
 	now := p.env.Now()
 	if now.Sub(p.usedAt) > PacingIdleTimeout && p.Send.IsPaidFor(now) {
-		p.isActive, p.Send, p.Receive = false, flow.Controller{}, flow.Controller{}
+		p.isActive, p.Send, p.Receive = false, flow.SpareRate{}, flow.SpareRate{}
 		return
 	}
 	clientCount, peerCount := p.CountRequests()
 	hasClients := p.clients.recordCount(now, clientCount)
 	hasPeers := p.peers.recordCount(now, peerCount)
-	var queueDelay time.Duration
+	var processDelay, pingDelay time.Duration
 	if hasClients || hasPeers {
-		queueDelay = max(now.Sub(dueAt), p.probeQueueDelay())
-		p.QueueDelay.Observe(queueDelay.Seconds())
+		processDelay, pingDelay = p.getProcessDelay(dueAt), p.probeQueueDelay()
+		p.QueueDelay.Observe(max(processDelay, pingDelay).Seconds())
 	}
-	p.Send.RecordSample(now, queueDelay, hasClients || hasPeers)
+	p.Send.RecordSample(now, max(processDelay, pingDelay), hasClients || hasPeers)
 	// Other nodes do not depend on a warming node's answers, and its window bounds their delay.
-	p.Receive.RecordSample(now, queueDelay, hasClients)
-	p.env.After(flow.SampleInterval, func() { p.sampleQueueDelay(now.Add(flow.SampleInterval)) })
+	// Its neighbors usually warm with it, so a ping passes two such queues.
+	p.Receive.RecordSample(now, max(processDelay, pingDelay/2), hasClients)
+	p.env.After(flow.SpareSampleInterval, func() { p.sampleQueueDelay(now.Add(flow.SpareSampleInterval)) })
+}
+
+// getProcessDelay returns how late a timer is that was due at dueAt, or at least how late the
+// clients' requests are. A timer passes their queue, which is in the sockets.
+func (p *Pacing) getProcessDelay(dueAt clock.Instant) time.Duration {
+	now := p.env.Now()
+	if p.Shedder.GetLoad(now) == flow.LoadNormal {
+		return now.Sub(dueAt)
+	}
+	return max(now.Sub(dueAt), 2*flow.TargetQueueDelay)
 }
 
 // probeQueueDelay returns the least queue delay of the links to a few peers, or 0

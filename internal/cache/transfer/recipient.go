@@ -55,7 +55,7 @@ type RecipientOptions struct {
 	Host    Host
 	Filters *filters.Set
 	Pacing  *Pacing
-	// MaxBytes bounds the chunks in flight.
+	// MaxBytes bounds the chunks in the memory of this node, and those that one donor holds for it.
 	MaxBytes      int
 	ReceivedBytes prometheus.Counter
 	Logger        *slog.Logger
@@ -73,7 +73,9 @@ type Recipient struct {
 	hasReceived   bool
 	window        window
 	donors        donorTable
-	compressor    compressor
+	// activeDonorCount donors have a request in flight.
+	activeDonorCount int
+	compressor       compressor
 }
 
 type chunkRequest struct {
@@ -142,6 +144,9 @@ func (r *Recipient) finishTransfer(t *Transfer, outcome Outcome) {
 func (r *Recipient) endRequest(request *chunkRequest) {
 	request.transfer.request = nil
 	request.donor.requestCount--
+	if request.donor.requestCount == 0 {
+		r.activeDonorCount--
+	}
 	r.window.reservedBytes -= request.reservedBytes
 	r.requests = slices.DeleteFunc(r.requests, func(other *chunkRequest) bool { return other == request })
 }
@@ -172,7 +177,7 @@ func (r *Recipient) RequestChunks() {
 	for _, current := range []phase{phaseHotPass, phaseFullPass} {
 		for _, t := range r.transfers {
 			isIdle := t.request == nil && r.env.Now() >= t.retryAt
-			if hasRoom && isIdle && t.phase == current && len(r.requests)*MaxChunkBytes < r.MaxBytes {
+			if hasRoom && isIdle && t.phase == current {
 				hasRoom = r.requestChunk(t)
 			}
 		}
@@ -191,8 +196,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	if !mayHaveDonor {
 		r.finishTransfer(t, AllCold)
 	}
-	// A donor with this node's memory buffers no more.
-	if donor == nil || donor.requestCount >= max(r.MaxBytes/2/MaxChunkBytes, 1) {
+	if donor == nil || !r.hasMemoryFor(donor) {
 		return true
 	}
 	filterBytes := t.getMaxFilterBytes()
@@ -206,12 +210,24 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	fences, floor := r.Host.RegisterFences(t.partition)
 	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
 	r.requests = append(r.requests, t.request)
+	if donor.requestCount == 0 {
+		r.activeDonorCount++
+	}
 	donor.requestCount++
 	donor.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, IsHotOnly: t.IsHotPass(),
 		MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
 	})
 	return true
+}
+
+// hasMemoryFor reports whether donor may get a further request. A connection is read one
+// chunk at a time, so this node holds one per donor. The others are in the network or at the donor.
+func (r *Recipient) hasMemoryFor(donor *donorState) bool {
+	if donor.requestCount == 0 {
+		return r.activeDonorCount*MaxChunkBytes < r.MaxBytes
+	}
+	return donor.requestCount < r.MaxBytes/2/MaxChunkBytes
 }
 
 // HandleChunk handles a donor's reply. The caller then calls RequestChunks.
@@ -237,7 +253,6 @@ func (r *Recipient) HandleChunk(chunk *wire.TransferChunk) {
 	default:
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
-		r.window.isBelowMinRate = r.Pacing.Receive.GetThroughput() < MinReceiveRate
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
 		t.advance(chunk, r.Filters.GetNextPart(t.partition))
 	}

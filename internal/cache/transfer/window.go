@@ -8,13 +8,12 @@ import (
 
 const (
 	// minTransferWindow keeps a node warming when its reads alone delay every chunk.
-	minTransferWindow     = 1 << 20
+	minTransferWindow     = 2 * MaxChunkBytes
 	initialTransferWindow = 2 << 20
 	// A chunk should queue for minQueueDelay plus a quarter of its donor's round trip.
 	minQueueDelay = 5 * time.Millisecond
-	// minRateQueueDelay is accepted in addition, to reach MinReceiveRate. A busy host
-	// or a longer route delays every chunk, however small the window.
-	minRateQueueDelay = 40 * time.Millisecond
+	// maxForeignDelay bounds window.foreignDelay.
+	maxForeignDelay = 40 * time.Millisecond
 )
 
 // window bounds the chunk bytes that a node has requested and not yet
@@ -23,19 +22,23 @@ const (
 // until even the fastest chunk of a round has queued. See journal/bulk-transfer.md.
 type window struct {
 	limitBytes, reservedBytes int
-	// isBelowMinRate is set while the node receives less than MinReceiveRate.
-	isBelowMinRate bool
+	// foreignDelay is how long chunks are delayed even by the least window, as on a busy host or a longer route.
+	foreignDelay time.Duration
+	// hasQueued ends the slow start, in which the limit doubles in each round.
+	hasQueued bool
 
 	// A round ends with the first reply to a request that was sent during it.
 	roundStartedAt clock.Instant
 	// bestRatio is the round's highest ratio of the target round trip to a chunk's.
 	bestRatio float64
+	// leastDelay is the least time of the round by which a chunk exceeded its base round trip.
+	leastDelay time.Duration
 	// wasFull is set once the limit has delayed a request in this round.
 	wasFull bool
 }
 
 func newWindow(now clock.Instant) window {
-	return window{limitBytes: initialTransferWindow, roundStartedAt: now}
+	return window{limitBytes: initialTransferWindow, roundStartedAt: now, leastDelay: maxForeignDelay}
 }
 
 // reserveBytes reports whether a request for byteCount may be sent now.
@@ -51,17 +54,27 @@ func (w *window) reserveBytes(byteCount int) bool {
 // recordChunk adjusts the limit for a chunk that took roundTrip, without its wait
 // at the donor, on a link whose least round trip is baseRoundTrip.
 func (w *window) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip time.Duration) {
-	target := baseRoundTrip + baseRoundTrip/4 + minQueueDelay
-	if w.isBelowMinRate {
-		target += minRateQueueDelay
-	}
+	w.leastDelay = min(w.leastDelay, roundTrip-baseRoundTrip)
+	w.foreignDelay = min(w.foreignDelay, w.leastDelay)
+	target := baseRoundTrip + baseRoundTrip/4 + minQueueDelay + w.foreignDelay
 	w.bestRatio = max(w.bestRatio, float64(target)/float64(max(roundTrip, 1)))
-	if sentAt < w.roundStartedAt {
-		return
+	if sentAt >= w.roundStartedAt {
+		w.adjustLimit()
+		w.roundStartedAt, w.bestRatio, w.leastDelay, w.wasFull = now, 0, maxForeignDelay, false
 	}
-	if w.bestRatio < 1 || w.wasFull {
+}
+
+// adjustLimit ends a round.
+func (w *window) adjustLimit() {
+	isQueuing := w.bestRatio < 1
+	w.hasQueued = w.hasQueued || w.leastDelay > minQueueDelay
+	switch {
+	case isQueuing && w.limitBytes == minTransferWindow:
+		w.foreignDelay = w.leastDelay
+	case w.wasFull && !w.hasQueued:
+		w.limitBytes *= 2
+	case w.wasFull || isQueuing:
 		// A change shows only in the round after the next, so each round makes half of it.
 		w.limitBytes = max(int(float64(w.limitBytes)*(1+min(w.bestRatio, 2))/2), minTransferWindow)
 	}
-	w.roundStartedAt, w.bestRatio, w.wasFull = now, 0, false
 }

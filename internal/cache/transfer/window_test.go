@@ -9,20 +9,23 @@ import (
 )
 
 // Every chunk takes 30 ms longer than the link's round trip, whatever the window.
-func TestTransferWindowAllowsTheMinimumRateDespiteAConstantDelay(t *testing.T) {
-	const baseRoundTrip, roundTrip = 60 * time.Millisecond, 90 * time.Millisecond
+func TestTransferWindowGrowsDespiteAConstantDelay(t *testing.T) {
+	const baseRoundTrip, roundTrip, minThroughput = 60 * time.Millisecond, 90 * time.Millisecond, 24 << 20
 	window, now := newWindow(0), clock.Instant(0)
-	for round := range 50 {
+	for round := range 60 {
 		throughput := 0.0
-		for window.reservedBytes = 0; window.reserveBytes(256 << 10); {
-			throughput += 256 << 10 / roundTrip.Seconds()
+		for window.reservedBytes = 0; window.reserveBytes(MaxChunkBytes); {
+			throughput += MaxChunkBytes / roundTrip.Seconds()
 		}
-		if round > 5 && (throughput < 0.85*MinReceiveRate || throughput > 1.3*MinReceiveRate) {
-			t.Fatalf("throughput is %.0f in round %d, expected about %d", throughput, round, MinReceiveRate)
+		if round > 40 && throughput < minThroughput {
+			t.Fatalf("throughput is %.0f in round %d, expected at least %d", throughput, round, minThroughput)
 		}
-		window.isBelowMinRate = throughput < MinReceiveRate
 		window.recordChunk(now, now.Add(roundTrip), roundTrip, baseRoundTrip)
 		now = now.Add(roundTrip)
+	}
+	window.recordChunk(now, now.Add(baseRoundTrip), baseRoundTrip, baseRoundTrip)
+	if window.foreignDelay != 0 {
+		t.Fatalf("foreignDelay is %v after a punctual chunk, expected 0", window.foreignDelay)
 	}
 }
 
