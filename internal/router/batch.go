@@ -103,12 +103,7 @@ func (r *Router) sendBatches() clock.Instant {
 	s := &r.batches
 	s.turn++
 	if len(s.delayed) > 0 && r.now >= s.roundAt {
-		for _, l := range s.delayed {
-			l.batch.isDelayed = false
-			r.sendQueued(l)
-			s.request(l)
-		}
-		s.delayed = s.delayed[:0]
+		r.sendRound()
 	}
 	for _, l := range s.requested {
 		l.batch.isRequested = false
@@ -124,6 +119,22 @@ func (r *Router) sendBatches() clock.Instant {
 		return forever
 	}
 	return s.roundAt
+}
+
+func (r *Router) sendRound() {
+	s := &r.batches
+	for _, g := range r.regions {
+		g.roundPingCount = 0
+	}
+	for _, l := range s.delayed {
+		l.batch.isDelayed = false
+		if l.hasOutput() {
+			l.addRoundPing(r.now)
+			r.sendQueued(l)
+		}
+		s.request(l)
+	}
+	s.delayed = s.delayed[:0]
 }
 
 func (l *link) hasOutput() bool {

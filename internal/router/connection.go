@@ -43,6 +43,9 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 	}
 	c.router.now, c.link.receivedAt = now, now
 	c.link.liveness.RecordInput(now)
+	if c.link.region != nil {
+		c.link.region.silentSince = now
+	}
 	var err error
 	for len(data) > 0 && err == nil && c.isOpen() {
 		if c.handshake.IsDone() {

@@ -93,8 +93,9 @@ type link struct {
 	status   native.Status
 
 	member wire.Member
-	// shard is nil unless the role is roleNode.
-	shard *shard
+	// shard and region are nil unless the role is roleNode.
+	shard  *shard
+	region *region
 	// peer is the member in the latest Hello.
 	peer       *wire.Member
 	connection *Connection

@@ -19,8 +19,6 @@ const (
 
 	// replyDelayDivisor is the number of replies over which link.replyDelay is smoothed.
 	replyDelayDivisor = 32
-	// minSilentLinkCount is the number of unanswered pings that show a whole region to be silent.
-	minSilentLinkCount = 3
 )
 
 // probe pings l if that is due, and returns when to call it again.
@@ -28,6 +26,10 @@ func (r *Router) probe(l *link) clock.Instant {
 	interval := l.getIdleProbeInterval()
 	if l.attempts.countInFlight() > 0 && (l.role == roleNode || l.isReplyLate(r.now)) {
 		interval = activeProbeInterval
+	}
+	// A link that has stalled with its region may have no pending ping, whose pong ends the stall.
+	if l.state == stateStalled {
+		interval = 0
 	}
 	r.requestPing(l, interval)
 	if l.attempts.openCount > 0 || l.batch.needsPing || !l.liveness.IsPingDue(r.now, 0) {
@@ -74,32 +76,31 @@ func (r *Router) handlePong(l *link) {
 	}
 }
 
-// detectStalls marks the links whose pings are overdue. pause is the time for which this process did not run.
-func (r *Router) detectStalls(pause time.Duration) {
-	var stalled *link
+// detectStalls marks the links whose pings are overdue. pause is the time for which
+// this process did not run. It returns when a region will count as silent, if that is soon.
+func (r *Router) detectStalls(pause time.Duration) clock.Instant {
 	for _, l := range r.links {
 		l.liveness.DiscountPause(r.now, pause)
-		if l.state != stateOpen || !l.isOverdue(r.now, 0) {
-			continue
-		}
-		if l.connection.socket.IsLagging() {
+		switch {
+		case l.state != stateOpen || !l.isOverdue(r.now):
+		case l.connection.socket.IsLagging():
 			l.liveness.RecordInput(r.now)
-			continue
-		}
-		l.state = stateStalled
-		r.statistics.StallCount++
-		if l.role == roleNode {
-			stalled = l
+		default:
+			l.state = stateStalled
+			r.statistics.StallCount++
+			r.probeRegion(l.region)
 		}
 	}
-	if stalled != nil {
-		r.probeRegion(stalled.member.Region)
+	silentAt := forever
+	for _, g := range r.regions {
+		g.updateRoundTrip()
+		silentAt = min(silentAt, g.detectSilence(r.now, pause))
 	}
+	return silentAt
 }
 
-// isOverdue reports whether l's ping is overdue, or will be within advance.
-func (l *link) isOverdue(now clock.Instant, advance time.Duration) bool {
-	silence := l.liveness.GetSilence(now) + advance
+func (l *link) isOverdue(now clock.Instant) bool {
+	silence := l.liveness.GetSilence(now)
 	// Slowness is not failure: the ping waits in the node's queue.
 	if l.status.Load != flow.LoadNormal {
 		silence -= flow.MaxQueueDelay
@@ -107,25 +108,15 @@ func (l *link) isOverdue(now clock.Instant, advance time.Duration) bool {
 	return flow.IsOverdue(silence, l.liveness.GetRoundTrip())
 }
 
-// probeRegion pings the region of a node that has stalled. If the whole region is
-// silent, it marks every node at once, without waiting for each one's own ping.
-func (r *Router) probeRegion(region string) {
-	var members []*link
-	silentCount, hasInput := 0, false
-	for _, l := range r.links {
-		if l.role != roleNode || l.member.Region != region || !l.isConnected() {
-			continue
-		}
-		members = append(members, l)
-		hasInput = hasInput || r.now.Sub(l.receivedAt) < flow.StallMargin*3/4 || l.status.Load != flow.LoadNormal
-		if l.isOverdue(r.now, flow.StallMargin/2) {
-			silentCount++
-		}
+// probeRegion pings the region, if any, of a link that has stalled.
+func (r *Router) probeRegion(g *region) {
+	if g == nil || g.probedAt == r.now {
+		return
 	}
-	for _, l := range members {
-		r.requestPing(l, 0)
-		if !hasInput && silentCount >= minSilentLinkCount {
-			l.state = stateStalled
+	g.probedAt = r.now
+	for _, l := range g.links {
+		if l.isConnected() {
+			r.requestPing(l, 0)
 		}
 	}
 }

@@ -68,7 +68,8 @@ type Router struct {
 	// links includes retired links until they have closed.
 	links []*link
 	// region is empty until a seed has answered, unless Config has it.
-	region string
+	region  string
+	regions map[string]*region
 	// shards has at least shardCount elements. The count is 1 until a map gives another.
 	shards     []*shard
 	shardCount keyspace.ShardCount
@@ -101,7 +102,7 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 	}
 	r := &Router{
 		config: config, transport: transport, now: now, tickAt: now,
-		region: config.Region, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
+		region: config.Region, regions: map[string]*region{}, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
 		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
 	}
 	r.setShardCount(1)

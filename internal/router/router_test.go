@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
@@ -185,5 +186,18 @@ func TestReadDoesNotAllocate(t *testing.T) {
 	})
 	if allocationCount != 0 || len(f.outcomes) != 51 {
 		t.Errorf("allocationCount = %v with %d outcomes, expected 0 with 51", allocationCount, len(f.outcomes))
+	}
+}
+
+func TestOnlyALateFlushIsALag(t *testing.T) {
+	conn, _ := net.Pipe()
+	s := &socket{driver: &Driver{Router: newFixture(Config{}).Router}}
+	s.backlog.Store(newBacklogConn(conn))
+	s.Write([]byte{1})
+	for _, expected := range []bool{false, true} {
+		if s.IsLagging() != expected {
+			t.Errorf("IsLagging = %t at %v after a write, expected %t", !expected, s.driver.Router.now.Sub(s.flushDueAt), expected)
+		}
+		s.driver.Router.now = s.driver.Router.now.Add(flow.StallMargin)
 	}
 }

@@ -167,7 +167,7 @@ func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded 
 }
 
 func (t *routeTable) describeRoute(l *link, slot keyspace.Slot) flow.Route {
-	return flow.Route{IsWarming: t.isWarming(l, slot), IsBusy: l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.liveness.GetRoundTrip()}
+	return flow.Route{IsWarming: t.isWarming(l, slot), IsBusy: l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip}
 }
 
 // selectByIndex returns the first link from index onwards that is not excluded, or nil.

@@ -90,7 +90,7 @@ func (r *Router) linkNodes(s *shard, placementMap *placement.Map) {
 		l := unclaimed[node.Member]
 		if l == nil {
 			l = r.addLink(roleNode, node.Member)
-			l.shard = s
+			l.shard, l.region = s, r.getRegion(node.Region)
 		}
 		nodeLinks = append(nodeLinks, l)
 		delete(unclaimed, node.Member)
@@ -103,8 +103,14 @@ func (r *Router) linkNodes(s *shard, placementMap *placement.Map) {
 
 // indexLinks must follow each change of a map or of a link's health.
 func (r *Router) indexLinks() {
+	for _, g := range r.regions {
+		g.links = g.links[:0]
+	}
 	for _, s := range r.shards {
 		s.indexLinks()
+		for _, l := range s.nodeLinks {
+			l.region.links = append(l.region.links, l)
+		}
 	}
 	r.invalidateOutages()
 }

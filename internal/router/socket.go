@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/network/rawsocket"
 )
 
@@ -53,6 +54,8 @@ type socket struct {
 	queued, spare []byte
 	// isFlushDue is true while a flush runs or is certain to follow.
 	isFlushDue bool
+	// flushDueAt is the time of the turn that set isFlushDue.
+	flushDueAt clock.Instant
 }
 
 func (s *socket) Close() { s.cancel() }
@@ -62,7 +65,7 @@ func (s *socket) Write(data []byte) {
 	defer s.mutex.Unlock()
 	s.queued = append(s.queued, data...)
 	if !s.isFlushDue {
-		s.isFlushDue = true
+		s.isFlushDue, s.flushDueAt = true, s.driver.Router.now
 		s.driver.Defer(&s.flushTask)
 	}
 }
@@ -77,7 +80,9 @@ func (s *socket) IsLagging() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog := s.backlog.Load()
-	return s.isFlushDue || backlog.isWriterStarting.Load() || rawsocket.HasInput(backlog.Conn) || s.hasPostedInput.Load()
+	// A round's writes take milliseconds, so one that has just become due does not explain the silence.
+	isFlushLate := s.isFlushDue && s.driver.Router.now.Sub(s.flushDueAt) > flow.TargetQueueDelay
+	return isFlushLate || backlog.isWriterStarting.Load() || rawsocket.HasInput(backlog.Conn) || s.hasPostedInput.Load()
 }
 
 func (s *socket) flush(clock.Instant) {

@@ -36,7 +36,7 @@ func (r *Router) tick() {
 		r.Cancel(r.timers[0], ErrTimeout)
 	}
 	r.rotateCredentials()
-	r.detectStalls(pause)
+	silentAt := r.detectStalls(pause)
 	// Every stall is known before any operation moves, so that none moves to a node that stalled at the same time.
 	r.updateHealth(r.links...)
 	r.batches.busyLinkCount = 0
@@ -58,7 +58,7 @@ func (r *Router) tick() {
 	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
 		r.resumeTicks()
 	}
-	r.tickedPageCount, r.tickAt = r.pageCount, max(r.tickAt, r.now.Add(TickInterval))
+	r.tickedPageCount, r.tickAt = r.pageCount, min(max(r.tickAt, r.now.Add(TickInterval)), silentAt)
 }
 
 // maintainLink returns when l next needs a tick.

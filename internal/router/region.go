@@ -1,0 +1,92 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+)
+
+const (
+	// minSilentLinkCount is the number of unanswered pings that show a whole region to be silent.
+	minSilentLinkCount = 3
+	// regionStallMargin replaces flow.StallMargin for those pings. It can be shorter, because one node's delay cannot exceed it.
+	regionStallMargin = 30 * time.Millisecond
+)
+
+// region is the state of the links to one region's nodes, of all shards.
+type region struct {
+	links []*link
+	// silentSince is the latest input from any of them, plus this process's pauses since then.
+	silentSince clock.Instant
+	// roundTrip is the least of the links', which no single node's queue inflates.
+	roundTrip time.Duration
+	// roundPingCount counts the pings in the current round.
+	roundPingCount int
+	probedAt       clock.Instant
+}
+
+func (r *Router) getRegion(name string) *region {
+	if r.regions[name] == nil {
+		r.regions[name] = new(region)
+	}
+	return r.regions[name]
+}
+
+// addRoundPing makes the first batches of each round carry a ping, so that the region's silence counts from that round.
+func (l *link) addRoundPing(now clock.Instant) {
+	if g := l.region; g != nil && g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isWitness() && l.liveness.IsPingDue(now, 0) {
+		g.roundPingCount++
+		l.batch.needsPing = true
+	}
+}
+
+// isWitness reports whether the silence of l says anything about its region. A node with a queue is merely slow.
+func (l *link) isWitness() bool { return l.isConnected() && l.status.Load == flow.LoadNormal }
+
+func (g *region) updateRoundTrip() {
+	g.roundTrip = DeadTimeout
+	for _, l := range g.links {
+		if l.isConnected() {
+			g.roundTrip = min(g.roundTrip, l.liveness.GetRoundTrip())
+		}
+	}
+}
+
+// detectSilence marks every link as stalled if the whole region is silent, without
+// waiting for each one's own ping. It returns when that will be so, unless input arrives.
+func (g *region) detectSilence(now clock.Instant, pause time.Duration) clock.Instant {
+	g.silentSince = min(g.silentSince.Add(pause), now)
+	// Waiting that long first keeps the sort below off the path of a healthy region.
+	if now.Sub(g.silentSince) < regionStallMargin-TickInterval {
+		return forever
+	}
+	getRemainingTime := func(l *link) time.Duration {
+		return g.roundTrip + regionStallMargin - min(l.liveness.GetSilence(now), now.Sub(g.silentSince))
+	}
+	var witnesses []*link
+	for _, l := range g.links {
+		if l.isWitness() && l.liveness.GetSilence(now) > 0 && getRemainingTime(l) < TickInterval {
+			witnesses = append(witnesses, l)
+		}
+	}
+	if len(witnesses) < minSilentLinkCount || !slices.ContainsFunc(g.links, func(l *link) bool { return l.state == stateOpen }) {
+		return forever
+	}
+	slices.SortFunc(witnesses, func(first, second *link) int { return int(getRemainingTime(first) - getRemainingTime(second)) })
+	witnesses = witnesses[:minSilentLinkCount]
+	if remaining := getRemainingTime(witnesses[minSilentLinkCount-1]); remaining > 0 {
+		return now.Add(remaining)
+	}
+	if slices.ContainsFunc(witnesses, func(l *link) bool { return l.connection.socket.IsLagging() }) {
+		g.silentSince = now
+		return forever
+	}
+	for _, l := range g.links {
+		if l.state == stateOpen {
+			l.state = stateStalled
+		}
+	}
+	return forever
+}
