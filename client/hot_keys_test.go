@@ -15,6 +15,7 @@ func TestHotKeyIsNotSpreadOverWarmingNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 4)
 		key := fleet.putKey("hot", fleet.nodes[0], "1")
+		fleet.nodes[0].Evict(key)
 		client := fleet.connectClient(Options{})
 		for _, test := range []struct {
 			warmingNode int

@@ -142,6 +142,7 @@ func TestReadsAvoidWarmingOwner(t *testing.T) {
 		keys := fleet.putKeys(2)
 		client := fleet.connectClient(Options{})
 		warming := frontend.NewPartitionSet(testPartitionCount.LocateKey([]byte(keys[0])))
+		fleet.nodes[0].Evict(keys[0])
 		for _, test := range []struct {
 			warmingNodes []int
 			expectedNode string

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
 )
 
 func TestWarmingNodeIsNoSubstitute(t *testing.T) {
@@ -19,5 +20,50 @@ func TestWarmingNodeIsNoSubstitute(t *testing.T) {
 		fleet.nodes[1].SetWarmingPartitions(frontend.NewPartitionSet(0))
 		time.Sleep(settleTime)
 		requireAnswerFrom(t, client, key, fleet.getOwnerName("r1", key))
+	})
+}
+
+// startWarmingFleet returns a fleet whose only local node is warming every partition.
+func startWarmingFleet(t *testing.T) *virtualFleet {
+	fleet := startFleet(t, 2, 1)
+	fleet.nodes[0].SetWarmingPartitions(frontend.NewPartitionSet(keyspace.Shard(0).GetPartitions(testPartitionCount).List()...))
+	return fleet
+}
+
+func TestWarmingOwnerAnswersOnlyWhatItHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startWarmingFleet(t)
+		keys := fleet.putKeys(100)
+		fleet.nodes[0].Evict(keys[50:]...)
+		client := fleet.connectClient(Options{})
+		// The misses exceed the budget for resends, which they do not use.
+		for range 200 {
+			startedAt := time.Now()
+			results, err := client.MGet(t.Context(), keys)
+			if elapsed := time.Since(startedAt); err != nil || results[0].Node != "r0-0" || results[99].Node != "r1-0" || elapsed > regionRoundTrip+localRoundTrip {
+				t.Fatalf("%s and %s answered after %v (%v), expected r0-0 and r1-0 after one round trip to each", results[0].Node, results[99].Node, elapsed, err)
+			}
+		}
+		if result, err := client.Get(t.Context(), keys[0], Strict()); err != nil || result.Node != "r1-0" {
+			t.Errorf("strict Get = %+v, %v, expected an answer from r1-0", result, err)
+		}
+		if count := fleet.nodes[0].GetCounts().SubmittedRequests; count != 0 {
+			t.Errorf("the warming node started %d fills, expected 0", count)
+		}
+		requireNothingPending(t, client)
+	})
+}
+
+func TestSlowWarmingOwnerIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startWarmingFleet(t)
+		key := fleet.putKeys(1)[0]
+		client := fleet.connectClient(Options{})
+		fleet.nodes[0].isPaused.Store(true)
+		time.AfterFunc(45*time.Millisecond, func() { fleet.nodes[0].isPaused.Store(false) })
+		requireAnswerFrom(t, client, key, "r1-0")
+		requireAnswerFrom(t, client, key, "r1-0")
+		time.Sleep(settleTime)
+		requireAnswerFrom(t, client, key, "r0-0")
 	})
 }

@@ -14,11 +14,15 @@ type attempt struct {
 	// operation is nil once it no longer waits for this attempt.
 	operation *Operation
 	addedAt   clock.Instant
+	// deadlineSlack is by how many nanoseconds the deadline follows that of the read whose reply this one shares.
+	deadlineSlack int32
 	// duplicateOffset, unless 0, is the distance to the next identical read of the
 	// same batch, which was not sent and shares this one's reply.
 	duplicateOffset uint16
 	// isOpen is true until the attempt is answered, dropped or expired.
 	isOpen bool
+	// isResidentOnly marks a resident read.
+	isResidentOnly bool
 }
 
 // attemptRef locates an attempt. Its zero value refers to none.

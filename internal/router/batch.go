@@ -32,6 +32,7 @@ type linkBatch struct {
 	// demandedIn is the latest turn that gave the link an operation. The turn before urgentIn gave it one that cannot wait.
 	demandedIn, urgentIn uint32
 	needsPing            bool
+	sentAt               clock.Instant
 	// control holds the frames that precede the next operations.
 	control []byte
 }
@@ -82,9 +83,13 @@ func (s *batchSchedule) recordOperation(now clock.Instant, l *link) {
 	}
 }
 
+func (s *batchSchedule) getRoundInterval() time.Duration {
+	return max(minRoundInterval, messageSpacing*time.Duration(s.linkCount), failoverMessageSpacing*time.Duration(s.busyLinkCount))
+}
+
 func (s *batchSchedule) delay(now clock.Instant, l *link) {
 	if len(s.delayed) == 0 {
-		interval := max(minRoundInterval, messageSpacing*time.Duration(s.linkCount), failoverMessageSpacing*time.Duration(s.busyLinkCount))
+		interval := s.getRoundInterval()
 		s.roundAt = now.Add(interval - now.Sub(s.roundAt).Abs()%interval)
 	}
 	if !l.batch.isDelayed {
@@ -128,7 +133,7 @@ func (r *Router) sendRound() {
 	}
 	for _, l := range s.delayed {
 		l.batch.isDelayed = false
-		if l.hasOutput() {
+		if l.hasOutput() && (l.status.Warming == "" || r.now.Sub(l.batch.sentAt) >= warmingMessageSpacing) {
 			l.addRoundPing(r.now)
 			r.sendQueued(l)
 		}
@@ -170,6 +175,7 @@ func (r *Router) sendQueued(l *link) {
 		r.batches.frames = frames
 		if len(frames) > 0 {
 			r.statistics.MessageCount++
+			l.batch.sentAt = r.now
 			l.connection.socket.Write(frames)
 		}
 	}
@@ -207,6 +213,7 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 		encoder.appendRequest(&native.Request{
 			ID: id, Operation: operation.Kind, Key: operation.Key, ReadOptions: operation.ReadOptions, Floor: operation.Floor,
 			Timeout: max(operation.deadline.Sub(r.now), 1), IsFailover: isRemote || operation.IsFailover, IsLowPriority: operation.IsLowPriority,
+			IsResidentOnly: attempts.getSlot(id).isResidentOnly,
 		}, operation)
 	}
 	encoder.reads.FinishFrame(encoder.frames)
@@ -251,13 +258,15 @@ func (s *batchSchedule) shareReply(attempts *attemptTable, read *Operation, id, 
 		return false
 	}
 	earlier := attempts.getSlot(id - distance)
-	if earlier.operation == nil || earlier.duplicateOffset != 0 || !earlier.operation.isSameRead(read) {
+	if earlier.operation == nil || earlier.duplicateOffset != 0 || earlier.isResidentOnly != attempts.getSlot(id).isResidentOnly || !earlier.operation.isSameRead(read) {
 		return false
 	}
-	// Only the earlier read's timeout is sent, and the server refuses it then.
-	if read.deadline.Sub(earlier.operation.deadline) > TickInterval {
+	// Only the first read's timeout is sent, and the server refuses it then.
+	slack := read.deadline.Sub(earlier.operation.deadline) + time.Duration(earlier.deadlineSlack)
+	if slack > TickInterval {
 		return false
 	}
+	attempts.getSlot(id).deadlineSlack = int32(max(slack, -time.Second))
 	earlier.duplicateOffset = uint16(distance)
 	return true
 }

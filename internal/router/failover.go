@@ -30,12 +30,24 @@ const (
 	HedgePause = time.Second
 )
 
-// route gives an operation without a primary attempt to a link, parks it or fails it.
-func (r *Router) route(operation *Operation) {
-	target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation))
-	if target == nil {
-		target = r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
+// startOperation routes a new operation.
+func (r *Router) startOperation(operation *Operation) {
+	if target := r.selectTarget(operation); !r.tryResidentRead(operation, target) {
+		r.routeTo(operation, target)
 	}
+}
+
+// route gives an operation without a primary attempt to a link, parks it or fails it.
+func (r *Router) route(operation *Operation) { r.routeTo(operation, r.selectTarget(operation)) }
+
+func (r *Router) selectTarget(operation *Operation) *link {
+	if target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation)); target != nil {
+		return target
+	}
+	return r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
+}
+
+func (r *Router) routeTo(operation *Operation, target *link) {
 	switch s := r.locateShard(operation); {
 	case r.isClosed:
 		r.Cancel(operation, ErrClosed)

@@ -111,6 +111,9 @@ type link struct {
 	hedgeCursor, rerouteCursor uint64
 	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
 	hedgesResumeAt clock.Instant
+	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
+	residentCursor, residentEndID uint64
+	residentResumesAt             clock.Instant
 }
 
 func (l *link) isConnected() bool { return l.state >= stateOpen }
@@ -132,7 +135,7 @@ func (l *link) computeHealth() health {
 }
 
 func (r *Router) addLink(linkRole role, member wire.Member) *link {
-	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never}
+	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never, residentResumesAt: clock.Never}
 	r.links = append(r.links, l)
 	r.dial(l)
 	return l

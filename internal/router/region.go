@@ -17,7 +17,8 @@ const (
 
 // region is the state of the links to one region's nodes, of all shards.
 type region struct {
-	links []*link
+	links   []*link
+	isLocal bool
 	// silentSince is the latest input from any of them, plus this process's pauses since then.
 	silentSince clock.Instant
 	// roundTrip is the least of the links', which no single node's queue inflates.
@@ -29,7 +30,7 @@ type region struct {
 
 func (r *Router) getRegion(name string) *region {
 	if r.regions[name] == nil {
-		r.regions[name] = new(region)
+		r.regions[name] = &region{isLocal: name == r.region}
 	}
 	return r.regions[name]
 }

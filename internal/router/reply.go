@@ -42,7 +42,7 @@ func (r *Router) deliverReply(l *link, id uint64) {
 	// An attempt that is not found has expired.
 	for found := l.attempts.find(id); found != nil && id < l.attempts.unsentID; found = l.attempts.find(id) {
 		reply.SentAt = found.addedAt
-		nextID := id + uint64(found.duplicateOffset)
+		nextID, isResidentOnly := id+uint64(found.duplicateOffset), found.isResidentOnly
 		if l.role == roleGateway {
 			l.replyDelay += (min(r.now.Sub(found.addedAt), hedgeDelay) - l.replyDelay) / replyDelayDivisor
 		}
@@ -56,6 +56,9 @@ func (r *Router) deliverReply(l *link, id uint64) {
 		case operation == nil:
 		case reply.Status == frontend.StatusOK && !reply.IsStale:
 			r.finish(operation, reply)
+		case isResidentOnly && isPrimary:
+			r.route(operation)
+		case isResidentOnly:
 		case isPrimary:
 			r.handleDecline(l, operation)
 		default:

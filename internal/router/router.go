@@ -127,7 +127,7 @@ func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
 		if excess := cmp.Or(pageExcess, r.describeExcess(operation)); excess != "" {
 			r.fail(operation, frontend.RefusalOverloaded, excess, nil)
 		} else {
-			r.route(operation)
+			r.startOperation(operation)
 		}
 	}
 	for _, s := range r.shards {

@@ -201,3 +201,14 @@ func TestOnlyALateFlushIsALag(t *testing.T) {
 		s.driver.Router.now = s.driver.Router.now.Add(flow.StallMargin)
 	}
 }
+
+func TestSharedReplyCoversEveryDeadlineToWithinATick(t *testing.T) {
+	f := newFixture(Config{})
+	for index := range time.Duration(6) {
+		f.Submit(f.now, &Operation{Key: []byte("shared"), Handler: f, Deadline: f.now.Add(time.Second + index*TickInterval*2/3)})
+	}
+	f.Advance(f.now)
+	if count := strings.Count(string(f.sockets[0].output), "shared"); count != 3 {
+		t.Errorf("%d reads were sent, expected one for each of the 3 pairs", count)
+	}
+}

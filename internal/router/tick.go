@@ -82,6 +82,7 @@ func (r *Router) maintainLink(l *link) clock.Instant {
 	case l.duty == dutyRotating && isIdle:
 		r.disconnect(l, nil)
 	default:
+		r.expireResidentReads(l)
 		r.rerouteSent(l)
 		r.handleSlowAttempts(l)
 		r.expireAttempts(l)
