@@ -204,8 +204,8 @@ func TestOnlyALateFlushIsALag(t *testing.T) {
 
 func TestSharedReplyCoversEveryDeadlineToWithinATick(t *testing.T) {
 	f := newFixture(Config{})
-	for index := range time.Duration(6) {
-		f.Submit(f.now, &Operation{Key: []byte("shared"), Handler: f, Deadline: f.now.Add(time.Second + index*TickInterval*2/3)})
+	for index := range 6 {
+		f.Submit(f.now, &Operation{Key: []byte("shared"), Handler: f, Deadline: f.now.Add(time.Second + time.Duration(index)*TickInterval*2/3)})
 	}
 	f.Advance(f.now)
 	if count := strings.Count(string(f.sockets[0].output), "shared"); count != 3 {
