@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"os"
 	"time"
 
 	"example.com/lodestar/internal/admin/operate"
@@ -12,7 +12,7 @@ import (
 
 type budgetCommand struct {
 	fleetFlags `embed:""`
-	Budget     *int          `arg:"" optional:"" help:"New budget, in origin key reads per second. It outlives restarts, until origin.budget changes."`
+	Budget     *int          `arg:"" optional:"" help:"New budget, in origin key reads per second, for all shards together. It outlives restarts, until origin.budget changes."`
 	Timeout    time.Duration `default:"1m" help:"Stop waiting for a lower budget to be in force after this long."`
 }
 
@@ -28,14 +28,12 @@ func (c *budgetCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := limitWait(ctx, c.Timeout)
 	defer cancel()
-	var current *status.Origin
+	var origins status.Origins
 	if c.Budget == nil {
-		current, err = operator.FetchOrigin(ctx)
+		origins, err = operator.FetchOrigins(ctx)
 	} else {
-		current, err = operator.SetBudget(ctx, *c.Budget)
+		origins, err = operator.SetBudget(ctx, *c.Budget)
 	}
-	if err == nil {
-		fmt.Println(operate.DescribeBudget(current))
-	}
+	operate.WriteBudgets(os.Stdout, origins)
 	return err
 }

@@ -7,10 +7,11 @@ import (
 )
 
 type drainCommand struct {
-	fleetFlags `embed:""`
-	Node       string        `arg:"" help:"Name of the cache node."`
-	Cancel     bool          `help:"Keep a node that is draining."`
-	Timeout    time.Duration `placeholder:"DURATION" help:"Stop waiting after this long; the node goes on draining."`
+	fleetFlags    `embed:""`
+	nodeShardFlag `embed:""`
+	Node          string        `arg:"" help:"Name of the cache node."`
+	Cancel        bool          `help:"Keep a node that is draining."`
+	Timeout       time.Duration `placeholder:"DURATION" help:"Stop waiting after this long; the node goes on draining."`
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
@@ -18,6 +19,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	operator.NodeShard = c.Shard
 	ctx, cancel := limitWait(ctx, c.Timeout)
 	defer cancel()
 	if c.Cancel {

@@ -78,7 +78,7 @@ func (c *exportCommand) exportShard(ctx context.Context, shard *config.Fleet, op
 	if err != nil {
 		return err
 	}
-	return newOperator(loaded).FollowExport(ctx, func() error {
+	return newOperator(loaded).FollowExport(ctx, shard.GetOrigin().GetStatusMember(), func() error {
 		return host.RequestExport(ctx, loaded.HTTPClient, shard.GetOrigin().HTTPAddr, options)
 	})
 }

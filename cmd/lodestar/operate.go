@@ -37,6 +37,11 @@ func (f *fleetFlags) connect() (*operate.Operator, error) {
 	return operator, nil
 }
 
+// nodeShardFlag tells apart cache nodes of one name, such as a node that has moved to another shard and its earlier entry.
+type nodeShardFlag struct {
+	Shard *int `placeholder:"INDEX" help:"Shard of the node. It is needed only if several shards list the name."`
+}
+
 func newOperator(loaded *config.Operator) *operate.Operator {
 	operator := &operate.Operator{Client: loaded.NewStatusClient(), RPCAddresses: map[string]string{}, Progress: progress.NewReporter(os.Stderr)}
 	for _, server := range loaded.Fleet.ListServers() {

@@ -29,12 +29,14 @@ func (f *removalFlags) runRemoval(ctx context.Context, remove func(context.Conte
 }
 
 type removeNodeCommand struct {
-	removalFlags `embed:""`
-	Node         string `arg:"" help:"Name of the dead cache node."`
+	removalFlags  `embed:""`
+	nodeShardFlag `embed:""`
+	Node          string `arg:"" help:"Name of the dead cache node."`
 }
 
 func (c *removeNodeCommand) Run(ctx context.Context) error {
 	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		operator.NodeShard = c.Shard
 		return c.Node + " is removed.", operator.RemoveNode(ctx, c.Node)
 	})
 }
@@ -52,12 +54,14 @@ func (c *removeRegionCommand) Run(ctx context.Context) error {
 }
 
 type releaseNameCommand struct {
-	removalFlags `embed:""`
-	Node         string `arg:"" help:"Name that has moved. If its former process still runs, reads under the name can go backwards."`
+	removalFlags  `embed:""`
+	nodeShardFlag `embed:""`
+	Node          string `arg:"" help:"Name that has moved. If its former process still runs, reads under the name can go backwards."`
 }
 
 func (c *releaseNameCommand) Run(ctx context.Context) error {
 	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		operator.NodeShard = c.Shard
 		return c.Node + " is released, and answers every family within 5 s unless the log's leader changes.", operator.ReleaseName(ctx, c.Node)
 	})
 }

@@ -32,11 +32,14 @@ func (f *Fleet) GetShardCount() keyspace.ShardCount {
 // GetShard returns the shard of a view from ListShards or SelectShard.
 func (f *Fleet) GetShard() keyspace.Shard { return f.shard }
 
+// GetWhole returns the fleet of which f is a view, or else f.
+func (f *Fleet) GetWhole() *Fleet { return cmp.Or(f.whole, f) }
+
 // ListShards returns a view of each shard of the whole fleet, by index. A view looks like the
 // file of a fleet without shards: it has one shard's servers, and its part of the budget and of
 // the initial nodes. A file without [[shards]] is its own only view.
 func (f *Fleet) ListShards() []*Fleet {
-	whole := cmp.Or(f.whole, f)
+	whole := f.GetWhole()
 	if len(whole.Shards) == 0 {
 		return []*Fleet{f}
 	}

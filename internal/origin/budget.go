@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 )
 
 const (
@@ -30,7 +31,8 @@ type SettingsStore interface {
 type settings struct {
 	// runID is random, and not 0, for each start.
 	runID uint64
-	// budget is the last one that was set, while Options.Budget was configuredBudget.
+	// budget is the shard's part of the last one that was set, while Options.Budget was configuredBudget.
+	// That is the fleet's, so that any change of it ends the override in every shard.
 	budget, configuredBudget int
 	// ceiling is at least the budget in force.
 	ceiling int
@@ -49,7 +51,7 @@ func (s *settings) Code(c *wire.Codec) {
 }
 
 // budgetState tracks changes of the budget. The shares sum to settings.budget.
-// Server.options.Budget is the budget in force, which no sliding second that ends
+// Server.options.Budget becomes the shard's budget in force, which no sliding second that ends
 // now exceeds. It is higher than settings.budget while a lowering is pending (I6).
 type budgetState struct {
 	settings                          settings
@@ -66,6 +68,14 @@ func CheckBudget(budget int) error {
 	return nil
 }
 
+// checkFleetBudget is CheckBudget that also requires a permit for every shard.
+func checkFleetBudget(budget int, shardCount keyspace.ShardCount) error {
+	if err := CheckBudget(budget); err != nil || budget >= int(shardCount) {
+		return err
+	}
+	return fmt.Errorf("budget is %d, expected at least 1 for each of the %d shards", budget, shardCount)
+}
+
 // startRun replaces the stored settings with this run's, and blocks meanwhile. It
 // returns the ID of the previous run, or 0.
 func (s *Server) startRun() (previousRunID uint64, err error) {
@@ -77,7 +87,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Budget, configuredBudget: s.options.Budget}
+	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
 	if previous.configuredBudget == current.configuredBudget && previous.budget != current.budget {
 		current.budget = previous.budget
 		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
@@ -88,19 +98,19 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	return previous.runID, s.options.Settings.SaveSettings(wire.Append(nil, &current))
 }
 
-// SetBudget saves and applies a new budget, and then calls done in a turn. A
+// SetBudget saves and applies the shard's part of a new budget, and then calls done in a turn. A
 // higher budget is in force by then. A lower one is in force one second after
 // every admission server has confirmed it or lost its session.
-func (s *Server) SetBudget(budget int, done func(error)) {
-	switch err := cmp.Or(CheckBudget(budget), s.failure); {
+func (s *Server) SetBudget(fleetBudget int, done func(error)) {
+	switch err := cmp.Or(checkFleetBudget(fleetBudget, s.options.Shard.GetCount()), s.failure); {
 	case err != nil:
 		done(err)
 	case s.drain.isStarted:
 		done(errDraining)
 	case s.budget.isSaving:
-		s.env.After(saveRetryDelay, func() { s.SetBudget(budget, done) })
+		s.env.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
 	default:
-		next := s.budget.settings
+		next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
 		next.budget, next.ceiling = budget, max(budget, s.options.Budget)
 		s.saveSettings(next, func(err error) {
 			if err == nil {

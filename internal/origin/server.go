@@ -28,8 +28,8 @@ type Options struct {
 	Shard keyspace.Shard
 	// Logs lists every log replica.
 	Logs []rpc.Address
-	// Budget is the number of read permits. A value from SetBudget overrides it,
-	// also after a restart, until a run starts with a different Budget.
+	// Budget is the fleet's number of read permits, of which the server takes Shard's part. A value
+	// from SetBudget overrides it, also after a restart, until a run starts with a different Budget.
 	Budget int
 	// Latency is the least time from a read's arrival to its reply. A random
 	// SlowShare of the reads use SlowLatency instead.
@@ -58,7 +58,7 @@ func (o *Options) Validate() error {
 	case !(o.SlowShare >= 0 && o.SlowShare <= 1):
 		return fmt.Errorf("slow share is %v, expected 0 to 1", o.SlowShare)
 	default:
-		return CheckBudget(o.Budget)
+		return checkFleetBudget(o.Budget, o.Shard.GetCount())
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 func (s *Server) GetStatus(bool) status.Process {
 	process := status.NewProcess(pki.RoleOrigin, s.CheckAvailable(), s.drain.isStarted)
 	process.Origin = &status.Origin{
-		Budget: s.options.Budget, TargetBudget: s.budget.settings.budget, ConfiguredBudget: s.budget.settings.configuredBudget,
+		Budget: s.options.Budget, TargetBudget: s.budget.settings.budget, ConfiguredBudget: s.options.Shard.GetPart(s.budget.settings.configuredBudget),
 		CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
 	}
 	return process

@@ -25,7 +25,7 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 	if _, err := o.findFirst(ctx, others, false, func(other *status.Process) bool {
 		return other.State == status.StateReady || other.State == status.StateWarming
 	}); err != nil {
-		return 0, fmt.Errorf("region %s has no other ready node to take the partitions of %s; add one, or stop the node with SIGTERM", node.Region, name)
+		return 0, fmt.Errorf("region %s has no other ready node to take the partitions of %s, in its shard; add one, or stop the node with SIGTERM", node.Region, name)
 	}
 	if err := o.Client.Call(ctx, http.MethodPost, node.HTTPAddr, status.DrainPath, nil, new(struct{})); err != nil {
 		return 0, fmt.Errorf("%s: %w", name, err)
@@ -37,7 +37,7 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 		if process.State != status.StateDraining && process.State != status.StateUnreachable {
 			return "", fmt.Errorf("%s has stopped draining, after a restart or a cancellation", name)
 		}
-		current, err := o.fetchPlacement(ctx)
+		current, err := o.fetchPlacement(ctx, node.Shard)
 		if err != nil {
 			o.Progress.ReportText("Waiting for a log replica.")
 			return err.Error(), nil //nolint:nilerr // the log may return
@@ -74,10 +74,5 @@ func (o *Operator) findDrainTarget(ctx context.Context, name string) (*status.Pl
 	if slices.ContainsFunc(o.Client.Seeds, func(seed status.Member) bool { return seed.Name == name && seed.Role != pki.RoleCache }) {
 		return nil, status.Member{}, fmt.Errorf("%s is not a cache node; SIGTERM drains the other roles", name)
 	}
-	placement, err := o.fetchPlacement(ctx)
-	if err != nil {
-		return nil, status.Member{}, err
-	}
-	node, err := findNode(placement, name)
-	return placement, node, err
+	return o.locateNode(ctx, name)
 }

@@ -15,12 +15,14 @@ import (
 
 // Explanation describes one key across the fleet.
 type Explanation struct {
-	FormatVersion int     `json:"format_version"`
-	Key           string  `json:"key"`
-	Slot          int     `json:"slot"`
-	Partition     int     `json:"partition"`
-	Owners        []Owner `json:"owners"`
-	Reads         []Read  `json:"reads"`
+	FormatVersion int    `json:"format_version"`
+	Key           string `json:"key"`
+	Slot          int    `json:"slot"`
+	Partition     int    `json:"partition"`
+	// Shard is nil in a fleet of one shard.
+	Shard  *int    `json:"shard,omitempty"`
+	Owners []Owner `json:"owners"`
+	Reads  []Read  `json:"reads"`
 }
 
 // Owner is a node that owns the key or is taking it over. It has either a View or an Error.
@@ -56,7 +58,7 @@ func (o *Operator) ExplainKey(ctx context.Context, key, nodeName string) (*Expla
 	if err := keyspace.CheckKeySize(len(key)); err != nil {
 		return nil, err
 	}
-	placement, err := o.fetchPlacement(ctx)
+	placement, err := o.fetchKeyPlacement(ctx, key, nodeName)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +72,9 @@ func (o *Operator) ExplainKey(ctx context.Context, key, nodeName string) (*Expla
 		return nil, fmt.Errorf("%s: %w", entry.Name, err)
 	}
 	explanation := &Explanation{FormatVersion: status.FormatVersion, Key: key, Slot: view.Slot, Partition: view.Partition, Owners: e.fetchOwners(ctx, view)}
+	if o.countShards() > 1 {
+		explanation.Shard = &entry.Shard
+	}
 	if nodeName != "" {
 		explanation.Reads = []Read{e.traceRead(ctx, nodeName)}
 		return explanation, nil

@@ -15,7 +15,11 @@ var actionVerbs = map[status.Action]string{
 
 // WriteExplanation writes the owners and the steps of each read.
 func WriteExplanation(output io.Writer, explanation *Explanation) {
-	_, _ = fmt.Fprintf(output, "%q is in slot %d, partition %d.\n", explanation.Key, explanation.Slot, explanation.Partition)
+	location := fmt.Sprintf("slot %d, partition %d", explanation.Slot, explanation.Partition)
+	if explanation.Shard != nil {
+		location += fmt.Sprintf(", shard %d", *explanation.Shard)
+	}
+	_, _ = fmt.Fprintf(output, "%q is in %s.\n", explanation.Key, location)
 	rows := [][]string{{}, {"REGION", "OWNER", "PARTITION", "PROOF AGE", "VERSION", "ENTRY"}}
 	for _, owner := range explanation.Owners {
 		row := []string{owner.Region, owner.Name, "unreachable", "-", "-", owner.Error}

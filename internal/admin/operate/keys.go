@@ -79,7 +79,7 @@ func (o *Operator) SendKeyRequest(ctx context.Context, request KeyRequest) (*Key
 	if err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value))); err != nil {
 		return nil, err
 	}
-	placement, err := o.fetchPlacement(ctx)
+	placement, err := o.fetchKeyPlacement(ctx, request.Key, request.Node)
 	if err != nil {
 		return nil, err
 	}

@@ -16,12 +16,14 @@ import (
 
 const pollInterval = 100 * time.Millisecond
 
-// Operator runs commands on one fleet. All fields are required.
+// Operator runs commands on one fleet. All fields but NodeShard are required.
 type Operator struct {
 	Client *status.Client
 	// RPCAddresses holds the host:port of each log replica and admission server, by name.
 	RPCAddresses map[string]string
 	Progress     *progress.Reporter
+	// NodeShard, unless nil, is the only shard in which to look for a cache node by its name.
+	NodeShard *int
 }
 
 // listSeeds returns the seeds that have one of roles.
@@ -49,21 +51,6 @@ func (o *Operator) findFirst(ctx context.Context, members []status.Member, needs
 	return status.Process{}, errors.Join(problems...)
 }
 
-// fetchPlacement returns the map of a ready process, or else of any that has one.
-func (o *Operator) fetchPlacement(ctx context.Context) (*status.Placement, error) {
-	var latest *status.Placement
-	_, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog, pki.RoleCache), true, func(process *status.Process) bool {
-		if process.Placement != nil && (latest == nil || process.Placement.Epoch >= latest.Epoch) {
-			latest = process.Placement
-		}
-		return process.Placement != nil && process.State == status.StateReady
-	})
-	if latest == nil {
-		return nil, fmt.Errorf("list the cache nodes: ask the log replicas and any --seed: %w", err)
-	}
-	return latest, nil
-}
-
 func listNodes(placement *status.Placement) []status.Member {
 	return slices.Concat(placement.Nodes, placement.Lost)
 }
@@ -72,9 +59,13 @@ func findNode(placement *status.Placement, name string) (status.Member, error) {
 	nodes := listNodes(placement)
 	index := slices.IndexFunc(nodes, func(node status.Member) bool { return node.Name == name })
 	if index < 0 {
-		return status.Member{}, fmt.Errorf("the fleet has no cache node named %q; lodestar status --nodes lists them", name)
+		return status.Member{}, newUnknownNodeError(name)
 	}
 	return nodes[index], nil
+}
+
+func newUnknownNodeError(name string) error {
+	return fmt.Errorf("the fleet has no cache node named %q; lodestar status --nodes lists them", name)
 }
 
 func describeState(process *status.Process) string {
@@ -114,7 +105,7 @@ func (o *Operator) WaitUntilReady(ctx context.Context) (fleet *status.Fleet, err
 		waitReason := ""
 		if len(unready) > 0 {
 			waitReason = fmt.Sprintf("waiting for %d of %d processes; %s", len(unready), len(fleet.Processes), describeState(&unready[0]))
-		} else if len(fleet.Regions) == 0 {
+		} else if len(fleet.ListShardsWithoutNodes()) > 0 {
 			waitReason = "waiting for the first placement of cache nodes"
 		}
 		if waitReason != "" {

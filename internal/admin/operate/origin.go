@@ -8,50 +8,80 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
-	"example.com/lodestar/internal/security/pki"
 )
 
 // saveTimeout bounds a request that waits for the origin's disk.
 const saveTimeout = 10 * time.Second
 
-// FetchOrigin returns the origin's status.
-func (o *Operator) FetchOrigin(ctx context.Context) (*status.Origin, error) {
-	process := o.Client.FetchProcess(ctx, o.listSeeds(pki.RoleOrigin)[0], false)
+func (o *Operator) fetchOrigin(ctx context.Context, member status.Member) (*status.Origin, error) {
+	process := o.Client.FetchProcess(ctx, member, false)
 	if process.Origin == nil {
 		return nil, errors.New(describeState(&process))
 	}
 	return process.Origin, nil
 }
 
-// SetBudget changes the budget, and waits until it is in force.
-func (o *Operator) SetBudget(ctx context.Context, budget int) (origin *status.Origin, err error) {
-	client := *o.Client
-	client.Timeout = saveTimeout
-	err = client.Call(ctx, http.MethodPut, o.listSeeds(pki.RoleOrigin)[0].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
-	if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
-		return nil, fmt.Errorf("origin: %w", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("the origin may or may not have saved the budget; check with lodestar budget: %w", err)
-	}
-	err = waitUntil(ctx, func() (string, error) {
-		waitReason := "the budget is saved, and is in force one second after the admission servers confirm it"
-		var fetchError error
-		switch origin, fetchError = o.FetchOrigin(ctx); {
-		case fetchError != nil:
-			waitReason = "the budget is saved, but " + fetchError.Error()
-		case origin.TargetBudget != budget:
-			return "", fmt.Errorf("another change has set the budget to %d", origin.TargetBudget)
-		case origin.Budget == budget:
-			return "", nil
-		}
-		o.Progress.ReportText("Waiting: " + waitReason + ".")
-		return waitReason, nil
+// FetchOrigins returns the status of each shard's origin.
+func (o *Operator) FetchOrigins(ctx context.Context) (status.Origins, error) {
+	origins := make(status.Origins, o.countShards())
+	return origins, o.runAtOrigins(func(member status.Member) (err error) {
+		origins[member.Shard], err = o.fetchOrigin(ctx, member)
+		return err
 	})
-	return origin, err
 }
 
-// FollowExport runs export, which waits for the running origin, and reports its progress.
-func (o *Operator) FollowExport(ctx context.Context, export func() error) error {
+// SetBudget changes the fleet's budget, and waits until it is in force. The origins need no order and
+// no common commit: each takes its part, and no part of a lower budget is higher. So wherever the
+// change stops, the parts sum to at most the higher of the two budgets (I6).
+func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, error) {
+	origins := make(status.Origins, o.countShards())
+	err := o.runAtOrigins(func(member status.Member) (err error) {
+		if err := o.saveBudget(ctx, member, budget); err != nil {
+			return err
+		}
+		origins[member.Shard], err = o.waitForBudget(ctx, member, o.countShards().GetShard(member.Shard).GetPart(budget))
+		return err
+	})
+	if err != nil && origins.Sum() != nil {
+		err = fmt.Errorf("the new budget is in force in only some shards; repeat the command once the others answer: %w", err)
+	}
+	return origins, err
+}
+
+func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget int) error {
+	client := *o.Client
+	client.Timeout = saveTimeout
+	err := client.Call(ctx, http.MethodPut, member.HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
+	if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
+		return fmt.Errorf("%s: %w", member.Name, err)
+	} else if err != nil {
+		return fmt.Errorf("%s may or may not have saved the budget; check with lodestar budget: %w", member.Name, err)
+	}
+	return nil
+}
+
+func (o *Operator) waitForBudget(ctx context.Context, member status.Member, part int) (origin *status.Origin, err error) {
+	err = o.waitWithText(ctx, func() (string, error) {
+		var fetchError error
+		switch origin, fetchError = o.fetchOrigin(ctx, member); {
+		case fetchError != nil:
+			return "the budget is saved, but " + fetchError.Error(), nil //nolint:nilerr // the origin may return
+		case origin.TargetBudget != part:
+			return "", fmt.Errorf("another change has set the budget to %d at %s", origin.TargetBudget, member.Name)
+		case origin.Budget == part:
+			return "", nil
+		default:
+			return "the budget is saved, and is in force one second after the admission servers confirm it", nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return origin, nil
+}
+
+// FollowExport runs export, which waits for the running origin member, and reports its progress.
+func (o *Operator) FollowExport(ctx context.Context, member status.Member, export func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- export() }()
 	for {
@@ -60,7 +90,7 @@ func (o *Operator) FollowExport(ctx context.Context, export func() error) error 
 			return err
 		case <-time.After(pollInterval):
 		}
-		if origin, err := o.FetchOrigin(ctx); err == nil && origin.Export != nil {
+		if origin, err := o.fetchOrigin(ctx, member); err == nil && origin.Export != nil {
 			o.Progress.ReportCount("Exporting", int64(origin.Export.DonePartitions), int64(origin.Export.Partitions), "partitions")
 		}
 	}

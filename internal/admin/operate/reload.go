@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
-	"example.com/lodestar/internal/security/pki"
 )
 
 const (
@@ -17,12 +16,16 @@ const (
 	ReloadTimeout = 20 * time.Second
 )
 
-// ReloadMappings makes the origin adopt the mappings of its config file, and waits until it is ready.
+// ReloadMappings makes each origin adopt the mappings of its config file, and waits until all are ready.
 func (o *Operator) ReloadMappings(ctx context.Context) error {
-	client, origin := *o.Client, o.listSeeds(pki.RoleOrigin)[0]
+	return o.runAtOrigins(func(origin status.Member) error { return o.reloadOrigin(ctx, origin) })
+}
+
+func (o *Operator) reloadOrigin(ctx context.Context, origin status.Member) error {
+	client := *o.Client
 	client.Timeout = ReloadTimeout + saveTimeout
 	if err := client.Call(ctx, http.MethodPost, origin.HTTPAddr, ReloadPath, struct{}{}, new(struct{})); err != nil {
-		return fmt.Errorf("reload origin.postgres.tables, which only a PostgreSQL origin has: %w", err)
+		return fmt.Errorf("%s: reload origin.postgres.tables, which only a PostgreSQL origin has: %w", origin.Name, err)
 	}
 	return waitUntil(ctx, func() (string, error) {
 		if process := o.Client.FetchProcess(ctx, origin, false); process.State != status.StateReady {

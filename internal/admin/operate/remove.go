@@ -8,16 +8,11 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/admin/status"
-	"example.com/lodestar/internal/security/pki"
 )
 
 // RemoveNode removes a dead cache node from the fleet.
 func (o *Operator) RemoveNode(ctx context.Context, name string) error {
-	placement, err := o.fetchPlacement(ctx)
-	if err != nil {
-		return err
-	}
-	node, err := findNode(placement, name)
+	_, node, err := o.locateNode(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -26,11 +21,14 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) error {
 
 // RemoveRegion removes all cache nodes of a region, which must be dead, and returns their count.
 func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount int, err error) {
-	placement, err := o.fetchPlacement(ctx)
+	placements, err := o.fetchPlacements(ctx)
 	if err != nil {
 		return 0, err
 	}
-	nodes := slices.DeleteFunc(listNodes(placement), func(node status.Member) bool { return node.Region != region })
+	var nodes []status.Member
+	for _, placement := range placements {
+		nodes = append(nodes, slices.DeleteFunc(listNodes(placement), func(node status.Member) bool { return node.Region != region })...)
+	}
 	if len(nodes) == 0 {
 		return 0, fmt.Errorf("the fleet has no cache node in region %q; lodestar status lists the regions", region)
 	}
@@ -38,11 +36,17 @@ func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount i
 }
 
 // ReleaseName tells the log that no process runs under name at a former address.
-func (o *Operator) ReleaseName(ctx context.Context, name string) error {
-	return o.sendRemoval(ctx, status.Removal{ReleasedName: name})
+func (o *Operator) ReleaseName(ctx context.Context, name string) (err error) {
+	var node status.Member
+	if o.countShards() > 1 {
+		if _, node, err = o.locateNode(ctx, name); err != nil {
+			return err
+		}
+	}
+	return o.sendRemoval(ctx, node.Shard, status.Removal{ReleasedName: name})
 }
 
-// removeNodes repeats its request until a committed map lacks the nodes.
+// removeNodes removes none of the nodes unless all are dead.
 func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error {
 	isRunning := func(process *status.Process) bool {
 		return process.State != status.StateUnreachable && slices.Contains(nodes, process.Member)
@@ -50,15 +54,28 @@ func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error
 	if running, err := o.findFirst(ctx, nodes, false, isRunning); err == nil {
 		return fmt.Errorf("%s, expected a dead node: drain or stop it first", describeState(&running))
 	}
-	var names []string
+	namesByShard := make([][]string, o.countShards())
 	for _, node := range nodes {
-		names = append(names, node.Name)
+		namesByShard[node.Shard] = append(namesByShard[node.Shard], node.Name)
 	}
+	for shardIndex, names := range namesByShard {
+		if len(names) == 0 {
+			continue
+		}
+		if err := o.commitRemoval(ctx, shardIndex, names); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitRemoval repeats its request until a committed map of the shard lacks the nodes.
+func (o *Operator) commitRemoval(ctx context.Context, shardIndex int, names []string) error {
 	return o.waitWithText(ctx, func() (string, error) {
-		if err := o.sendRemoval(ctx, status.Removal{Names: names}); err != nil {
+		if err := o.sendRemoval(ctx, shardIndex, status.Removal{Names: names}); err != nil {
 			return classifyRemovalError(err)
 		}
-		placement, err := o.fetchPlacement(ctx)
+		placement, err := o.fetchPlacement(ctx, shardIndex)
 		if err == nil && !slices.ContainsFunc(listNodes(placement), func(node status.Member) bool { return slices.Contains(names, node.Name) }) {
 			return "", nil
 		}
@@ -74,8 +91,8 @@ func classifyRemovalError(cause error) (waitReason string, err error) {
 	return cause.Error(), nil
 }
 
-func (o *Operator) sendRemoval(ctx context.Context, removal status.Removal) error {
-	leader, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
+func (o *Operator) sendRemoval(ctx context.Context, shardIndex int, removal status.Removal) error {
+	leader, err := o.findFirst(ctx, o.listReplicas(shardIndex), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
 	if err != nil {
 		return fmt.Errorf("find the log's leader: %w", err)
 	}

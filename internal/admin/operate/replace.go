@@ -23,14 +23,14 @@ func (o *Operator) ReplaceLogReplica(ctx context.Context, name string) (unreacha
 	replicas := o.listSeeds(pki.RoleLog)
 	index := slices.IndexFunc(replicas, func(replica status.Member) bool { return replica.Name == name })
 	if index < 0 {
-		return nil, fmt.Errorf("replica is %q, expected log-0 to log-%d", name, len(replicas)-1)
+		return nil, fmt.Errorf("replica is %q, expected %s to %s", name, replicas[0].Name, replicas[len(replicas)-1].Name)
 	}
 	var addresses []string
 	for _, replica := range replicas {
 		addresses = append(addresses, o.RPCAddresses[replica.Name])
 	}
 	// The leader may be the replica that has just stopped.
-	if err := o.waitWithText(ctx, func() (string, error) { return checkSurvivors(status.Collect(ctx, o.Client), index, addresses) }); err != nil {
+	if err := o.waitWithText(ctx, func() (string, error) { return o.checkSurvivors(status.Collect(ctx, o.Client), replicas[index]) }); err != nil {
 		return nil, err
 	}
 	if err := o.waitWithText(ctx, func() (waitReason string, err error) {
@@ -52,12 +52,12 @@ func (o *Operator) waitWithText(ctx context.Context, check func() (string, error
 	})
 }
 
-// checkSurvivors requires that the other replicas hold the log without the one at
-// index, and that no replica at a replaced address still runs (I8).
-func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (waitReason string, err error) {
-	name := fmt.Sprint("log-", index)
+// checkSurvivors requires that the other replicas of its shard hold the log without
+// replaced, and that no replica at a replaced address still runs (I8).
+func (o *Operator) checkSurvivors(fleet *status.Fleet, replaced status.Member) (waitReason string, err error) {
+	name, configured := replaced.Name, o.listReplicas(replaced.Shard)
 	for _, replica := range fleet.GetProcesses(pki.RoleLog) {
-		if replica.Name == name {
+		if replica.Name == name || replica.Shard != replaced.Shard {
 			continue
 		}
 		if replica.Log == nil {
@@ -65,11 +65,11 @@ func checkSurvivors(fleet *status.Fleet, index int, addresses []string) (waitRea
 		}
 		for _, peer := range replica.Log.Peers {
 			switch {
-			case peer.ReplicaIndex >= len(addresses):
-				return "", fmt.Errorf("%s has more replicas than the %d of the config file", replica.Name, len(addresses))
-			case peer.RPCAddr == addresses[peer.ReplicaIndex]:
-			case peer.ReplicaIndex != index:
-				return "", fmt.Errorf("the config file also moves log-%d; replace one replica at a time", peer.ReplicaIndex)
+			case peer.ReplicaIndex >= len(configured):
+				return "", fmt.Errorf("%s has more replicas than the %d of the config file", replica.Name, len(configured))
+			case peer.RPCAddr == o.RPCAddresses[configured[peer.ReplicaIndex].Name]:
+			case configured[peer.ReplicaIndex].Name != name:
+				return "", fmt.Errorf("the config file also moves %s; replace one replica at a time", configured[peer.ReplicaIndex].Name)
 			case peer.IsResponsive:
 				waitReason = fmt.Sprintf("%s still runs at %s; stop it", name, peer.RPCAddr)
 			}
@@ -125,7 +125,7 @@ func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error
 		if replica.State == status.StateReady {
 			return "", nil
 		}
-		leader, err := o.findFirst(ctx, o.listSeeds(pki.RoleLog), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
+		leader, err := o.findFirst(ctx, o.listReplicas(member.Shard), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
 		switch {
 		case replica.Log == nil:
 			o.Progress.ReportText(fmt.Sprintf("Waiting: start %s at %s, on an empty directory.", member.Name, o.RPCAddresses[member.Name]))

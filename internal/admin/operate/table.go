@@ -67,6 +67,9 @@ func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
 		rows = [][]string{{"No cache node is known: no log replica has a map. Name a node's HTTP address with --seed."}}
 	}
 	writeTable(output, rows)
+	if fleet.IsSharded() {
+		writeShards(output, fleet.Shards)
+	}
 
 	rows = [][]string{{}, {"PROCESS", "REGION", "STATE", "DETAIL"}}
 	for _, process := range fleet.Processes {
@@ -75,10 +78,21 @@ func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
 		}
 	}
 	writeTable(output, rows)
-	writeNodes(output, append(fleet.GetProcesses(pki.RoleCache), fleet.ListLostNodes()...), listsAllNodes)
+	writeNodes(output, fleet, listsAllNodes)
 }
 
-func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
+func writeShards(output io.Writer, shards []status.Shard) {
+	rows := [][]string{{}, {"SHARD", "SLOTS", "NODES", "SERVERS", "PROOF AGE"}}
+	for _, shard := range shards {
+		rows = append(rows, []string{
+			fmt.Sprint(shard.Index), shard.FormatSlots(), shard.FormatNodeStates(), status.FormatStateCounts(shard.ServerStates), formatAge(shard.MaxProofAgeSeconds),
+		})
+	}
+	writeTable(output, rows)
+}
+
+func writeNodes(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
+	nodes := append(fleet.GetProcesses(pki.RoleCache), fleet.ListLostNodes()...)
 	omittedCount := 0
 	if !listsAllNodes {
 		nodes = slices.DeleteFunc(nodes, func(node status.Process) bool { return node.State == status.StateReady })
@@ -91,11 +105,17 @@ func writeNodes(output io.Writer, nodes []status.Process, listsAllNodes bool) {
 		return
 	}
 	rows := [][]string{{}, {"NODE", "REGION", "STATE", "PARTITIONS", "PROOF AGE", "LOG LAG", "LOADED", "ENTRIES", "MEMORY", "DETAIL"}}
+	if fleet.IsSharded() {
+		rows[1] = slices.Insert(rows[1], 2, "SHARD")
+	}
 	for _, node := range nodes[:len(nodes)-omittedCount] {
 		row := []string{node.Name, node.Region, node.State.FormatName(), "-", "-", "-", "-", "-", "-", node.Reason}
 		if c := node.Cache; c != nil {
 			row[3] = fmt.Sprint(c.OwnedPartitions)
 			copy(row[4:], formatFigures(c.ProofAgeSeconds, c.LogLagRecords, c.WarmFraction, c.WarmRemainingSeconds, c.EntryCount, c.StoreBytes))
+		}
+		if fleet.IsSharded() {
+			row = slices.Insert(row, 2, fmt.Sprint(node.Shard))
 		}
 		rows = append(rows, row)
 	}
@@ -121,7 +141,7 @@ func describeServer(process *status.Process) string {
 	var details []string
 	switch {
 	case process.Origin != nil:
-		details = append(details, DescribeBudget(process.Origin))
+		details = append(details, describeBudget(process.Origin))
 	case process.Gateway != nil:
 		details = append(details, "RESP at "+process.Gateway.RESPAddr)
 	case process.Admission != nil:
@@ -141,8 +161,20 @@ func describeServer(process *status.Process) string {
 	return strings.Join(details, "; ")
 }
 
-// DescribeBudget returns the budget and its use.
-func DescribeBudget(origin *status.Origin) string {
+// WriteBudgets writes the fleet's budget, if every origin has answered, and then each shard's.
+func WriteBudgets(output io.Writer, origins status.Origins) {
+	if origins.IsComplete() {
+		_, _ = fmt.Fprintln(output, describeBudget(origins.Sum()))
+	}
+	for index, origin := range origins {
+		if origin != nil && len(origins) > 1 {
+			_, _ = fmt.Fprintf(output, "shard %d: %s\n", index, describeBudget(origin))
+		}
+	}
+}
+
+// describeBudget returns the budget and its use.
+func describeBudget(origin *status.Origin) string {
 	text := fmt.Sprintf("budget %s reads/s", formatCount(origin.Budget))
 	if origin.TargetBudget != origin.Budget {
 		text += fmt.Sprintf(" (lowering to %s)", formatCount(origin.TargetBudget))

@@ -4,6 +4,7 @@ package progress
 import (
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,10 +17,13 @@ const (
 )
 
 // Reporter writes plain lines, which suit a terminal and a log file alike. A
-// command that ends within a second writes none. Calls must not overlap.
+// command that ends within a second writes none. Calls of ReportCount must not overlap.
 type Reporter struct {
-	output               io.Writer
-	startedAt, printedAt time.Time
+	output    io.Writer
+	startedAt time.Time
+
+	mutex     sync.Mutex // guards printedAt and output
+	printedAt time.Time
 
 	// The rate counts from the first report of the current label.
 	label          string
@@ -46,6 +50,8 @@ func (r *Reporter) ReportCount(label string, doneCount, totalCount int64, unit s
 
 // ReportText notes what the command is doing or waiting for.
 func (r *Reporter) ReportText(text string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if time.Since(r.printedAt) >= min(max(time.Since(r.startedAt)/10, minInterval), maxInterval) {
 		r.printedAt = time.Now()
 		_, _ = fmt.Fprintln(r.output, text)

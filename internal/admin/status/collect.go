@@ -7,7 +7,7 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-// maxPlacementCacheSeeds is how many cache nodes among the seeds are asked for
+// maxPlacementCacheSeeds is how many cache nodes of a shard among the seeds are asked for
 // their map. They stand in for the log replicas when those are all down.
 const maxPlacementCacheSeeds = 3
 
@@ -27,20 +27,20 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			go func() { results <- client.FetchProcess(ctx, member, needsPlacement) }()
 		}
 	}
-	cacheSeedCount := 0
+	cacheSeedCounts := map[int]int{}
 	for _, seed := range client.Seeds {
 		if seed.Role == pki.RoleCache {
-			cacheSeedCount++
+			cacheSeedCounts[seed.Shard]++
 		}
-		startFetch(seed, seed.Role != pki.RoleCache || cacheSeedCount <= maxPlacementCacheSeeds)
+		startFetch(seed, seed.Role != pki.RoleCache || cacheSeedCounts[seed.Shard] <= maxPlacementCacheSeeds)
 	}
 	var processes []Process
-	var latest Placement
+	latestByShard := map[int]Placement{}
 	for len(processes) < len(members) {
 		process := <-results
-		if process.Placement != nil && process.Placement.Epoch > latest.Epoch {
-			latest = *process.Placement
-			for _, node := range latest.Nodes {
+		if process.Placement != nil && process.Placement.Epoch > latestByShard[process.Shard].Epoch {
+			latestByShard[process.Shard] = *process.Placement
+			for _, node := range process.Placement.Nodes {
 				startFetch(node, false)
 			}
 		}
@@ -59,10 +59,12 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			process.Member = members[process.HTTPAddr]
 		}
 		if process.Role == pki.RoleCache {
-			process.AssignedPartitions = latest.OwnedPartitions[process.Name]
+			process.AssignedPartitions = latestByShard[process.Shard].OwnedPartitions[process.Name]
 		}
 	}
 	fleet := NewFleet(collectedAt, processes)
-	fleet.LostNodes = latest.Lost
+	for _, shard := range fleet.Shards {
+		fleet.LostNodes = append(fleet.LostNodes, latestByShard[shard.Index].Lost...)
+	}
 	return fleet
 }

@@ -19,7 +19,7 @@ const (
 	LogReplicasPath = "/v1/log-replicas"
 )
 
-// BudgetRequest sets the budget, in key reads per second.
+// BudgetRequest sets the fleet's budget, in key reads per second. An origin takes its shard's part.
 type BudgetRequest struct {
 	Budget int `json:"budget"`
 }

@@ -14,6 +14,8 @@ type Fleet struct {
 	CollectedUnixMS int64 `json:"collected_unix_ms"`
 	// Regions summarizes the cache nodes, by region name.
 	Regions []Region `json:"regions"`
+	// Shards summarizes the processes by shard. It has at least one element.
+	Shards []Shard `json:"shards"`
 	// Processes is ordered by role, region and name.
 	Processes []Process `json:"processes"`
 	// LostNodes is Placement.Lost. Processes and Regions omit them.
@@ -46,10 +48,10 @@ func NewFleet(collectedAt time.Time, processes []Process) *Fleet {
 	slices.SortFunc(processes, func(a, b Process) int {
 		// The length puts node-2 before node-10.
 		return cmp.Or(slices.Index(roleOrder, a.Role)-slices.Index(roleOrder, b.Role), cmp.Compare(a.Region, b.Region),
-			len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(b.StartedUnixMS, a.StartedUnixMS))
+			len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), a.Shard-b.Shard, cmp.Compare(b.StartedUnixMS, a.StartedUnixMS))
 	})
-	processes = slices.CompactFunc(processes, func(a, b Process) bool { return a.Role == b.Role && a.Name == b.Name })
-	fleet := &Fleet{FormatVersion: FormatVersion, CollectedUnixMS: collectedAt.UnixMilli(), Regions: []Region{}, Processes: processes}
+	processes = slices.CompactFunc(processes, func(a, b Process) bool { return a.Role == b.Role && a.Name == b.Name && a.Shard == b.Shard })
+	fleet := &Fleet{FormatVersion: FormatVersion, CollectedUnixMS: collectedAt.UnixMilli(), Regions: []Region{}, Shards: summarizeShards(processes), Processes: processes}
 	for nodes := fleet.GetProcesses(pki.RoleCache); len(nodes) > 0; {
 		count := 1
 		for count < len(nodes) && nodes[count].Region == nodes[0].Region {
@@ -97,23 +99,16 @@ func (f *Fleet) GetProcesses(role pki.Role) []Process {
 	return slices.DeleteFunc(slices.Clone(f.Processes), func(process Process) bool { return process.Role != role })
 }
 
-// GetKeyCount returns the origin's estimate of its keys, or 0 without one.
+// GetKeyCount returns the origins' estimate of their keys, or 0 without one.
 func (f *Fleet) GetKeyCount() uint64 {
-	if origin := f.GetOrigin(); origin != nil {
-		return origin.KeyCount
+	if origins := f.GetOrigins(); origins.IsComplete() {
+		return origins.Sum().KeyCount
 	}
 	return 0
 }
 
-// GetOrigin returns the origin's section, or nil if the origin is unreachable.
-func (f *Fleet) GetOrigin() *Origin {
-	for _, process := range f.Processes {
-		if process.Origin != nil {
-			return process.Origin
-		}
-	}
-	return nil
-}
+// GetOrigin returns the sum of the reachable origins, or nil if there is none.
+func (f *Fleet) GetOrigin() *Origin { return f.GetOrigins().Sum() }
 
 // ListLostNodes returns LostNodes as unreachable processes.
 func (f *Fleet) ListLostNodes() (nodes []Process) {

@@ -82,7 +82,11 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 		h.addOutcomes(" at gateways", traffic.Gateways)
 		h.addOutcomes(" at cache nodes", traffic.Nodes)
 	}
-	h.addOriginCauses(fleet.GetOrigin())
+	if fleet.IsSharded() {
+		h.addShardCauses(fleet)
+	} else {
+		h.addOriginCauses("the origin", fleet.GetOrigin())
+	}
 	h.addRefusalCause(traffic.Refusals)
 	h.addRegionCauses(fleet.Regions, traffic)
 	if lost := fleet.LostNodes; len(lost) > 0 {
@@ -117,15 +121,31 @@ func (h *Headline) addCause(health Health, format string, arguments ...any) {
 	h.Causes = append(h.Causes, fmt.Sprintf(format, arguments...))
 }
 
-func (h *Headline) addOriginCauses(origin *Origin) {
+func (h *Headline) addShardCauses(fleet *Fleet) {
+	for _, shard := range fleet.Shards {
+		if countServingNodes(shard.NodeStates) == 0 {
+			h.addCause(HealthFailing, "No cache node of shard %d is ready, so slots %s fail.", shard.Index, shard.FormatSlots())
+		}
+		h.addOriginCauses(fmt.Sprint("shard ", shard.Index), shard.Origin)
+	}
+	if fleet.GetOrigins().HasMixedBudgets() {
+		h.addCause(HealthImpaired, "A change of the budget has reached only some shards: repeat lodestar budget.")
+	}
+}
+
+func countServingNodes(states map[State]int) int {
+	return states[StateReady] + states[StateWarming] + states[StateDraining]
+}
+
+func (h *Headline) addOriginCauses(subject string, origin *Origin) {
 	if origin == nil {
 		return
 	}
 	if origin.RejectedTotal > 0 {
-		h.addCause(HealthFailing, "Budget violated: the origin has rejected %s reads.", humanize.Comma(origin.RejectedTotal))
+		h.addCause(HealthFailing, "Budget violated: %s has rejected %s reads.", subject, humanize.Comma(origin.RejectedTotal))
 	}
 	if origin.IsBudgetNearlyExhausted() {
-		h.addCause(HealthImpaired, "Misses use %d%% of the origin's budget.", 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)))
+		h.addCause(HealthImpaired, "Misses use %d%% of %s's budget.", 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), subject)
 	}
 }
 
@@ -145,7 +165,7 @@ func (h *Headline) addRegionCauses(regions []Region, traffic *Traffic) {
 	servingCount := 0
 	var failing []string
 	for _, region := range regions {
-		servingCount += region.NodeCount - region.NodeStates[StateNotReady] - region.NodeStates[StateUnreachable]
+		servingCount += countServingNodes(region.NodeStates)
 		o := traffic.Regions[region.Name]
 		if IsBelowTarget(o.Reads.CountFresh(), o.Reads.CountAll()) || IsBelowTarget(o.Writes.Acknowledged, o.Writes.CountAll()) {
 			failing = append(failing, region.Name)

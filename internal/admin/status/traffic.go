@@ -92,17 +92,18 @@ func CountTraffic(fleets ...*Fleet) *Traffic {
 
 func (t *Traffic) addInterval(previous, current *Fleet) {
 	type identity struct {
-		role pki.Role
-		name string
+		role  pki.Role
+		name  string
+		shard int
 	}
 	earlierProcesses := map[identity]Process{}
 	for _, process := range previous.Processes {
-		earlierProcesses[identity{process.Role, process.Name}] = process
+		earlierProcesses[identity{process.Role, process.Name, process.Shard}] = process
 	}
 	elapsed := max(time.Duration(current.CollectedUnixMS-previous.CollectedUnixMS)*time.Millisecond, 0)
 	t.Duration += elapsed
 	for _, process := range current.Processes {
-		switch earlier := earlierProcesses[identity{process.Role, process.Name}]; {
+		switch earlier := earlierProcesses[identity{process.Role, process.Name, process.Shard}]; {
 		case earlier.StartedUnixMS == process.StartedUnixMS:
 			t.addProcess(&earlier, &process)
 		case earlier.StartedUnixMS != 0 || process.UptimeSeconds <= elapsed.Seconds():

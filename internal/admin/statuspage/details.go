@@ -6,12 +6,16 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // listProcessFigures describes the process that the viewer has selected.
-func listProcessFigures(process *status.Process) (figures []figure) {
+func listProcessFigures(process *status.Process, isSharded bool) (figures []figure) {
 	addFigure := func(name, value string) { figures = append(figures, figure{Name: name, Value: value}) }
 	addFigure("Role", string(process.Role))
+	if isSharded && process.Role != pki.RoleGateway {
+		addFigure("Shard", fmt.Sprint(process.Shard))
+	}
 	addFigure("Address", process.HTTPAddr)
 	if process.Reason != "" {
 		addFigure("Reason", process.Reason)

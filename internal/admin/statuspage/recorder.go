@@ -34,13 +34,18 @@ type recording struct {
 // directly when no log replica lists them. previous may be nil.
 func collectFleet(ctx context.Context, client *status.Client, previous *status.Fleet) *status.Fleet {
 	fleet := status.Collect(ctx, client)
-	if previous == nil || len(fleet.Regions) > 0 || len(previous.Regions) == 0 {
+	if previous == nil {
 		return fleet
 	}
-	extended := *client
+	extended, unlistedShards := *client, fleet.ListShardsWithoutNodes()
 	extended.Seeds = slices.Clone(client.Seeds)
 	for _, node := range previous.GetProcesses(pki.RoleCache) {
-		extended.Seeds = append(extended.Seeds, node.Member)
+		if slices.Contains(unlistedShards, node.Shard) {
+			extended.Seeds = append(extended.Seeds, node.Member)
+		}
+	}
+	if len(extended.Seeds) == len(client.Seeds) {
+		return fleet
 	}
 	return status.Collect(ctx, &extended)
 }

@@ -13,6 +13,7 @@ import (
 	"html/template"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
@@ -113,6 +115,9 @@ func (s *server) serveTargets(writer http.ResponseWriter, request *http.Request)
 	groups := []targetGroup{{[]string{request.Host}, map[string]string{"role": "status-page"}}}
 	for _, process := range append(fleet.ListLostNodes(), fleet.Processes...) {
 		labels := map[string]string{"instance": process.Name, "role": string(process.Role), "region": process.Region}
+		if fleet.IsSharded() && process.Role != pki.RoleGateway {
+			labels["shard"] = strconv.Itoa(process.Shard)
+		}
 		groups = append(groups, targetGroup{[]string{process.HTTPAddr}, labels})
 	}
 	status.WriteJSON(writer, groups)

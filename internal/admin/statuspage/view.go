@@ -50,12 +50,14 @@ func getStateStyle(state status.State) stateStyle {
 
 // view is the input of page.html.tmpl.
 type view struct {
-	CollectedAt            string
-	Headline               *status.Headline
-	HeadlineStyle          stateStyle
-	Figures                []figure
-	Legend                 []stateStyle
-	Regions                []regionView
+	CollectedAt   string
+	Headline      *status.Headline
+	HeadlineStyle stateStyle
+	Figures       []figure
+	Legend        []stateStyle
+	Regions       []regionView
+	// Shards is empty in a fleet of one shard.
+	Shards                 []shardView
 	Selected               *tile
 	SelectedFigures        []figure
 	Problems               []problem
@@ -97,6 +99,10 @@ func buildView(r *recording, selectedName string) *view {
 	}
 	v.HeadlineStyle = healthStyles[v.Headline.Health]
 
+	if fleet.IsSharded() {
+		v.Shards = listShardViews(fleet.Shards)
+	}
+
 	regions := map[string]*regionView{}
 	for _, region := range fleet.Regions {
 		regions[region.Name] = newRegionView(region, traffic, fleet.GetKeyCount() > 0)
@@ -112,7 +118,7 @@ func buildView(r *recording, selectedName string) *view {
 			region.Servers = append(region.Servers, next)
 		}
 		if next.IsSelected {
-			v.Selected, v.SelectedFigures = &next, listProcessFigures(&process)
+			v.Selected, v.SelectedFigures = &next, listProcessFigures(&process, fleet.IsSharded())
 		}
 		if process.State != status.StateReady {
 			v.addProblem(&process)

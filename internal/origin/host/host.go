@@ -57,7 +57,7 @@ type Host struct {
 func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
 	h := &Host{env: env, fs: options.FS, store: store, export: export, countKeys: options.CountKeys}
 	env.Do(func() {
-		h.Audit = NewAudit(options.Budget, env.Now(), options.StartedAt)
+		h.Audit = NewAudit(options.Shard.GetPart(options.Budget), env.Now(), options.StartedAt)
 		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0
 		h.Server, err = origin.NewServer(env, backend, options.Options)
 	})

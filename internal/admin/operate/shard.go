@@ -1,0 +1,99 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/security/pki"
+)
+
+func (o *Operator) countShards() keyspace.ShardCount {
+	return keyspace.ShardCount(len(o.listSeeds(pki.RoleOrigin)))
+}
+
+// listReplicas returns the log replicas of one shard.
+func (o *Operator) listReplicas(shardIndex int) []status.Member {
+	return slices.DeleteFunc(o.listSeeds(pki.RoleLog), func(seed status.Member) bool { return seed.Shard != shardIndex })
+}
+
+// runAtOrigins calls run for all origins at once, so that one that is down holds no other back.
+func (o *Operator) runAtOrigins(run func(origin status.Member) error) error {
+	origins := o.listSeeds(pki.RoleOrigin)
+	problems := make([]error, len(origins))
+	var group sync.WaitGroup
+	for index, origin := range origins {
+		group.Go(func() { problems[index] = run(origin) })
+	}
+	group.Wait()
+	return errors.Join(problems...)
+}
+
+// fetchPlacement returns a shard's map from a ready process, or else from any that has one.
+func (o *Operator) fetchPlacement(ctx context.Context, shardIndex int) (*status.Placement, error) {
+	var latest *status.Placement
+	// The shard of a cache node among the seeds is unknown until it answers.
+	sources := append(o.listReplicas(shardIndex), o.listSeeds(pki.RoleCache)...)
+	_, err := o.findFirst(ctx, sources, true, func(process *status.Process) bool {
+		if process.Placement == nil || process.Shard != shardIndex {
+			return false
+		}
+		if latest == nil || process.Placement.Epoch >= latest.Epoch {
+			latest = process.Placement
+		}
+		return process.State == status.StateReady
+	})
+	if latest == nil {
+		return nil, fmt.Errorf("list the cache nodes: ask the log replicas and any --seed: %w", err)
+	}
+	return latest, nil
+}
+
+// fetchPlacements returns the maps that it can get, and an error for each other shard.
+func (o *Operator) fetchPlacements(ctx context.Context) ([]*status.Placement, error) {
+	placements := make([]*status.Placement, o.countShards())
+	err := o.runAtOrigins(func(origin status.Member) (err error) {
+		placements[origin.Shard], err = o.fetchPlacement(ctx, origin.Shard)
+		return err
+	})
+	return slices.DeleteFunc(placements, func(placement *status.Placement) bool { return placement == nil }), err
+}
+
+// locateNode returns the named cache node and its shard's map. Other shards may be down.
+func (o *Operator) locateNode(ctx context.Context, name string) (*status.Placement, status.Member, error) {
+	placements, fetchError := o.fetchPlacements(ctx)
+	var found *status.Placement
+	var node status.Member
+	for _, placement := range placements {
+		candidate, err := findNode(placement, name)
+		if err != nil || o.NodeShard != nil && candidate.Shard != *o.NodeShard {
+			continue
+		}
+		if found != nil {
+			return nil, node, fmt.Errorf("shards %d and %d both have a cache node named %q: select one with --shard", node.Shard, candidate.Shard, name)
+		}
+		found, node = placement, candidate
+	}
+	if found == nil {
+		return nil, node, cmp.Or(fetchError, newUnknownNodeError(name))
+	}
+	return found, node, nil
+}
+
+// fetchKeyPlacement returns the map of the shard that holds key. It must list the named node, if there is one.
+func (o *Operator) fetchKeyPlacement(ctx context.Context, key, nodeName string) (*status.Placement, error) {
+	shardIndex := o.countShards().LocateKey([]byte(key))
+	placement, err := o.fetchPlacement(ctx, shardIndex)
+	if err != nil || nodeName == "" || o.countShards() == 1 {
+		return placement, err
+	}
+	if _, err := findNode(placement, nodeName); err != nil {
+		return nil, fmt.Errorf("%q belongs to shard %d, which has no cache node named %q; lodestar status --nodes lists them", key, shardIndex, nodeName)
+	}
+	return placement, nil
+}
