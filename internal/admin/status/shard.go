@@ -20,7 +20,7 @@ type Shard struct {
 	// MaxProofAgeSeconds is nil if no reachable node has a proof.
 	MaxProofAgeSeconds *float64 `json:"max_proof_age_seconds"`
 	// Origin is nil if the origin is unreachable.
-	Origin *Origin `json:"-"`
+	Origin *Origin `json:"origin"`
 }
 
 func summarizeShards(processes []Process) []Shard {
