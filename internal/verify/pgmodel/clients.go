@@ -11,22 +11,48 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
-// client reads and writes through the cache node, and reports the outcomes to the oracle.
+// keyServer is a cache node or a gateway.
+type keyServer struct {
+	*redis.Client
+	name string
+}
+
+func dialKeyServer(process *localcluster.Process) keyServer {
+	options := &redis.Options{Addr: process.RESPAddr, Protocol: 2, MaxRetries: -1, DialerRetries: 1, DisableIdentity: true, PoolSize: 1000, ReadTimeout: 10 * time.Second}
+	return keyServer{Client: redis.NewClient(options), name: process.Name}
+}
+
+// client reads and writes through the fleet, and reports the outcomes to the oracle.
 type client struct {
-	redis  *redis.Client
-	oracle *oracle
-	tokens *tokenSource
+	servers []keyServer
+	oracle  *oracle
+	tokens  *tokenSource
 	// unfencedUntil ends the period in which Lodestar may still use a former primary that accepts writes.
 	// It promises only the staleness bound then, so clients send no write, and STRICT is not checked.
 	unfencedUntil     atomic.Pointer[time.Time]
 	acknowledgedCount atomic.Int64
 }
 
-func newClient(address string, o *oracle, tokens *tokenSource) *client {
-	options := &redis.Options{Addr: address, Protocol: 2, MaxRetries: -1, DialerRetries: 1, DisableIdentity: true, PoolSize: 1000, ReadTimeout: 10 * time.Second}
-	return &client{redis: redis.NewClient(options), oracle: o, tokens: tokens}
+func newClient(f *fleet, o *oracle, tokens *tokenSource) *client {
+	c := &client{oracle: o, tokens: tokens}
+	for _, process := range f.listKeyServers() {
+		c.servers = append(c.servers, dialKeyServer(process))
+	}
+	return c
+}
+
+// drawServer is not seeded, because its callers' order depends on timing.
+func (c *client) drawServer() keyServer { return c.servers[rand.IntN(len(c.servers))] }
+
+func (c *client) close() (err error) {
+	for _, server := range c.servers {
+		err = errors.Join(err, server.Close())
+	}
+	return err
 }
 
 func (c *client) isUnfenced() bool {
@@ -35,8 +61,8 @@ func (c *client) isUnfenced() bool {
 }
 
 // readKeys records the fresh replies, and returns the first error among the others.
-func (c *client) readKeys(ctx context.Context, keys []string, isStrict bool) (firstErr error) {
-	pipeline := c.redis.Pipeline()
+func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, isStrict bool) (firstErr error) {
+	pipeline := server.Pipeline()
 	commands := make([]*redis.Cmd, len(keys))
 	for index, key := range keys {
 		arguments := []any{"LS.GET", key}
@@ -51,9 +77,9 @@ func (c *client) readKeys(ctx context.Context, keys []string, isStrict bool) (fi
 	repliedAt := time.Now()
 	isStrict = isStrict && !c.isUnfenced()
 	for index, command := range commands {
-		r := read{key: keys[index], isStrict: isStrict, sentAt: sentAt, repliedAt: repliedAt}
+		r := read{server: server.name, key: keys[index], isStrict: isStrict, sentAt: sentAt, repliedAt: repliedAt}
 		if err := r.parseReply(command); err != nil {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("read %s: %w", r.key, err))
+			firstErr = cmp.Or(firstErr, fmt.Errorf("read %s at %s: %w", r.key, r.server, err))
 			continue
 		}
 		c.oracle.recordRead(r)
@@ -84,10 +110,18 @@ func (r *read) parseReply(command *redis.Cmd) error {
 }
 
 // readRows reads every family's keys for the ordinals from firstRow up to endRow that are revealed.
-func (c *client) readRows(ctx context.Context, t *table, firstRow, endRow int, isStrict bool) error {
+func (c *client) readRows(ctx context.Context, server keyServer, t *table, firstRow, endRow int, isStrict bool) error {
 	t.readMutex.Lock()
 	defer t.readMutex.Unlock()
-	return c.readKeys(ctx, t.listKeys(firstRow, min(endRow, int(t.revealedCount.Load()))), isStrict)
+	return c.readKeys(ctx, server, t.listKeys(firstRow, min(endRow, int(t.revealedCount.Load()))), isStrict)
+}
+
+// readTable reads the table's revealed keys strictly at every server.
+func (c *client) readTable(ctx context.Context, t *table) (firstErr error) {
+	for _, server := range c.servers {
+		firstErr = cmp.Or(firstErr, c.readRows(ctx, server, t, 0, rowCount, true))
+	}
+	return firstErr
 }
 
 // writeRow sets or deletes the column a of a row, through one of the first two families.
@@ -107,7 +141,7 @@ func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) erro
 	if err := t.sampleCommittedLocked(ctx); err != nil {
 		return err
 	}
-	err := c.redis.Do(ctx, arguments...).Err()
+	err := c.drawServer().Do(ctx, arguments...).Err()
 	switch {
 	case err == nil:
 		t.acknowledged[ordinal] = effects[0]

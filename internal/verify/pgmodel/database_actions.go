@@ -158,7 +158,7 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 	}
 	c.servers = append(c.servers, backup)
 	if r.random.IntN(2) == 0 { // A snapshot of the disk has the slot, unlike a base backup.
-		const slot = "/pg_replslot/lodestar"
+		slot := "/pg_replslot/" + r.shard.slot
 		r.recordOutcome("copy the slot", backup.Run("cp", "-pR", c.primary.Load().GetDataDirectory()+slot, backup.GetDataDirectory()+slot))
 	}
 	r.runSQL("{update}; {change}")
@@ -222,7 +222,7 @@ func overtakeCommit(r *stepRun) error {
 		return err
 	}
 	statements := r.expandTemplate(pickOne(r.random, "{update}", "{update}; {bulk}", "{swap_labels}", "{swap_columns}", "ALTER TYPE {name}_pair ADD ATTRIBUTE {new} integer",
-		"ALTER PUBLICATION lodestar DROP TABLE {name}", "ALTER PUBLICATION lodestar SET (publish = 'insert')"))
+		"ALTER PUBLICATION {slot} DROP TABLE {name}", "ALTER PUBLICATION {slot} SET (publish = 'insert')"))
 	r.repairs = append(r.repairs, func() { r.runSQL(publishAll) })
 	done := make(chan struct{})
 	r.awaitCommit(statements, func() error {
@@ -322,16 +322,16 @@ func dropConnections(r *stepRun) error {
 
 // dropSlot drops the slot, replaces it, or moves it past a change that Lodestar has not received.
 func dropSlot(r *stepRun) error {
-	if err := killProcesses(r.ctx, r.fleet.origin); err != nil {
+	if err := killProcesses(r.ctx, r.shard.origin); err != nil {
 		return err
 	}
-	r.runAdminSQL("SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = 'lodestar'")
+	r.runAdminSQL("SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = '{slot}'")
 	r.runSQL("{update}")
 	r.runAdminSQL("SET statement_timeout = '1s'; " + pickOne(r.random,
-		"SELECT pg_drop_replication_slot('lodestar')",
-		"SELECT pg_drop_replication_slot('lodestar'); SELECT pg_create_logical_replication_slot('lodestar', 'pgoutput')",
-		"SELECT pg_replication_slot_advance('lodestar', pg_current_wal_lsn())"))
-	return r.fleet.startProcesses(r.fleet.origin)
+		"SELECT pg_drop_replication_slot('{slot}')",
+		"SELECT pg_drop_replication_slot('{slot}'); SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')",
+		"SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())"))
+	return r.fleet.startProcesses(r.shard.origin)
 }
 
 // changeDefaults changes settings on which neither values nor durability may depend.

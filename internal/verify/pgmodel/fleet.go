@@ -7,60 +7,37 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
-const loopbackHost = "127.0.0.1"
-
-// fleet is one process of each role. It uses only the executable's documented commands, so that any build can be tested.
+// fleet uses only the executable's documented commands, so that any build can be tested.
 type fleet struct {
-	executable, directory         string
-	settings, postgresSettings    map[string]any
-	origin, log, admission, cache *localcluster.Process
-	processes                     []*localcluster.Process
-	releasePorts                  func()
-}
-
-func newFleet(executable, directory, inlineLimit string, c *cluster) (*fleet, error) {
-	ports, releasePorts, err := localcluster.ReservePorts(9, directory)
-	if err != nil {
-		return nil, err
-	}
-	f := &fleet{executable: executable, directory: directory, releasePorts: releasePorts}
-	buildServer := func(index int) map[string]any {
-		return map[string]any{"region": "r0", "host": loopbackHost, "http_port": ports[2*index], "rpc_port": ports[2*index+1]}
-	}
-	f.postgresSettings = map[string]any{"url": c.getURL(), "standby_url": formatURL(c.standbyEndpoint.getAddress())}
-	f.settings = map[string]any{
-		"regions": []string{"r0"}, "partitions": 4,
-		"origin":    map[string]any{"server": buildServer(0), "inline_limit": inlineLimit, "postgres": f.postgresSettings},
-		"log":       map[string]any{"replicas": []any{buildServer(1)}},
-		"admission": map[string]any{"servers": []any{buildServer(2)}},
-		"cache":     map[string]any{"initial_nodes": 1, "hosts": []string{loopbackHost}},
-		"clients":   map[string]any{"tls": false, "require_credentials": false},
-	}
-	f.origin = f.addProcess("origin", "origin")
-	f.log = f.addProcess("log-0", "log", "--name", "log-0")
-	f.admission = f.addProcess("admission-0", "admission", "--name", "admission-0")
-	f.cache = f.addProcess("cache-0", "cache", "--name", "cache-0", "--region", "r0", "--host", loopbackHost, "--drain-delay", "0s",
-		"--http-port", strconv.Itoa(ports[6]), "--rpc-port", strconv.Itoa(ports[7]), "--resp-port", strconv.Itoa(ports[8]))
-	f.cache.RESPAddr = fmt.Sprint(loopbackHost, ":", ports[8])
-	return f, nil
+	layout
+	executable, directory string
+	// settings is the config file, and the other two are tables within it.
+	settings, originSettings, postgresSettings map[string]any
+	shards                                     []*shard
+	gateways, processes                        []*localcluster.Process
+	releasePorts                               func()
 }
 
 func (f *fleet) getConfigPath() string { return filepath.Join(f.directory, "lodestar.toml") }
 
-func (f *fleet) addProcess(name, role string, arguments ...string) *localcluster.Process {
-	process := &localcluster.Process{
-		Name: name, Argv: append([]string{f.executable, role, "--config", f.getConfigPath()}, arguments...),
-		DataDir: filepath.Join(f.directory, "data", name), LogFile: filepath.Join(f.directory, name+".log"),
+func (f *fleet) listProcesses(role pki.Role) []*localcluster.Process {
+	return slices.DeleteFunc(slices.Clone(f.processes), func(process *localcluster.Process) bool { return process.Role != role })
+}
+
+// listKeyServers returns the processes that take any key.
+func (f *fleet) listKeyServers() []*localcluster.Process {
+	if f.shardCount > 1 {
+		return f.gateways
 	}
-	f.processes = append(f.processes, process)
-	return process
+	return slices.Concat(f.gateways, f.shards[0].nodes)
 }
 
 func (f *fleet) writeConfig(mappings []map[string]any) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/verify/localcluster"
@@ -18,18 +19,18 @@ var exportRelated = []string{"change", "commit-asynchronously", "restart-databas
 var fleetActions = []action{
 	newOperatorAction("export", 4, func(r *stepRun) error { return r.exportAndInstall() }, exportRelated...),
 	newOperatorAction("export-standby", 3, func(r *stepRun) error { return r.exportAndInstall("--standby") }, exportRelated...),
-	newOperatorAction("restart-origin", 6, func(r *stepRun) error { return r.restartProcess(r.fleet.origin) }, "change", "restore", "switch-over", "swap-columns", "set-unlogged", "drop-column"),
-	newOperatorAction("restart-log", 1, func(r *stepRun) error { return r.restartProcess(r.fleet.log) }, "change", "restart-database", "truncate"),
-	newOperatorAction("restart-cache", 2, func(r *stepRun) error { return r.restartProcess(r.fleet.cache) }, "change", "truncate", "alter-type"),
+	newOperatorAction("restart-origin", 6, func(r *stepRun) error { return r.restartProcess(r.shard.origin) }, "change", "restore", "switch-over", "swap-columns", "set-unlogged", "drop-column"),
+	newOperatorAction("restart-log", 1, func(r *stepRun) error { return r.restartProcess(r.shard.log) }, "change", "restart-database", "truncate"),
+	newOperatorAction("restart-cache", 2, func(r *stepRun) error { return r.restartProcess(r.drawNodes()[0]) }, "change", "truncate", "alter-type"),
 	newOperatorAction("pause-origin", 2, pauseOrigin, "change", "switch-over", "swap-columns", "restart-database"),
 	newOperatorAction("wipe-cache", 2, wipeCache),
 	newOperatorAction("replace-log", 1, replaceLog),
 }
 
-// exportAndInstall exports during the nested steps. If that succeeds, the cache node restarts from the export.
+// exportAndInstall exports during the nested steps. If that succeeds, some cache nodes restart from the export.
 func (r *stepRun) exportAndInstall(flags ...string) error {
 	directory := filepath.Join(r.fleet.directory, r.expandTemplate("export-{new}"))
-	arguments := append([]string{"export", "--output", directory, "--rows-per-second", pickOne(r.random, "200", "1000", "20000")}, flags...)
+	arguments := slices.Concat([]string{"export", "--output", directory, "--rows-per-second", pickOne(r.random, "200", "1000", "20000")}, flags, r.shard.flags)
 	ctx, cancel := context.WithTimeout(r.ctx, exportTimeout)
 	defer cancel()
 	result := make(chan error, 1)
@@ -46,14 +47,24 @@ func (r *stepRun) exportAndInstall(flags ...string) error {
 	if exportErr != nil {
 		return nil
 	}
-	if err := r.wipeProcesses(r.fleet.cache); err != nil {
+	nodes := r.drawNodes()
+	if err := r.wipeProcesses(nodes...); err != nil {
 		return err
 	}
-	if err := r.fleet.runCommand(r.ctx, "install-export", "--export", directory, "--data-dir", r.fleet.cache.DataDir); err != nil {
-		return err
+	for _, node := range nodes {
+		if err := r.fleet.runCommand(r.ctx, "install-export", "--export", directory, "--data-dir", node.DataDir); err != nil {
+			return err
+		}
 	}
 	defer r.sleepPastBound()
-	return r.fleet.startProcesses(r.fleet.cache)
+	return r.fleet.startProcesses(nodes...)
+}
+
+// drawNodes returns at least one of the shard's cache nodes.
+func (r *stepRun) drawNodes() []*localcluster.Process {
+	nodes := slices.Clone(r.shard.nodes)
+	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[r.random.IntN(len(nodes)):]
 }
 
 func (r *stepRun) wipeProcesses(processes ...*localcluster.Process) error {
@@ -81,7 +92,7 @@ func (r *stepRun) restartProcess(process *localcluster.Process) error {
 }
 
 func pauseOrigin(r *stepRun) error {
-	origin := r.fleet.origin
+	origin := r.shard.origin
 	if err := errors.Join(r.fleet.startProcesses(origin), origin.Pause()); err != nil {
 		return err
 	}
@@ -89,19 +100,20 @@ func pauseOrigin(r *stepRun) error {
 }
 
 func wipeCache(r *stepRun) error {
-	return errors.Join(r.wipeProcesses(r.fleet.cache), r.fleet.startProcesses(r.fleet.cache))
+	nodes := r.drawNodes()
+	return errors.Join(r.wipeProcesses(nodes...), r.fleet.startProcesses(nodes...))
 }
 
 // replaceLog recovers from the loss of the log's disk, and possibly of the origin's.
 func replaceLog(r *stepRun) error {
-	f := r.fleet
-	lost := []*localcluster.Process{f.log, f.origin}[:1+r.random.IntN(2)]
-	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, f.origin), r.wipeProcesses(lost...)); err != nil {
+	lost := []*localcluster.Process{r.shard.log, r.shard.origin}[:1+r.random.IntN(2)]
+	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, r.shard.origin), r.wipeProcesses(lost...)); err != nil {
 		return err
 	}
+	arguments := append([]string{"create-log"}, r.shard.flags...)
 	// An enclosing step may cancel the command's statement.
-	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return f.runCommand(r.ctx, "create-log") }); err != nil {
+	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.fleet.runCommand(r.ctx, arguments...) }); err != nil {
 		return err
 	}
-	return f.startProcesses(f.log, f.origin)
+	return r.fleet.startProcesses(r.shard.log, r.shard.origin)
 }

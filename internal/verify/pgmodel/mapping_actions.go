@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.com/lodestar/internal/security/pki"
 )
 
 var mappingActions = []action{
@@ -24,7 +26,8 @@ func (r *stepRun) applyMappings() error {
 			return err
 		}
 	}
-	return errors.Join(killProcesses(r.ctx, r.fleet.origin), r.fleet.startProcesses(r.fleet.origin))
+	origins := r.fleet.listProcesses(pki.RoleOrigin)
+	return errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...))
 }
 
 // changeMapping gives a family another value column.
@@ -83,11 +86,12 @@ func writeBack(r *stepRun) error {
 	}
 	keys := t.listKeys(ordinal, ordinal+1)
 	before := r.oracle.listCurrentValues(keys)
-	reply, _ := r.client.redis.Do(r.ctx, "LS.GET", keys[1], "STRICT").Slice()
+	server := r.client.drawServer()
+	reply, _ := server.Do(r.ctx, "LS.GET", keys[1], "STRICT").Slice()
 	if len(reply) == 0 || reply[0] == nil {
 		return nil // The read was refused, or the row is absent.
 	}
-	r.recordOutcome("write back "+keys[1], r.client.redis.Do(r.ctx, "LS.SET", keys[1], reply[0]).Err())
+	r.recordOutcome("write back "+keys[1], server.Do(r.ctx, "LS.SET", keys[1], reply[0]).Err())
 	_ = t.sampleCommittedLocked(r.ctx) // After a failure, the next change takes the sample.
 	if after := r.oracle.listCurrentValues(keys); !slices.Equal(after, before) {
 		return fmt.Errorf("writing back the value of %s changed %q to %q", keys[1], before, after)

@@ -3,6 +3,7 @@ package pgmodel
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -30,21 +31,23 @@ type keyHistory struct {
 	unknownWrites []string
 	// unsampledWrites holds such texts for the writes that a crash followed, with the time in which they may have been visible.
 	unsampledWrites []period
-	// lastRead is the latest checked read.
-	lastRead *read
+	// lastReads holds the latest checked read at each server.
+	lastReads map[string]*read
+	// readsByVersion holds a checked read of each version, at any server.
+	readsByVersion map[int64]*read
 }
 
-// read is a fresh reply. The reads of one key do not overlap.
+// read is a fresh reply. The reads of one key at one server do not overlap.
 type read struct {
-	key, value, source string
-	version            int64
-	isStrict           bool
-	sentAt, repliedAt  time.Time
+	server, key, value, source string
+	version                    int64
+	isStrict                   bool
+	sentAt, repliedAt          time.Time
 }
 
 func (r *read) String() string {
-	return fmt.Sprintf("%s = %s (version %d from %s, strict %t, %s to %s)",
-		r.key, abbreviate(r.value), r.version, r.source, r.isStrict, r.sentAt.Format(timeLayout), r.repliedAt.Format(timeLayout))
+	return fmt.Sprintf("%s = %s (version %d at %s from %s, strict %t, %s to %s)",
+		r.key, abbreviate(r.value), r.version, r.server, r.source, r.isStrict, r.sentAt.Format(timeLayout), r.repliedAt.Format(timeLayout))
 }
 
 // abbreviate shortens each run of one token.
@@ -69,7 +72,7 @@ func (o *oracle) getHistory(key string) *keyHistory {
 		o.histories = map[string]*keyHistory{}
 	}
 	if o.histories[key] == nil {
-		o.histories[key] = &keyHistory{}
+		o.histories[key] = &keyHistory{lastReads: map[string]*read{}, readsByVersion: map[int64]*read{}}
 	}
 	return o.histories[key]
 }
@@ -150,7 +153,6 @@ func (o *oracle) checkReads(sampledAt time.Time) (checkedCount int, err error) {
 		if err := h.checkVersion(&r); err != nil {
 			return checkedCount, err
 		}
-		h.lastRead = &r
 		checkedCount++
 	}
 	o.unchecked = remaining
@@ -196,14 +198,16 @@ func (h *keyHistory) checkValue(r *read) error {
 	return fmt.Errorf("wrong answer: %v: %s", r, text)
 }
 
+// checkVersion compares r with the earlier reads, and adds it to them.
 func (h *keyHistory) checkVersion(r *read) error {
-	switch previous := h.lastRead; {
-	case previous == nil:
-	case r.version < previous.version:
+	if previous := h.lastReads[r.server]; previous != nil && r.version < previous.version {
 		return fmt.Errorf("version decreased: %v after %v", r, previous)
-	case r.version == previous.version && r.value != previous.value:
-		return fmt.Errorf("two values at one version: %v after %v", r, previous)
 	}
+	if other := h.readsByVersion[r.version]; other != nil && r.value != other.value {
+		return fmt.Errorf("two values at one version: %v and %v", r, other)
+	}
+	h.lastReads[r.server] = r
+	h.readsByVersion[r.version] = r
 	return nil
 }
 
@@ -217,12 +221,15 @@ func (o *oracle) listCurrentValues(keys []string) (values []string) {
 	return values
 }
 
-// listLastReads returns the latest checked read of each of keys, which must have one.
+// listLastReads returns the latest checked read of each of keys at each server.
 func (o *oracle) listLastReads(keys []string) (reads []*read) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, key := range keys {
-		reads = append(reads, o.getHistory(key).lastRead)
+		lastReads := o.getHistory(key).lastReads
+		for _, server := range slices.Sorted(maps.Keys(lastReads)) {
+			reads = append(reads, lastReads[server])
+		}
 	}
 	return reads
 }

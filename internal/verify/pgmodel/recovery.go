@@ -87,7 +87,7 @@ func (s *schedule) checkRecovery() error {
 }
 
 func (s *schedule) probeTable(t *table, random *rand.Rand) error {
-	if err := s.client.readRows(s.ctx, t, 0, rowCount, true); err != nil {
+	if err := s.client.readTable(s.ctx, t); err != nil {
 		return err
 	}
 	update := newExpander(t.tableSchema, random, &s.tokenSource, 0, sqlRowCount).expandTemplate("{upsert}; {update}")
@@ -115,7 +115,7 @@ func (s *schedule) checkReads() error {
 // checkUndisturbedTablesReadable runs while another table's fault lasts.
 func (s *schedule) checkUndisturbedTablesReadable() error {
 	for _, t := range s.undisturbed {
-		if err := retryUntilTimeout(s.ctx, recoveryTimeout, func() error { return s.client.readRows(s.ctx, t, 0, rowCount, true) }); err != nil {
+		if err := retryUntilTimeout(s.ctx, recoveryTimeout, func() error { return s.client.readTable(s.ctx, t) }); err != nil {
 			return fmt.Errorf("not isolated: refused for %v during a step on another table: %w", recoveryTimeout, err)
 		}
 	}

@@ -43,6 +43,7 @@ const (
 	setupStream = stepSeedCount + iota
 	planStream
 	firstLoadStream
+	layoutStream = firstLoadStream + 2*tableCount
 )
 
 // Options describe one schedule.
@@ -118,7 +119,7 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 	return nil
 }
 
-func (s *schedule) start() (err error) {
+func (s *schedule) start() error {
 	random := rand.New(rand.NewPCG(s.options.Seed, setupStream))
 	s.cluster = &cluster{topology: drawTopology(random)}
 	if s.options.IsFirstRelease && s.cluster.sessionAttributes != "" {
@@ -128,10 +129,9 @@ func (s *schedule) start() (err error) {
 	if err := s.cluster.start(s.ctx, s.options.Template); err != nil {
 		return err
 	}
-	if s.fleet, err = newFleet(s.options.Executable, s.options.Directory, pickOne(random, "4KiB", "4KiB", "0"), s.cluster); err != nil {
+	if err := s.createFleet(random); err != nil {
 		return err
 	}
-	s.client = newClient(s.fleet.cache.RESPAddr, &s.oracle, &s.tokenSource)
 	for index := range tableCount {
 		if err := s.createTable(random, index); err != nil {
 			return err
@@ -149,6 +149,23 @@ func (s *schedule) start() (err error) {
 		return err
 	}
 	return s.checkRecovery()
+}
+
+func (s *schedule) createFleet(random *rand.Rand) (err error) {
+	l := drawLayout(rand.New(rand.NewPCG(s.options.Seed, layoutStream)))
+	if s.options.IsFirstRelease {
+		l = minimalLayout
+	}
+	s.logger.Info("creating the fleet", "layout", fmt.Sprintf("%+v", l))
+	if s.fleet, err = newFleet(s.options.Executable, s.options.Directory, l); err != nil {
+		return err
+	}
+	s.fleet.settings["partitions"] = 4
+	s.fleet.originSettings["inline_limit"] = pickOne(random, "4KiB", "4KiB", "0")
+	s.fleet.postgresSettings["url"] = s.cluster.getURL()
+	s.fleet.postgresSettings["standby_url"] = formatURL(s.cluster.standbyEndpoint.getAddress())
+	s.client = newClient(s.fleet, &s.oracle, &s.tokenSource)
+	return nil
 }
 
 func (s *schedule) createTable(random *rand.Rand, index int) error {
@@ -187,8 +204,8 @@ func (s *schedule) readContinuously(t *table, random *rand.Rand) {
 		if firstRow >= int(t.revealedCount.Load()) {
 			firstRow = firstQuietRow
 		}
-		_ = s.client.readRows(s.ctx, t, 0, firstQuietRow, random.IntN(3) == 0)
-		_ = s.client.readRows(s.ctx, t, firstRow, firstRow+windowRowCount, random.IntN(6) == 0)
+		_ = s.client.readRows(s.ctx, s.client.drawServer(), t, 0, firstQuietRow, random.IntN(3) == 0)
+		_ = s.client.readRows(s.ctx, s.client.drawServer(), t, firstRow, firstRow+windowRowCount, random.IntN(6) == 0)
 	}
 }
 
@@ -206,7 +223,7 @@ func (s *schedule) writeContinuously(t *table, random *rand.Rand) {
 func (s *schedule) close(ctx context.Context) (err error) {
 	s.fail(nil)
 	if s.fleet != nil {
-		err = errors.Join(s.fleet.close(ctx), s.client.redis.Close())
+		err = errors.Join(s.fleet.close(ctx), s.client.close())
 	}
 	s.goroutines.Wait()
 	s.pendingCommits.Wait()

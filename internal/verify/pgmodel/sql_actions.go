@@ -54,7 +54,7 @@ var dataActions = []action{
 	newSQLAction("merge", "MERGE INTO {name} USING (SELECT {token} % 7 AS n) s ON owner = n WHEN MATCHED AND c IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET a = '{token}'").withMinVersion(15),
 	newSQLAction("copy", `DO $$ BEGIN EXECUTE format('COPY (SELECT {key}, {token} FROM {leaf}) TO %L', current_setting('data_directory') || '/{new}'); END $$; DELETE FROM {leaf}; COPY {name} ({key}, a) FROM '{new}'`),
 	newSQLAction("change-partition", "UPDATE {leaf} SET a = '{token}' WHERE {rows}"),
-	newSQLAction("emit-message", "SELECT pg_logical_emit_message(true, 'lodestar', 'marker 1'), pg_logical_emit_message(false, 'other', ''); {change}"),
+	newSQLAction("emit-message", "SELECT pg_logical_emit_message(true, '{slot}', 'marker 1'), pg_logical_emit_message(false, 'other', ''); {change}"),
 	newSQLAction("stream", "{update}; {bulk}; {change}", "{change}; SAVEPOINT large; {update}; {bulk}; ROLLBACK TO large; {change}",
 		"SAVEPOINT parent; SAVEPOINT child; {update}; RELEASE child; {bulk}; {change}; ROLLBACK TO parent; {upsert}", "{update}; {bulk}; SELECT 1 / 0",
 		"{update}; SAVEPOINT renamed; {swap_columns}; {swap_labels}; {update}; {bulk}; ROLLBACK TO renamed; {update}", "{swap_columns}; {swap_labels}; {update}; {bulk}; SELECT 1 / 0\n{update}").withWeight(3),
@@ -83,7 +83,7 @@ var schemaActions = []action{
 	newSQLAction("alter-enum", "{swap_labels}", "{swap_labels}\n{swap_labels}", "{swap_labels}; UPDATE {name} SET c = {extra}; {swap_labels}", "ALTER TYPE {name}_label ADD VALUE '{new}'").withWeight(2),
 	newSQLAction("alter-composite", "ALTER TYPE {name}_pair ADD ATTRIBUTE {new} integer", "ALTER TYPE {name}_pair ADD ATTRIBUTE {new} integer; UPDATE {name} SET c = {extra}; ALTER TYPE {name}_pair DROP ATTRIBUTE {new}"),
 	newSQLAction("replace-table", "{copy_table}; DROP TABLE {name}; ALTER TABLE {new} RENAME TO {name}\n{update}",
-		"{copy_table}; ALTER PUBLICATION lodestar ADD TABLE {new}\nALTER TABLE {name} RENAME TO {new}_old; ALTER TABLE {new} RENAME TO {name}\n{update}"),
+		"{copy_table}; ALTER PUBLICATION {slot} ADD TABLE {new}\nALTER TABLE {name} RENAME TO {new}_old; ALTER TABLE {new} RENAME TO {name}\n{update}"),
 	newSQLAction("replace-partition", "ALTER TABLE {name} DETACH PARTITION {leaf}; DROP TABLE {leaf}; CREATE TABLE {leaf} PARTITION OF {name} {bounds}\n{populate}"),
 }
 
@@ -116,7 +116,7 @@ var reversibleActions = []action{
 	newReversibleAction("detach-partition", "ALTER TABLE {name} DETACH PARTITION {leaf}", "UPDATE {leaf} SET a = '{token}'", "ALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
 	newReversibleAction("detach-partition-concurrently", "ALTER TABLE {name} DETACH PARTITION {leaf} CONCURRENTLY", "UPDATE {leaf} SET a = '{token}'",
 		"ALTER TABLE {name} DETACH PARTITION {leaf} FINALIZE\nALTER TABLE {name} ATTACH PARTITION {leaf} {bounds}\n"+replaceDetached),
-	newReversibleAction("attach-to-parent", "CREATE TABLE {new} (LIKE {name} INCLUDING GENERATED) PARTITION BY LIST (id); ALTER PUBLICATION lodestar ADD TABLE {new}; ALTER TABLE {new} ATTACH PARTITION {name} DEFAULT",
+	newReversibleAction("attach-to-parent", "CREATE TABLE {new} (LIKE {name} INCLUDING GENERATED) PARTITION BY LIST (id); ALTER PUBLICATION {slot} ADD TABLE {new}; ALTER TABLE {new} ATTACH PARTITION {name} DEFAULT",
 		"{update}", "ALTER TABLE {new} DETACH PARTITION {name}"),
 	{name: "attach-partition-briefly", run: attachBriefly},
 	newReversibleAction("inherit", "CREATE TABLE {new} () INHERITS ({name}); INSERT INTO {new} ({key}, a) VALUES ({any_key}, '{token}'), ({any_key}, '{token}'), ({any_key}, '{token}')", "{update}", "DROP TABLE {new}"),
@@ -134,15 +134,15 @@ var reversibleActions = []action{
 	newReversibleAction("enable-row-security", "ALTER TABLE {name} ENABLE ROW LEVEL SECURITY", "{update}", "ALTER TABLE {name} DISABLE ROW LEVEL SECURITY"),
 	newReversibleAction("revoke", "REVOKE SELECT ON {name} FROM lodestar", "{update}", "GRANT SELECT ON {name} TO lodestar"),
 	newReversibleAction("add-trigger", "CREATE TRIGGER {new} BEFORE INSERT OR UPDATE ON {name} FOR EACH ROW EXECUTE FUNCTION {name}_copy()", "{update}", "DROP TRIGGER {new} ON {name}"),
-	newReversibleAction("unpublish-table", "ALTER PUBLICATION lodestar DROP TABLE {name}", "{update}", "ALTER PUBLICATION lodestar ADD TABLE {name}"),
+	newReversibleAction("unpublish-table", "ALTER PUBLICATION {slot} DROP TABLE {name}", "{update}", "ALTER PUBLICATION {slot} ADD TABLE {name}"),
 	newReversibleAction("filter-rows", republish+" WHERE (id IS NULL)", "{update}", republish).withMinVersion(15),
 	newReversibleAction("filter-columns", republish+" ({key}, b)", "{populate}; {update}", republish).withMinVersion(15),
-	newReversibleAction("publish-inserts", "ALTER PUBLICATION lodestar SET (publish = 'insert')", "{update}", publishAll).withScope(scopeFleet),
+	newReversibleAction("publish-inserts", "ALTER PUBLICATION {slot} SET (publish = 'insert')", "{update}", publishAll).withScope(scopeFleet),
 }
 
 const (
-	publishAll = "ALTER PUBLICATION lodestar SET (publish = 'insert, update, delete, truncate')"
-	republish  = "ALTER PUBLICATION lodestar DROP TABLE {name}; ALTER PUBLICATION lodestar ADD TABLE {name}"
+	publishAll = "ALTER PUBLICATION {slot} SET (publish = 'insert, update, delete, truncate')"
+	republish  = "ALTER PUBLICATION {slot} DROP TABLE {name}; ALTER PUBLICATION {slot} ADD TABLE {name}"
 	// replaceDetached succeeds only if the partition could not be attached, because the table's columns have changed.
 	replaceDetached = "CREATE TABLE {new} PARTITION OF {name} {bounds}; DROP TABLE {leaf}; ALTER TABLE {new} RENAME TO {leaf}"
 )

@@ -23,6 +23,8 @@ type stepRun struct {
 	*expander
 	step   *step
 	target *table
+	// shard has the processes that the step concerns.
+	shard *shard
 }
 
 func (s *schedule) runSteps(p plan) error {
@@ -32,6 +34,8 @@ func (s *schedule) runSteps(p plan) error {
 		target := s.tables[current.getTableIndex()]
 		random := rand.New(rand.NewPCG(s.options.Seed, current.seed))
 		r := &stepRun{schedule: s, step: &current, target: target, expander: newExpander(target.tableSchema, random, &s.tokenSource, firstQuietRow, rowCount)}
+		r.shard = s.fleet.shards[int(current.seed/tableCount)%len(s.fleet.shards)]
+		r.constants["{slot}"] = r.shard.slot
 		if err := current.action.run(r); err != nil {
 			return fmt.Errorf("%s: %w", current.action.name, err)
 		}
@@ -110,7 +114,7 @@ func (r *stepRun) revealRowsDuring(run func()) {
 	for ordinal := firstRow; ordinal < min(firstRow+revealedRowCount, rowCount); ordinal++ {
 		readers.Go(func() {
 			_ = clock.Sleep(r.ctx, time.Duration(ordinal-firstRow)*2*time.Millisecond)
-			_ = r.client.readKeys(r.ctx, r.target.listKeys(ordinal, ordinal+1), false) // A refusal is allowed.
+			_ = r.client.readKeys(r.ctx, r.client.drawServer(), r.target.listKeys(ordinal, ordinal+1), false) // A refusal is allowed.
 		})
 	}
 	run()
