@@ -29,8 +29,10 @@ func (s *Scenario) getQuotas() map[pki.Role]float64 {
 // getEnvironments gives each limited process one thread, as on a one-core machine.
 func (s *Scenario) getEnvironments() map[pki.Role][]string {
 	environments := map[pki.Role][]string{}
-	for role := range s.getQuotas() {
-		environments[role] = []string{"GOMAXPROCS=1"}
+	for _, role := range servingRoles {
+		if s.getQuotas()[role] > 0 || len(s.getSharedCores()) > 0 {
+			environments[role] = []string{"GOMAXPROCS=1"}
+		}
 	}
 	return environments
 }
@@ -74,12 +76,13 @@ func (q *quotaEnforcers) release(p *process) {
 	}
 }
 
-func (r *run) enforceQuotas() error {
-	return (&invocation{processes: r.getRunning()}).applyToProcesses(r.quotas.enforce)
+func (r *run) applyCPULimits(ctx context.Context) error {
+	return errors.Join(r.assignCores(ctx), (&invocation{processes: r.getRunning()}).applyToProcesses(r.quotas.enforce))
 }
 
-// liftQuotas lets the final checks run at full speed.
-func (r *run) liftQuotas() {
+// liftCPULimits lets the final checks run at full speed.
+func (r *run) liftCPULimits() {
+	r.releaseCores()
 	for _, p := range r.fleet.GetProcesses() {
 		r.quotas.release(p)
 		if p.IsResponsive() {
@@ -92,7 +95,7 @@ func (r *run) startProcess(p *process) error {
 	if err := p.Start(); err != nil {
 		return err
 	}
-	return r.quotas.enforce(p)
+	return errors.Join(r.cores.confineProcess(p), r.quotas.enforce(p))
 }
 
 func (r *run) pauseProcess(p *process) error {

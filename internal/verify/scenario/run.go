@@ -71,6 +71,7 @@ type run struct {
 	monitor   *monitor
 	timeline  timeline
 	quotas    quotaEnforcers
+	cores     coreAssignment
 	// peakRate and capacityNote are set by applyCapacityShare.
 	peakRate     float64
 	capacityNote string
@@ -132,8 +133,8 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	}
 	r.monitor = startMonitor(ctx, r.fleet)
 	defer r.monitor.stopPolling()
-	defer r.liftQuotas()
-	if err := r.enforceQuotas(); err != nil {
+	defer r.liftCPULimits()
+	if err := r.applyCPULimits(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.applyCapacityShare(ctx); err != nil {
@@ -150,7 +151,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	switch {
 	case stepError == nil:
 		checks := r.listRecoveryCheck(ctx)
-		r.liftQuotas()
+		r.liftCPULimits()
 		return r.finishRun(ctx, append(checks, r.listFinalChecks()...), closeClients)
 	case ctx.Err() != nil || errors.Is(stepError, errors.ErrUnsupported):
 		return nil, stepError

@@ -67,6 +67,8 @@ type Scenario struct {
 	// CapacityShare, unless it is 0, scales Load to that share of the fleet's capacity, which a full-size run measures first.
 	CapacityShare float64   `toml:"capacity_share"`
 	CPUQuota      CPUQuotas `toml:"cpu_quota"`
+	// SharedCores holds lists of selectors. The processes of each list share one core.
+	SharedCores []string `toml:"shared_cores"`
 	// RecoveryChecks must come to hold in every region after the last step, under load, within
 	// RecoveryTimeout. They apply at the small size.
 	RecoveryChecks  []scoring.Target `toml:"recovery_checks"`
@@ -255,6 +257,7 @@ func (s *Scenario) Check() error {
 	require(s.CapacityShare == 0 || s.CapacityShare > 0 && s.Load.ReadRate > 0, "capacity_share", s.CapacityShare, "0, or more with a read_rate")
 	require(s.Capacity == 0 || s.Capacity > 0 && s.CapacityShare > 0, "capacity", s.Capacity, "0, or more with a capacity_share")
 	require(min(s.CPUQuota.Cache, s.CPUQuota.Gateway) >= 0 && max(s.CPUQuota.Cache, s.CPUQuota.Gateway) <= 1, "cpu_quota", s.CPUQuota, "shares of 0 to 1")
+	report("shared_cores", s.checkSelectors(strings.Join(s.SharedCores, ",")))
 	report("recovery_checks", scoring.CheckNeeds(s.RecoveryChecks, scoring.NeedsScore))
 	marks := []string{markStart, markEnd}
 	for index, step := range s.Steps {
