@@ -10,7 +10,6 @@ import (
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/placement"
 )
 
 // fillHost implements fill.Host.
@@ -20,6 +19,7 @@ func (n *Node) newFillManager() *fill.Manager {
 	o, m := &n.options, n.metrics
 	return fill.NewManager(n.env, fillHost{n}, &n.log, fill.Options{
 		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: n.partitions, Store: n.store, HotCopies: &n.hotCopies,
+		Owners: &n.membership.owners, PeerLinks: n.membership.peerLinks,
 		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout, MaxStaleByFamily: o.MaxStaleByFamily,
 		MaxFillCount: o.Memory.MaxFillCount, MaxWaiterCount: o.Memory.MaxWaiterCount, PeerBytes: o.Memory.PeerBytes,
 		Metrics: fill.Metrics{
@@ -54,14 +54,6 @@ func (n fillHost) MakeRefusal(reason string, retryAfter time.Duration) frontend.
 }
 
 func (n fillHost) ScheduleTick() { n.scheduleTick() }
-
-func (n fillHost) GetOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
-	return n.getOwner(region, id)
-}
-
-func (n fillHost) GetLocalOwner(id keyspace.Partition) *fill.Peer {
-	return n.getOwner(n.membership.region, id)
-}
 
 func (n fillHost) GetPeerName(p *fill.Peer) string {
 	return n.GetPlacement().Nodes[slices.Index(n.membership.peers, p)].Name

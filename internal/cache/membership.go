@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 )
@@ -31,8 +32,9 @@ type membership struct {
 	// region is nil until a map assigns this node's region.
 	region *placement.Region
 	// peers is indexed like the map's nodes. This node's element is nil.
-	peers []*fill.Peer
-	// peerLinks holds the links to the other nodes and to admission.
+	peers  []*fill.Peer
+	owners routing.Owners[fill.Peer]
+	// peerLinks holds the links to the other nodes.
 	peerLinks *rpc.LinkGroup
 	// hasFollowed is set once the node has acted on a head and a map together.
 	hasFollowed bool
@@ -51,17 +53,7 @@ func (n *Node) Leave(onLeft func()) { n.env.Do(func() { n.membership.onLeft = on
 
 // getOwner returns the owner of a partition in region, or nil if that is this node or none.
 func (n *Node) getOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
-	if owner := region.Owners[id]; owner != placement.NoNode {
-		return n.membership.peers[owner]
-	}
-	return nil
-}
-
-func (n *Node) getPeerLinks() *rpc.LinkGroup {
-	if n.membership.peerLinks == nil {
-		n.membership.peerLinks = rpc.NewLinkGroup(n.env)
-	}
-	return n.membership.peerLinks
+	return n.membership.owners.GetInRegion(region, id)
 }
 
 func (n *Node) sendHeartbeat() {
@@ -123,6 +115,7 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	n.placement.Store(next)
 	n.writes.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
 	n.connectNodes(next.Nodes)
+	m.owners = routing.NewOwners(next, region.Name, m.peers)
 	n.connectOtherOwners(next)
 	n.followPlacement()
 	if n.isDraining {
@@ -247,7 +240,7 @@ func (n *Node) handleNameConflict(conflict error) {
 }
 
 func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
-	p, group := new(fill.Peer), n.getPeerLinks()
+	p, group := new(fill.Peer), n.membership.peerLinks
 	if slices.Contains(n.options.Admissions, address) {
 		group = rpc.NewLinkGroup(n.env) // The links of a group share one batch interval.
 	}

@@ -97,7 +97,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the store: %w", err)
 	}
-	n := &Node{env: env, options: options, store: entries}
+	n := &Node{env: env, options: options, store: entries, membership: membership{peerLinks: rpc.NewLinkGroup(env)}}
 	n.partitions = coverage.NewPartitions(options.PartitionCount, &n.log)
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()

@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // maxFetchDelay is how far past its timeout a fetch's reply is still accepted.
@@ -26,14 +27,13 @@ const admissionIntervalPerNode = 125 * time.Microsecond
 // fetch is one request of a fill.
 type fetch struct {
 	wire.Fetch
-	fill   *Fill
-	peer   *Peer
-	sentAt clock.Instant
-	// isHeld is true while the fetch is in the forwardBatch.
-	isHeld bool
+	fill    *Fill
+	peer    *Peer
+	sentAt  clock.Instant
+	batchID rpc.BatchID
 }
 
-func (f *fetch) isInFlight() bool { return !f.isHeld && f.peer.Link.HasSent(f.sentAt) }
+func (f *fetch) isInFlight() bool { return f.peer.Link.GetBatchID() != f.batchID }
 
 // getFetchTimeout returns how long a fill waits for sent. An origin read is paid for,
 // so its fill and fence outlast the waiters, and its result answers their retries (I9).
@@ -75,9 +75,10 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	target.state, target.fetchSentAt = peerAwaited, now
 	target.fetchCount++
 	f.unansweredCount++
-	if mode == wire.FetchForward {
-		m.holdForward(sent)
-	} else if target.Link.SendBatched(&sent.Fetch); f.demand.isUrgent() {
+	m.setState(f, stateFetching)
+	sent.batchID = target.Link.GetBatchID()
+	target.Link.SendBatched(&sent.Fetch)
+	if f.demand.isUrgent() {
 		target.Link.SendBatch()
 	}
 	f.fetches, f.route.asked = append(f.fetches, sent), append(f.route.asked, target)
@@ -98,7 +99,7 @@ func (m *Manager) takeFetch(id uint64) *fetch {
 	if sent != nil {
 		sent.peer.fetchCount--
 		sent.fill.fetches = slices.DeleteFunc(sent.fill.fetches, func(other *fetch) bool { return other == sent })
-		if f := sent.fill; f.isFinished && len(f.fetches) == 0 {
+		if f := sent.fill; f.state == stateFinished && len(f.fetches) == 0 {
 			m.timers.Stop(&f.timer)
 		}
 	}
@@ -133,7 +134,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 	fetched := m.admitReply(sent, reply, new(Observation))
 	code := cmp.Or(frontend.RefusalCode(reply.RefusalCode), GetRefusalCode(reply.Reason))
 	sent.peer.recordReply(m.env.Now(), code)
-	if f.isFinished {
+	if f.state == stateFinished {
 		return
 	}
 	if code == frontend.RefusalOverloaded && sent.Mode == wire.FetchLookup {
@@ -146,7 +147,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		m.host.Install(f.partition.Partition, fetched, f.Fence, store.PutDemanded)
 	}
 	switch {
-	case f.isFinished:
+	case f.state == stateFinished:
 		return
 	case reply.Status == wire.FetchRefused && sent.Mode == wire.FetchForward && reply.Reason == ReasonNoHead && m.bypassOwner(f):
 	case reply.RefusalCode == uint8(frontend.RefusalInvalidKey):
@@ -165,7 +166,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 	case reply.Status == wire.FetchHit:
 		m.restartRoute(f, 0) // the remaining waiters need later evidence
 	case sent.Mode == wire.FetchForward && reply.Status == wire.FetchBusy:
-		f.route.sawBusy = true
+		f.route.recordLookup(reply.Status)
 	case sent.Mode == wire.FetchLookup:
 		f.route.recordLookup(reply.Status)
 		f.partition.refill.recordLookup(sent.peer, reply.Status)

@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/cache/fence"
@@ -32,10 +33,11 @@ type Fill struct {
 	fetches []*fetch
 	// unansweredCount also counts the fetches that were abandoned, which a batch may still hold.
 	unansweredCount int
-	isFinished      bool
+	state           state
+	// setIndex is its index in a fillSet.
+	setIndex int32
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
 	isRefresh        bool
-	isBehindLog      bool
 	hasBypassedOwner bool
 
 	// storage backs the slices and the first fetch, so that a fill with one waiter
@@ -89,8 +91,7 @@ func (m *Manager) startFill(p *partition, key []byte) *Fill {
 	*f = Fill{hash: keyspace.HashKey(key), partition: p, Fence: p.RegisterFence(), startedAt: m.env.Now()}
 	f.key, f.waiters = append(f.storage.key[:0], key...), f.storage.waiters[:0]
 	f.fetches, f.route.asked = f.storage.fetches[:0], f.storage.asked[:0]
-	p.fillCount++
-	m.fills.add(f)
+	m.setState(f, stateStarted)
 	f.timer.Value = f
 	m.wakeFillBy(f, m.env.Now().Add(m.options.RequestTimeout))
 	m.host.ScheduleTick()
@@ -99,9 +100,7 @@ func (m *Manager) startFill(p *partition, key []byte) *Fill {
 
 func (m *Manager) finishFill(f *Fill) {
 	m.ReleaseInvalidation(f)
-	f.isFinished = true
-	f.partition.fillCount--
-	m.fills.remove(f)
+	m.setState(f, stateFinished)
 	if len(f.fetches) == 0 {
 		m.timers.Stop(&f.timer)
 	} else {
@@ -130,7 +129,7 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 	}
 	m.options.HotCopies.CountRead(f.hash)
 	m.waiterCount++
-	m.deferForwards()
+	m.options.PeerLinks.RecordCall(m.waiterCount)
 	m.rounds.RecordRequests(m.env.Now(), 1)
 	m.limitWait(w)
 	m.wakeFillBy(f, w.Deadline)
@@ -218,10 +217,7 @@ func (m *Manager) refuseFill(f *Fill, refusal frontend.Result, fetched *Observat
 
 // HandleLogProgress continues the fills that waited for the log to advance.
 func (m *Manager) HandleLogProgress() {
-	fills := m.fillsBehindLog
-	m.fillsBehindLog = nil
-	for _, f := range fills {
-		f.isBehindLog = false
+	for _, f := range slices.Clone(m.fillsBehindLog) {
 		m.advanceFill(f)
 	}
 }

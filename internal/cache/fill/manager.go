@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 )
@@ -40,9 +41,6 @@ type Host interface {
 	// ScheduleTick follows the start of a fill.
 	ScheduleTick()
 	GetPlacement() *placement.Map
-	// GetOwner and GetLocalOwner return nil if the owner is this node or none.
-	GetOwner(region *placement.Region, id keyspace.Partition) *Peer
-	GetLocalOwner(id keyspace.Partition) *Peer
 	GetPeerName(p *Peer) string
 }
 
@@ -54,6 +52,9 @@ type Options struct {
 	Store          *store.Store
 	HotCopies      *hotkey.Table
 	Shedder        *flow.Shedder
+	// Owners follows the node's map. PeerLinks holds the links to the other nodes.
+	Owners    *routing.Owners[Peer]
+	PeerLinks *rpc.LinkGroup
 	// Admissions is in the same order on every node.
 	Admissions []*Peer
 
@@ -84,11 +85,10 @@ type Manager struct {
 	timers    flow.Wheel[*Fill]
 	freeFills []*Fill
 	// fillsBehindLog wait for the log to reach an index that a waiter requires.
-	fillsBehindLog []*Fill
+	fillsBehindLog fillSet
 	waiterCount    int
 
-	fetches  fetchTable
-	forwards forwardBatch
+	fetches fetchTable
 	// awaitedPeers have had a fetch in flight since the last tick.
 	awaitedPeers []*Peer
 	// rounds bounds the rounds after a fill's first.
@@ -121,7 +121,6 @@ func NewManager(env rpc.Env, host Host, log *logconsumer.Consumer, options Optio
 		m.partitions[index].Partition = &options.Partitions[index]
 	}
 	m.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.MaxFillCount)}
-	m.forwards.check = rpc.NewPacer(env, 0, m.sendDueForwards)
 	return m
 }
 
@@ -137,7 +136,7 @@ func (m *Manager) GetWaiterCount() int { return m.waiterCount }
 // RefuseAll ends every fill, and refuses its waiters.
 func (m *Manager) RefuseAll(reason string) {
 	for _, f := range m.timers.ListValues() {
-		if !f.isFinished {
+		if f.state.isActive() {
 			m.refuseWaiters(f, f.demand.lastDeadline, m.host.MakeRefusal(reason, 0), nil)
 			m.finishFill(f)
 		}

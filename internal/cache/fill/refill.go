@@ -57,13 +57,11 @@ func (m *Manager) IsRefilling(id keyspace.Partition) bool {
 // isMissingEverywhere reports whether this node owns key and lacks it, and no
 // reachable owner is warmer.
 func (m *Manager) isMissingEverywhere(p *partition, hash keyspace.Hash, key []byte) bool {
-	if !m.IsRefilling(p.ID) || !freshness.IsFresh(p.GetProof(), m.env.Now()) || m.host.GetLocalOwner(p.ID) != nil {
+	if !m.IsRefilling(p.ID) || !freshness.IsFresh(p.GetProof(), m.env.Now()) || m.options.Owners.GetLocal(p.ID) != nil {
 		return false
 	}
-	regions := m.host.GetPlacement().Regions
-	for index := range regions {
-		owner := m.host.GetOwner(&regions[index], p.ID)
-		if owner != nil && !slices.Contains(p.refill.emptyOwners, owner) && owner.Link.GetState() != rpc.LinkDown {
+	for owner := range m.options.Owners.ListAll(p.ID) {
+		if !slices.Contains(p.refill.emptyOwners, owner) && owner.Link.GetState() != rpc.LinkDown {
 			return false
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -19,10 +19,8 @@ const (
 	roundInterval = 20 * time.Millisecond
 	// roundsPerRead bounds the further rounds that a lasting load can cause.
 	roundsPerRead = 0.1
-	// similarRoundTrip is the difference within which peers count as equally near.
-	similarRoundTrip = 10 * time.Millisecond
 	// lastLookupMargin is how long past its round trip a lookup of a key that is new to the fleet is awaited.
-	lastLookupMargin = flow.StallMargin / 2
+	lastLookupMargin = routing.StallMargin / 2
 	// UrgentReadCount is the number of waiting reads from which a fill asks all
 	// regions at once, and its fetches wait for no batch.
 	UrgentReadCount = 32
@@ -31,29 +29,52 @@ const (
 // route is the progress of a fill's current round. A round asks the region's
 // owner, then the owners in other regions, then admission.
 type route struct {
-	startAt clock.Instant
-	asked   []*Peer
-	// sawBusy keeps the round from reaching admission: a peer may hold the key.
-	sawBusy bool
+	startAt        clock.Instant
+	asked          []*Peer
+	possibleHolder possibleHolder
+	absence        absence
 	// shedReason, if set, ends the round with a refusal instead: that peer has no room for more rounds.
 	shedReason string
-	// sawRestoring is as sawBusy, unless sawWarmMiss shows that the key is new
-	// to the fleet. Otherwise one restart would refuse every miss of its partitions.
-	sawRestoring, sawWarmMiss bool
-	// sawCompleteMiss is sawWarmMiss from an owner that is not refilling from the origin.
-	sawCompleteMiss bool
 	// admissionPosition is the number of admission servers to skip, in the key's order.
 	admissionPosition int
 	// isAdmitted is set once the round has passed the node's missLimit.
 	isAdmitted bool
 }
 
+// possibleHolder is the strongest sign in a round that an owner may hold the key, or 0.
+type possibleHolder uint8
+
+const (
+	// holderRestoring keeps the round from reaching admission, unless the key is new to
+	// the fleet. Otherwise one restart would refuse every miss of its partitions.
+	holderRestoring possibleHolder = iota + 1
+	// holderBusy always does.
+	holderBusy
+)
+
+// absence is the strongest sign in a round that the key is new to the fleet.
+type absence uint8
+
+const (
+	absenceUnknown absence = iota
+	// absentFromRefill is the miss of a warm owner that is refilling from the origin.
+	absentFromRefill
+	absentFromCompleteCopy
+)
+
 // recordLookup notes an owner's answer to a lookup.
 func (r *route) recordLookup(status wire.FetchStatus) {
-	r.sawBusy = r.sawBusy || status == wire.FetchBusy
-	r.sawRestoring = r.sawRestoring || status == wire.FetchRestoring
-	r.sawCompleteMiss = r.sawCompleteMiss || status == wire.FetchWarmMiss
-	r.sawWarmMiss = r.sawWarmMiss || status == wire.FetchWarmMiss || status == wire.FetchRefillMiss
+	switch status {
+	case wire.FetchBusy:
+		r.possibleHolder = holderBusy
+	case wire.FetchRestoring:
+		r.possibleHolder = max(r.possibleHolder, holderRestoring)
+	case wire.FetchWarmMiss:
+		r.absence = absentFromCompleteCopy
+	case wire.FetchRefillMiss:
+		r.absence = max(r.absence, absentFromRefill)
+	default:
+	}
 }
 
 // stepKind is what a fill does next.
@@ -87,7 +108,7 @@ const (
 // advanceFill takes the next step of f, if it has one. It is called after every
 // event that concerns f, and on each tick.
 func (m *Manager) advanceFill(f *Fill) {
-	if f.isFinished || m.isAwaitingFetch(f) {
+	if f.state == stateFinished || m.isAwaitingFetch(f) {
 		return
 	}
 	now, p := m.env.Now(), f.partition
@@ -102,13 +123,10 @@ func (m *Manager) advanceFill(f *Fill) {
 	isProved := freshness.IsFresh(p.GetProof(), now)
 	if isResident && isProved && now.Sub(f.startedAt) < LogWaitDuration {
 		m.wakeFillBy(f, f.startedAt.Add(LogWaitDuration))
-		if !f.isBehindLog {
-			f.isBehindLog = true
-			m.fillsBehindLog = append(m.fillsBehindLog, f)
-		}
+		m.setState(f, stateAwaitingLog)
 		return
 	}
-	if now < f.route.startAt {
+	if f.state == stateAwaitingRound && now < f.route.startAt {
 		m.wakeFillBy(f, f.route.startAt)
 		return
 	}
@@ -167,6 +185,7 @@ func (m *Manager) queryRemainingOwners(f *Fill) (hasSent bool) {
 
 // restartRoute starts a new round of f after delay.
 func (m *Manager) restartRoute(f *Fill, delay time.Duration) {
+	m.setState(f, stateAwaitingRound)
 	f.route = route{startAt: m.env.Now().Add(delay)}
 	m.wakeFillBy(f, f.route.startAt)
 }
@@ -195,7 +214,7 @@ func (m *Manager) isAwaitingFetch(f *Fill) bool {
 // then hardly ever holds it, and waiting for that owner would make every such read late.
 func (m *Manager) isNewToFleet(f *Fill) bool {
 	p := f.partition
-	return f.route.sawCompleteMiss && p.IsWarm && !m.IsRefilling(p.ID) && freshness.IsFresh(p.GetProof(), m.env.Now())
+	return f.route.absence == absentFromCompleteCopy && p.IsWarm && !m.IsRefilling(p.ID) && freshness.IsFresh(p.GetProof(), m.env.Now())
 }
 
 // hasSlowOwner reports whether a cache node that is alive has not yet answered f.
@@ -220,7 +239,7 @@ func (m *Manager) expediteFill(f *Fill) {
 // nothing, so that ExplainKey can call it too.
 func (m *Manager) planStep(f *Fill, isResident bool) step {
 	p := f.partition
-	switch owner := m.host.GetLocalOwner(p.ID); {
+	switch owner := m.options.Owners.GetLocal(p.ID); {
 	case f.demand.isForwarded:
 	case f.canQueryPeer(owner):
 		return step{kind: stepForward, target: owner}
@@ -235,7 +254,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 	} else if nearest != nil {
 		return step{kind: stepLookUpNearest, target: nearest}
 	}
-	isNewKey := isComplete || f.route.sawWarmMiss
+	isNewKey := isComplete || f.route.absence != absenceUnknown
 	mayHoldKey := isResident || p.IsRestoring() && !isNewKey && m.shouldAwaitRestore(f)
 	switch {
 	case mayHoldKey && !m.log.HasRecentHead():
@@ -246,7 +265,8 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
 	case m.hasOwner(p, m.isSilentFromOverload):
 		return step{kind: stepRefuse, reason: ReasonOverloaded}
-	case f.route.sawBusy || f.route.sawRestoring && !isNewKey || !m.isNewToFleet(f) && (f.hasSlowOwner() || m.shouldAwaitStalledOwner(f)):
+	case f.route.possibleHolder == holderBusy, f.route.possibleHolder == holderRestoring && !isNewKey,
+		!m.isNewToFleet(f) && (f.hasSlowOwner() || m.shouldAwaitStalledOwner(f)):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	default:
 		return m.planOriginFetch(f)
@@ -267,7 +287,8 @@ func (m *Manager) bypassOwner(f *Fill) bool {
 	if f.hasBypassedOwner || !m.log.HasRecentHead() || m.findNearestOwner(f) == nil {
 		return false
 	}
-	f.hasBypassedOwner, f.route.sawBusy = true, true
+	f.hasBypassedOwner = true
+	f.route.possibleHolder = holderBusy
 	return true
 }
 
@@ -277,23 +298,17 @@ func (f *Fill) canQueryPeer(candidate *Peer) bool {
 }
 
 // findNearestOwner returns the nearest owner that this round has not asked, or nil.
-func (m *Manager) findNearestOwner(f *Fill) (nearest *Peer) {
-	regions := m.host.GetPlacement().Regions
-	for position := range regions {
-		// The rotation spreads the load over regions that are equally near.
-		owner := m.host.GetOwner(&regions[(position+int(f.partition.ID))%len(regions)], f.partition.ID)
-		if f.canQueryPeer(owner) && (nearest == nil || owner.Link.GetRoundTrip()+similarRoundTrip < nearest.Link.GetRoundTrip()) {
-			nearest = owner
-		}
-	}
-	return nearest
+func (m *Manager) findNearestOwner(f *Fill) *Peer {
+	return m.options.Owners.SelectNearest(f.partition.ID, int(f.partition.ID), func(owner *Peer) routing.Route {
+		return routing.Route{IsUsable: f.canQueryPeer(owner), IsBusy: m.env.Now() < owner.overloadedUntil, RoundTrip: owner.Link.GetRoundTrip()}
+	})
 }
 
 // shouldAwaitStalledOwner reports whether an owner that may hold the key of f is briefly
 // stalled. An urgent fill of a key that is new to the fleet does not wait: the fills
 // of the other nodes are what stalls the owner, and their rounds would keep it so.
 func (m *Manager) shouldAwaitStalledOwner(f *Fill) bool {
-	if f.demand.isUrgent() && f.route.sawWarmMiss {
+	if f.demand.isUrgent() && f.route.absence != absenceUnknown {
 		return false
 	}
 	return m.hasOwner(f.partition, (*Peer).isBrieflyStalled)
@@ -301,22 +316,18 @@ func (m *Manager) shouldAwaitStalledOwner(f *Fill) bool {
 
 // dialOwners connects the owners that f is about to need, ahead of the queue of dials.
 func (m *Manager) dialOwners(f *Fill) {
-	if !f.demand.isForwarded && f.canQueryPeer(m.host.GetLocalOwner(f.partition.ID)) {
+	if !f.demand.isForwarded && f.canQueryPeer(m.options.Owners.GetLocal(f.partition.ID)) {
 		return
 	}
-	regions := m.host.GetPlacement().Regions
-	for index := range regions {
-		if owner := m.host.GetOwner(&regions[index], f.partition.ID); owner != nil {
-			owner.Link.DialNow()
-		}
+	for owner := range m.options.Owners.ListAll(f.partition.ID) {
+		owner.Link.DialNow()
 	}
 }
 
 // hasOwner reports whether another node that owns p satisfies condition.
 func (m *Manager) hasOwner(p *partition, condition func(*Peer) bool) bool {
-	regions := m.host.GetPlacement().Regions
-	for index := range regions {
-		if owner := m.host.GetOwner(&regions[index], p.ID); owner != nil && condition(owner) {
+	for owner := range m.options.Owners.ListAll(p.ID) {
+		if condition(owner) {
 			return true
 		}
 	}

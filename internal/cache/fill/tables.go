@@ -114,8 +114,7 @@ func (m *Manager) allocateFill() *Fill {
 
 // recycleFill frees f if nothing refers to it any more. The caller must be the last user on the stack.
 func (m *Manager) recycleFill(f *Fill) {
-	if f.isFinished && f.unansweredCount == 0 && !f.isBehindLog && len(m.freeFills) < m.options.MaxFillCount/8 {
-		*f = Fill{}
-		m.freeFills = append(m.freeFills, f)
+	if f.state == stateFinished && f.unansweredCount == 0 && len(m.freeFills) < m.options.MaxFillCount/8 {
+		m.setState(f, stateFree)
 	}
 }

@@ -8,14 +8,13 @@ import (
 
 // wakeFillBy has a tick continue f at dueAt or earlier.
 func (m *Manager) wakeFillBy(f *Fill, dueAt clock.Instant) {
-	if !f.isFinished {
+	if f.state.isActive() {
 		m.timers.SetNoLater(&f.timer, max(dueAt, m.env.Now()+1))
 	}
 }
 
 // Tick visits the peers that owe a reply and the fills that are due, and no other fill (I9).
 func (m *Manager) Tick() {
-	m.forwards.waiterPeak.StartPeriod()
 	m.probeAwaitedPeers()
 	m.timers.Advance(m.env.Now(), m.wakeFill)
 }
@@ -49,7 +48,7 @@ func (m *Manager) probeAwaitedPeers() {
 
 // wakeFill handles the deadlines of f that have passed, and sets its timer for the others.
 func (m *Manager) wakeFill(f *Fill) {
-	for f.isFinished && len(f.fetches) > 0 {
+	for f.state == stateFinished && len(f.fetches) > 0 {
 		m.takeFetch(f.fetches[0].ID)
 	}
 	now := m.env.Now()

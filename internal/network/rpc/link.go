@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -18,20 +18,12 @@ const (
 	maxProbeInterval = time.Second
 	// startTimeout is how long a first connection attempt counts as LinkStarting.
 	startTimeout = time.Second
-	// idleCheckCount is the number of silent checks before an idle link is pinged.
-	idleCheckCount = 4
-	// deadCheckCount is the number of checks that a ping may stay unanswered.
-	// Counting checks instead of time lets a process that was paused read its
-	// sockets before it judges its peers.
-	deadCheckCount = 4
-
-	// minBatchRoundTrip is the round trip from which a link sends in batches, whose
-	// delay then adds little to it.
-	minBatchRoundTrip = 20 * time.Millisecond
 
 	// The least round trip rises by the elapsed time over baseDriftDivisor, 6 ms per minute, so that it follows a longer route.
 	baseDriftDivisor = 10_000
 )
+
+var linkTimeouts = routing.Timeouts{Connect: dialTimeout, Silence: 3500 * time.Millisecond}
 
 // LinkState is a Link's view of the remote process.
 type LinkState uint8
@@ -56,8 +48,8 @@ const (
 	phaseBackground linkPhase = iota
 	// phaseStarting is any other first attempt.
 	phaseStarting
-	phaseConnected
-	phaseRedialing
+	// phaseRunning follows the first attempt, whatever its result.
+	phaseRunning
 	phaseClosed
 )
 
@@ -69,9 +61,8 @@ type LinkCallbacks struct {
 	OnDisconnect func()
 }
 
-// Link keeps one connection to an address open, redials it after a failure and
-// detects a stalled peer. Pings travel in the same socket write as requests, so
-// a link in use costs no additional write.
+// Link drives a routing.Link over an Env: it keeps one connection to an address open. Pings
+// travel in the same socket write as requests, so a link in use costs no additional write.
 type Link struct {
 	env       Env
 	group     *LinkGroup
@@ -79,21 +70,13 @@ type Link struct {
 	callbacks LinkCallbacks
 
 	conn         Conn
+	core         routing.Link
 	phase        linkPhase
 	isDialQueued bool
-	redials      flow.Backoff
-
-	batch            []wire.Message
-	batchSentAt      clock.Instant
-	minBatchInterval time.Duration
+	batch        linkBatch
 
 	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
 	expectedSilence time.Duration
-
-	liveness         flow.Liveness
-	pingSentAt       clock.Instant
-	receivedAt       clock.Instant
-	silentCheckCount int
 	// lastRoundTrip is the latest ping's, which ended at pongReceivedAt, and baseRoundTrip the connection's least.
 	lastRoundTrip, baseRoundTrip time.Duration
 	pongReceivedAt               clock.Instant
@@ -115,12 +98,6 @@ func (l *Link) DialNow() {
 	}
 }
 
-// SetMinBatchInterval makes SendBatched send at most once per interval, also to a near peer.
-func (l *Link) SetMinBatchInterval(interval time.Duration) {
-	l.minBatchInterval = interval
-	l.SetRequestInterval(interval)
-}
-
 // SetRequestInterval says that a busy link sends a request once per interval, so
 // that the replies show that the peer is alive. A pong would double the packets of a
 // peer whose replies take time, because it leaves at once.
@@ -128,7 +105,7 @@ func (l *Link) SetRequestInterval(interval time.Duration) { l.expectedSilence = 
 
 // GetVersion returns the version of the connection, or wire.Version1 without one.
 func (l *Link) GetVersion() wire.Version {
-	if l.phase != phaseConnected {
+	if !l.core.IsConnected() {
 		return wire.Version1
 	}
 	return l.conn.GetVersion()
@@ -141,14 +118,14 @@ func (l *Link) IsFirstAttempt() bool { return l.phase <= phaseStarting }
 func (l *Link) GetAddress() Address { return l.address }
 
 // GetRoundTrip returns the smoothed round-trip time, or 0 before the first connection.
-func (l *Link) GetRoundTrip() time.Duration { return l.liveness.GetRoundTrip() }
+func (l *Link) GetRoundTrip() time.Duration { return l.core.GetRoundTrip() }
 
 // GetQueueDelay returns by how much the latest ping exceeded the least round trip
 // of the connection, or a pending one already does.
 func (l *Link) GetQueueDelay() time.Duration {
 	roundTrip := l.lastRoundTrip
-	if l.isPingPending() {
-		roundTrip = max(roundTrip, l.env.Now().Sub(l.pingSentAt))
+	if l.core.IsPingPending() {
+		roundTrip = max(roundTrip, l.env.Now().Sub(l.core.GetPingedAt()))
 	}
 	return roundTrip - l.baseRoundTrip
 }
@@ -164,7 +141,7 @@ func (l *Link) GetBufferedBytes() int {
 // Send sends message if the link is connected. A false result means that the
 // message was certainly not sent.
 func (l *Link) Send(message wire.Message) bool {
-	if l.phase != phaseConnected {
+	if !l.core.IsConnected() {
 		return false
 	}
 	l.conn.Send(message)
@@ -172,66 +149,26 @@ func (l *Link) Send(message wire.Message) bool {
 	return true
 }
 
-// SendBatched is Send, except that a distant link that has sent recently holds
-// message for its next batch. The caller must not modify message until then. It
-// may be sent after later calls of Send, and it is lost with the connection.
-func (l *Link) SendBatched(message wire.Message) bool {
-	if l.phase != phaseConnected {
-		return false
-	}
-	if len(l.batch) == 0 {
-		now, interval := l.env.Now(), l.minBatchInterval
-		if l.liveness.GetRoundTrip() >= minBatchRoundTrip {
-			interval = max(interval, l.group.batchInterval)
-		}
-		if elapsed := now.Sub(l.batchSentAt); elapsed == 0 || elapsed >= interval {
-			l.batchSentAt = now
-			return l.Send(message)
-		}
-		l.group.addToBatch(l, interval)
-	}
-	l.batch = append(l.batch, message)
-	return true
-}
-
-// HasSent reports whether a message that was passed to SendBatched at passedAt has left its batch.
-func (l *Link) HasSent(passedAt clock.Instant) bool { return passedAt <= l.batchSentAt }
-
-// SendBatch sends the messages that SendBatched holds.
-func (l *Link) SendBatch() {
-	if len(l.batch) == 0 {
-		return
-	}
-	for _, message := range l.batch {
-		l.conn.Send(message)
-	}
-	l.clearBatch()
-	l.Probe()
-}
-
-func (l *Link) clearBatch() {
-	clear(l.batch)
-	l.batch, l.batchSentAt = l.batch[:0], l.env.Now()
-}
-
 // Probe pings the peer unless a ping is pending or recent, or can leave with a
 // batch. A caller that waits for a reply calls it periodically, so that GetState
 // detects a stall.
 func (l *Link) Probe() {
 	now := l.env.Now()
-	interval := max(probeInterval, l.minBatchInterval)
-	if now.Sub(l.receivedAt) < l.expectedSilence {
+	interval := max(probeInterval, l.batch.minInterval)
+	if now.Sub(l.core.GetReceivedAt()) < l.expectedSilence {
 		interval = maxProbeInterval
 	}
-	if l.phase == phaseConnected && !l.isPingPending() && len(l.batch) == 0 && now.Sub(l.pingSentAt) >= interval {
-		l.sendPing()
+	if l.core.IsConnected() && len(l.batch.messages) == 0 && l.core.IsPingDue(now, interval) {
+		l.core.RecordPing(now)
+		l.conn.Send(&wire.Ping{})
+		l.group.scheduleCheck(l.core.GetOverdueAt())
 	}
 }
 
 // ProbeForRequest is Probe for a caller that has waited since sentAt. After one ping
 // it pings rarely, because every node of a region may be waiting for the same peer.
 func (l *Link) ProbeForRequest(sentAt clock.Instant) {
-	if l.pingSentAt < sentAt || l.env.Now().Sub(l.pingSentAt) >= repeatProbeInterval {
+	if pingedAt := l.core.GetPingedAt(); pingedAt < sentAt || l.env.Now().Sub(pingedAt) >= repeatProbeInterval {
 		l.Probe()
 	}
 }
@@ -239,34 +176,34 @@ func (l *Link) ProbeForRequest(sentAt clock.Instant) {
 // GetState returns the state of the link.
 func (l *Link) GetState() LinkState {
 	switch {
+	case l.core.GetState() == routing.StateOpen:
+		return LinkUp
+	case l.core.GetState() == routing.StateStalled:
+		return LinkStalled
 	case l.phase == phaseStarting && l.GetSilence() < startTimeout:
 		return LinkStarting
-	case l.phase != phaseConnected:
-		return LinkDown
-	case l.isPingPending() && flow.IsOverdue(l.GetSilence(), l.liveness.GetRoundTrip()):
-		return LinkStalled
 	default:
-		return LinkUp
+		return LinkDown
 	}
 }
 
 // GetSilence returns the time since the latest ping was sent or a message arrived.
-func (l *Link) GetSilence() time.Duration { return l.env.Now().Sub(max(l.pingSentAt, l.receivedAt)) }
+func (l *Link) GetSilence() time.Duration {
+	return l.env.Now().Sub(max(l.core.GetPingedAt(), l.core.GetReceivedAt()))
+}
 
 // Reset closes the connection, calls OnDisconnect if it was connected, and redials.
-func (l *Link) Reset() { l.disconnect(l.phase == phaseConnected) }
-
-func (l *Link) disconnect(wasConnected bool) {
+func (l *Link) Reset() {
 	if l.conn == nil {
 		return
 	}
+	wasConnected := l.core.IsConnected()
 	l.conn.Close()
 	l.conn = nil
-	l.clearBatch()
-	if l.phase != phaseClosed {
-		l.phase = phaseRedialing
-		l.env.After(l.redials.TakeDelay(l.env.Random(), flow.MaxRedialDelay), func() { l.group.requestDial(l) })
-	}
+	l.batch.clearMessages()
+	l.phase = max(l.phase, phaseRunning)
+	l.core.RecordDisconnect(l.env.Now(), l.env.Random(), routing.MaxRedialDelay)
+	l.scheduleAction()
 	if wasConnected && l.callbacks.OnDisconnect != nil {
 		l.callbacks.OnDisconnect()
 	}
@@ -274,28 +211,36 @@ func (l *Link) disconnect(wasConnected bool) {
 
 // Close is Reset without the redial.
 func (l *Link) Close() {
-	wasConnected := l.phase == phaseConnected
 	l.phase = phaseClosed
 	l.group.cancelDial(l)
-	l.disconnect(wasConnected)
+	l.Reset()
 }
 
 // HandleMessage implements Handler.
 func (l *Link) HandleMessage(_ Conn, message wire.Message) {
-	l.receivedAt, l.silentCheckCount = l.env.Now(), 0
-	if _, isPong := message.(*wire.Pong); !isPong {
-		l.callbacks.OnMessage(message)
-		return
+	l.core.RecordInput(l.env.Now())
+	// A pong can wait behind a bulk transfer, so any message ends a stall.
+	if l.core.GetState() == routing.StateStalled {
+		l.core.SetStalled(false)
+		l.group.scheduleCheck(l.core.GetOverdueAt())
 	}
-	sample := l.liveness.RecordPong(l.receivedAt)
-	driftedBase := l.baseRoundTrip + l.receivedAt.Sub(l.pongReceivedAt)/baseDriftDivisor
-	l.lastRoundTrip, l.baseRoundTrip, l.pongReceivedAt = sample, sample, l.receivedAt
-	if l.phase == phaseConnected {
+	if _, isPong := message.(*wire.Pong); isPong {
+		l.handlePong()
+	} else {
+		l.callbacks.OnMessage(message)
+	}
+}
+
+func (l *Link) handlePong() {
+	now, wasConnected := l.env.Now(), l.core.IsConnected()
+	sample := l.core.RecordPong(now)
+	driftedBase := l.baseRoundTrip + now.Sub(l.pongReceivedAt)/baseDriftDivisor
+	l.lastRoundTrip, l.baseRoundTrip, l.pongReceivedAt = sample, sample, now
+	if wasConnected {
 		l.baseRoundTrip = min(sample, driftedBase)
 		return
 	}
-	l.liveness, l.redials = flow.NewLiveness(sample), flow.Backoff{}
-	l.phase = phaseConnected
+	l.phase = phaseRunning
 	if l.callbacks.OnConnect != nil {
 		l.callbacks.OnConnect()
 	}
@@ -305,14 +250,35 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 func (l *Link) HandleClose(Conn, error) { l.Reset() }
 
 func (l *Link) dial() {
+	l.core.RecordDial(l.env.Now())
 	l.conn = l.env.Dial(l.address, l)
-	l.sendPing()
-}
-
-func (l *Link) sendPing() {
-	l.liveness.RecordPing(l.env.Now())
-	l.pingSentAt, l.silentCheckCount = l.env.Now(), 0
 	l.conn.Send(&wire.Ping{})
+	l.scheduleAction()
 }
 
-func (l *Link) isPingPending() bool { return !l.liveness.IsPingDue(l.env.Now(), 0) }
+func (l *Link) scheduleAction() {
+	_, dueAt := l.core.PlanAction(l.env.Now(), linkTimeouts)
+	l.group.scheduleCheck(dueAt)
+}
+
+// check takes the action that is due, and returns when to call it again. pause is
+// the time for which this process did not run.
+func (l *Link) check(pause time.Duration) clock.Instant {
+	if l.isDialQueued || l.phase == phaseClosed {
+		return routing.Forever
+	}
+	now := l.env.Now()
+	l.core.DiscountPause(now, pause)
+	l.core.DetectStall(now, 0)
+	switch action, dueAt := l.core.PlanAction(now, linkTimeouts); {
+	case action == routing.ActionDial:
+		l.group.requestDial(l)
+	case action != routing.ActionNone:
+		l.Reset()
+	case l.core.GetState() == routing.StateOpen:
+		return l.core.GetOverdueAt()
+	default:
+		return dueAt
+	}
+	return routing.Forever
+}

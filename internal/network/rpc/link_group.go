@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -13,18 +15,12 @@ const (
 	dialInterval   = 50 * time.Millisecond
 	dialBurstCount = 16
 
-	// checkInterval is the period of the check for idle and dead connections.
-	checkInterval = time.Second
-	// One check pings at most minIdlePingLimit idle links, or as many as it takes
-	// to reach every link within maxIdleCheckCount checks.
+	// Every idleCheckInterval, the links that have been silent for over idleDuration are pinged: at
+	// most minIdlePingLimit, or as many as it takes to reach every link within maxIdleCheckCount checks.
+	idleCheckInterval = time.Second
+	idleDuration      = 3 * time.Second
 	minIdlePingLimit  = 16
 	maxIdleCheckCount = 10
-
-	// The time between a group's batches is batchIntervalPerLink for each link that
-	// had a message in the last one, so that it sends about 1,000 batches per second.
-	batchIntervalPerLink = time.Millisecond
-	minBatchInterval     = 5 * time.Millisecond
-	maxBatchInterval     = 25 * time.Millisecond
 )
 
 // LinkGroup bounds the dials, idle pings and batches of a process's links
@@ -32,33 +28,37 @@ const (
 type LinkGroup struct {
 	env Env
 	// links is in the order in which idle links are pinged.
-	links            []*Link
-	isCheckScheduled bool
+	links       []*Link
+	checks      alarm
+	idleCheckAt clock.Instant
 
-	dialQueue       []*Link
-	dials           flow.TokenBucket
-	isDialScheduled bool
+	dialQueue []*Link
+	dials     flow.TokenBucket
+	nextDials alarm
 
-	// batchingLinks hold messages for the next batch.
-	batchingLinks []*Link
-	batchInterval time.Duration
+	batches groupBatches
 }
 
 // NewLinkGroup returns a group without links.
 func NewLinkGroup(env Env) *LinkGroup {
-	return &LinkGroup{env: env, dials: flow.NewTokenBucket(dialInterval, dialBurstCount), batchInterval: minBatchInterval}
+	g := &LinkGroup{env: env, dials: flow.NewTokenBucket(dialInterval, dialBurstCount), idleCheckAt: env.Now().Add(idleCheckInterval)}
+	g.checks = newAlarm(env, g.checkLinks)
+	g.nextDials = newAlarm(env, func(time.Duration) { g.dialQueuedLinks() })
+	g.batches.initialize(env)
+	return g
 }
 
 // NewLink returns a link that connects to address when the group's dial rate
 // allows, or at its first DialNow. It must be called in a turn.
 func (g *LinkGroup) NewLink(address Address, callbacks LinkCallbacks) *Link {
-	link := &Link{env: g.env, group: g, address: address, callbacks: callbacks, liveness: flow.NewLiveness(0)}
+	link := &Link{env: g.env, group: g, address: address, callbacks: callbacks}
+	link.batch.Sender = batchSender{link}
 	g.links = append(g.links, link)
 	g.requestDial(link)
 	if !link.isDialQueued {
 		link.phase = phaseStarting
 	}
-	g.scheduleCheck()
+	g.scheduleCheck(g.idleCheckAt)
 	return link
 }
 
@@ -81,59 +81,41 @@ func (g *LinkGroup) dialQueuedLinks() {
 		g.dialQueue, link.isDialQueued = g.dialQueue[1:], false
 		link.dial()
 	}
-	if len(g.dialQueue) > 0 && !g.isDialScheduled {
-		g.isDialScheduled = true
-		g.env.After(dialInterval, func() {
-			g.isDialScheduled = false
-			g.dialQueuedLinks()
-		})
+	if len(g.dialQueue) > 0 {
+		g.nextDials.setNoLater(g.env.Now().Add(dialInterval))
 	}
 }
 
-func (g *LinkGroup) scheduleCheck() {
-	if !g.isCheckScheduled && len(g.links) > 0 {
-		g.isCheckScheduled = true
-		g.env.After(checkInterval, g.checkLinks)
-	}
-}
+func (g *LinkGroup) scheduleCheck(dueAt clock.Instant) { g.checks.setNoLater(dueAt) }
 
-// checkLinks resets the dead links, and pings the idle ones that have waited longest.
-func (g *LinkGroup) checkLinks() {
+// checkLinks runs at least every idleCheckInterval. A process that was paused finds
+// it late, and reads its sockets before it judges its peers.
+func (g *LinkGroup) checkLinks(lateness time.Duration) {
 	g.links = slices.DeleteFunc(g.links, func(link *Link) bool { return link.phase == phaseClosed })
+	if len(g.links) == 0 {
+		return
+	}
+	dueAt := routing.Forever
+	for _, link := range g.links {
+		dueAt = min(dueAt, link.check(lateness))
+	}
+	if now := g.env.Now(); now >= g.idleCheckAt {
+		g.idleCheckAt = now.Add(idleCheckInterval)
+		g.pingIdleLinks()
+		g.batches.startPeriod()
+	}
+	g.scheduleCheck(min(dueAt, g.idleCheckAt))
+}
+
+// pingIdleLinks pings those that have waited longest.
+func (g *LinkGroup) pingIdleLinks() {
 	pingLimit := max(minIdlePingLimit, (len(g.links)+maxIdleCheckCount-1)/maxIdleCheckCount)
 	var pinged []*Link
 	for _, link := range g.links {
-		link.silentCheckCount++
-		switch {
-		case link.isPingPending() && link.silentCheckCount >= deadCheckCount:
-			link.Reset()
-		case link.phase == phaseConnected && link.silentCheckCount >= idleCheckCount && len(pinged) < pingLimit:
+		if link.core.IsConnected() && link.GetSilence() > idleDuration && len(pinged) < pingLimit {
 			link.Probe()
 			pinged = append(pinged, link)
 		}
 	}
 	g.links = append(slices.DeleteFunc(g.links, func(link *Link) bool { return slices.Contains(pinged, link) }), pinged...)
-	g.isCheckScheduled = false
-	g.scheduleCheck()
-}
-
-// addToBatch has the messages of link sent with the group's next batch. The
-// links share a wake-up, and their replies arrive together.
-func (g *LinkGroup) addToBatch(link *Link, interval time.Duration) {
-	if g.batchingLinks = append(g.batchingLinks, link); len(g.batchingLinks) == 1 {
-		g.env.After(link.batchSentAt.Add(interval).Sub(g.env.Now()), g.sendBatches)
-	}
-}
-
-func (g *LinkGroup) sendBatches() {
-	var interval time.Duration
-	for _, link := range g.batchingLinks {
-		if len(link.batch) > 0 {
-			interval += batchIntervalPerLink
-			link.SendBatch()
-		}
-	}
-	g.batchInterval = min(max(interval, minBatchInterval), maxBatchInterval)
-	clear(g.batchingLinks)
-	g.batchingLinks = g.batchingLinks[:0]
 }

@@ -114,11 +114,13 @@ func TestLinkGroupBoundsBatches(t *testing.T) {
 			if step == 500 {
 				f.clearArrivals()
 			}
-			for _, link := range f.links {
-				link.SetMinBatchInterval(test.minBatchInterval)
-				link.SendBatched(&wire.HeadQuery{})
-				link.Probe()
-			}
+			f.local.Do(func() {
+				for _, link := range f.links {
+					link.SetMinBatchInterval(test.minBatchInterval)
+					link.SendBatched(&wire.HeadQuery{})
+					link.Probe()
+				}
+			})
 			f.world.Run(time.Millisecond)
 		}
 		writeCount, messageCount := 0, 0
@@ -139,9 +141,9 @@ func TestLinkDropsItsBatchWithTheConnection(t *testing.T) {
 	link := f.links[0]
 	link.SetMinBatchInterval(500 * time.Millisecond)
 	f.world.Run(time.Second)
-	link.SendBatched(&wire.HeadQuery{})
+	f.local.Do(func() { link.SendBatched(&wire.HeadQuery{}) })
 	f.world.Run(10 * time.Millisecond)
-	link.SendBatched(&wire.HeadQuery{})
+	f.local.Do(func() { link.SendBatched(&wire.HeadQuery{}) })
 	link.Reset()
 	if link.SendBatched(&wire.HeadQuery{}) {
 		t.Fatal("SendBatched = true without a connection, expected false")

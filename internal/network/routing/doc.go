@@ -1,0 +1,17 @@
+// Package routing holds the rules that every sender of requests follows: the Go client and
+// the gateway through package router, and the cache nodes through package rpc.
+//
+// Owners selects a key's node and the order of failover. Link decides when to dial, when a
+// peer has stalled and when to give it up. Schedule decides when a batch leaves. They are
+// state machines without I/O: time and randomness are arguments, and the caller owns the
+// sockets, the timers and the encoding.
+package routing
+
+import (
+	"math"
+
+	"example.com/lodestar/internal/clock"
+)
+
+// Forever is later than any deadline, with room for adding a duration.
+const Forever = clock.Instant(math.MaxInt64 / 2)
