@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/network/rawsocket"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // backlogConn is a connection whose Write does not block. A goroutine writes what
@@ -68,7 +68,7 @@ func (c *backlogConn) writeBacklog() {
 		c.mutex.Unlock()
 		if _, err := c.Conn.Write(data); err != nil {
 			// The reader still receives the replies that arrived before the failure.
-			_ = c.SetReadDeadline(time.Now().Add(flow.StallMargin))
+			_ = c.SetReadDeadline(time.Now().Add(routing.StallMargin))
 		}
 		c.mutex.Lock()
 		c.unsentBytes.Add(-int64(len(data)))

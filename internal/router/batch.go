@@ -5,18 +5,12 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
-	// The message budget is one message per messageSpacing, and one per linkMessageSpacing
-	// for each link in use. Above it, all links send in rounds.
-	messageSpacing     = 100 * time.Microsecond
-	linkMessageSpacing = time.Millisecond
-	// minRoundInterval is the least time between rounds.
-	minRoundInterval = 3 * time.Millisecond
 	// failoverMessageSpacing applies to the links that a failover makes busy, because
 	// reads that cross regions have less time to spare.
 	failoverMessageSpacing = 60 * time.Microsecond
@@ -27,74 +21,34 @@ const (
 
 // linkBatch is a link's part of the schedule.
 type linkBatch struct {
-	// These are true while the link is in the list of that name.
-	isRequested, isDelayed bool
-	// demandedIn is the latest turn that gave the link an operation. The turn before urgentIn gave it one that cannot wait.
-	demandedIn, urgentIn uint32
-	needsPing            bool
-	sentAt               clock.Instant
+	routing.Batch
+	needsPing bool
+	sentAt    clock.Instant
 	// control holds the frames that precede the next operations.
 	control []byte
 }
 
 // batchSchedule holds the links that have something to send.
 type batchSchedule struct {
-	// requested is examined at the end of the turn, and delayed is sent at roundAt.
-	requested, delayed []*link
-	roundAt            clock.Instant
-	turn               uint32
-	budget             flow.MessageBudget
-	// linkCount counts the links that serve this router while none has failed, and
-	// busyLinkCount those that had operations at the last tick.
-	linkCount, busyLinkCount int
-	// pagePeak recognizes a fixed set of callers, whose batches cannot grow by waiting.
-	pagePeak flow.PeakTracker
-	frames   []byte
+	routing.Schedule
+	frames []byte
 	// duplicates maps a key's hash to the ID of its latest read, on any link.
 	duplicates [512]uint32
 }
 
-func (s *batchSchedule) request(l *link) {
-	if !l.batch.isRequested {
-		l.batch.isRequested = true
-		s.requested = append(s.requested, l)
-	}
+// setPace takes the number of links that serve this router while none has failed, and of those that have operations.
+func (s *batchSchedule) setPace(linkCount, busyLinkCount int) {
+	s.Pace = routing.ComputeNearPace(linkCount)
+	s.Pace.RoundInterval = max(s.Pace.RoundInterval, failoverMessageSpacing*time.Duration(busyLinkCount))
 }
 
-// recordPage ends the wait for further callers once all have called.
-func (s *batchSchedule) recordPage(pendingPageCount int) {
-	if !s.pagePeak.Record(pendingPageCount) {
-		return
-	}
-	for _, l := range s.delayed {
-		s.request(l)
-	}
-}
+func (s *batchSchedule) request(l *link) { s.Request(&l.batch.Batch) }
 
 // recordOperation follows the addition of an attempt to l.
 func (s *batchSchedule) recordOperation(now clock.Instant, l *link) {
-	unsentCount := l.attempts.countUnsent()
-	if l.batch.demandedIn != s.turn {
-		l.batch.demandedIn = s.turn
-		s.budget.RecordDemand(now, max(messageSpacing, linkMessageSpacing/time.Duration(max(s.linkCount, 1))))
-	}
-	if unsentCount == 1 || unsentCount == maxBatchOperations {
+	s.RecordDemand(now, &l.batch.Batch)
+	if unsentCount := l.attempts.countUnsent(); unsentCount == 1 || unsentCount == maxBatchOperations {
 		s.request(l)
-	}
-}
-
-func (s *batchSchedule) getRoundInterval() time.Duration {
-	return max(minRoundInterval, messageSpacing*time.Duration(s.linkCount), failoverMessageSpacing*time.Duration(s.busyLinkCount))
-}
-
-func (s *batchSchedule) delay(now clock.Instant, l *link) {
-	if len(s.delayed) == 0 {
-		interval := s.getRoundInterval()
-		s.roundAt = now.Add(interval - now.Sub(s.roundAt).Abs()%interval)
-	}
-	if !l.batch.isDelayed {
-		l.batch.isDelayed = true
-		s.delayed = append(s.delayed, l)
 	}
 }
 
@@ -103,53 +57,38 @@ func (r *Router) sendControl(l *link, frameType native.Type, body wire.Coder) {
 	r.batches.request(l)
 }
 
-// sendBatches returns the time of the next round.
-func (r *Router) sendBatches() clock.Instant {
-	s := &r.batches
-	s.turn++
-	if len(s.delayed) > 0 && r.now >= s.roundAt {
-		r.sendRound()
-	}
-	for _, l := range s.requested {
-		l.batch.isRequested = false
-		if l.hasOutput() && r.canSendEarly(l) {
-			r.sendQueued(l)
-		}
-		if l.hasOutput() {
-			s.delay(r.now, l)
-		}
-	}
-	s.requested = s.requested[:0]
-	if len(s.delayed) == 0 {
-		return forever
-	}
-	return s.roundAt
+// linkSender implements routing.Sender.
+type linkSender struct {
+	router *Router
+	link   *link
 }
 
-func (r *Router) sendRound() {
-	s := &r.batches
-	for _, g := range r.regions {
-		g.roundPingCount = 0
+func (s *linkSender) GetOutput() routing.Output {
+	switch l := s.link; {
+	case !l.hasOutput():
+		return routing.OutputNone
+	case l.attempts.countUnsent() >= maxBatchOperations:
+		return routing.OutputFull
+	case l.attempts.countInFlight() == 0:
+		return routing.OutputAwaited
+	default:
+		return routing.OutputPipelined
 	}
-	for _, l := range s.delayed {
-		l.batch.isDelayed = false
-		if l.hasOutput() && (l.status.Warming == "" || r.now.Sub(l.batch.sentAt) >= warmingMessageSpacing) {
-			l.addRoundPing(r.now)
-			r.sendQueued(l)
+}
+
+func (s *linkSender) SendOutput(isRound bool) {
+	r, l := s.router, s.link
+	if isRound {
+		if !l.hasOutput() || l.status.Warming != "" && r.now.Sub(l.batch.sentAt) < warmingMessageSpacing {
+			return
 		}
-		s.request(l)
+		l.addRoundPing(r.now)
 	}
-	s.delayed = s.delayed[:0]
+	r.sendQueued(l)
 }
 
 func (l *link) hasOutput() bool {
-	return l.isConnected() && (l.attempts.countUnsent() > 0 || l.batch.needsPing || len(l.batch.control) > 0)
-}
-
-func (r *Router) canSendEarly(l *link) bool {
-	s := &r.batches
-	return !s.budget.IsExceeded(r.now) || l.attempts.countUnsent() >= maxBatchOperations || l.batch.urgentIn == s.turn ||
-		l.attempts.countInFlight() == 0 && s.pagePeak.Record(r.pendingPageCount)
+	return l.IsConnected() && (l.attempts.countUnsent() > 0 || l.batch.needsPing || len(l.batch.control) > 0)
 }
 
 // sendQueued writes l's output, or as much as keeps the socket's backlog bounded.
@@ -162,11 +101,10 @@ func (r *Router) sendQueued(l *link) {
 		frames := r.batches.frames[:0]
 		frames = append(frames, l.batch.control...)
 		// A ping travels with the requests to a node, so a link in use needs no additional write.
-		if l.batch.needsPing || l.role == roleNode && l.liveness.IsPingDue(r.now, activeProbeInterval) {
+		if l.batch.needsPing || l.role == roleNode && l.IsPingDue(r.now, activeProbeInterval) {
 			frames = r.appendAnnouncement(frames, l)
 			frames = native.AppendFrame(frames, native.TypePing, nil)
-			l.liveness.RecordPing(r.now)
-			l.pingedAt = r.now
+			l.RecordPing(r.now)
 		}
 		l.batch.control, l.batch.needsPing = nil, false
 		if !isBlocked {

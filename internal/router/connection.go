@@ -41,8 +41,8 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 	if !c.isOpen() {
 		return
 	}
-	c.router.now, c.link.receivedAt = now, now
-	c.link.liveness.RecordInput(now)
+	c.router.now = now
+	c.link.RecordInput(now)
 	if c.link.region != nil {
 		c.link.region.silentSince = now
 	}
@@ -103,7 +103,7 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 	switch {
 	case frame.Type == native.TypeFailure:
 		return native.DecodeFailure(frame)
-	case (frame.Type == native.TypeHello) == l.isConnected():
+	case (frame.Type == native.TypeHello) == l.IsConnected():
 		return fmt.Errorf("%w: frame type is %d, expected one hello before all other frames", wire.ErrMalformed, frame.Type)
 	}
 	switch frame.Type {

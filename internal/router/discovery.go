@@ -54,7 +54,7 @@ func (r *Router) discover() {
 	case d.seeds != nil:
 		r.resumeTicks()
 		r.selectSeed()
-	case slices.ContainsFunc(r.links, (*link).isConnected):
+	case slices.ContainsFunc(r.links, (*link).IsConnected):
 		r.queryChanges()
 	case r.now.Sub(d.seededAt) < rediscoveryInterval:
 		r.tickAt = min(r.tickAt, d.seededAt.Add(rediscoveryInterval))

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -109,8 +110,7 @@ func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
 	id := l.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})
 	r.batches.recordOperation(r.now, l)
 	if r.isUrgent(operation) {
-		l.batch.urgentIn = r.batches.turn + 1
-		r.batches.request(l)
+		r.batches.Expedite(&l.batch.Batch)
 	}
 	return attemptRef{l, id}
 }
@@ -179,7 +179,7 @@ func (r *Router) abandonSentAttempts(l *link, cause error) {
 // rerouteSent resends the operations in flight on a link that is stalled or not
 // ready, if a healthier link exists. l may still answer them first.
 func (r *Router) rerouteSent(l *link) {
-	isStalled := l.state == stateStalled
+	isStalled := l.GetState() == routing.StateStalled
 	if l.health == healthReady || l.health == healthUnusable && !isStalled || l.shard != nil && !r.hasLink(l.shard, l.health+1) {
 		return
 	}
@@ -216,7 +216,7 @@ func (r *Router) handleSlowAttempts(l *link) {
 		}
 		s := r.locateShard(operation)
 		// Another node of the owner's region would forward the read to the same owner.
-		target := s.findOwner(s.localRegion, operation.slot, healthReady, l)
+		target := s.findLocalOwner(operation.slot, healthReady, l)
 		if target != nil {
 			target = s.avoidWarmingOwner(target, operation.slot, l)
 		}

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *Router) Announce(gateway native.Gateway) {
 		return
 	}
 	for _, l := range r.links {
-		if l.isConnected() {
+		if l.IsConnected() {
 			r.sendControl(l, native.TypeAnnouncement, &gateway)
 		}
 	}
@@ -176,9 +177,9 @@ func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
 		case errors.Is(l.connectError, context.DeadlineExceeded):
 			counts.stalled++
 			continue
-		case !l.isConnected():
+		case !l.IsConnected():
 			continue
-		case l.state == stateStalled:
+		case l.GetState() == routing.StateStalled:
 			counts.stalled++
 		case l.health == healthReady && l.hasSpareCapacity():
 			counts.spare++
@@ -205,7 +206,7 @@ func (r *Router) updateGateways() {
 	r.recordGatewayHealth()
 	r.selectChoices()
 	r.recordGatewayHealth()
-	if r.batches.budget.IsExceeded(r.now) {
+	if r.batches.IsBudgetExceeded(r.now) {
 		t.exceededAt = min(t.exceededAt, r.now)
 	} else {
 		t.exceededAt = forever
@@ -225,7 +226,7 @@ func (r *Router) updateGateways() {
 	}
 	isSettled := local.ready > 0 && r.now.Sub(t.localUnreadyAt) >= fallbackLinger
 	for _, l := range r.links {
-		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.region || !l.isConnected() && !t.isListed(l.member)) {
+		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.region || !l.IsConnected() && !t.isListed(l.member)) {
 			l.duty = dutyRetired
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -46,19 +47,6 @@ const (
 	roleSeed
 )
 
-// linkState is the state of a link's connection.
-type linkState uint8
-
-const (
-	// stateWaiting lasts until dueAt, when the link dials.
-	stateWaiting linkState = iota
-	// stateConnecting lasts until the Hello, or fails at dueAt.
-	stateConnecting
-	stateOpen
-	// stateStalled is stateOpen with an overdue ping. It lasts until the pong.
-	stateStalled
-)
-
 // duty says whether a link takes new operations.
 type duty uint8
 
@@ -84,7 +72,6 @@ const (
 // link is the router's state for one node or gateway, across reconnections.
 type link struct {
 	health   health
-	state    linkState
 	duty     duty
 	role     role
 	batch    linkBatch
@@ -99,11 +86,9 @@ type link struct {
 	// peer is the member in the latest Hello.
 	peer       *wire.Member
 	connection *Connection
-	liveness   flow.Liveness
-	backoff    flow.Backoff
+	routing.Link
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
-	connectError                          error
-	dueAt, dialedAt, pingedAt, receivedAt clock.Instant
+	connectError error
 	// replyDelay is the smoothed time that a gateway takes to answer.
 	replyDelay time.Duration
 
@@ -116,16 +101,14 @@ type link struct {
 	residentResumesAt             clock.Instant
 }
 
-func (l *link) isConnected() bool { return l.state >= stateOpen }
-
 // isStarting reports whether the link's first connection attempt has yet to end.
 func (l *link) isStarting() bool {
-	return !l.isConnected() && l.connectError == nil && l.duty != dutyRetired
+	return !l.IsConnected() && l.connectError == nil && l.duty != dutyRetired
 }
 
 func (l *link) computeHealth() health {
 	switch {
-	case l.state != stateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
+	case l.GetState() != routing.StateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
 		return healthUnusable
 	case l.status.IsReady:
 		return healthReady
@@ -136,6 +119,7 @@ func (l *link) computeHealth() health {
 
 func (r *Router) addLink(linkRole role, member wire.Member) *link {
 	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never, residentResumesAt: clock.Never}
+	l.batch.Sender = &linkSender{r, l}
 	r.links = append(r.links, l)
 	r.dial(l)
 	return l
@@ -144,7 +128,7 @@ func (r *Router) addLink(linkRole role, member wire.Member) *link {
 func (r *Router) dial(l *link) {
 	handshake, commands := native.StartHandshake(r.config.Credentials, native.Version2)
 	l.connection = &Connection{router: r, link: l, handshake: handshake, credentials: r.config.Credentials, announcedAt: clock.Never}
-	l.state, l.dialedAt, l.dueAt = stateConnecting, r.now, r.now.Add(ConnectTimeout)
+	l.RecordDial(r.now)
 	l.connection.socket = r.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
 	l.connection.socket.Write(commands)
 	r.invalidateOutages()
@@ -155,12 +139,12 @@ func (r *Router) handleHello(l *link, hello *native.Hello) error {
 	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
 		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
 	}
-	l.state, l.peer, l.status, l.connectError = stateOpen, &hello.Member, hello.Status, nil
+	l.peer, l.status, l.connectError = &hello.Member, hello.Status, nil
 	if l.duty == dutyRotating {
 		l.duty = dutyActive
 	}
 	// The handshake may have waited for a paused node; the first pong corrects the round trip.
-	l.liveness = flow.NewLiveness(r.now.Sub(l.dialedAt))
+	l.RecordPong(r.now)
 	if r.config.NeedsEvidence {
 		r.sendControl(l, native.TypeEvidenceRequest, nil)
 	}
@@ -177,15 +161,12 @@ func (r *Router) disconnect(l *link, cause error) {
 		return
 	}
 	l.connection.socket.Close()
-	if l.isConnected() && r.now.Sub(l.dialedAt) > flow.MaxRedialDelay {
-		l.backoff = flow.Backoff{}
-	}
-	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.state == stateConnecting && !isRejected {
+	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.GetState() == routing.StateConnecting && !isRejected {
 		l.duty = dutyActive
 	}
-	l.connection, l.state, l.connectError = nil, stateWaiting, cause
+	l.connection, l.connectError = nil, cause
 	l.batch.control, l.batch.needsPing = nil, false
-	l.dueAt = r.now.Add(l.backoff.TakeDelay(r.config.Random, r.getMaxRedialDelay(l)))
+	l.RecordDisconnect(r.now, r.config.Random, r.getMaxRedialDelay(l))
 	r.invalidateOutages()
 	r.resumeTicks()
 	r.updateHealth(l)
@@ -200,7 +181,7 @@ func (r *Router) getMaxRedialDelay(l *link) time.Duration {
 	for _, s := range r.shards {
 		unusableCount -= len(s.localLinks[healthResponsive]) + len(s.remoteLinks[healthResponsive])
 	}
-	return min(max(flow.MaxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
+	return min(max(routing.MaxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
 }
 
 // updateHealth must follow each change of a link's state. It moves the operations
@@ -229,5 +210,5 @@ func (r *Router) updateHealth(links ...*link) {
 }
 
 func (l *link) isNearerThan(other *link) bool {
-	return l.liveness.GetRoundTrip() < other.liveness.GetRoundTrip()
+	return l.GetRoundTrip() < other.GetRoundTrip()
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // RejectionError reports that a node has rejected the credentials.
@@ -64,5 +65,5 @@ func (r *Router) getOutage(s *shard) *outage {
 // expectsRecovery reports whether l is stalled and worth waiting for. With several shards
 // that wait is short, because it also delays the other keys of a page or a pipeline.
 func (r *Router) expectsRecovery(l *link) bool {
-	return l.state == stateStalled && (r.shardCount == 1 || l.role == roleGateway || l.liveness.GetSilence(r.now) < flow.LatencyTarget)
+	return l.GetState() == routing.StateStalled && (r.shardCount == 1 || l.role == roleGateway || l.GetSilence(r.now) < flow.LatencyTarget)
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -28,14 +29,14 @@ func (r *Router) probe(l *link) clock.Instant {
 		interval = activeProbeInterval
 	}
 	// A link that has stalled with its region may have no pending ping, whose pong ends the stall.
-	if l.state == stateStalled {
+	if l.GetState() == routing.StateStalled {
 		interval = 0
 	}
 	r.requestPing(l, interval)
-	if l.attempts.openCount > 0 || l.batch.needsPing || !l.liveness.IsPingDue(r.now, 0) {
+	if l.attempts.openCount > 0 || l.batch.needsPing || l.IsPingPending() {
 		return r.now
 	}
-	return l.pingedAt.Add(interval)
+	return l.GetPingedAt().Add(interval)
 }
 
 func (l *link) getIdleProbeInterval() time.Duration {
@@ -56,20 +57,19 @@ func (l *link) getIdleProbeInterval() time.Duration {
 // isReplyLate reports whether a gateway has been silent for longer than its replies
 // take. A ping with each page would double its messages, because a pong leaves at once.
 func (l *link) isReplyLate(now clock.Instant) bool {
-	waitingSince := max(l.receivedAt, l.attempts.getSlot(l.attempts.firstID).addedAt)
+	waitingSince := max(l.GetReceivedAt(), l.attempts.getSlot(l.attempts.firstID).addedAt)
 	return now.Sub(waitingSince) > l.replyDelay+activeProbeInterval
 }
 
 func (r *Router) requestPing(l *link, interval time.Duration) {
-	if l.liveness.IsPingDue(r.now, interval) {
+	if l.IsPingDue(r.now, interval) {
 		l.batch.needsPing = true
 		r.batches.request(l)
 	}
 }
 
 func (r *Router) handlePong(l *link) {
-	l.liveness.RecordPong(r.now)
-	l.state = stateOpen
+	l.RecordPong(r.now)
 	r.updateHealth(l)
 	if l.role == roleSeed {
 		r.finishSeed(l)
@@ -80,13 +80,13 @@ func (r *Router) handlePong(l *link) {
 // this process did not run. It returns when a region will count as silent, if that is soon.
 func (r *Router) detectStalls(pause time.Duration) clock.Instant {
 	for _, l := range r.links {
-		l.liveness.DiscountPause(r.now, pause)
+		l.DiscountPause(r.now, pause)
 		switch {
-		case l.state != stateOpen || !l.isOverdue(r.now):
+		case !l.DetectStall(r.now, l.getQueueDelay()):
 		case l.connection.socket.IsLagging():
-			l.liveness.RecordInput(r.now)
+			l.SetStalled(false)
+			l.DiscountPause(r.now, l.GetSilence(r.now))
 		default:
-			l.state = stateStalled
 			r.statistics.StallCount++
 			r.probeRegion(l.region)
 		}
@@ -99,13 +99,12 @@ func (r *Router) detectStalls(pause time.Duration) clock.Instant {
 	return silentAt
 }
 
-func (l *link) isOverdue(now clock.Instant) bool {
-	silence := l.liveness.GetSilence(now)
-	// Slowness is not failure: the ping waits in the node's queue.
-	if l.status.Load != flow.LoadNormal {
-		silence -= flow.MaxQueueDelay
+// getQueueDelay returns how long a ping may wait in the node's queue.
+func (l *link) getQueueDelay() time.Duration {
+	if l.status.Load == flow.LoadNormal {
+		return 0
 	}
-	return flow.IsOverdue(silence, l.liveness.GetRoundTrip())
+	return flow.MaxQueueDelay
 }
 
 // probeRegion pings the region, if any, of a link that has stalled.
@@ -115,7 +114,7 @@ func (r *Router) probeRegion(g *region) {
 	}
 	g.probedAt = r.now
 	for _, l := range g.links {
-		if l.isConnected() {
+		if l.IsConnected() {
 			r.requestPing(l, 0)
 		}
 	}

@@ -6,12 +6,13 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
 	// minSilentLinkCount is the number of unanswered pings that show a whole region to be silent.
 	minSilentLinkCount = 3
-	// regionStallMargin replaces flow.StallMargin for those pings. It can be shorter, because one node's delay cannot exceed it.
+	// regionStallMargin replaces routing.StallMargin for those pings. It can be shorter, because one node's delay cannot exceed it.
 	regionStallMargin = 30 * time.Millisecond
 )
 
@@ -23,8 +24,9 @@ type region struct {
 	silentSince clock.Instant
 	// roundTrip is the least of the links', which no single node's queue inflates.
 	roundTrip time.Duration
-	// roundPingCount counts the pings in the current round.
+	// roundPingCount counts the pings in the round of roundAt.
 	roundPingCount int
+	roundAt        clock.Instant
 	probedAt       clock.Instant
 }
 
@@ -37,20 +39,27 @@ func (r *Router) getRegion(name string) *region {
 
 // addRoundPing makes the first batches of each round carry a ping, so that the region's silence counts from that round.
 func (l *link) addRoundPing(now clock.Instant) {
-	if g := l.region; g != nil && g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isWitness() && l.liveness.IsPingDue(now, 0) {
+	g := l.region
+	if g == nil {
+		return
+	}
+	if g.roundAt != now {
+		g.roundAt, g.roundPingCount = now, 0
+	}
+	if g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isWitness() && l.IsPingDue(now, 0) {
 		g.roundPingCount++
 		l.batch.needsPing = true
 	}
 }
 
 // isWitness reports whether the silence of l says anything about its region. A node with a queue is merely slow.
-func (l *link) isWitness() bool { return l.isConnected() && l.status.Load == flow.LoadNormal }
+func (l *link) isWitness() bool { return l.IsConnected() && l.status.Load == flow.LoadNormal }
 
 func (g *region) updateRoundTrip() {
 	g.roundTrip = DeadTimeout
 	for _, l := range g.links {
-		if l.isConnected() {
-			g.roundTrip = min(g.roundTrip, l.liveness.GetRoundTrip())
+		if l.IsConnected() {
+			g.roundTrip = min(g.roundTrip, l.GetRoundTrip())
 		}
 	}
 }
@@ -64,15 +73,15 @@ func (g *region) detectSilence(now clock.Instant, pause time.Duration) clock.Ins
 		return forever
 	}
 	getRemainingTime := func(l *link) time.Duration {
-		return g.roundTrip + regionStallMargin - min(l.liveness.GetSilence(now), now.Sub(g.silentSince))
+		return g.roundTrip + regionStallMargin - min(l.GetSilence(now), now.Sub(g.silentSince))
 	}
 	var witnesses []*link
 	for _, l := range g.links {
-		if l.isWitness() && l.liveness.GetSilence(now) > 0 && getRemainingTime(l) < TickInterval {
+		if l.isWitness() && l.GetSilence(now) > 0 && getRemainingTime(l) < TickInterval {
 			witnesses = append(witnesses, l)
 		}
 	}
-	if len(witnesses) < minSilentLinkCount || !slices.ContainsFunc(g.links, func(l *link) bool { return l.state == stateOpen }) {
+	if len(witnesses) < minSilentLinkCount || !slices.ContainsFunc(g.links, func(l *link) bool { return l.GetState() == routing.StateOpen }) {
 		return forever
 	}
 	slices.SortFunc(witnesses, func(first, second *link) int { return int(getRemainingTime(first) - getRemainingTime(second)) })
@@ -85,9 +94,7 @@ func (g *region) detectSilence(now clock.Instant, pause time.Duration) clock.Ins
 		return forever
 	}
 	for _, l := range g.links {
-		if l.state == stateOpen {
-			l.state = stateStalled
-		}
+		l.SetStalled(true)
 	}
 	return forever
 }

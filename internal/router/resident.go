@@ -23,7 +23,7 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 		return false
 	}
 	s := target.shard
-	owner := s.findOwner(s.localRegion, operation.slot, healthReady, nil)
+	owner := s.findLocalOwner(operation.slot, healthReady, nil)
 	if owner == nil || owner.status.Load != flow.LoadNormal || r.now < owner.residentResumesAt || owner.connection.handshake.Version < native.Version2 {
 		return false
 	}
@@ -38,7 +38,7 @@ func (r *Router) expireResidentReads(l *link) {
 	if l.residentEndID <= max(l.residentCursor, l.attempts.firstID) {
 		return
 	}
-	timeout := warmingMessageSpacing + r.batches.getRoundInterval() + flow.TargetQueueDelay
+	timeout := warmingMessageSpacing + r.batches.Pace.RoundInterval + flow.TargetQueueDelay
 	for id, operation := range l.attempts.listAddedBefore(&l.residentCursor, r.now.Add(-timeout)) {
 		if operation != nil && l.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{l, id}) {
 			l.residentResumesAt = r.now.Add(residentPause)

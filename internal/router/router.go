@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // The defaults of Config.
@@ -26,8 +26,7 @@ const (
 	DefaultMaxPendingWriteBytes = 64 << 20
 )
 
-// forever is later than any deadline.
-const forever = clock.Instant(math.MaxInt64 / 2)
+const forever = routing.Forever
 
 // keyHashTable selects the CRC that processors compute. xxh3 has a stack frame that makes a new goroutine grow its stack.
 var keyHashTable = crc32.MakeTable(crc32.Castagnoli)
@@ -117,7 +116,7 @@ func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
 	r.now = now
 	r.resumeTicks()
 	current := r.newPage(len(operations))
-	r.batches.recordPage(r.pendingPageCount)
+	r.batches.RecordCall(now, r.pendingPageCount)
 	pageExcess := ""
 	if count, limit := r.pending.keyCount+len(operations), r.config.MaxPendingKeys; count > limit {
 		pageExcess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", count, limit)
@@ -185,7 +184,7 @@ func (r *Router) Advance(now clock.Instant) clock.Instant {
 	if now >= r.tickAt {
 		r.tick()
 	}
-	batchAt := r.sendBatches()
+	batchAt := r.batches.Send(now, r.pendingPageCount)
 	return min(r.tickAt, batchAt)
 }
 

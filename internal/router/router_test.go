@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 )
 
@@ -198,7 +198,7 @@ func TestOnlyALateFlushIsALag(t *testing.T) {
 		if s.IsLagging() != expected {
 			t.Errorf("IsLagging = %t at %v after a write, expected %t", !expected, s.driver.Router.now.Sub(s.flushDueAt), expected)
 		}
-		s.driver.Router.now = s.driver.Router.now.Add(flow.StallMargin)
+		s.driver.Router.now = s.driver.Router.now.Add(routing.StallMargin)
 	}
 }
 

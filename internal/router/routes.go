@@ -4,6 +4,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 )
 
@@ -22,9 +23,8 @@ type routeTable struct {
 	// placement is nil before the first map.
 	placement *placement.Map
 	// nodeLinks is parallel to placement.Nodes, or nil while only gateways are used.
-	nodeLinks     []*link
-	localRegion   *placement.Region
-	remoteRegions []*placement.Region
+	nodeLinks []*link
+	owners    routing.Owners[link]
 
 	// localLinks and remoteLinks list the links that have at least a given health.
 	localLinks, remoteLinks [healthReady + 1][]*link
@@ -33,16 +33,10 @@ type routeTable struct {
 }
 
 func (t *routeTable) setPlacement(region string, placementMap *placement.Map, nodeLinks []*link) {
-	t.region, t.placement, t.nodeLinks, t.localRegion, t.remoteRegions = region, placementMap, nodeLinks, nil, nil
-	if nodeLinks == nil {
-		return
-	}
-	for index := range placementMap.Regions {
-		if region := &placementMap.Regions[index]; region.Name == t.region {
-			t.localRegion = region
-		} else {
-			t.remoteRegions = append(t.remoteRegions, region)
-		}
+	t.region, t.placement, t.nodeLinks = region, placementMap, nodeLinks
+	t.owners = routing.Owners[link]{}
+	if nodeLinks != nil {
+		t.owners = routing.NewOwners(placementMap, region, nodeLinks)
 	}
 }
 
@@ -82,7 +76,7 @@ func (t *routeTable) hasLink(level health) bool {
 func (t *routeTable) selectLink(operation *Operation, level health, excluded *link, isUrgent bool) *link {
 	localLinks := t.localLinks[level]
 	usesLocalNodes := !isUrgent && 2*len(localLinks) >= len(t.localLinks[healthUnusable])
-	owner := t.findOwner(t.localRegion, operation.slot, level, excluded)
+	owner := t.findLocalOwner(operation.slot, level, excluded)
 	// A hot key's copies come from its owner, and a node that is warming has no time to spare.
 	if operation.isHot && usesLocalNodes && (owner == nil || !t.isWarming(owner, operation.slot)) {
 		if l := selectByIndex(localLinks, uint(operation.page.sequence), excluded); l != nil && l.hasSpareCapacity() {
@@ -144,30 +138,26 @@ func (t *routeTable) isWarming(l *link, slot keyspace.Slot) bool {
 	return l.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
 }
 
-func (t *routeTable) findOwner(region *placement.Region, slot keyspace.Slot, level health, excluded *link) *link {
-	if region == nil {
-		return nil
-	}
-	index := region.Owners[t.placement.PartitionCount.GetPartition(slot)]
-	if index == placement.NoNode || t.nodeLinks[index] == excluded || t.nodeLinks[index].health < level {
-		return nil
-	}
-	return t.nodeLinks[index]
+// isUsable reports whether l is a link other than excluded, with at least health level.
+func (l *link) isUsable(level health, excluded *link) bool {
+	return l != nil && l != excluded && l.health >= level
 }
 
-// findRemoteOwner returns the owner with the best flow.Route. It splits slots between equal regions.
-func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded *link) (best *link) {
-	for offset := range t.remoteRegions {
-		owner := t.findOwner(t.remoteRegions[(int(slot)+offset)%len(t.remoteRegions)], slot, level, excluded)
-		if owner != nil && (best == nil || t.describeRoute(owner, slot).IsBetterThan(t.describeRoute(best, slot))) {
-			best = owner
+func (t *routeTable) findLocalOwner(slot keyspace.Slot, level health, excluded *link) *link {
+	if owner := t.owners.GetLocal(t.owners.GetPartition(slot)); owner.isUsable(level, excluded) {
+		return owner
+	}
+	return nil
+}
+
+// findRemoteOwner splits slots between equal regions.
+func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded *link) *link {
+	return t.owners.SelectRemote(t.owners.GetPartition(slot), int(slot), func(l *link) routing.Route {
+		return routing.Route{
+			IsUsable: l.isUsable(level, excluded), IsWarming: t.isWarming(l, slot),
+			IsBusy: l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip,
 		}
-	}
-	return best
-}
-
-func (t *routeTable) describeRoute(l *link, slot keyspace.Slot) flow.Route {
-	return flow.Route{IsWarming: t.isWarming(l, slot), IsBusy: l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip}
+	})
 }
 
 // selectByIndex returns the first link from index onwards that is not excluded, or nil.

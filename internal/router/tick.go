@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const (
@@ -31,7 +32,6 @@ func (r *Router) tick() {
 	// After a late tick, this process did not run, so it could not read its sockets either.
 	pause := max(r.now.Sub(r.tickAt)-TickInterval, 0)
 	r.tickAt = r.now.Add(idleGatewayProbeInterval)
-	r.batches.pagePeak.StartPeriod()
 	for len(r.timers) > 0 && r.timers[0].deadline <= r.now {
 		r.Cancel(r.timers[0], ErrTimeout)
 	}
@@ -39,9 +39,9 @@ func (r *Router) tick() {
 	silentAt := r.detectStalls(pause)
 	// Every stall is known before any operation moves, so that none moves to a node that stalled at the same time.
 	r.updateHealth(r.links...)
-	r.batches.busyLinkCount = 0
+	busyLinkCount := 0
 	for _, l := range r.links {
-		r.batches.busyLinkCount += min(l.attempts.openCount, 1)
+		busyLinkCount += min(l.attempts.openCount, 1)
 		dueAt := r.maintainLink(l)
 		r.tickAt = min(r.tickAt, dueAt)
 	}
@@ -53,7 +53,7 @@ func (r *Router) tick() {
 	r.updateGateways()
 	r.releaseParked()
 	r.discover()
-	r.batches.linkCount = r.countLocalNodes() + len(r.gateways.choices)
+	r.batches.setPace(r.countLocalNodes()+len(r.gateways.choices), busyLinkCount)
 	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())
 	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
 		r.resumeTicks()
@@ -64,19 +64,20 @@ func (r *Router) tick() {
 // maintainLink returns when l next needs a tick.
 func (r *Router) maintainLink(l *link) clock.Instant {
 	l.throttle.Update(r.now)
+	action, dueAt := l.PlanAction(r.now, routing.Timeouts{Connect: ConnectTimeout, Silence: DeadTimeout})
 	switch isIdle := l.attempts.openCount == 0; {
 	case l.duty == dutyRetired && isIdle:
 		r.disconnect(l, ErrClosed)
 		return forever
-	case l.state == stateWaiting && l.role == roleSeed:
+	case l.GetState() == routing.StateWaiting && l.role == roleSeed:
 		return forever
-	case !l.isConnected() && r.now < l.dueAt:
-	case l.state == stateWaiting:
+	case action == routing.ActionDial:
 		r.dial(l)
-	case l.state == stateConnecting:
+	case action == routing.ActionAbortDial:
 		r.disconnect(l, context.DeadlineExceeded)
-	case l.liveness.GetSilence(r.now) > DeadTimeout:
+	case action == routing.ActionCloseSilent:
 		r.disconnect(l, errSilent)
+	case !l.IsConnected():
 	case l.status.IsDraining && isIdle:
 		r.disconnect(l, errDraining)
 	case l.duty == dutyRotating && isIdle:
@@ -88,13 +89,13 @@ func (r *Router) maintainLink(l *link) clock.Instant {
 		r.expireAttempts(l)
 		return r.probe(l)
 	}
-	return l.dueAt
+	return dueAt
 }
 
 // rotateCredentials takes links with replaced credentials out of use. Each reconnects after its last reply.
 func (r *Router) rotateCredentials() {
 	isOutdated := func(l *link) bool {
-		return l.isConnected() && l.duty == dutyActive && l.connection.credentials != r.config.Credentials
+		return l.IsConnected() && l.duty == dutyActive && l.connection.credentials != r.config.Credentials
 	}
 	if !slices.ContainsFunc(r.links, isOutdated) {
 		return

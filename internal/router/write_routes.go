@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // OriginAvoidDuration is how long writes avoid a region after one of its nodes
@@ -25,16 +26,10 @@ func (t *routeTable) lacksOrigin(l *link, now clock.Instant) bool {
 
 // selectWriteLink returns a ready link in the nearest region that has not
 // recently failed to reach the origin, or nil. It prefers the slot's owner.
-func (t *routeTable) selectWriteLink(slot keyspace.Slot, now clock.Instant) (best *link) {
-	if owner := t.findOwner(t.localRegion, slot, healthReady, nil); owner != nil && !t.lacksOrigin(owner, now) {
-		return owner
-	}
-	for _, region := range t.remoteRegions {
-		owner := t.findOwner(region, slot, healthReady, nil)
-		if owner != nil && !t.lacksOrigin(owner, now) && (best == nil || owner.liveness.GetRoundTrip() < best.liveness.GetRoundTrip()) {
-			best = owner
-		}
-	}
+func (t *routeTable) selectWriteLink(slot keyspace.Slot, now clock.Instant) *link {
+	best := t.owners.SelectNearest(t.owners.GetPartition(slot), int(slot), func(l *link) routing.Route {
+		return routing.Route{IsUsable: l.health == healthReady && !t.lacksOrigin(l, now), RoundTrip: l.region.roundTrip}
+	})
 	for _, links := range [...][]*link{t.localLinks[healthReady], t.remoteLinks[healthReady]} {
 		for offset := 0; best == nil && offset < len(links); offset++ {
 			if l := links[(int(slot)+offset)%len(links)]; !t.lacksOrigin(l, now) {

@@ -38,14 +38,15 @@ func (r Route) isBetterThan(other Route) bool {
 // Owners finds the owners of a partition from one region. T is the caller's state for a node.
 // The zero value has no owners.
 type Owners[T any] struct {
-	nodes         []*T
-	localRegion   *placement.Region
-	remoteRegions []*placement.Region
+	partitionCount keyspace.PartitionCount
+	nodes          []*T
+	localRegion    *placement.Region
+	remoteRegions  []*placement.Region
 }
 
 // NewOwners returns the owners in placementMap. nodes is parallel to placementMap.Nodes, and nil for the caller itself.
 func NewOwners[T any](placementMap *placement.Map, ownRegion string, nodes []*T) Owners[T] {
-	owners := Owners[T]{nodes: nodes}
+	owners := Owners[T]{partitionCount: placementMap.PartitionCount, nodes: nodes}
 	for index := range placementMap.Regions {
 		if region := &placementMap.Regions[index]; region.Name == ownRegion {
 			owners.localRegion = region
@@ -54,6 +55,11 @@ func NewOwners[T any](placementMap *placement.Map, ownRegion string, nodes []*T)
 		}
 	}
 	return owners
+}
+
+// GetPartition returns the partition of slot.
+func (o *Owners[T]) GetPartition(slot keyspace.Slot) keyspace.Partition {
+	return o.partitionCount.GetPartition(slot)
 }
 
 // GetInRegion returns the owner in a region of the map, or nil.

@@ -27,7 +27,7 @@ const (
 type Sender interface {
 	GetOutput() Output
 	// SendOutput may leave output, which then waits for the next round.
-	SendOutput()
+	SendOutput(isRound bool)
 }
 
 // Batch is one link's part of a Schedule.
@@ -82,6 +82,9 @@ func (s *Schedule) chargeMessage(now clock.Instant, b *Batch) {
 	s.chargedAt = now
 }
 
+// IsBudgetExceeded reports whether messages must wait for a round.
+func (s *Schedule) IsBudgetExceeded(now clock.Instant) bool { return s.getBacklog(now) > messageBurst }
+
 func (s *Schedule) getBacklog(now clock.Instant) time.Duration {
 	return max(s.backlog-now.Sub(s.chargedAt).Abs(), 0)
 }
@@ -105,7 +108,7 @@ func (s *Schedule) Send(now clock.Instant, callerCount int) clock.Instant {
 	for _, b := range s.requested {
 		b.isRequested = false
 		if s.canSendEarly(now, b, callerCount) {
-			b.Sender.SendOutput()
+			b.Sender.SendOutput(false)
 		}
 		s.delayOutput(now, b)
 	}
@@ -122,7 +125,7 @@ func (s *Schedule) canSendEarly(now clock.Instant, b *Batch, callerCount int) bo
 	switch output := b.Sender.GetOutput(); {
 	case output == OutputNone:
 		return false
-	case output == OutputFull || b.urgentIn == s.turn || s.getBacklog(now) <= messageBurst:
+	case output == OutputFull || b.urgentIn == s.turn || !s.IsBudgetExceeded(now):
 		return true
 	default:
 		return output == OutputAwaited && s.callerPeak.recordCount(callerCount)
@@ -137,7 +140,7 @@ func (s *Schedule) sendRound(now clock.Instant) {
 	s.delayed = round[:0]
 	for _, b := range round {
 		b.isDelayed = false
-		b.Sender.SendOutput()
+		b.Sender.SendOutput(true)
 		s.delayOutput(now, b)
 	}
 }

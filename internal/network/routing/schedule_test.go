@@ -17,7 +17,7 @@ type countingSender struct {
 
 func (s *countingSender) GetOutput() Output { return s.output }
 
-func (s *countingSender) SendOutput() {
+func (s *countingSender) SendOutput(bool) {
 	if s.output != OutputNone {
 		s.output = OutputNone
 		s.messageCount++

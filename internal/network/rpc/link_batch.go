@@ -32,7 +32,7 @@ func (b *linkBatch) clearMessages() {
 // batchSender implements routing.Sender.
 type batchSender struct{ link *Link }
 
-func (s batchSender) SendOutput() { s.link.SendBatch() }
+func (s batchSender) SendOutput(bool) { s.link.SendBatch() }
 
 func (s batchSender) GetOutput() routing.Output {
 	if len(s.link.batch.messages) == 0 {
