@@ -20,7 +20,7 @@ import (
 func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 	now, key := n.env.Now(), request.Key
 	p := n.locateKey(key)
-	view := n.describePartition(p)
+	view := n.describePartition(p, key)
 	view.Slot, view.Lookup = int(keyspace.GetSlot(key)), status.Lookups[wire.FetchMiss]
 	if !n.isStarted {
 		view.Steps = []status.Step{{Action: status.ActionWait, Reason: fill.ReasonStarting}}
@@ -46,7 +46,7 @@ func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 	return view
 }
 
-func (n *Node) describePartition(p *coverage.Partition) status.KeyView {
+func (n *Node) describePartition(p *coverage.Partition, key []byte) status.KeyView {
 	view := status.KeyView{Partition: int(p.ID), Owners: map[string]string{}, Successors: map[string]string{}}
 	switch {
 	case p.GetState() == coverage.StateUnfollowed:
@@ -58,7 +58,7 @@ func (n *Node) describePartition(p *coverage.Partition) status.KeyView {
 	default:
 		view.PartitionState = "warming"
 	}
-	if proof := p.GetProof(); proof != clock.Never {
+	if proof := p.GetKeyProof(key); proof != clock.Never {
 		view.ProofAgeSeconds = new(n.env.Now().Sub(proof).Seconds())
 	}
 	if current := n.GetPlacement(); current != nil {

@@ -20,7 +20,7 @@ const (
 // storeCopy keeps a as its key's hot copy, if it is fresh by its own age and no
 // proof covers the key. a is at or past every version that the node has seen.
 func (n *Node) storeCopy(p *coverage.Partition, a *fill.Answer) {
-	if now := n.env.Now(); freshness.IsFresh(a.ValidAt, now) && !freshness.IsFresh(p.GetProof(), now) {
+	if now := n.env.Now(); freshness.IsFresh(a.ValidAt, now) && !freshness.IsFresh(p.GetKeyProof(a.Key), now) {
 		n.hotCopies.Put(a.Hash, hotkey.Copy{
 			Entry:     keyspace.Entry{Key: bytes.Clone(a.Key), Value: a.GetOwnedValue(), Version: a.Version, Kind: a.Kind},
 			WrittenAt: a.WrittenAt, AsOf: a.AsOf, ValidAt: a.ValidAt,

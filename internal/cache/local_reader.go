@@ -56,7 +56,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 	lookups := r.checkProofs(receivedAt, keys)
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
-		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetProof()), 0)}
+		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetKeyProof(keys[index])), 0)}
 		r.isProved[index] = r.evidence[index].Age < freshness.Bound
 	}
 	count := r.answerLookups(receivedAt, keys, lookups, results)
@@ -100,10 +100,10 @@ func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []sto
 		lookup, key := &lookups[index], keys[index]
 		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), n.options.PartitionCount.LocateKey(key)
 	}
-	// A short loop overlaps its cache misses.
+	// A short loop overlaps its cache misses. GetProof is inlined, and suffices unless a family lags.
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
-		r.isProved[index] = freshness.IsFresh(p.GetProof(), receivedAt)
+		r.isProved[index] = freshness.IsFresh(p.GetProof(), receivedAt) || freshness.IsFresh(p.GetKeyProof(keys[index]), receivedAt)
 	}
 	return lookups
 }
@@ -137,7 +137,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			held := n.hotCopies.Get(lookup.Hash, lookup.Key)
 			// If a proof has arrived, a later lookup of this key may have read the
 			// store before this copy was made, and would be the lower version (I5).
-			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetProof(), receivedAt) {
+			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
@@ -172,7 +172,7 @@ func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byt
 	_, n.lookupBuffer = n.store.GetBatch(lookups[:], n.lookupBuffer)
 	lookup := &lookups[0]
 	// The store keeps no offsets, so the floor and the applied index stand in for them.
-	o := fill.Observation{Entry: keyspace.Entry{Key: key}, Hash: hash, ValidAt: p.GetProof()}
+	o := fill.Observation{Entry: keyspace.Entry{Key: key}, Hash: hash, ValidAt: p.GetKeyProof(key)}
 	switch {
 	case lookup.Kind == keyspace.KindValue || lookup.Kind == keyspace.KindAbsent:
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value

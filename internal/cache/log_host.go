@@ -44,7 +44,7 @@ func (n logHost) HandleHead(reply *wire.HeadReply, sentAt clock.Instant, follows
 	if n.lease.IsHeld() {
 		n.startEarlyRequests()
 	}
-	n.startStrictReads(reply.ID, reply.Head.Index)
+	n.startStrictReads(reply)
 }
 
 func (n logHost) ApplyRecords(records []byte) (err error) {

@@ -32,6 +32,7 @@ type mockBackend struct {
 	budgetSecond          time.Duration
 	originReadCount       int
 	lastFetch             wire.Fetch
+	laggingFamilies       []string
 	// headDelay delays head replies after the head is read.
 	headDelay time.Duration
 	// The nodes with these names get no heads, or no records.
@@ -101,7 +102,7 @@ func (b *mockBackend) HandleMessage(conn rpc.Conn, message wire.Message) {
 		consumer.subscription = *message
 	case *wire.HeadQuery:
 		if !slices.Contains(b.withoutHeads, consumer.name) {
-			reply := &wire.HeadReply{ID: message.ID, Head: b.getHead(), TrimPoint: b.trimPoint, Retention: 20 * time.Second}
+			reply := &wire.HeadReply{ID: message.ID, Head: b.getHead(), TrimPoint: b.trimPoint, Retention: 20 * time.Second, LaggingFamilies: b.laggingFamilies}
 			b.env.After(b.headDelay, func() { conn.Send(reply) })
 		}
 	case *wire.Write:

@@ -104,7 +104,7 @@ func (n *Node) classifyLookup(w *fill.Waiter, key []byte) (wire.FetchStatus, fil
 		return wire.FetchMiss, o
 	case p.IsRestoring():
 		return wire.FetchRestoring, o
-	case !isResident && p.IsWarm && freshness.IsFresh(p.GetProof(), w.ReceivedAt):
+	case !isResident && p.IsWarm && freshness.IsFresh(p.GetKeyProof(key), w.ReceivedAt):
 		if n.fills.IsRefilling(p.ID) {
 			return wire.FetchRefillMiss, o
 		}

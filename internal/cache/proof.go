@@ -5,7 +5,7 @@ import "example.com/lodestar/internal/cache/coverage"
 // publishProofs reveals the partitions whose replay is complete, and advances the
 // proof of each visible one. It runs after the records were applied (I4).
 func (n *Node) publishProofs() {
-	commonProof := n.log.GetProof(n.log.GetThrough())
+	commonProofs := n.log.GetProofs(n.log.GetThrough())
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		if p.GetState() == coverage.StateReplaying && p.GetApplied() >= p.HiddenUntil {
@@ -18,10 +18,11 @@ func (n *Node) publishProofs() {
 			continue
 		}
 		p.AsOf.Store(uint64(p.GetCompleteThrough()))
-		proof := commonProof
+		proofs := commonProofs
 		if completeThrough := p.GetCompleteThrough(); completeThrough != n.log.GetThrough() {
-			proof = n.log.GetProof(completeThrough)
+			proofs = n.log.GetProofs(completeThrough)
 		}
-		p.RaiseProof(proof)
+		p.RaiseProof(proofs.Complete)
+		p.RaisePartialProof(proofs.Partial, proofs.LaggingFamilies)
 	}
 }

@@ -1,8 +1,11 @@
 package cache
 
 import (
+	"slices"
+
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -10,7 +13,8 @@ import (
 // strictRead waits for the reply to a head query that was sent after it arrived.
 type strictRead struct {
 	fill.Waiter
-	firstQueryID freshness.QueryID
+	firstQueryID  freshness.QueryID
+	timeoutReason string
 }
 
 func (n *Node) startClientRead(request *frontend.Request) {
@@ -29,7 +33,7 @@ func (n *Node) startClientRead(request *frontend.Request) {
 	default:
 		// Every version that a client has seen is sequenced, so a strict read
 		// also finds MinVersion or shows that it does not exist.
-		n.strictReads.Push(strictRead{Waiter: w, firstQueryID: n.log.RequestStrictHead()}, w.Deadline)
+		n.strictReads.Push(strictRead{Waiter: w, firstQueryID: n.log.RequestStrictHead(), timeoutReason: fill.ReasonNoHead}, w.Deadline)
 	}
 }
 
@@ -55,18 +59,32 @@ func (n *Node) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.
 	return true
 }
 
-// startStrictReads continues the strict reads that the reply to queryID covers.
-func (n *Node) startStrictReads(queryID freshness.QueryID, head keyspace.Index) {
-	n.strictReads.TakeWhile(func(read strictRead) bool { return queryID >= read.firstQueryID }, func(read strictRead) {
-		read.Required = max(read.Required, head)
+// startStrictReads continues the strict reads that reply covers. Those of a lagging family wait for a later one.
+func (n *Node) startStrictReads(reply *wire.HeadReply) {
+	n.strictReads.TakeWhile(func(read strictRead) bool { return reply.ID >= read.firstQueryID }, func(read strictRead) {
+		if slices.Contains(reply.LaggingFamilies, string(keyspace.GetFamily(read.Request.Key))) {
+			n.deferStrictRead(read)
+			return
+		}
+		read.Required = max(read.Required, reply.Head.Index)
 		if !n.answerFromMemory(&read.Waiter, read.Request.Key, 0) {
 			n.fills.Join(&read.Waiter, read.Request.Key)
 		}
 	})
 }
 
+// deferStrictRead makes read wait for the next head, unless plain reads of its family are already refused.
+func (n *Node) deferStrictRead(read strictRead) {
+	if key := read.Request.Key; n.locateKey(key).IsFamilyLagging(key, n.env.Now()) {
+		n.refuseWaiter(&read.Waiter, n.makeRefusal(fill.ReasonFamilyLagging, 0), nil)
+		return
+	}
+	read.timeoutReason = fill.ReasonFamilyLagging
+	n.strictReads.Push(read, read.Deadline)
+}
+
 func (n *Node) tickStrictReads() {
 	n.strictReads.TakeExpired(n.env.Now(), func(read strictRead) {
-		n.refuseWaiter(&read.Waiter, n.makeRefusal(fill.ReasonNoHead, 0), nil)
+		n.refuseWaiter(&read.Waiter, n.makeRefusal(read.timeoutReason, 0), nil)
 	})
 }

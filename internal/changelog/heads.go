@@ -48,29 +48,33 @@ func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headServi
 
 // awaitHead runs answer once the replica has applied everything that was
 // committed before this call. Without a quorum it never does.
-func (h *headService) awaitHead(answer func()) { h.reads.addWaiter(h.env.Now(), answer) }
+func (h *headService) awaitHead(answer func()) {
+	h.reads.addWaiter(h.env.Now(), func(wire.LaggingFamilies) { answer() })
+}
 
 // awaitHeadAndProgress is awaitHead that also waits for the origin's progress, if the log needs that.
-func (h *headService) awaitHeadAndProgress(answer func()) {
+func (h *headService) awaitHeadAndProgress(answer func(wire.LaggingFamilies)) {
 	if !h.storage.LogID.NeedsProgress() {
 		h.awaitHead(func() {
 			// A replica with an empty disk learns its log's ID while the query waits.
 			if !h.storage.LogID.NeedsProgress() {
-				answer()
+				answer(nil)
 			}
 		})
 		return
 	}
+	var allLagging wire.LaggingFamilies
 	remainingCount := 2
-	release := func() {
+	release := func(lagging wire.LaggingFamilies) {
+		allLagging = append(allLagging, lagging...)
 		remainingCount--
 		if remainingCount == 0 {
-			answer()
+			answer(allLagging)
 		}
 	}
 	h.progress.expireWaiters(h.env.Now())
 	h.progress.addWaiter(h.env.Now(), release)
-	h.awaitHead(release)
+	h.reads.addWaiter(h.env.Now(), release)
 }
 
 func (h *headService) startReadRound() {
@@ -86,14 +90,14 @@ func (h *headService) startProgressRound() {
 }
 
 func (h *headService) handleReadIndex(round, readIndex uint64) {
-	h.reads.confirmRound(round, readIndex)
+	h.reads.confirmRound(round, readIndex, nil)
 }
 
 func (h *headService) handleProgressReply(reply *wire.ProgressReply) {
 	if reply.Committed.LogID != h.storage.LogID {
 		return
 	}
-	h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index))
+	h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index), reply.LaggingFamilies)
 }
 
 func (h *headService) answerQueries() {

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,5 +81,24 @@ func TestReplicaWithEmptyDiskAnswersNoHeadWithoutProgress(t *testing.T) {
 	c.waitUntilReady()
 	if c.Run(time.Second); len(p.heads) > 0 {
 		t.Fatalf("heads are %v, expected none", p.heads)
+	}
+}
+
+func TestHeadWithLaggingFamiliesNeedsVersion2(t *testing.T) {
+	for version, expected := range map[wire.Version]string{wire.Version1: "[]", wire.Version2: "[[price]]"} {
+		c := startProgressCluster(t, 1)
+		origin, process := c.startProgressClient(0), c.startClientProcess(c.addresses[0].Region)
+		process.IsVersion1 = version == wire.Version1
+		var replies []wire.LaggingFamilies
+		node := rpc.NewLink(process, c.addresses[0], rpc.LinkCallbacks{OnMessage: func(message wire.Message) {
+			replies = append(replies, message.(*wire.HeadReply).LaggingFamilies)
+		}})
+		c.waitUntil("the node is connected", time.Second, func() bool { return node.GetState() == rpc.LinkUp })
+		node.Send(&wire.HeadQuery{ID: 1})
+		c.Run(200 * time.Millisecond)
+		origin.link.Send(&wire.ProgressReply{ID: origin.lastQueryID, Committed: keyspace.Offset{LogID: progressLogID}, LaggingFamilies: []string{"price"}})
+		if c.Run(200 * time.Millisecond); fmt.Sprint(replies) != expected {
+			t.Errorf("a node of version %d got heads with the lagging families %v, expected %s", version, replies, expected)
+		}
 	}
 }

@@ -96,10 +96,10 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadQuery:
 		c, id := r.getClient(conn), message.ID
-		r.heads.awaitHeadAndProgress(func() { r.sendHead(c, id) })
+		r.heads.awaitHeadAndProgress(func(lagging wire.LaggingFamilies) { r.sendHead(c, id, lagging) })
 	case *wire.StartupQuery:
 		c := r.getClient(conn)
-		r.heads.awaitHead(func() { r.sendHead(c, 0) })
+		r.heads.awaitHead(func() { r.sendHead(c, 0, nil) })
 	case *wire.ProgressReply:
 		r.heads.handleProgressReply(message)
 	case *wire.Subscribe:
@@ -172,15 +172,17 @@ func (r *Replica) handleBlockLoad() {
 	r.scheduleFlush()
 }
 
-func (r *Replica) sendHead(c *client, id uint64) {
+func (r *Replica) sendHead(c *client, id uint64, lagging wire.LaggingFamilies) {
 	// A head renews the lease of the node's name, so the map must precede it (I5).
 	r.sendPlacement(c)
-	if r.lacksPlacement(c) {
+	if r.lacksPlacement(c) || !lagging.FitsVersion(c.conn.GetVersion()) {
 		return
 	}
 	r.delivery.deliverBeforeHead(c)
 	r.metrics.headQueries.Inc()
-	c.conn.Send(&wire.HeadReply{ID: id, Head: r.getOffset(r.storage.Applied.Head), TrimPoint: r.storage.Base.Head, Retention: r.options.Retention})
+	c.conn.Send(&wire.HeadReply{
+		ID: id, Head: r.getOffset(r.storage.Applied.Head), TrimPoint: r.storage.Base.Head, Retention: r.options.Retention, LaggingFamilies: lagging,
+	})
 }
 
 func (r *Replica) countSubscriptions() int { return len(r.delivery.subscriptions) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -27,10 +28,11 @@ type roundWaiter struct {
 	arrivedAt clock.Instant
 	// firstRound is the first round that starts after the waiter's arrival.
 	firstRound, index uint64
-	release           func()
+	lagging           wire.LaggingFamilies
+	release           func(wire.LaggingFamilies)
 }
 
-func (q *roundQueue) addWaiter(now clock.Instant, release func()) {
+func (q *roundQueue) addWaiter(now clock.Instant, release func(wire.LaggingFamilies)) {
 	if len(q.waiters) >= maxHeadQueries {
 		q.removeFirst()
 	}
@@ -38,18 +40,19 @@ func (q *roundQueue) addWaiter(now clock.Instant, release func()) {
 	q.rounds.Request()
 }
 
-func (q *roundQueue) confirmRound(round, index uint64) {
+func (q *roundQueue) confirmRound(round, index uint64, lagging wire.LaggingFamilies) {
 	for q.confirmedCount < len(q.waiters) && q.waiters[q.confirmedCount].firstRound <= round {
-		q.waiters[q.confirmedCount].index = index
+		waiter := &q.waiters[q.confirmedCount]
+		waiter.index, waiter.lagging = index, lagging
 		q.confirmedCount++
 	}
 }
 
 func (q *roundQueue) releaseWaiters(appliedIndex uint64) {
 	for q.confirmedCount > 0 && q.waiters[0].index <= appliedIndex {
-		release := q.waiters[0].release
+		waiter := q.waiters[0]
 		q.removeFirst()
-		release()
+		waiter.release(waiter.lagging)
 	}
 }
 

@@ -32,9 +32,11 @@ const (
 	RefusalWrongShard
 	// RefusalNotResident means that a warming node does not yet hold the key. It travels only to a router, which asks elsewhere.
 	RefusalNotResident
+	// RefusalFamilyLagging means that the origin is still applying a large transaction to the key's family.
+	RefusalFamilyLagging
 )
 
-var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard", "not_resident"}
+var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard", "not_resident", "family_lagging"}
 
 func (c RefusalCode) String() string {
 	if int(c) >= len(refusalNames) {

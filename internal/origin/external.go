@@ -17,9 +17,8 @@ type ExternalBackend interface {
 	OutboxStore
 	// CheckAvailable returns an error while the backend cannot follow the database.
 	CheckAvailable() error
-	// AwaitProgress returns an index that PublishCommit has been given, and that
-	// covers every transaction that the database committed before the call (I4).
-	AwaitProgress() (keyspace.Index, error)
+	// AwaitProgress covers every transaction that the database committed before the call (I4).
+	AwaitProgress() (Progress, error)
 	// ReadRows returns a result for each key. A row includes every record that
 	// PublishCommit was given, and every transaction that the database committed,
 	// before the call. The database sees at most budget key reads in any second (I6).
@@ -28,6 +27,14 @@ type ExternalBackend interface {
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.
 	ApplyWrites(writes []Write) (await func() []Outcome)
+}
+
+// Progress says how far the records cover the database's commits.
+type Progress struct {
+	// Index has been given to PublishCommit.
+	Index keyspace.Index
+	// LaggingFamilies lists the families of which some changes still have no record.
+	LaggingFamilies []string
 }
 
 // ErrInvalidKey means that a key is misspelled, or of a family that an ExternalBackend does not map.
@@ -99,10 +106,12 @@ func (p *publisher) handleProgressQuery(r *replica, id uint64) {
 	s.env.Defer(func() {
 		reply := wire.ProgressReply{ID: r.progressQueryID, Committed: keyspace.Offset{LogID: p.logID}}
 		r.progressQueryID = 0
+		var progress Progress
 		var err error
-		s.env.Go(func() { reply.Committed.Index, err = s.external.AwaitProgress() }, func() {
+		s.env.Go(func() { progress, err = s.external.AwaitProgress() }, func() {
+			reply.Committed.Index, reply.LaggingFamilies = progress.Index, progress.LaggingFamilies
 			// A restarted replica reuses the IDs.
-			if err == nil && r.connectionCount == connectionCount {
+			if err == nil && r.connectionCount == connectionCount && reply.LaggingFamilies.FitsVersion(r.link.GetVersion()) {
 				r.link.Send(&reply)
 			}
 		})

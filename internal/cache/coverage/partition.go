@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/cache/fence"
+	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
@@ -32,6 +33,8 @@ type Partition struct {
 	// proof is the clock.Instant as of which the entries were current. It is
 	// clock.Never unless the state is StateVisible.
 	proof atomic.Int64
+	// partialProof is nil unless it is later than proof.
+	partialProof atomic.Pointer[freshness.PartialProof]
 	// Every entry is current through AsOf, and was written at or before WrittenAt. Both are keyspace.Index values.
 	AsOf, WrittenAt atomic.Uint64
 
@@ -91,18 +94,45 @@ func (p *Partition) SetState(next State) {
 // GetState returns the state.
 func (p *Partition) GetState() State { return p.state }
 
-// GetProof returns the instant as of which the entries were current. It may run outside the turns.
+// GetProof returns the instant as of which the entries of all families were current. It may run outside the turns.
 func (p *Partition) GetProof() clock.Instant { return clock.Instant(p.proof.Load()) }
 
-// RaiseProof publishes proof unless a later one is published.
+// GetKeyProof is GetProof for the family of key alone. It does not fall until EndProof.
+func (p *Partition) GetKeyProof(key []byte) clock.Instant {
+	if partial := p.partialProof.Load(); partial != nil {
+		return max(partial.GetKeyProof(key), p.GetProof())
+	}
+	return p.GetProof()
+}
+
+// IsFamilyLagging reports whether key lacks a fresh proof at now only because the origin is behind for its family.
+func (p *Partition) IsFamilyLagging(key []byte, now clock.Instant) bool {
+	partial := p.partialProof.Load()
+	return partial != nil && freshness.IsFresh(partial.At, now) && !freshness.IsFresh(p.GetKeyProof(key), now)
+}
+
+// RaiseProof publishes proof for all families, unless a later one is published.
 func (p *Partition) RaiseProof(proof clock.Instant) {
 	if proof > p.GetProof() {
 		p.proof.Store(int64(proof))
 	}
+	if partial := p.partialProof.Load(); partial != nil && partial.At <= proof {
+		p.partialProof.Store(nil)
+	}
+}
+
+// RaisePartialProof is RaiseProof for all but laggingFamilies.
+func (p *Partition) RaisePartialProof(proof clock.Instant, laggingFamilies []string) {
+	if previous := p.partialProof.Load(); proof > p.GetProof() && (previous == nil || proof > previous.At) {
+		p.partialProof.Store(freshness.NewPartialProof(proof, laggingFamilies, previous))
+	}
 }
 
 // EndProof stops the hit path from reading the partition.
-func (p *Partition) EndProof() { p.proof.Store(int64(clock.Never)) }
+func (p *Partition) EndProof() {
+	p.partialProof.Store(nil)
+	p.proof.Store(int64(clock.Never))
+}
 
 // IsSubscribed reports whether records are applied.
 func (p *Partition) IsSubscribed() bool { return p.state >= StateReplaying }

@@ -57,7 +57,7 @@ func (m *Manager) IsRefilling(id keyspace.Partition) bool {
 // isMissingEverywhere reports whether this node owns key and lacks it, and no
 // reachable owner is warmer.
 func (m *Manager) isMissingEverywhere(p *partition, hash keyspace.Hash, key []byte) bool {
-	if !m.IsRefilling(p.ID) || !freshness.IsFresh(p.GetProof(), m.env.Now()) || m.options.Owners.GetLocal(p.ID) != nil {
+	if !m.IsRefilling(p.ID) || !freshness.IsFresh(p.GetKeyProof(key), m.env.Now()) || m.options.Owners.GetLocal(p.ID) != nil {
 		return false
 	}
 	for owner := range m.options.Owners.ListAll(p.ID) {

@@ -23,6 +23,8 @@ func GetRefusalCode(reason string) frontend.RefusalCode {
 		return frontend.RefusalTimeout
 	case ReasonWrongShard:
 		return frontend.RefusalWrongShard
+	case ReasonFamilyLagging:
+		return frontend.RefusalFamilyLagging
 	default:
 		return frontend.RefusalOther
 	}
@@ -42,5 +44,6 @@ const (
 	ReasonOriginClosing = "the origin is shutting down"
 	ReasonWrongShard    = frontend.ReasonWrongShard
 	ReasonLogReplaced   = "the log was replaced"
+	ReasonFamilyLagging = "a large transaction on the key's table is still being applied"
 	ReasonNoSuchVersion = "MINVERSION is above the key's current version"
 )

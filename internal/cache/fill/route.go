@@ -120,7 +120,7 @@ func (m *Manager) advanceFill(f *Fill) {
 		m.finishFill(f)
 		return
 	}
-	isProved := freshness.IsFresh(p.GetProof(), now)
+	isProved := freshness.IsFresh(p.GetKeyProof(f.key), now)
 	if isResident && isProved && now.Sub(f.startedAt) < LogWaitDuration {
 		m.wakeFillBy(f, f.startedAt.Add(LogWaitDuration))
 		m.setState(f, stateAwaitingLog)
@@ -214,7 +214,7 @@ func (m *Manager) isAwaitingFetch(f *Fill) bool {
 // then hardly ever holds it, and waiting for that owner would make every such read late.
 func (m *Manager) isNewToFleet(f *Fill) bool {
 	p := f.partition
-	return f.route.absence == absentFromCompleteCopy && p.IsWarm && !m.IsRefilling(p.ID) && freshness.IsFresh(p.GetProof(), m.env.Now())
+	return f.route.absence == absentFromCompleteCopy && p.IsWarm && !m.IsRefilling(p.ID) && freshness.IsFresh(p.GetKeyProof(f.key), m.env.Now())
 }
 
 // hasSlowOwner reports whether a cache node that is alive has not yet answered f.
@@ -240,6 +240,9 @@ func (m *Manager) expediteFill(f *Fill) {
 func (m *Manager) planStep(f *Fill, isResident bool) step {
 	p := f.partition
 	switch owner := m.options.Owners.GetLocal(p.ID); {
+	case isResident && p.IsFamilyLagging(f.key, m.env.Now()):
+		// No peer has a proof either, and waiting reads would displace those of other families.
+		return step{kind: stepRefuse, reason: ReasonFamilyLagging}
 	case f.demand.isForwarded:
 	case f.canQueryPeer(owner):
 		return step{kind: stepForward, target: owner}
@@ -248,7 +251,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 	}
 	// A key that a warm, proved partition lacks is probably in no cache, so all
 	// regions are asked at once. Any other key is probably in the nearest.
-	isComplete := p.IsWarm && freshness.IsFresh(p.GetProof(), m.env.Now())
+	isComplete := p.IsWarm && freshness.IsFresh(p.GetKeyProof(f.key), m.env.Now())
 	if nearest := m.findNearestOwner(f); nearest != nil && (isComplete || f.demand.isUrgent()) {
 		return step{kind: stepLookUpAll, target: nearest}
 	} else if nearest != nil {

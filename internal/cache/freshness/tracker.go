@@ -22,9 +22,10 @@ const queryCapacity = 512
 type QueryID = uint64
 
 type query struct {
-	sentAt     clock.Instant
-	head       keyspace.Index
-	isAnswered bool
+	sentAt          clock.Instant
+	head            keyspace.Index
+	laggingFamilies []string
+	isAnswered      bool
 }
 
 // Tracker turns head queries and their replies into proofs. The zero value is ready.
@@ -52,9 +53,9 @@ func (t *Tracker) GetSentAt(id QueryID) (clock.Instant, bool) {
 }
 
 // HandleHead records the first reply to a query that GetSentAt remembers.
-func (t *Tracker) HandleHead(id QueryID, head keyspace.Index) {
+func (t *Tracker) HandleHead(id QueryID, head keyspace.Index, laggingFamilies []string) {
 	if q := &t.queries[id%queryCapacity]; !q.isAnswered {
-		q.head, q.isAnswered = head, true
+		q.head, q.laggingFamilies, q.isAnswered = head, laggingFamilies, true
 	}
 }
 
@@ -65,13 +66,25 @@ func (t *Tracker) ForgetHeads() {
 	}
 }
 
-// GetProof returns the latest instant as of which a partition that is applied
-// through applied was current, or clock.Never.
-func (t *Tracker) GetProof(applied keyspace.Index) clock.Instant {
-	for id := t.lastID; id > 0 && t.lastID-id < queryCapacity; id-- {
-		if q := &t.queries[id%queryCapacity]; q.isAnswered && q.head <= applied {
-			return q.sentAt
+// Proofs holds the latest instants as of which a partition was current, or clock.Never.
+type Proofs struct {
+	Complete clock.Instant
+	// Partial does not hold for LaggingFamilies.
+	Partial         clock.Instant
+	LaggingFamilies []string
+}
+
+// GetProofs returns the proofs of a partition that is applied through applied.
+func (t *Tracker) GetProofs(applied keyspace.Index) Proofs {
+	proofs := Proofs{Complete: clock.Never, Partial: clock.Never}
+	for id := t.lastID; id > 0 && t.lastID-id < queryCapacity && proofs.Complete == clock.Never; id-- {
+		switch q := &t.queries[id%queryCapacity]; {
+		case !q.isAnswered || q.head > applied:
+		case len(q.laggingFamilies) == 0:
+			proofs.Complete = q.sentAt
+		case proofs.Partial == clock.Never:
+			proofs.Partial, proofs.LaggingFamilies = q.sentAt, q.laggingFamilies
 		}
 	}
-	return clock.Never
+	return proofs
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/freshness"
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -50,7 +49,7 @@ func (l *Consumer) handleHead(from *replica, reply *wire.HeadReply) {
 		l.tracker.ForgetHeads()
 	}
 	l.recordHeadReceipt(from)
-	l.tracker.HandleHead(reply.ID, reply.Head.Index)
+	l.tracker.HandleHead(reply.ID, reply.Head.Index, reply.LaggingFamilies)
 	l.head, l.headSentAt = max(l.head, reply.Head.Index), max(l.headSentAt, sentAt)
 	l.trimPoint, l.retention = reply.TrimPoint, reply.Retention
 	if l.shouldSwitchSource(from, sentAt) {
@@ -69,5 +68,7 @@ func (l *Consumer) RequestStrictHead() freshness.QueryID {
 	return l.tracker.GetLastID() + 1
 }
 
-// GetProof returns the latest instant as of which a partition that is applied through applied was current.
-func (l *Consumer) GetProof(applied keyspace.Index) clock.Instant { return l.tracker.GetProof(applied) }
+// GetProofs returns the proofs of a partition that is applied through applied.
+func (l *Consumer) GetProofs(applied keyspace.Index) freshness.Proofs {
+	return l.tracker.GetProofs(applied)
+}

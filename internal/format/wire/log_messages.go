@@ -103,13 +103,14 @@ func (m *HeadQuery) Code(c *Codec) {
 // HeadReply answers the HeadQuery with the same ID. The replica has applied Head,
 // and Head is at or past every record that was committed before the query arrived.
 // If the log needs progress, it also covers every transaction that the origin's
-// database had committed by then.
+// database had committed by then, except in LaggingFamilies.
 type HeadReply struct {
 	ID   uint64
 	Head keyspace.Offset
 	// TrimPoint is the least Subscribe.After that this replica accepts.
-	TrimPoint keyspace.Index
-	Retention time.Duration
+	TrimPoint       keyspace.Index
+	Retention       time.Duration
+	LaggingFamilies LaggingFamilies
 }
 
 // Type implements Message.
@@ -121,6 +122,7 @@ func (m *HeadReply) Code(c *Codec) {
 	Offset(c, &m.Head)
 	Int(c, &m.TrimPoint)
 	Int(c, &m.Retention)
+	m.LaggingFamilies.Code(c)
 }
 
 // Subscribe replaces the connection's subscription. An empty Partitions ends it.

@@ -33,7 +33,8 @@ type ProgressReply struct {
 	ID uint64
 	// Committed is durable at the origin, and covers every transaction that its
 	// database committed before the query arrived.
-	Committed keyspace.Offset
+	Committed       keyspace.Offset
+	LaggingFamilies LaggingFamilies
 }
 
 // Type implements Message.
@@ -43,4 +44,20 @@ func (*ProgressReply) Type() Type { return typeProgressReply }
 func (m *ProgressReply) Code(c *Codec) {
 	Int(c, &m.ID)
 	Offset(c, &m.Committed)
+	m.LaggingFamilies.Code(c)
+}
+
+// LaggingFamilies lists the families for which an offset may not cover the database's commits.
+type LaggingFamilies []string
+
+// FitsVersion reports whether a message with f may be sent at version. A receiver of Version1 would ignore f.
+func (f *LaggingFamilies) FitsVersion(version Version) bool {
+	return len(*f) == 0 || version >= Version2
+}
+
+// Code implements Coder.
+func (f *LaggingFamilies) Code(c *Codec) {
+	if c.HasFieldsOf(Version2) {
+		Slice(c, (*[]string)(f), String)
+	}
 }

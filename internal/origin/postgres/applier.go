@@ -39,6 +39,8 @@ type applier struct {
 	trackers       []*tracker
 	lastEpoch      uint64
 	isSlotUnusable bool
+	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
+	backlogWindowBytes int
 
 	// catalog and latest belong to the current session. The trackers have been checked against latest.
 	catalog *catalogReader
@@ -52,11 +54,14 @@ type applier struct {
 	pending []*transaction
 	// unobservedBytes is the size of those that arrived after the last observation.
 	unobservedBytes int64
-	group           group
+	backlog         []*largeTransaction
+	// hasMarker is set once a marker is applied. Only then does backlog have all that an earlier stream began.
+	hasMarker bool
+	group     group
 }
 
 func newApplier(b *backend) (*applier, error) {
-	a := &applier{backend: b, state: state{usedPermitCount: allPermits}}
+	a := &applier{backend: b, state: state{usedPermitCount: allPermits}, backlogWindowBytes: defaultBacklogWindowBytes}
 	encoded, err := b.LoadState()
 	if err == nil && encoded != nil {
 		err = wire.Decode(encoded, &a.state)
@@ -122,18 +127,31 @@ func (a *applier) observeCatalogs(s *session) error {
 func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, transactions <-chan *transaction) (err error) {
 	a.streamLSN = startLSN
 	defer a.dropUnsaved()
-	var commitTimer <-chan time.Time
+	var commitTimer, backlogTimer <-chan time.Time
 	for err == nil {
+		if backlogTimer == nil && a.hasMarker && len(a.backlog) > 0 {
+			backlogTimer = time.After(0)
+		}
+		input := transactions
+		if a.isBacklogFull() {
+			input = nil
+		}
 		select {
+		case <-backlogTimer:
+			if backlogTimer = nil; a.hasLogRoomForBacklog() {
+				err = a.runBacklogTurn(s, transactions)
+			} else {
+				backlogTimer = time.After(pollInterval)
+			}
 		case <-ctx.Done():
 			return nil
 		case <-commitTimer:
 			commitTimer = nil
-			// A backlog goes into one group, until a marker or its size ends that.
+			// Queued transactions go into one group, until a marker or its size ends that.
 			if len(transactions) == 0 {
 				err = a.observeAndApply(s)
 			}
-		case t := <-transactions:
+		case t := <-input:
 			err = a.handleTransaction(s, t)
 		}
 		if a.unobservedBytes == 0 {
@@ -145,12 +163,26 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 	return err
 }
 
+// runBacklogTurn handles all that is queued, and then one group of the backlog, so that neither starves the other.
+func (a *applier) runBacklogTurn(s *session, transactions <-chan *transaction) error {
+	for count := len(transactions); count > 0 && !a.isBacklogFull(); count-- {
+		if err := a.handleTransaction(s, <-transactions); err != nil {
+			return err
+		}
+	}
+	return a.advanceBacklog(s)
+}
+
 // dropUnsaved returns to the saved cursor. The next stream repeats what follows it.
 func (a *applier) dropUnsaved() {
+	for _, t := range a.backlog {
+		t.release()
+	}
 	for _, t := range a.pending {
 		t.release()
 	}
 	a.pending, a.unobservedBytes, a.receivedLSN = nil, 0, 0
+	a.backlog, a.hasMarker = nil, false
 	a.group.reset()
 	a.state.cursor = a.savedCursor
 }
@@ -198,14 +230,17 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	if err := a.applyVisible(s); err != nil {
 		return err
 	}
-	a.state.cursor.anchor = t.position
+	if err := a.expediteKeys(m.keys); err != nil {
+		return err
+	}
+	a.state.cursor.anchor, a.hasMarker = t.position, true
 	a.listUnapplied()
 	hasChanged, err := a.advanceRecoveries(s, m, t.commitLSN)
 	if err != nil {
 		return err
 	}
 	for _, family := range a.trackers {
-		hasChanged = family.advanceLayout(m.seen) || hasChanged
+		hasChanged = !a.isLagging(family.name) && family.advanceLayout(m.seen) || hasChanged
 	}
 	if hasChanged || a.needsNewStream() || len(a.group.changes) > 0 || time.Since(a.savedAt) >= saveInterval {
 		if err := a.saveGroup(); err != nil {
@@ -242,7 +277,8 @@ func (a *applier) completeMarker(m *marker, committed position) {
 	a.metrics.recordMarker()
 	a.silentStreamCount.Store(0)
 	a.history.addMarker(committed)
-	m.index = a.GetCommitted()
+	a.lag.Store(new(a.describeLag()))
+	m.progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies()}
 	close(m.applied)
 }
 
@@ -267,7 +303,7 @@ func (a *applier) applyVisible(s *session) error {
 			return err
 		}
 	}
-	a.pending = slices.DeleteFunc(a.pending, func(t *transaction) bool { return t.isApplied })
+	a.pending = slices.DeleteFunc(a.pending, func(t *transaction) bool { return t.stage != stagePending })
 	return nil
 }
 
@@ -276,27 +312,28 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	if err != nil {
 		return err
 	}
+	if t.spilled != nil || a.savedCursor.getFirstIndex(t.position) != 0 {
+		return a.addToBacklog(s, t, aborted)
+	}
 	views, isLarge, isWriteFound := a.getViews(), t.isLarge(), false
-	err = t.scanChanges(a.backend, aborted, func(change origin.Write) error {
-		view := views[string(keyspace.GetFamily(change.Key))]
-		if view == nil || view.failure != nil {
+	err = t.scanChanges(aborted, func(change origin.Write) error {
+		view := views.getFollowed(keyspace.GetFamily(change.Key))
+		if view == nil {
 			return nil // The change precedes the family's next generation.
 		}
 		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
 			isWriteFound = true
+			a.addChange(t, change, a.backlog)
 			a.group.addWrite(t.write, t.write.existed.Load())
-		} else if !isLarge && !view.CoversRow() {
+			return nil
+		}
+		if !isLarge && !view.CoversRow() && !a.isLagging(view.Settings.GetFamily()) {
 			// Without the old row, a change of other columns looks like one of the key.
 			if isRepeated, err := a.isCurrentValue(view, &change); isRepeated || err != nil {
 				return err
 			}
 		}
-		a.addChange(t, change)
-		if t.spilled != nil && a.group.isFull() {
-			// After a crash, all of the transaction is applied again. That repeats
-			// values at higher versions, and never shows an older one.
-			return a.commitChanges(s)
-		}
+		a.addChange(t, change, a.backlog)
 		return nil
 	})
 	if err == nil && t.write != nil && !isWriteFound {
@@ -305,7 +342,7 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 	if err != nil {
 		return err
 	}
-	t.isApplied = true
+	t.stage = stageApplied
 	t.release()
 	if a.group.isFull() {
 		return a.commitChanges(s)
@@ -314,7 +351,10 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 }
 
 // addChange makes t the anchor only now: a stream's commit is sent even without a change, but would not be sent again.
-func (a *applier) addChange(t *transaction, change origin.Write) {
+func (a *applier) addChange(t *transaction, change origin.Write, overtaken []*largeTransaction) {
+	for _, earlier := range overtaken {
+		earlier.markOvertaken(change.Key)
+	}
 	if t.commitLSN > a.state.cursor.anchor.commitLSN {
 		a.state.cursor.anchor = t.position
 	}
@@ -327,12 +367,15 @@ func (a *applier) applyEmptyWrite(t *transaction) error {
 	if !t.write.IsDelete || !a.getViews().continues(t.write.family) {
 		return nil
 	}
+	if err := a.expediteKeys([][]byte{t.write.Key}); err != nil {
+		return err
+	}
 	// After a rename, the write may have looked for the key in another table or column.
 	wasAbsent := a.getViews()[t.write.family.Settings.GetFamily()].HasKeptNames(t.write.family.Family) && !t.write.existed.Load()
 	row, err := a.readLatestRow(t.write.family, t.write.Key)
 	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && wasAbsent) {
+		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true}, a.backlog)
 		a.group.addWrite(t.write, false)
-		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true})
 	}
 	return err
 }

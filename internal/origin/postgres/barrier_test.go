@@ -19,7 +19,7 @@ func TestProgressNeedsADecodedMarker(t *testing.T) {
 			t.Fatalf("awaitEvidence = %d, %v, expected errBehind for a marker that is only committed", index, err)
 		}
 		decoded := s.markers.requestMarker()
-		decoded.index = 7
+		decoded.progress.Index = 7
 		close(decoded.applied)
 		if index, err := s.awaitEvidence(); index != 7 || err != nil {
 			t.Fatalf("awaitEvidence = %d, %v, expected index 7", index, err)

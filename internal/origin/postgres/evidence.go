@@ -9,11 +9,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 // This file holds the two gates through which results leave the origin. Each proof, fill,
-// acknowledgement and export passes awaitEvidence, and each row of a query comes from
+// acknowledgement and export passes awaitProgress, and each row of a query comes from
 // queryRows. docs/guarantees.md lists the facts that they establish.
 
 // evidenceTimeout is the age from which evidence proves nothing.
@@ -24,15 +25,25 @@ var (
 	errSchemaChanged = errors.New("the table's definition differs from the one that the origin follows")
 )
 
-// awaitEvidence returns a published index, once it is known that:
+// awaitProgress returns a published index, once it is known that:
 //   - the session's server takes writes, and new connections to the URL reach it;
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
-func (s *session) awaitEvidence() (keyspace.Index, error) {
-	marker, dialed := s.markers.requestMarker(), s.requestDial()
+//     Of the lagging families, that holds only for keys.
+func (s *session) awaitProgress(keys ...[]byte) (origin.Progress, error) {
+	marker, dialed := s.markers.requestMarker(keys...), s.requestDial()
 	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {
-		return 0, err
+		return origin.Progress{}, err
 	}
-	return marker.index, dialed.err
+	return marker.progress, dialed.err
+}
+
+// awaitEvidence is awaitProgress that also waits until no family lags.
+func (s *session) awaitEvidence() (keyspace.Index, error) {
+	for {
+		if progress, err := s.awaitProgress(); err != nil || len(progress.LaggingFamilies) == 0 {
+			return progress.Index, err
+		}
+	}
 }
 
 func awaitEvents(ctx context.Context, events ...chan struct{}) error {

@@ -46,7 +46,9 @@ func (b *backend) ReadRows(keys [][]byte, budget int) []origin.ReadResult {
 func (s *session) attemptFills(fills []*fill, budget int) {
 	var queries []*keyRead
 	views, deadline := s.getViews(), time.Now().Add(readTimeout)
-	for _, f := range fills {
+	keys := make([][]byte, len(fills))
+	for index, f := range fills {
+		keys[index] = f.key
 		f.query = keyRead{budget: budget, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
 		needsQuery, err := s.prepareFill(f, views)
 		f.query.err = err
@@ -55,7 +57,7 @@ func (s *session) attemptFills(fills []*fill, budget int) {
 		}
 	}
 	s.queryKeys(queries)
-	_, evidenceErr := s.awaitEvidence()
+	_, evidenceErr := s.awaitProgress(keys...)
 	for _, f := range fills {
 		switch {
 		case f.query.err != nil:

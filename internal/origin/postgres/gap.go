@@ -117,7 +117,7 @@ func (a *applier) handleStreamError(err error) error {
 	return a.abandonHistory(err.Error())
 }
 
-// advanceRecoveries is called at the marker m, once every transaction that has ended in its snapshot is applied.
+// advanceRecoveries is called at the marker m, once every transaction that has ended in its snapshot is applied or in the backlog.
 // It reports whether a generation has started.
 func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.LSN) (hasStarted bool, _ error) {
 	for _, t := range a.trackers {
@@ -127,6 +127,9 @@ func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.L
 			}
 			a.publishViews()
 		}
+	}
+	if len(a.backlog) > 0 {
+		return false, nil // Its changes may precede some that were dropped.
 	}
 	for _, t := range a.trackers {
 		if t.advanceRecovery(m, markerLSN, a.streamLSN) {
@@ -158,7 +161,7 @@ func (a *applier) listWriters(s *session, t *tracker) error {
 
 // needsNewStream reports whether a stream that started now would let a family recover.
 func (a *applier) needsNewStream() bool {
-	return slices.ContainsFunc(a.trackers, func(t *tracker) bool {
+	return len(a.backlog) == 0 && slices.ContainsFunc(a.trackers, func(t *tracker) bool {
 		return t.phase == phaseAwaitingStream && a.state.cursor.getStartLSN() >= t.writersEndLSN
 	})
 }

@@ -69,6 +69,14 @@ func (v familyViews) findReadable(key []byte) (*familyView, error) {
 	return view, view.failure
 }
 
+// getFollowed returns the view of family if it has a generation, and otherwise nil.
+func (v familyViews) getFollowed(family []byte) *familyView {
+	if view := v[string(family)]; view != nil && view.failure == nil {
+		return view
+	}
+	return nil
+}
+
 // continues reports whether the generation of earlier has not ended.
 func (v familyViews) continues(earlier *familyView) bool {
 	view := v[earlier.Settings.GetFamily()]

@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
@@ -40,9 +42,9 @@ func (g *group) addChange(change origin.Write) {
 	g.byteCount += len(change.Key) + len(change.Value)
 }
 
-// addWrite makes the next change the outcome of write.
+// addWrite makes the last change the outcome of write.
 func (g *group) addWrite(write *pendingWrite, existed bool) {
-	g.writes = append(g.writes, groupedWrite{write, len(g.changes), existed})
+	g.writes = append(g.writes, groupedWrite{write, len(g.changes) - 1, existed})
 }
 
 // findChange returns the last change of key, or nil.
@@ -106,19 +108,24 @@ func (a *applier) saveGroup() error {
 
 // listUnapplied completes the cursor.
 func (a *applier) listUnapplied() {
-	current := &a.state.cursor
-	current.unapplied = nil
+	var unapplied []unappliedTransaction
+	for _, t := range a.backlog {
+		unapplied = append(unapplied, unappliedTransaction{t.position, t.firstIndex})
+	}
 	for _, t := range a.pending {
-		if !t.isApplied && t.commitLSN <= current.anchor.commitLSN {
-			current.unapplied = append(current.unapplied, t.position)
+		if t.stage == stagePending {
+			unapplied = append(unapplied, unappliedTransaction{t.position, a.savedCursor.getFirstIndex(t.position)})
 		}
 	}
 	// A new stream may not yet have repeated these.
 	for _, saved := range a.savedCursor.unapplied {
 		if saved.commitLSN > a.receivedLSN {
-			current.unapplied = append(current.unapplied, saved)
+			unapplied = append(unapplied, saved)
 		}
 	}
+	current := &a.state.cursor
+	current.unapplied = slices.DeleteFunc(unapplied, func(t unappliedTransaction) bool { return t.commitLSN > current.anchor.commitLSN })
+	slices.SortFunc(current.unapplied, func(first, second unappliedTransaction) int { return cmp.Compare(first.commitLSN, second.commitLSN) })
 }
 
 func (a *applier) encodeState() []byte {

@@ -60,7 +60,7 @@ func (s *state) decodeLegacy(c *wire.Codec, version int) {
 		wire.Bool(c, &isPartial)
 	}
 	if isPartial {
-		s.cursor.unapplied = []position{s.cursor.anchor}
+		s.cursor.unapplied = []unappliedTransaction{{position: s.cursor.anchor}}
 	}
 	s.discardIndex = s.legacy.baseIndex
 	s.usedPermitCount = allPermits

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -36,10 +36,12 @@ var errSettingsChanged = errors.New("default_transaction_read_only or synchronou
 // marker is a transaction that observes the server and then emits a logical message. The callers that wait for one share it.
 type marker struct {
 	id uint64
-	// committed is closed once seen is set, and applied once index is.
+	// committed is closed once seen is set, and applied once progress is.
 	committed, applied chan struct{}
 	seen               *observation
-	index              keyspace.Index
+	progress           origin.Progress
+	// progress covers keys even if their families lag.
+	keys [][]byte
 }
 
 func newMarker(id uint64) *marker {
@@ -61,13 +63,14 @@ func newMarkerQueue() *markerQueue {
 }
 
 // requestMarker returns a marker whose transaction starts after the call.
-func (q *markerQueue) requestMarker() *marker {
+func (q *markerQueue) requestMarker(keys ...[]byte) *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	select {
 	case q.demand <- struct{}{}:
 	default:
 	}
+	q.next.keys = append(q.next.keys, keys...)
 	return q.next
 }
 

@@ -22,7 +22,6 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -79,6 +78,8 @@ type backend struct {
 	silentStreamCount atomic.Int32
 	// failure is why there is no session.
 	failure atomic.Pointer[error]
+	// lag is the result of describeLag at the last marker.
+	lag atomic.Pointer[error]
 }
 
 var _ origin.ExternalBackend = (*backend)(nil)
@@ -94,6 +95,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 		Store: store, config: settings, env: env, fs: options.FS, logger: options.Logger, metrics: newMetrics(options.Registerer),
 		scratchDirectory: options.FS.PathJoin(options.Directory, "scratch"),
 	}
+	b.lag.Store(new(error))
 	b.mappings.Store(newMappingSet(settings.Tables))
 	if b.applier, err = newApplier(b); err == nil {
 		err = b.fs.RemoveAll(b.scratchDirectory)
@@ -188,15 +190,15 @@ func (b *backend) CheckAvailable() error {
 	case b.metrics.getProgressAge() > evidenceTimeout:
 		return errBehind
 	default:
-		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), b.readFailures.joinRecent(), b.writeFailures.joinRecent())
+		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), *b.lag.Load(), b.readFailures.joinRecent(), b.writeFailures.joinRecent())
 	}
 }
 
 // AwaitProgress implements origin.ExternalBackend.
-func (b *backend) AwaitProgress() (keyspace.Index, error) {
+func (b *backend) AwaitProgress() (origin.Progress, error) {
 	s, err := b.awaitSession()
 	if err != nil {
-		return 0, err
+		return origin.Progress{}, err
 	}
-	return s.awaitEvidence()
+	return s.awaitProgress()
 }

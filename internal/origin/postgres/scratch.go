@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,6 +46,15 @@ func (b *backend) openScratch(memTableBytes uint64) (*scratch, error) {
 	return &scratch{backend: b, directory: directory, pebble: db}, nil
 }
 
+func appendKeyPrefix(destination, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(rowstore.AppendRowKey(destination, keyspace.GetSlot(key), nil), uint16(len(key))), key...)
+}
+
+func cloneWrite(write origin.Write) origin.Write {
+	write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
+	return write
+}
+
 // addWrites stores each write's key, kind, value and index.
 func (s *scratch) addWrites(writes []origin.Write) error {
 	batch := s.pebble.NewBatch()
@@ -51,8 +62,7 @@ func (s *scratch) addWrites(writes []origin.Write) error {
 	for index := range writes {
 		write := &writes[index]
 		s.writeCount++
-		key = binary.BigEndian.AppendUint16(rowstore.AppendRowKey(key[:0], keyspace.GetSlot(write.Key), nil), uint16(len(write.Key)))
-		key = binary.BigEndian.AppendUint64(append(key, write.Key...), ^s.writeCount)
+		key = binary.BigEndian.AppendUint64(appendKeyPrefix(key[:0], write.Key), ^s.writeCount)
 		value = append(binary.AppendUvarint(append(value[:0], byte(write.GetKind())), uint64(write.Index)), write.Value...)
 		if err := batch.Set(key, value, nil); err != nil {
 			return errors.Join(err, batch.Close())
@@ -65,6 +75,21 @@ func (s *scratch) addWrites(writes []origin.Write) error {
 // those for which isOmitted is nil or false. Their bytes are valid only during the visit.
 func (s *scratch) scanWrites(first, last keyspace.Slot, isOmitted func(*origin.Write) bool, visit func(origin.Write) error) error {
 	lower, upper := rowstore.GetRowKeyBounds(first, last)
+	return s.scanRange(lower, upper, isOmitted, visit)
+}
+
+// findWrite returns the last write of key for which isOmitted is false, or one with a nil Key.
+func (s *scratch) findWrite(key []byte, isOmitted func(*origin.Write) bool) (found origin.Write, err error) {
+	lower := appendKeyPrefix(nil, key)
+	upper := binary.BigEndian.AppendUint64(slices.Clip(lower), math.MaxUint64)
+	err = s.scanRange(lower, upper, isOmitted, func(write origin.Write) error {
+		found = cloneWrite(write)
+		return nil
+	})
+	return found, err
+}
+
+func (s *scratch) scanRange(lower, upper []byte, isOmitted func(*origin.Write) bool, visit func(origin.Write) error) error {
 	var write origin.Write
 	var visitedKey []byte
 	return rowstore.ScanRange(s.pebble, lower, upper, func(rowKey, value []byte) error {

@@ -40,7 +40,25 @@ type cursor struct {
 	// anchor is the last marker, or transaction with a record. A stream continues the history only if it repeats it.
 	anchor position
 	// unapplied lists the transactions up to anchor that the store lacks, wholly or in part, in the order of their commits.
-	unapplied []position
+	unapplied []unappliedTransaction
+}
+
+type unappliedTransaction struct {
+	position
+	// firstIndex is that of a largeTransaction, and otherwise 0.
+	firstIndex keyspace.Index
+}
+
+func (c *cursor) findUnapplied(committed position) int {
+	return slices.IndexFunc(c.unapplied, func(t unappliedTransaction) bool { return t.position == committed })
+}
+
+// getFirstIndex returns 0 unless the transaction was in the backlog.
+func (c *cursor) getFirstIndex(committed position) keyspace.Index {
+	if index := c.findUnapplied(committed); index >= 0 {
+		return c.unapplied[index].firstIndex
+	}
+	return 0
 }
 
 // getStartLSN returns the LSN from which a stream must start.
@@ -52,7 +70,7 @@ func (c *cursor) getStartLSN() pglogrepl.LSN {
 }
 
 func (c *cursor) includes(committed position) bool {
-	return committed.commitLSN <= c.anchor.commitLSN && !slices.Contains(c.unapplied, committed)
+	return committed.commitLSN <= c.anchor.commitLSN && c.findUnapplied(committed) < 0
 }
 
 // state is committed together with the rows.
@@ -89,7 +107,10 @@ func (s *state) Code(c *wire.Codec) {
 		return
 	}
 	codePosition(c, &s.cursor.anchor)
-	wire.Slice(c, &s.cursor.unapplied, codePosition)
+	wire.Slice(c, &s.cursor.unapplied, func(c *wire.Codec, t *unappliedTransaction) {
+		codePosition(c, &t.position)
+		wire.Int(c, &t.firstIndex)
+	})
 	wire.Int(c, &s.discardIndex)
 	wire.Bool(c, &s.hasBeenReadable)
 	wire.Int(c, &s.usedPermitCount)

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -63,14 +64,19 @@ func (d *decoder) commitStream(ctx context.Context, commit *pglogrepl.StreamComm
 	return d.commitTransaction(ctx)
 }
 
+// abortedSet holds the subtransactions that were rolled back.
+type abortedSet map[transactionID]bool
+
+func (s abortedSet) hasChange(change *origin.Write) bool { return s[transactionID(change.Index)] }
+
 // findAborted returns those subtransactions of a committed stream that were rolled back.
 // It asks the server, because PostgreSQL 15.18 sends no Stream Abort for a subtransaction
 // that it has streamed from its own spill files.
-func findAborted(ctx context.Context, conn *pgconn.PgConn, subtransactionIDs []transactionID) (map[transactionID]bool, error) {
+func findAborted(ctx context.Context, conn *pgconn.PgConn, subtransactionIDs []transactionID) (abortedSet, error) {
 	if len(subtransactionIDs) == 0 {
 		return nil, nil
 	}
-	aborted := map[transactionID]bool{}
+	aborted := abortedSet{}
 	for ids := range slices.Chunk(subtransactionIDs, maxSubtransactionsPerQuery) {
 		list, err := queryText(ctx, conn, abortedQuery, mapping.FormatNumbers(ids))
 		if err != nil {

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -20,6 +19,15 @@ const (
 	changeOverheadBytes = 160
 	// spillMemTableBytes is small, because many streams can have spilled at once.
 	spillMemTableBytes = 4 << 20
+)
+
+// stage says where a decoded transaction's changes are.
+type stage int
+
+const (
+	stagePending stage = iota
+	stageInBacklog
+	stageApplied
 )
 
 // transaction is one decoded commit. Only the last state of each key is applied,
@@ -42,7 +50,7 @@ type transaction struct {
 	// reservation, unless nil, holds reservedBytes for the transaction.
 	reservation   *semaphore.Weighted
 	reservedBytes int64
-	isApplied     bool
+	stage         stage
 
 	// markerID or write is set for the session's own transactions.
 	markerID uint64
@@ -77,7 +85,7 @@ func (t *transaction) reserveBytes(ctx context.Context, queuedBytes *semaphore.W
 }
 
 // isLarge reports whether reading the store for each change would delay the next marker.
-func (t *transaction) isLarge() bool { return t.spilled != nil || len(t.changes) > maxGroupChanges }
+func (t *transaction) isLarge() bool { return len(t.changes) > maxGroupChanges }
 
 func (t *transaction) spillChanges(b *backend) (err error) {
 	if t.spilled == nil {
@@ -94,21 +102,17 @@ func (t *transaction) spillChanges(b *backend) (err error) {
 	return nil
 }
 
-// scanChanges visits the last state of each key, outside the aborted subtransactions. visit may retain it.
-func (t *transaction) scanChanges(b *backend, aborted map[transactionID]bool, visit func(origin.Write) error) error {
-	isAborted := func(change *origin.Write) bool { return aborted[transactionID(change.Index)] }
-	if t.spilled != nil {
-		if err := cmp.Or(t.spillChanges(b), t.spilling.Wait()); err != nil {
-			return err
-		}
-		return t.spilled.scanWrites(0, keyspace.SlotCount-1, isAborted, func(change origin.Write) error {
-			change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
-			return visit(change)
-		})
-	}
+// spillAll moves the remaining changes to disk.
+func (t *transaction) spillAll(b *backend) error {
+	defer t.releaseReservation()
+	return cmp.Or(t.spillChanges(b), t.spilling.Wait())
+}
+
+// scanChanges visits the last state of each key of a transaction that has not spilled. visit may retain it.
+func (t *transaction) scanChanges(aborted abortedSet, visit func(origin.Write) error) error {
 	visitedKeys := make(map[string]struct{}, len(t.changes))
 	for _, change := range slices.Backward(t.changes) {
-		if _, isVisited := visitedKeys[string(change.Key)]; isVisited || isAborted(&change) {
+		if _, isVisited := visitedKeys[string(change.Key)]; isVisited || aborted.hasChange(&change) {
 			continue
 		}
 		visitedKeys[string(change.Key)] = struct{}{}
@@ -119,15 +123,19 @@ func (t *transaction) scanChanges(b *backend, aborted map[transactionID]bool, vi
 	return nil
 }
 
+func (t *transaction) releaseReservation() {
+	if t.reservation != nil {
+		t.reservation.Release(t.reservedBytes)
+		t.reservation = nil
+	}
+}
+
 // release frees the transaction's reservation and disk space.
 func (t *transaction) release() {
 	if t == nil {
 		return
 	}
-	if t.reservation != nil {
-		t.reservation.Release(t.reservedBytes)
-		t.reservation = nil
-	}
+	t.releaseReservation()
 	if t.spilled != nil {
 		_ = t.spilling.Wait() // The changes are no longer needed.
 		t.spilled.remove()

@@ -68,7 +68,7 @@ func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 	}
 	return func() []origin.Outcome {
 		if err == nil {
-			_, err = s.awaitEvidence()
+			_, err = s.awaitProgress()
 		}
 		for index, write := range pending {
 			s.writer.pending.Delete(write.id)

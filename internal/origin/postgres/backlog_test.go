@@ -1,0 +1,154 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
+)
+
+const (
+	// An update of all pages exceeds maxTransactionBytes.
+	pageCount = 200
+	pageBytes = 100_000
+)
+
+var bodyTable = config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body", Writes: config.WritesAll}
+
+// startFleetWithPausedBacklog caches price:{1} and body:1.
+func startFleetWithPausedBacklog(t *testing.T) *testFleet {
+	schema := fmt.Sprintf("CREATE TABLE pages (id int PRIMARY KEY, body text, title text); INSERT INTO pages SELECT generate_series(1, %d), 'old';", pageCount)
+	f := startFleet(t, schema+productsSchema, priceTable, bodyTable)
+	f.expectValue("price:{1}", "1.00")
+	f.expectValue("body:1", "old")
+	f.setBacklogWindow(0)
+	return f
+}
+
+func (f *testFleet) setBacklogWindow(byteCount int) {
+	f.backend.env.Do(func() { f.backend.applier.backlogWindowBytes = byteCount })
+}
+
+// rewritePages commits a large transaction that ends with lastStatement, and returns the new body.
+func (f *testFleet) rewritePages(letter, lastStatement string) string {
+	f.execute(fmt.Sprintf("UPDATE pages SET body = repeat('%s', %d); %s", letter, pageBytes, lastStatement))
+	return strings.Repeat(letter, pageBytes)
+}
+
+func (f *testFleet) completeBacklog() {
+	f.setBacklogWindow(defaultBacklogWindowBytes)
+	f.waitUntil("no family lags", func() bool {
+		progress, err := f.backend.AwaitProgress()
+		return err == nil && len(progress.LaggingFamilies) == 0
+	})
+}
+
+func TestLargeTransactionDelaysNoOtherFamily(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	body := f.rewritePages("x", "")
+	f.execute("UPDATE products SET price = 7 WHERE id = 1")
+	time.Sleep(2 * time.Second)
+	f.expectRefusal("body:1")
+	f.waitForStatus(`family "body" of public.pages: a large transaction`)
+	f.expectValue("price:{1}", "7.00")
+	f.expectValue("price:{2}", "2.00")
+	f.write("price:{3}", "8", frontend.StatusOK)
+	f.completeBacklog()
+	f.expectValue("body:1", body)
+	f.expectGapCount(0)
+}
+
+func TestFillOfALaggingFamilyIsCurrent(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	f.execute("UPDATE pages SET body = 'stored' WHERE id = 2")
+	f.rewritePages("x", "")
+	body := f.rewritePages("y", "")
+	for _, key := range []string{"body:2", "body:3"} {
+		row, err := f.readAtOrigin(key)
+		for errors.Is(err, errBehind) {
+			row, err = f.readAtOrigin(key)
+		}
+		if err != nil || string(row.Value) != body {
+			t.Fatalf("%s is %.20q (%v), expected %.20q", key, row.Value, err, body)
+		}
+		f.lastResults[key] = frontend.Result{Exists: true, Value: row.Value, Version: row.Version}
+	}
+	f.completeBacklog()
+	f.expectCached("body:2")
+	f.expectCached("body:3")
+}
+
+func TestLaterChangesOvertakeTheBacklog(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"in one stream": false, "across a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleetWithPausedBacklog(t)
+			f.execute("UPDATE pages SET body = 'repeated' WHERE id = 2; DELETE FROM pages WHERE id = 7")
+			first := f.rewritePages("x", "INSERT INTO pages VALUES (0, 'inserted'); DELETE FROM pages WHERE id = 5")
+			f.execute(fmt.Sprintf("UPDATE pages SET body = repeat('y', %d) WHERE id > 1", pageBytes))
+			f.execute("UPDATE pages SET body = 'repeated' WHERE id = 2; DELETE FROM pages WHERE id = 3")
+			f.write("body:4", "written", frontend.StatusOK)
+			f.write("body:5", absent, frontend.StatusOK)
+			if isRestarted {
+				f.stopOrigin()
+				f.startOrigin()
+			}
+			f.completeBacklog()
+			for id, expected := range []string{"inserted", first, "repeated", absent, "written", absent, strings.Repeat("y", pageBytes), absent} {
+				f.expectValue(fmt.Sprint("body:", id), expected)
+			}
+			f.expectGapCount(0)
+		})
+	}
+}
+
+func TestSkippedDeleteOfARowInTheBacklogIsNoTombstone(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	f.execute("DELETE FROM pages WHERE id = 2")
+	f.rewritePages("x", "INSERT INTO pages VALUES (2, 'inserted')")
+	f.execute(`CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER skip BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION skip_row()`)
+	f.write("body:2", absent, frontend.StatusUnknown)
+	f.completeBacklog()
+	f.expectValue("body:2", "inserted")
+}
+
+func TestWriteThatATriggerMakesLargeIsAcknowledged(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	f.execute(fmt.Sprintf(`CREATE FUNCTION rewrite_pages() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN UPDATE pages SET body = repeat('x', %d); RETURN NULL; END$$;
+		CREATE TRIGGER rewrite AFTER UPDATE ON products FOR EACH ROW EXECUTE FUNCTION rewrite_pages()`, pageBytes))
+	written := f.write("price:{1}", "7", frontend.StatusOK)
+	f.completeBacklog()
+	if read := f.expectValue("price:{1}", "7.00"); read.Version != written.Version {
+		t.Fatalf("version is %d, expected the acknowledged %d", read.Version, written.Version)
+	}
+}
+
+func TestBacklogDoesNotOutliveAGap(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	f.rewritePages("x", "")
+	f.waitForStatus("a large transaction")
+	f.execute("TRUNCATE pages")
+	for range 5 {
+		f.expectCached("price:{1}") // Each takes a marker, of which a recovery needs three.
+	}
+	f.completeBacklog()
+	f.expectValue("body:1", absent)
+}
+
+func TestEvidenceForAScanWaitsForTheBacklog(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	f.rewritePages("x", "")
+	f.waitForStatus("a large transaction")
+	defer time.AfterFunc(time.Second, func() { f.setBacklogWindow(defaultBacklogWindowBytes) }).Stop()
+	f.waitUntil("there is evidence", func() bool {
+		_, err := f.backend.session.Load().awaitEvidence()
+		return err == nil
+	})
+	if count := f.getCommittedIndex(); count != pageCount {
+		t.Fatalf("record count is %d, expected %d", count, pageCount)
+	}
+}
