@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/lodestar/internal/config"
@@ -152,10 +153,14 @@ func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL st
 			return fmt.Errorf("%s: %w; the transaction was rolled back", statement, err)
 		}
 	}
+	var failures error
 	for _, statement := range advisory {
 		if _, err := queryText(ctx, conn, statement); err != nil {
-			return fmt.Errorf("%s: %w; on a managed service, change a server setting in its console", statement, err)
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", statement, err))
 		}
+	}
+	if failures != nil {
+		return fmt.Errorf("%w; every other statement was applied; on a managed service, change a server setting in its console", failures)
 	}
 	return nil
 }
