@@ -34,8 +34,8 @@ type shop struct {
 	mappings         []map[string]any
 	history          shopHistory
 	tokens           tokenSource
-	// shoppers has one process for each gateway.
-	shoppers []*localcluster.Process
+	// shoppers maps each redis-py process to the name of its gateway.
+	shoppers map[*localcluster.Process]string
 	sellers  sync.WaitGroup
 	// sellerContext ends when the sellers must send no further update.
 	sellerContext context.Context
@@ -135,30 +135,34 @@ func (s *shop) waitUntilReadable() {
 }
 
 // startShoppers starts redis-py at each gateway, alternately as a cluster client and a standalone one.
+// Each family has its own processes, so that a slow one delays no other.
 func (s *shop) startShoppers(python string) {
-	var keyFormats []string
-	for _, f := range shopFamilies {
-		for _, qualifier := range f.qualifiers {
-			keyFormats = append(keyFormats, f.getKeyFormat(qualifier))
-		}
-	}
+	s.shoppers = map[*localcluster.Process]string{}
 	for index, gateway := range s.fleet.gateways {
 		mode := []string{"cluster", "standalone"}[index%2]
-		name := "shopper-" + gateway.Name
-		shopper := &localcluster.Process{
-			Name: name, LogFile: filepath.Join(s.fleet.directory, name+".jsonl"), Environment: []string{"PYTHONPATH=../../../examples/python"},
-			Argv: append([]string{python, "-B", "testdata/shopper.py", gateway.RESPAddr, mode, strconv.Itoa(s.productCount), strconv.Itoa(s.pagesPerSecond)}, keyFormats...),
+		for _, f := range shopFamilies {
+			s.startShopper(f, gateway.Name, python, "-B", "testdata/shopper.py", gateway.RESPAddr, mode, strconv.Itoa(s.productCount), strconv.Itoa(s.pagesPerSecond))
 		}
-		requireNoError(s.t, shopper.Start())
-		s.shoppers = append(s.shoppers, shopper)
-		s.t.Cleanup(func() { requireNoError(s.t, killProcesses(context.Background(), shopper)) })
+	}
+	for shopper := range s.shoppers {
 		requireNoError(s.t, retryUntilTimeout(s.t.Context(), recoveryTimeout, func() error {
 			if info, err := os.Stat(shopper.LogFile); err != nil || info.Size() > 0 {
 				return err
 			}
-			return fmt.Errorf("%s has read no page", name)
+			return fmt.Errorf("%s has read no page", shopper.Name)
 		}))
 	}
+}
+
+func (s *shop) startShopper(f *shopFamily, gatewayName string, argv ...string) {
+	for _, qualifier := range f.qualifiers {
+		argv = append(argv, f.getKeyFormat(qualifier))
+	}
+	name := "shopper-" + f.name + "-" + gatewayName
+	shopper := &localcluster.Process{Name: name, Argv: argv, LogFile: filepath.Join(s.fleet.directory, name+".jsonl"), Environment: []string{"PYTHONPATH=../../../examples/python"}}
+	requireNoError(s.t, shopper.Start())
+	s.shoppers[shopper] = gatewayName
+	s.t.Cleanup(func() { requireNoError(s.t, killProcesses(context.Background(), shopper)) })
 }
 
 // startSeller updates the family's rows in SQL, with the shoppers' distribution of products.
@@ -177,7 +181,7 @@ func (s *shop) startSeller(f *shopFamily) {
 	}
 	s.t.Cleanup(s.sellers.Wait)
 	s.sellers.Go(func() {
-		for clock.Sleep(s.sellerContext, time.Second/time.Duration(s.pagesPerSecond)) == nil {
+		for clock.Sleep(s.sellerContext, time.Second/time.Duration(s.updatesPerSecond)) == nil {
 			productID := int(math.Pow(float64(s.productCount), rand.Float64()))
 			qualifier := f.qualifiers[rand.IntN(len(f.qualifiers))]
 			number := s.tokens.takeToken()
@@ -193,7 +197,7 @@ func (s *shop) startSeller(f *shopFamily) {
 }
 
 func (s *shop) stopClients() {
-	for _, shopper := range s.shoppers {
+	for shopper := range s.shoppers {
 		requireNoError(s.t, shopper.Stop(s.t.Context()))
 	}
 	s.cancelSellers()

@@ -14,18 +14,18 @@ var isShopFullSize = flag.Bool("full-size", false, "run TestShop with 2M prices 
 
 type shopSize struct {
 	layout layout
-	// pagesPerSecond is the rate of each shopper, and the highest rate of each seller's updates.
-	productCount, pagesPerSecond int
-	serverSettings               []string
+	// pagesPerSecond is the rate of each shopper, and updatesPerSecond the highest rate of each seller.
+	productCount, pagesPerSecond, updatesPerSecond int
+	serverSettings                                 []string
 	// maxLostShare bounds the lost reads of the families that a step does not affect.
 	maxLostShare float64
 }
 
 var (
 	// smallShop shares its machine with other tests, which can stall it for longer than a request's timeout.
-	smallShop = shopSize{layout: layout{shardCount: 1, regionCount: 2, nodeCount: 1, hasGateways: true}, productCount: 20_000, pagesPerSecond: 20, maxLostShare: 0.1}
+	smallShop = shopSize{layout: layout{shardCount: 1, regionCount: 2, nodeCount: 1, hasGateways: true}, productCount: 20_000, pagesPerSecond: 4, updatesPerSecond: 20, maxLostShare: 0.1}
 	fullShop  = shopSize{
-		layout: layout{shardCount: 1, regionCount: 3, nodeCount: 2, hasGateways: true}, productCount: 500_000, pagesPerSecond: 100,
+		layout: layout{shardCount: 1, regionCount: 3, nodeCount: 2, hasGateways: true}, productCount: 500_000, pagesPerSecond: 20, updatesPerSecond: 100,
 		serverSettings: []string{"fsync = on", "shared_buffers = 1GB"},
 	}
 )
@@ -131,11 +131,11 @@ func TestShop(t *testing.T) {
 	endedAt := time.Now()
 
 	requireNoError(t, s.fleet.checkExits())
-	for index, shopper := range s.shoppers {
+	for shopper, gatewayName := range s.shoppers {
 		output, err := os.Open(shopper.LogFile)
 		requireNoError(t, err)
 		defer output.Close()
-		requireNoError(t, s.history.checkPages(s.fleet.gateways[index].Name, output))
+		requireNoError(t, s.history.checkPages(gatewayName, output))
 	}
 	t.Logf("%d updates in SQL%s", s.tokens.count.Load(), s.history.formatCounts(endedAt))
 	requireNoError(t, s.history.checkAvailability(s.maxLostShare))

@@ -13,13 +13,13 @@ import time
 from connect import Settings, create_client
 from redis.exceptions import RedisClusterException, RedisError
 
-PRODUCTS_PER_PAGE = 3
+PRODUCTS_PER_PAGE = 15
 
 
 def convert_reply(key: str, reply: object) -> dict[str, object]:
     """Returns the fields of a fresh LS.GET reply, or any other reply as an error."""
     if not isinstance(reply, list) or reply[2] != b"fresh":
-        return {"key": key, "error": repr(reply)}
+        return {"key": key, "error": f"{type(reply).__name__}: {reply}"}
     value = "(nil)" if reply[0] is None else reply[0].decode()
     return {"key": key, "value": value, "version": reply[1], "source": reply[3].decode()}
 
