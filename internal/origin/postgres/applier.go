@@ -39,6 +39,7 @@ type applier struct {
 	trackers       []*tracker
 	lastEpoch      uint64
 	isSlotUnusable bool
+	unprintable    *unprintableRow
 	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
 	backlogWindowBytes int
 
@@ -235,6 +236,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	}
 	a.state.cursor.anchor, a.hasMarker = t.position, true
 	a.listUnapplied()
+	a.unprintable.checkEnded(m, t.commitLSN)
 	hasChanged, err := a.advanceRecoveries(s, m, t.commitLSN)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 // identityFlag marks the columns of the replica identity in a Relation message.
@@ -74,7 +75,7 @@ func (b *binding) addRow(t *transaction, row *rowMessage) {
 	if b.indexes == nil {
 		return
 	}
-	hasKeys, hasValue := b.loadTexts(row)
+	hasKeys, value := b.loadTexts(row)
 	if !hasKeys {
 		addOnce(&t.evidence.incompleteIDs, row.relationID)
 		return
@@ -87,11 +88,11 @@ func (b *binding) addRow(t *transaction, row *rowMessage) {
 	if len(b.newTexts) == 0 {
 		return
 	}
-	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && !hasValue && len(b.GetValueFields()) == 1
+	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
 	switch {
 	case isUnchanged && (t.write == nil || !bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))):
 		// Only a write through Lodestar gets a new version regardless.
-	case hasValue:
+	case value == valueKnown:
 		t.addChange(b.BuildWrite(b.newTexts), row.subtransactionID)
 	default:
 		t.addChange(origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}, row.subtransactionID)
@@ -102,32 +103,53 @@ func areKnownEqual(oldTexts, newTexts [][]byte) bool {
 	return slices.EqualFunc(oldTexts, newTexts, func(first, second []byte) bool { return first != nil && second != nil && bytes.Equal(first, second) })
 }
 
-// loadTexts sets oldTexts and newTexts to the fields of the row's tuples. hasValue is
-// false if the new tuple omits an unchanged TOAST value that the old one lacks too.
-func (b *binding) loadTexts(row *rowMessage) (hasKeys, hasValue bool) {
+// valueState says how much of a row's new value its tuples hold. A later one overrides an earlier one.
+type valueState int
+
+const (
+	valueKnown valueState = iota
+	// valueOmitted: the new tuple omits an unchanged TOAST value that the old one lacks too.
+	valueOmitted
+	// valueUnconverted: a column is in a binary format that the origin cannot convert.
+	valueUnconverted
+)
+
+// loadTexts sets oldTexts and newTexts to the fields of the row's tuples.
+func (b *binding) loadTexts(row *rowMessage) (hasKeys bool, value valueState) {
 	b.oldTexts, b.newTexts = b.oldTexts[:0], b.newTexts[:0]
-	hasKeys, hasValue = true, true
+	hasKeys = true
 	for fieldIndex, tupleIndex := range b.indexes {
 		field, isKey := &b.Fields[fieldIndex], fieldIndex < len(b.GetKeyFields())
 		var oldText []byte
 		if len(row.oldTuple) > 0 {
-			old := row.oldTuple[tupleIndex]
-			oldText = old.text
+			old := &row.oldTuple[tupleIndex]
+			var isConverted bool
+			oldText, isConverted = old.getText(field)
 			b.oldTexts = append(b.oldTexts, oldText)
-			if isKey && oldText == nil && (old.isUnchanged || field.IsNotNull || field.HasAddedDefault) {
+			if isKey && oldText == nil && (!isConverted || old.isUnchanged || field.IsNotNull || field.HasAddedDefault) {
 				hasKeys = false
 			}
 		}
 		if len(row.newTuple) == 0 {
 			continue
 		}
-		current := row.newTuple[tupleIndex]
-		if current.isUnchanged {
-			current.text = oldText
-			hasKeys = hasKeys && (oldText != nil || !isKey)
-			hasValue = hasValue && oldText != nil
-		}
-		b.newTexts = append(b.newTexts, current.text)
+		text, state := row.newTuple[tupleIndex].getNewText(field, oldText)
+		b.newTexts = append(b.newTexts, text)
+		hasKeys = hasKeys && (state == valueKnown || !isKey)
+		value = max(value, state)
 	}
-	return hasKeys, hasValue
+	return hasKeys, value
+}
+
+func (c *tupleColumn) getNewText(field *mapping.Field, oldText []byte) ([]byte, valueState) {
+	switch text, isConverted := c.getText(field); {
+	case !isConverted:
+		return nil, valueUnconverted
+	case !c.isUnchanged:
+		return text, valueKnown
+	case oldText == nil:
+		return nil, valueOmitted
+	default:
+		return oldText, valueKnown
+	}
 }

@@ -114,13 +114,3 @@ func TestNullInAnOldTupleIsNoEvidence(t *testing.T) {
 }
 
 // The column's output function fails, as that of a bytea value over 512 MB does.
-func TestUndecodableRowIsAGap(t *testing.T) {
-	f := startFleet(t, productsSchema+`; CREATE TYPE unprintable;
-		CREATE FUNCTION unprintable_in(cstring) RETURNS unprintable LANGUAGE internal IMMUTABLE STRICT AS 'int4in';
-		CREATE FUNCTION unprintable_out(unprintable) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'any_out';
-		CREATE TYPE unprintable (INPUT = unprintable_in, OUTPUT = unprintable_out, LIKE = int4);
-		ALTER TABLE products ADD image unprintable`, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	f.execute("UPDATE products SET image = '1', price = 7 WHERE id = 1")
-	f.expectValue("price:{1}", "7.00")
-}

@@ -27,7 +27,9 @@ type decoder struct {
 	// resumed is the cursor at the start of the stream, until the stream has repeated its anchor.
 	resumed  cursor
 	bindings bindingTable
-	current  *transaction
+	// unprintable is nil unless the stream is in binary format.
+	unprintable *unprintableRow
+	current     *transaction
 	// isRepeated is set if the store includes current.
 	isRepeated bool
 	// described is the relation of the last Relation message, until the next other message.
@@ -41,7 +43,7 @@ type decoder struct {
 
 func newDecoder(s *session, resumed cursor, transactions chan<- *transaction) *decoder {
 	return &decoder{
-		session: s, resumed: resumed, transactions: transactions, queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		session: s, resumed: resumed, unprintable: s.applier.unprintable, transactions: transactions, queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
 		bindings: bindingTable{relations: map[uint32]*pglogrepl.RelationMessage{}}, streams: map[transactionID]*transaction{},
 	}
 }
@@ -107,6 +109,9 @@ func (d *decoder) addRow() error {
 	}
 	d.session.metrics.decodedRows.Inc()
 	for _, bound := range d.bindings.getBindings(d.row.relationID, d.session.views.Load()) {
+		if d.unprintable != nil && d.unprintable.transactionID == t.id {
+			_ = d.session.decodeFailures.recordFailure(bound.familyView, d.unprintable) // Only the status shows it.
+		}
 		bound.addRow(t, &d.row)
 	}
 	if t.byteCount >= maxTransactionBytes {
@@ -132,6 +137,7 @@ func (d *decoder) commitTransaction(ctx context.Context) error {
 	t := d.current
 	if d.isRepeated || t.markerID == 0 && t.write == nil && t.evidence.isEmpty() {
 		t.release()
+		d.current = nil
 		return nil
 	}
 	if err := t.reserveBytes(ctx, d.queuedBytes); err != nil {

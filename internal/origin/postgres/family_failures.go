@@ -12,6 +12,8 @@ const (
 	lockedTableDelay = 500 * time.Millisecond
 	// failureRetention is how long the origin's status shows a failed statement.
 	failureRetention = 2 * time.Second
+	// unprintableRetention is longer, because no request repeats that failure.
+	unprintableRetention = time.Minute
 )
 
 // familyFailures remembers the last failed statement of each family.
@@ -23,6 +25,16 @@ type familyFailures struct {
 type familyFailure struct {
 	err      error
 	failedAt time.Time
+}
+
+func (f familyFailure) getRetention() time.Duration {
+	if row, _ := errors.AsType[*unprintableRow](f.err); row != nil {
+		return unprintableRetention
+	}
+	if hasCode(f.err, codeLockNotAvailable, codeInsufficientPrivilege) {
+		return failureRetention
+	}
+	return 0
 }
 
 // recordFailure returns cause with the names of the family and its table.
@@ -48,7 +60,7 @@ func (f *familyFailures) checkUnlocked(family *familyView) error {
 // joinRecent returns the recent failures that only an operator can end.
 func (f *familyFailures) joinRecent() (err error) {
 	for _, value := range f.byName.Range {
-		if last := value.(familyFailure); time.Since(last.failedAt) < failureRetention && hasCode(last.err, codeLockNotAvailable, codeInsufficientPrivilege) {
+		if last := value.(familyFailure); time.Since(last.failedAt) < last.getRetention() {
 			err = errors.Join(err, last.err)
 		}
 	}

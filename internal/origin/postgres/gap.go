@@ -19,7 +19,7 @@ SELECT string_agg(transactionid::text, ',' ORDER BY age(transactionid) DESC) FRO
 	AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock') AND (cardinality($1::oid[]) = 0 OR relation = ANY ($1::oid[])))`
 
 // errStreamOutdated ends a stream so that a new one replaces it.
-var errStreamOutdated = errors.New("a table has joined the publication since the stream started")
+var errStreamOutdated = errors.New("the stream lacks a table that has joined the publication, or has the wrong format")
 
 // transientStreamCodes are the SQLSTATEs after which the same stream may succeed.
 var transientStreamCodes = []string{"08", "28", "53", "57", codeObjectInUse, codeLockNotAvailable, codeInsufficientPrivilege}
@@ -100,6 +100,7 @@ func (a *applier) handleGaps(gaps []gap) error {
 // abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
 func (a *applier) abandonHistory(cause string) error {
 	a.state.cursor, a.savedCursor, a.state.legacy = cursor{}, cursor{}, nil
+	a.unprintable = nil
 	a.history.clear()
 	gaps := make([]gap, len(a.trackers))
 	for index, t := range a.trackers {
@@ -108,9 +109,13 @@ func (a *applier) abandonHistory(cause string) error {
 	return a.handleGaps(gaps)
 }
 
+func isLastingStreamError(err error) bool {
+	return getStatementError(err) != nil && !hasCode(err, transientStreamCodes...)
+}
+
 // handleStreamError abandons the history unless retrying the stream may succeed.
 func (a *applier) handleStreamError(err error) error {
-	if !errors.Is(err, errDiscontinuous) && (getStatementError(err) == nil || hasCode(err, transientStreamCodes...)) {
+	if !errors.Is(err, errDiscontinuous) && !isLastingStreamError(err) {
 		return nil
 	}
 	a.isSlotUnusable = hasCode(err, codeSlotInvalidated, codeWALRemoved)
@@ -159,11 +164,11 @@ func (a *applier) listWriters(s *session, t *tracker) error {
 	return nil
 }
 
-// needsNewStream reports whether a stream that started now would let a family recover.
+// needsNewStream reports whether a stream that started now would let a family recover, or could use the text format again.
 func (a *applier) needsNewStream() bool {
-	return len(a.backlog) == 0 && slices.ContainsFunc(a.trackers, func(t *tracker) bool {
-		return t.phase == phaseAwaitingStream && a.state.cursor.getStartLSN() >= t.writersEndLSN
-	})
+	startLSN := a.state.cursor.getStartLSN()
+	isAwaited := func(t *tracker) bool { return t.phase == phaseAwaitingStream && startLSN >= t.writersEndLSN }
+	return len(a.backlog) == 0 && (a.unprintable.precedes(startLSN) || slices.ContainsFunc(a.trackers, isAwaited))
 }
 
 func (a *applier) publishViews() {

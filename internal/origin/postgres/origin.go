@@ -65,6 +65,7 @@ type backend struct {
 	permits          permitGate
 	history          markerHistory
 	readFailures     familyFailures
+	decodeFailures   familyFailures
 	writeFailures    familyFailures
 
 	// session is nil while there is none.
@@ -190,7 +191,8 @@ func (b *backend) CheckAvailable() error {
 	case b.metrics.getProgressAge() > evidenceTimeout:
 		return errBehind
 	default:
-		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), *b.lag.Load(), b.readFailures.joinRecent(), b.writeFailures.joinRecent())
+		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), *b.lag.Load(),
+			b.readFailures.joinRecent(), b.writeFailures.joinRecent(), b.decodeFailures.joinRecent())
 	}
 }
 

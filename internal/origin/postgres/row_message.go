@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 // newTupleType precedes the new row in a message.
@@ -14,6 +16,17 @@ const newTupleType = 'N'
 type tupleColumn struct {
 	text        []byte
 	isUnchanged bool
+	// isBinary is set if text is in PostgreSQL's binary format instead.
+	isBinary bool
+}
+
+// getText also returns nil for a binary value that field cannot convert, and then false.
+func (c *tupleColumn) getText(field *mapping.Field) (text []byte, isConverted bool) {
+	if !c.isBinary {
+		return c.text, true
+	}
+	text = field.ConvertBinary(c.text)
+	return text, text != nil
 }
 
 // rowMessage is an Insert, Update or Delete message of pgoutput. pglogrepl's parser
@@ -43,7 +56,7 @@ func (m *rowMessage) parse(data []byte, isInStream bool) error {
 		}
 	}
 	if r.isMalformed {
-		return fmt.Errorf("a message of type %q and %d bytes is malformed, expected rows in text format", byte(messageType), len(data))
+		return fmt.Errorf("a message of type %q and %d bytes is malformed, expected rows", byte(messageType), len(data))
 	}
 	return nil
 }
@@ -72,6 +85,8 @@ func (r *messageReader) appendTuple(tuple []tupleColumn) []tupleColumn {
 		switch r.readByte() {
 		case pglogrepl.TupleDataTypeText:
 			tuple = append(tuple, tupleColumn{text: r.readBytes(r.readUint32())})
+		case pglogrepl.TupleDataTypeBinary:
+			tuple = append(tuple, tupleColumn{text: r.readBytes(r.readUint32()), isBinary: true})
 		case pglogrepl.TupleDataTypeNull:
 			tuple = append(tuple, tupleColumn{})
 		case pglogrepl.TupleDataTypeToast:

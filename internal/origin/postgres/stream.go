@@ -63,7 +63,10 @@ func (s *session) followStream(current *stream, startLSN pglogrepl.LSN) error {
 	if err := s.checkMonetaryLocale(current.conn); err != nil {
 		return err
 	}
-	if err := current.start(s.ctx, s.config.GetSlot(), startLSN); err != nil {
+	if s.applier.unprintable.precedes(startLSN) {
+		s.applier.unprintable = nil
+	}
+	if err := current.start(s.ctx, s.config.GetSlot(), startLSN, s.applier.unprintable != nil); err != nil {
 		return errors.Join(fmt.Errorf("start replication: %w", err), s.applier.handleStreamError(err))
 	}
 	transactions := make(chan *transaction, maxQueuedTransactions)
@@ -94,6 +97,9 @@ func (s *session) followStream(current *stream, startLSN pglogrepl.LSN) error {
 	if errors.Is(err, errStreamOutdated) {
 		return err
 	}
+	if s.applier.switchToBinary(decodeErr, decoder.current) {
+		return errStreamOutdated
+	}
 	return errors.Join(err, s.applier.handleStreamError(errors.Join(decodeErr, applyErr)))
 }
 
@@ -109,7 +115,7 @@ func (s *session) checkMonetaryLocale(conn *pgconn.PgConn) error {
 	return fmt.Errorf("lc_monetary of a new connection is %q, expected %q", locale, expected)
 }
 
-func (s *stream) start(ctx context.Context, slot string, startLSN pglogrepl.LSN) error {
+func (s *stream) start(ctx context.Context, slot string, startLSN pglogrepl.LSN, isBinary bool) error {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
 	quoted := mapping.QuoteIdentifier(slot)
@@ -120,6 +126,7 @@ func (s *stream) start(ctx context.Context, slot string, startLSN pglogrepl.LSN)
 		}
 	}
 	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + quoted + "'"}}
+	options.PluginArgs = append(options.PluginArgs, fmt.Sprintf("binary '%t'", isBinary))
 	return pglogrepl.StartReplication(ctx, s.conn, quoted, startLSN, options)
 }
 

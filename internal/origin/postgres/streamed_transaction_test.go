@@ -109,7 +109,7 @@ func TestStreamWithSchemaChanges(t *testing.T) {
 func TestTruncatedRowMessageIsAnError(t *testing.T) {
 	const update = "U\x00\x00\x00\x09\x00\x00\x00\x07O\x00\x02t\x00\x00\x00\x011nN\x00\x02ut\x00\x00\x00\x00"
 	var row rowMessage
-	if err := row.parse([]byte(update), true); err != nil || fmt.Sprint(row) != "{9 7 [{[49] false} {[] false}] [{[] true} {[] false}]}" ||
+	if err := row.parse([]byte(update), true); err != nil || fmt.Sprint(row) != "{9 7 [{[49] false false} {[] false false}] [{[] true false} {[] false false}]}" ||
 		row.oldTuple[1].text != nil || row.newTuple[1].text == nil {
 		t.Fatalf("message is %v (%v), expected the rows ('1', NULL) and (unchanged, '')", row, err)
 	}
