@@ -21,7 +21,13 @@ import (
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
-const probeInterval = 50 * time.Millisecond
+const (
+	probeInterval = 50 * time.Millisecond
+	priceKey      = "price:{0}"
+	catalogKey    = "catalog:{0}"
+	// unwrittenKey is of a family that no load writes.
+	unwrittenKey = "stock:{0}"
+)
 
 var flags struct {
 	Items       uint64        `default:"1000000" help:"Rows in each table."`
@@ -54,14 +60,14 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	contenders := []harness.Contender{b.newContender(fmt.Sprintf("1 row per transaction, %d connections", flags.Connections), b.newSQLLoad(flags.Connections, 1, 0))}
+	contenders := []harness.Contender{b.newContender(fmt.Sprintf("1 row per transaction, %d connections", flags.Connections), priceKey, b.newSQLLoad(flags.Connections, 1, 0))}
 	for _, rate := range flags.Rates {
-		contenders = append(contenders, b.newContender(fmt.Sprintf("%d rows/s, 100 per transaction", rate), b.newSQLLoad(8, 100, rate)))
+		contenders = append(contenders, b.newContender(fmt.Sprintf("%d rows/s, 100 per transaction", rate), priceKey, b.newSQLLoad(8, 100, rate)))
 	}
 	contenders = append(contenders,
-		b.newContender("One transaction of every row", b.updateEveryRow),
-		b.newContender(fmt.Sprintf("One transaction of %d values of %d KiB", largeValueCount, largeValueBytes>>10), b.updateLargeValues),
-		b.newContender("Through Lodestar, 512 in flight", b.writeThroughFleet))
+		b.newContender("One transaction of every row", priceKey, b.updateEveryRow),
+		b.newContender(fmt.Sprintf("One transaction of %d values of %d KiB", largeValueCount, largeValueBytes>>10), catalogKey, b.updateLargeValues),
+		b.newContender("Through Lodestar, 512 in flight", priceKey, b.writeThroughFleet))
 	contenders = slices.DeleteFunc(contenders, func(c harness.Contender) bool { return !strings.Contains(c.Name, flags.Only) })
 	_, err = env.Compare(ctx, "Writes", contenders...)
 	return err
@@ -92,10 +98,10 @@ func startTestbed(ctx context.Context, env *harness.Env) (*testbed, error) {
 	return b, nil
 }
 
-// measureLag returns how long the node takes to apply what the database has committed by now.
-func (b *testbed) measureLag(ctx context.Context) (time.Duration, error) {
+// measureLag returns how long the node takes to apply what the database has committed to the family of key by now.
+func (b *testbed) measureLag(ctx context.Context, key string) (time.Duration, error) {
 	for startedAt := time.Now(); ; time.Sleep(time.Millisecond) {
-		_, err := b.client.Get(ctx, "stock:{0}", client.Strict())
+		_, err := b.client.Get(ctx, key, client.Strict())
 		if _, isRefused := errors.AsType[*client.RefusedError](err); !isRefused {
 			return time.Since(startedAt), err
 		}
@@ -103,10 +109,10 @@ func (b *testbed) measureLag(ctx context.Context) (time.Duration, error) {
 }
 
 // measureRefusals returns for how long plain reads of a cached key are refused, until isDone is set.
-func (b *testbed) measureRefusals(ctx context.Context, isDone *atomic.Bool) (total time.Duration, _ error) {
+func (b *testbed) measureRefusals(ctx context.Context, key string, isDone *atomic.Bool) (total time.Duration, _ error) {
 	for !isDone.Load() {
 		startedAt := time.Now()
-		_, err := b.client.Get(ctx, "stock:{0}")
+		_, err := b.client.Get(ctx, key)
 		time.Sleep(probeInterval)
 		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 			total += time.Since(startedAt)
@@ -122,7 +128,7 @@ func (b *testbed) getSequencedCount(ctx context.Context) (int64, error) {
 	return int64(result.Version), err // A version is 1 plus its record's index.
 }
 
-func (b *testbed) newContender(name string, write load) harness.Contender {
+func (b *testbed) newContender(name, writtenKey string, write load) harness.Contender {
 	return harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
 		firstCount, err := b.getSequencedCount(ctx)
 		if err != nil {
@@ -144,18 +150,20 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 			defer isDecoded.Store(true)
 			for isLast := false; !isLast; time.Sleep(probeInterval) {
 				isLast = isLoadDone.Load()
-				lag, err := b.measureLag(groupContext)
+				lag, err := b.measureLag(groupContext, writtenKey)
 				if lags = append(lags, lag); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
-		var refusedDuration time.Duration
-		group.Go(func() (err error) {
-			refusedDuration, err = b.measureRefusals(groupContext, &isDecoded)
-			return err
-		})
+		var refusedDurations [2]time.Duration
+		for index, key := range []string{writtenKey, unwrittenKey} {
+			group.Go(func() (err error) {
+				refusedDurations[index], err = b.measureRefusals(groupContext, key, &isDecoded)
+				return err
+			})
+		}
 		if err := group.Wait(); err != nil {
 			return nil, err
 		}
@@ -168,7 +176,8 @@ func (b *testbed) newContender(name string, write load) harness.Contender {
 			{Name: "Rows/s committed", Value: float64(rowCount) / loadDuration.Seconds()},
 			{Name: "Median lag, ms", Value: lags[len(lags)/2].Seconds() * 1000},
 			{Name: "Longest lag, ms", Value: lags[len(lags)-1].Seconds() * 1000},
-			{Name: "Cached reads refused, ms", Value: refusedDuration.Seconds() * 1000},
+			{Name: "Written family refused, ms", Value: refusedDurations[0].Seconds() * 1000},
+			{Name: "Other family refused, ms", Value: refusedDurations[1].Seconds() * 1000},
 			{Name: "Origin CPU per row, µs", Value: cpuTime.Seconds() * 1e6 / float64(rowCount)},
 		}, nil
 	}}
