@@ -33,6 +33,16 @@ targets = ["count(fresh_at_any_latency) > 0", "origin_reads >= 1", "max_cpu > 0%
 
 // TestScaleScripts follows docs/scale-test.md, with every process on one loopback address.
 func TestScaleScripts(t *testing.T) {
+	runScaleScripts(t, "origin r0 H\r\nlog r0 H\nadmission r0 H\n\ncache r0 H 2 # two nodes\ncache r1 H 2\nload r0 H\nload r1 H\n")
+}
+
+func TestScaleScriptsWithShards(t *testing.T) {
+	const shard = "origin/S r0 H\nlog/S r0 H\nadmission/S r0 H\ncache/S r0 H\ncache/S r1 H\n"
+	runScaleScripts(t, strings.ReplaceAll(shard, "S", "0")+strings.ReplaceAll(shard, "S", "1")+"load r0 H\nload r1 H\n")
+}
+
+// runScaleScripts replaces H in inventoryText by that address.
+func runScaleScripts(t *testing.T, inventoryText string) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
@@ -57,7 +67,7 @@ func TestScaleScripts(t *testing.T) {
 		t.Helper()
 		return runScript(append([]string{filepath.Join(fleet, "host.sh"), host, filepath.Join(directory, "data"), output}, arguments...)...)
 	}
-	writeFile(inventory, strings.ReplaceAll("origin r0 H\r\nlog r0 H\nadmission r0 H\n\ncache r0 H 2 # two nodes\ncache r1 H 2\nload r0 H\nload r1 H\n", "H", host))
+	writeFile(inventory, strings.ReplaceAll(inventoryText, "H", host))
 	runScript("../../deploy/scale/prepare.sh", executable, inventory, fleet, "30000", "64MiB", "8MiB", "16")
 	writeFile(filepath.Join(fleet, "plans", "test.toml"), scaleTestPlan)
 	t.Cleanup(func() { runStep("stop") })

@@ -36,6 +36,7 @@ type verifyCommand struct {
 	FleetExecutable   string                `group:"Overrides" type:"existingfile" help:"Another build of lodestar for the fleet's processes."`
 	NodesPerRegion    *int                  `group:"Overrides" help:"As for up."`
 	GatewaysPerRegion *int                  `group:"Overrides" help:"As for up. With --chaos, the gateways get faults too."`
+	Shards            *int                  `group:"Overrides" help:"As for up. Each shard gets at least two nodes per region."`
 	Items             *uint64               `group:"Overrides" help:"As for up."`
 	Partitions        *int                  `group:"Overrides" help:"As for up."`
 	OriginBudget      *int                  `group:"Overrides" help:"As for up."`
@@ -76,15 +77,20 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 
 func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	if !c.Chaos {
-		return scenario.Load(c.Scenario, c.Size)
+		loaded, err := scenario.Load(c.Scenario, c.Size)
+		if err == nil && c.Shards != nil {
+			loaded.SetShardCount(*c.Shards)
+		}
+		return loaded, err
 	}
 	if c.NodesPerRegion != nil {
 		return nil, errors.New("--chaos does not take --nodes-per-region, because its faults name their nodes")
 	}
-	seed, gatewaysPerRegion := uint64(1), 0
+	seed, gatewaysPerRegion, shardCount := uint64(1), 0, 1
+	applyOverride(&shardCount, c.Shards)
 	applyOverride(&gatewaysPerRegion, c.GatewaysPerRegion)
 	applyOverride(&seed, c.Seed)
-	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion)
+	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion, shardCount)
 	if err == nil && c.Postgres != "" {
 		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
 	}

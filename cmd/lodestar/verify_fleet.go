@@ -3,19 +3,15 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/network/rpc"
-	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/scenario"
 )
 
 type verifyFleetCommand struct {
-	Nodes                []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
+	Nodes                []nodeAddress `required:"" placeholder:"NAME=REGION@HOST:PORT[/SHARD]" help:"Every cache node, with its RESP address and the index of its shard."`
 	config.OperatorFlags `embed:""`
 	JSON                 bool `name:"json" help:"Print the report as JSON, and progress to standard error."`
 
@@ -31,19 +27,6 @@ type verifyFleetCommand struct {
 	RegionRTT      time.Duration `group:"Load" name:"region-rtt" help:"Round trip to add between a region's clients and the nodes of other regions."`
 }
 
-type nodeAddress history.Node
-
-// UnmarshalText parses name=region@host:port.
-func (n *nodeAddress) UnmarshalText(text []byte) error {
-	name, addressText, _ := strings.Cut(string(text), "=")
-	var address rpc.Address
-	if name == "" || address.UnmarshalText([]byte(addressText)) != nil {
-		return fmt.Errorf("node is %q, expected name=region@host:port", text)
-	}
-	*n = nodeAddress{Name: name, Region: address.Region, Addr: address.HostPort}
-	return nil
-}
-
 func (c *verifyFleetCommand) Run(ctx context.Context) error {
 	operator, err := c.Load()
 	if err != nil {
@@ -56,8 +39,8 @@ func (c *verifyFleetCommand) Run(ctx context.Context) error {
 			ChurnReadRate: c.ChurnReadRate, ChurnWriteRate: c.ChurnWriteRate, MaxRetries: c.MaxRetries,
 		},
 	}
-	for _, node := range c.Nodes {
-		options.Nodes = append(options.Nodes, history.Node(node))
+	if options.Nodes, err = convertNodes(c.Nodes, operator.Fleet.GetShardCount()); err != nil {
+		return err
 	}
 	report, err := scenario.VerifyFleet(ctx, options)
 	if ctx.Err() != nil {

@@ -16,7 +16,6 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon/heaplimit"
 	"example.com/lodestar/internal/origin/simulated"
-	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/scenario"
 )
@@ -36,7 +35,7 @@ type verifyLoadCommand struct {
 	config.OperatorFlags `embed:""`
 	Plan                 string               `required:"" type:"existingfile" help:"File with the load, the marks and the targets."`
 	Start                int64                `required:"" placeholder:"UNIX_TIME" help:"When the load starts on every generator."`
-	Nodes                []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every cache node, with its RESP address."`
+	Nodes                []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT[/SHARD]" help:"Every cache node, with its RESP address and the index of its shard."`
 	Gateways             []nodeAddress        `placeholder:"NAME=REGION@HOST:PORT" help:"Every gateway, with its RESP address."`
 	Clients              loadgen.ClientCounts `placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover. The default is one native client per generator."`
 	Generators           []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every generator, with the address at which it serves its sampled operations to the others."`
@@ -75,18 +74,24 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 	readRate := plan.Load.ReadRate * c.LoadScale / float64(len(c.Generators))
 	floorBytes := min(readRate*(garbageHeapBytes+sampleHeapBytes*plan.GetDuration().Seconds()), maxHeapFloorBytes)
 	go heaplimit.KeepFloor(ctx, int64(floorBytes), time.Unix(c.Start, 0).Add(-heapLeadTime))
-	fleet, nodes := operator.Fleet, convertNodes(c.Nodes)
-	for _, gateway := range convertNodes(c.Gateways) {
+	fleet := operator.Fleet
+	nodes, nodeError := convertNodes(c.Nodes, fleet.GetShardCount())
+	gateways, gatewayError := convertNodes(c.Gateways, 1)
+	generators, generatorError := convertNodes(c.Generators, 1)
+	if err := errors.Join(nodeError, gatewayError, generatorError); err != nil {
+		return err
+	}
+	for _, gateway := range gateways {
 		gateway.IsGateway = true
 		nodes = append(nodes, gateway)
 	}
 	result, err := scenario.RunPart(ctx, scenario.PartOptions{
 		PlanRun: scenario.PlanRun{
-			Start: time.Unix(c.Start, 0), Nodes: nodes, Generators: convertNodes(c.Generators), Clients: c.Clients,
+			Start: time.Unix(c.Start, 0), Nodes: nodes, Generators: generators, OriginBudget: fleet.Origin.Budget, Clients: c.Clients,
 			Dataset: simulated.NewBase(fleet.Origin.Simulated.BaseData), PreloadedItems: c.PreloadedItems,
 			StaleFamilies: slices.Sorted(maps.Keys(fleet.GetMaxStaleByFamily())), LoadScale: c.LoadScale, Seed: c.Seed,
 		},
-		Plan: plan, Index: index, Listener: listener, OriginHTTPAddr: fleet.GetOrigin().HTTPAddr,
+		Plan: plan, Index: index, Listener: listener, OriginHTTPAddrs: scenario.ListOriginAddrs(fleet),
 		TLS: operator.TLS, Token: operator.Token, HTTPClient: operator.HTTPClient, Progress: os.Stdout,
 	})
 	if err != nil {
@@ -109,11 +114,4 @@ func (c *verifyLoadCommand) listenForGenerators(addr string, fleet *config.Fleet
 		return nil, fmt.Errorf("--certificate is %q, expected a server.pem: %w", c.Certificate, err)
 	}
 	return tls.Listen("tcp", addr, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13})
-}
-
-func convertNodes(addresses []nodeAddress) (nodes []history.Node) {
-	for _, address := range addresses {
-		nodes = append(nodes, history.Node(address))
-	}
-	return nodes
 }

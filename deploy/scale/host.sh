@@ -19,7 +19,7 @@ mkdir -p "$data_directory" "$output_directory"
 # select_processes CONDITION prints the lines of the process list for which the awk condition holds.
 select_processes() { awk -v host="$host" "$1" "$fleet_directory/processes"; }
 list_servers() { select_processes '$4 == host && $2 != "load"'; }
-format_addresses() { select_processes "\$2 == \"$1\" { print \$1 \"=\" \$3 \"@\" \$4 \":\" \$5 }" | paste -sd,; }
+format_addresses() { select_processes "\$2 == \"$1\" { print \$1 \"=\" \$3 \"@\" \$4 \":\" \$5 \"/\" \$6 }" | paste -sd,; }
 
 # list_selected_processes SELECTORS prints this host's processes that match one of the comma-separated selectors:
 # all cache nodes, those of REGION, or those of ROLE-REGION. A suffix :N selects the first N.
@@ -53,7 +53,7 @@ start_in_background() {
 	fi
 }
 
-# The functions below that take NAME ROLE REGION HOST PORT are called through visit_processes.
+# The functions below that take NAME ROLE REGION HOST PORT SHARD are called through visit_processes.
 visit_processes() {
 	local fields
 	while read -ra fields; do "$1" "${fields[@]}"; done
@@ -62,8 +62,9 @@ visit_processes() {
 start_process() {
 	local flags=(--config "$config" --data-dir "$data_directory/$1")
 	case $2 in
-	cache) flags+=(--name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
-	gateway) flags=(--config "$config" --name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1))) ;;
+	origin) flags+=(--shard "$6") ;;
+	cache) flags+=(--name "$1" --shard "$6" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
+	gateway) flags=(--config "$config" --name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
 	log | admission) flags+=(--name "$1") ;;
 	esac
 	start_in_background "$1" "$lodestar" "$2" "${flags[@]}"
@@ -100,9 +101,9 @@ install_process() {
 		sync -f "$data_directory/$1" # A power loss would otherwise empty the copied files.
 		;;
 	cache)
-		"$lodestar" export-share --config "$config" --log-start "$(<"$fleet_directory/log-start")" --data-dir "$data_directory/$1" \
+		"$lodestar" export-share --config "$config" --log-start "$(sed -n "$(($6 + 1))p" "$fleet_directory/log-start")" --data-dir "$data_directory/$1" \
 			--preloaded-items "$preloaded_items" --name "$1" --region "$3" \
-			--region-nodes "$(select_processes "\$2 == \"cache\" && \$3 == \"$3\" { print \$1 }" | paste -sd,)"
+			--region-nodes "$(select_processes "\$2 == \"cache\" && \$3 == \"$3\" && \$6 == $6 { print \$1 }" | paste -sd,)"
 		;;
 	esac
 }

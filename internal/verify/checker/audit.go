@@ -12,7 +12,9 @@ import (
 
 // Audit is one reply of the origin's GET /v1/audit.
 type Audit struct {
-	// StartedUnixMillis identifies the origin process.
+	// Shard is the index of the origin's shard. An AuditCollector sets it.
+	Shard int `json:"shard"`
+	// StartedUnixMillis identifies the origin process within its shard.
 	StartedUnixMillis int64 `json:"started_unix_ms"`
 	Budget            int64 `json:"budget"`
 	ReadsTotal        int64 `json:"reads_total"`
@@ -59,11 +61,11 @@ type auditSample struct{ unixMillis, count int64 }
 // of one process count a millisecond once, at the higher count, because the
 // earlier audit may have been taken during it.
 func mergeAudits(audits []Audit) []auditSample {
-	type processMillisecond struct{ started, unixMillis int64 }
+	type processMillisecond struct{ shard, started, unixMillis int64 }
 	processCounts := make(map[processMillisecond]int64)
 	for _, audit := range audits {
 		for _, pair := range audit.ReadsPerMillisecond {
-			key := processMillisecond{audit.StartedUnixMillis, pair[0]}
+			key := processMillisecond{int64(audit.Shard), audit.StartedUnixMillis, pair[0]}
 			processCounts[key] = max(processCounts[key], pair[1])
 		}
 	}

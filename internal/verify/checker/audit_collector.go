@@ -8,11 +8,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/internal/clock"
 )
 
 const auditTimeout = 5 * time.Second
 
-// AuditCollector gathers the audits of successive origin processes on one time
+// AuditCollector gathers the audits of every shard's successive origin processes on one time
 // base. Each process counts from its own wall-clock reading, so two of them may
 // disagree by any amount. The collector shifts each process's audit by one
 // constant, which keeps its windows exact. The error between two processes is
@@ -22,7 +26,8 @@ type AuditCollector struct {
 	// Client fetches the audits. Set it before the first call.
 	Client *http.Client
 
-	httpAddr string
+	// httpAddrs is indexed by shard.
+	httpAddrs []string
 	// base anchors the local monotonic clock.
 	base time.Time
 
@@ -39,24 +44,47 @@ type auditedProcess struct {
 	roundTrip   time.Duration
 }
 
-// NewAuditCollector returns a collector for the origin at httpAddr, a host and port.
-func NewAuditCollector(httpAddr string) *AuditCollector {
-	return &AuditCollector{Client: http.DefaultClient, httpAddr: httpAddr, base: time.Now()}
+// NewAuditCollector returns a collector for the origins at httpAddrs, a host and port for each shard.
+func NewAuditCollector(httpAddrs ...string) *AuditCollector {
+	return &AuditCollector{Client: http.DefaultClient, httpAddrs: httpAddrs, base: time.Now()}
 }
 
-// FetchAudit collects the reads since the previous call. An audit ends with its
-// process, so the interval between calls bounds the reads that a crash hides.
+// FetchAudit calls FetchShardAudit for all shards at once.
 func (c *AuditCollector) FetchAudit(ctx context.Context) error {
+	var group errgroup.Group
+	for shard := range c.httpAddrs {
+		group.Go(func() error { return c.FetchShardAudit(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+// Poll fetches each shard's audit at every interval, whatever the other shards' origins do, until ctx ends.
+func (c *AuditCollector) Poll(ctx context.Context, interval time.Duration) {
+	var pollers sync.WaitGroup
+	for shard := range c.httpAddrs {
+		pollers.Go(func() {
+			for clock.Sleep(ctx, interval) == nil {
+				_ = c.FetchShardAudit(ctx, shard) // Faults cause failures, and a later fetch covers the interval.
+			}
+		})
+	}
+	pollers.Wait()
+}
+
+// FetchShardAudit collects the reads since the previous call. An audit ends with its
+// process, so the interval between calls bounds the reads that a crash hides.
+func (c *AuditCollector) FetchShardAudit(ctx context.Context, shard int) error {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	started, sinceMillis := c.getResumePoint()
+	started, sinceMillis := c.getResumePoint(shard)
 	for {
 		requestedAt := time.Now()
-		audit, err := fetchAudit(ctx, c.Client, c.httpAddr, time.UnixMilli(sinceMillis))
+		audit, err := fetchAudit(ctx, c.Client, c.httpAddrs[shard], time.UnixMilli(sinceMillis))
 		if err != nil {
 			return fmt.Errorf("fetch the origin's audit: %w", err)
 		}
 		if sinceMillis == 0 || audit.StartedUnixMillis == started {
+			audit.Shard = shard
 			c.AddAudit(audit, requestedAt, time.Now())
 			return nil
 		}
@@ -65,14 +93,15 @@ func (c *AuditCollector) FetchAudit(ctx context.Context) error {
 	}
 }
 
-func (c *AuditCollector) getResumePoint() (started, sinceMillis int64) {
+func (c *AuditCollector) getResumePoint(shard int) (started, sinceMillis int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.processes) == 0 {
-		return 0, 0
+	for _, p := range slices.Backward(c.processes) {
+		if p.Shard == shard {
+			return p.StartedUnixMillis, p.NowUnixMillis
+		}
 	}
-	latest := c.processes[len(c.processes)-1]
-	return latest.StartedUnixMillis, latest.NowUnixMillis
+	return 0, 0
 }
 
 // AddAudit adds an audit that was requested and received at these local times.
@@ -81,7 +110,9 @@ func (c *AuditCollector) AddAudit(audit Audit, requestedAt, receivedAt time.Time
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	roundTrip := receivedAt.Sub(requestedAt)
-	index := slices.IndexFunc(c.processes, func(p *auditedProcess) bool { return p.StartedUnixMillis == audit.StartedUnixMillis })
+	index := slices.IndexFunc(c.processes, func(p *auditedProcess) bool {
+		return p.Shard == audit.Shard && p.StartedUnixMillis == audit.StartedUnixMillis
+	})
 	if index < 0 {
 		index = len(c.processes)
 		c.processes = append(c.processes, &auditedProcess{roundTrip: roundTrip})

@@ -10,7 +10,7 @@ import (
 
 const budgetWindowMillis = 1000
 
-// checkBudget judges promise 1 across origin restarts, and returns the peak window.
+// checkBudget judges promise 1 for one shard, across origin restarts, and returns the peak window.
 func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 	addViolation := func(at time.Time, format string, arguments ...any) {
 		verdict.addViolation(func() Violation { return Violation{Description: fmt.Sprintf(format, arguments...), At: at} })

@@ -54,7 +54,7 @@ func TestFetchAudit(t *testing.T) {
 	}))
 	defer server.Close()
 	audit, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.Time{})
-	if expected := (Audit{1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13, nil}); err != nil || !reflect.DeepEqual(audit, expected) {
+	if expected := (Audit{0, 1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13, nil}); err != nil || !reflect.DeepEqual(audit, expected) {
 		t.Fatalf("FetchAudit = %+v, %v, expected %+v", audit, err, expected)
 	}
 	if _, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.UnixMilli(5)); err == nil {

@@ -2,7 +2,7 @@
 // what clients sent and received, and from the origin's audits.
 //
 // The history must hold every write that the fleet received since it was created,
-// or since Options.PriorVersion. It may omit a key altogether.
+// or since Options.PriorVersions. It may omit a key altogether.
 package checker
 
 import (
@@ -46,13 +46,23 @@ type Options struct {
 	Dataset dataset.Dataset
 	// StaleFamilies are the families that allow marked-stale replies.
 	StaleFamilies []string
-	// PriorVersion, unless it is 0, is at or past the version of every write before
+	// ShardCount is the fleet's, or 0 for one shard. With several, their budgets may sum to FleetBudget at most.
+	ShardCount  keyspace.ShardCount
+	FleetBudget int
+	// PriorVersions is empty or indexed by shard. Each is at or past the version of every write before
 	// the history, and below that of every write in it. The contents of the earlier
 	// versions are unknown, so only their agreement is checked.
-	PriorVersion keyspace.Version
+	PriorVersions []keyspace.Version
 	// Audits holds any number of audits of each origin process, in any order, on
-	// one time base (see AuditCollector). With none, the budget promise fails.
+	// one time base (see AuditCollector). With none of a shard, the budget promise fails.
 	Audits []Audit
+}
+
+func (o *Options) getPriorVersion(key history.Key) keyspace.Version {
+	if len(o.PriorVersions) == 0 {
+		return 0
+	}
+	return o.PriorVersions[key.LocateShard(keyspace.ShardCount(len(o.PriorVersions)))]
 }
 
 // Violation is one breach of a promise.
@@ -144,7 +154,7 @@ func (r Report) String() string {
 // return a write that the history does not yet hold.
 func Check(h *history.History, options Options) Report {
 	report := CheckKeys(h, options)
-	report.CheckBudget(options.Audits)
+	report.CheckBudget(options)
 	return report
 }
 
@@ -154,12 +164,6 @@ func CheckKeys(h *history.History, options Options) Report { return checkKeys(h,
 // CheckOrder is CheckKeys for a history that lacks some operations of its keys,
 // writes included. It judges the order of versions, but not their contents.
 func CheckOrder(h *history.History, options Options) Report { return checkKeys(h, options, false) }
-
-// CheckBudget sets the verdict on the budget. Options.Audits describes audits.
-func (r *Report) CheckBudget(audits []Audit) {
-	r.Verdicts[Budget], r.PeakOriginReads = checkBudget(audits)
-	r.Verdicts[Budget].Promise = Budget
-}
 
 // Merge adds the verdicts of other to r.
 func (r *Report) Merge(other Report) {

@@ -41,7 +41,7 @@ func (c *keyChecker) resolveCommits(entries []sortEntry) []sortEntry {
 		for ; len(replies) > 0 && replies[0].Received < commit.Sent; replies = replies[1:] {
 			newest = getNewest(newest, replies[0].operation)
 		}
-		least := max(initialVersion, c.options.PriorVersion) + 1
+		least := max(initialVersion, c.options.getPriorVersion(commit.Key)) + 1
 		if newest != nil {
 			least = max(least, newest.Version+1)
 		}

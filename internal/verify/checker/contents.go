@@ -26,11 +26,12 @@ func (c *keyChecker) checkContents(entries []sortEntry) {
 		return
 	}
 	initialVersion, initialDigest := c.getInitialState(entries[0].Key)
+	priorVersion := c.options.getPriorVersion(entries[0].Key)
 	var unknownWrites map[history.Digest][]*operation
 	for _, version := range c.versions {
 		witness := version.witness
 		switch {
-		case witness.Kind.IsWrite() && witness.Version <= max(initialVersion, c.options.PriorVersion):
+		case witness.Kind.IsWrite() && witness.Version <= max(initialVersion, priorVersion):
 			c.addViolation(Durability, "a write was acknowledged with a version that is not above the initial one", witness)
 		case witness.Kind.IsWrite():
 			if witness.Sent > version.bound.Received {
@@ -42,7 +43,7 @@ func (c *keyChecker) checkContents(entries []sortEntry) {
 			if witness.Digest != initialDigest {
 				c.addViolation(Durability, "a read of the initial version differs from the base data set", witness)
 			}
-		case witness.Version > c.options.PriorVersion:
+		case witness.Version > priorVersion:
 			if unknownWrites == nil {
 				unknownWrites = groupUnknownWrites(entries)
 			}

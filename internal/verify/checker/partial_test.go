@@ -28,7 +28,7 @@ func TestPriorVersionExcusesOnlyEarlierWrites(t *testing.T) {
 		"write below the bound":   {[]builder{newSet(0, 1, 7, x)}, 7, false},
 	} {
 		options := testOptions
-		options.PriorVersion = test.priorVersion
+		options.PriorVersions = []keyspace.Version{test.priorVersion}
 		if report := CheckKeys(newTestHistory(test.operations...), options); report.Holds() != test.holds {
 			t.Errorf("%s: holds = %v, expected %v\n%v", name, report.Holds(), test.holds, report)
 		}

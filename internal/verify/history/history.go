@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 const (
@@ -23,6 +25,22 @@ type Node struct {
 	// Addr is the host and port of the node's RESP listener.
 	Addr      string
 	IsGateway bool
+	// Shard holds the keys that the node serves. The zero value, which a gateway has, holds all.
+	Shard keyspace.Shard
+}
+
+// ServesKey reports whether key is in the node's shard.
+func (n Node) ServesKey(key Key) bool {
+	return key.LocateShard(n.Shard.GetCount()) == n.Shard.GetIndex()
+}
+
+// CountShards returns the shard count of the fleet that has these nodes.
+func CountShards(nodes []Node) keyspace.ShardCount {
+	count := keyspace.ShardCount(1)
+	for _, node := range nodes {
+		count = max(count, node.Shard.GetCount())
+	}
+	return count
 }
 
 // History is an append-only set of operations. It is safe for concurrent use.
@@ -83,6 +101,9 @@ func (h *History) NodeCount() int { return len(h.nodes) }
 
 // GetNodeID returns the ID of the node with this name, or NoNode.
 func (h *History) GetNodeID(name string) NodeID { return h.nodeIDs[name] }
+
+// GetNode returns the node with this name, which must exist.
+func (h *History) GetNode(name string) Node { return h.nodes[h.nodeIDs[name]-1] }
 
 // Append records finished operations. The keys of a page are appended in one call.
 func (h *History) Append(operations ...Operation) {

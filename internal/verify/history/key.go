@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 )
 
@@ -42,6 +43,14 @@ func (k Key) Item() uint64 { return uint64(k >> familyBits) }
 func (k Key) Hash() uint64 {
 	product := uint64(k) * 0x9e3779b97f4a7c15
 	return (product ^ product>>32) * 0xd6e8feb86659fd93
+}
+
+// LocateShard returns the index of the key's shard, in a fleet of count shards.
+func (k Key) LocateShard(count keyspace.ShardCount) int {
+	if count <= 1 {
+		return 0
+	}
+	return count.LocateKey(k.Append(make([]byte, 0, 32)))
 }
 
 // Append appends the key's text to destination.

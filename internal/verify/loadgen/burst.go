@@ -13,7 +13,7 @@ import (
 // burstPipelineLength is short enough for a node to run a whole pipeline concurrently.
 const burstPipelineLength = 100
 
-// Burst reads key count times at once, spread over every node of the generator's
+// Burst reads key count times at once, spread over every node of its shard in the generator's
 // regions. It waits for the replies, and records them as history.ClassBurst. It uses
 // RESP connections that it opens in advance, because a Go client would merge the reads.
 func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
@@ -21,7 +21,7 @@ func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
 	defer cancel()
 	var nodes []history.Node
 	for _, node := range g.options.Nodes {
-		if g.findRegion(node.Region) != nil {
+		if g.findRegion(node.Region) != nil && node.ServesKey(key) {
 			nodes = append(nodes, node)
 		}
 	}

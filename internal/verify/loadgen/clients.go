@@ -113,7 +113,7 @@ func (g *Generator) getNode(id history.NodeID) history.Node { return g.options.N
 func (r *region) connectClients(ctx context.Context) (err error) {
 	for _, node := range r.options.Nodes {
 		if node.Region == r.name {
-			r.targets = append(r.targets, &respTarget{region: r, nodeName: node.Name})
+			r.targets = append(r.targets, &respTarget{region: r, node: node})
 		}
 	}
 	kinds := r.options.Clients.listKinds(r.options.Part.locateInRegion())
@@ -140,6 +140,9 @@ func (r *region) connectClients(ctx context.Context) (err error) {
 func (r *region) connectClient(ctx context.Context, kind history.ClientKind, index int) (adapter, error) {
 	if kind == history.ClientNative {
 		return r.connectNativeClient(ctx, index)
+	}
+	if entry := r.getNode(r.listEntryNodes(r.name)[0]); !entry.Shard.IsWhole() {
+		return nil, fmt.Errorf("a %v client sends a page as one command, which needs a gateway in a fleet of %d shards", kind, entry.Shard.GetCount())
 	}
 	return r.connectRESPClient(ctx, kind, index)
 }

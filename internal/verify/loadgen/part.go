@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -58,10 +60,23 @@ func (g *Generator) getLoadShare() float64 {
 	return 1 / float64(len(g.history.Regions())*generatorCount)
 }
 
-// WriteMarker writes a key that no load uses, outside the history, and returns its
-// version. An origin that draws all versions from one counter, as the simulated
+// WriteMarkers writes a key that no load uses to each shard, outside the history, and returns the
+// versions by shard. An origin that draws all versions from one counter, as the simulated
 // one does, has given every earlier write a lower version.
-func (g *Generator) WriteMarker(ctx context.Context) (keyspace.Version, error) {
-	result, err := g.regions[0].crawler.client.Set(ctx, "verify:marker", nil)
-	return keyspace.Version(result.Version), err
+func (g *Generator) WriteMarkers(ctx context.Context) ([]keyspace.Version, error) {
+	shardCount := history.CountShards(g.options.Nodes)
+	versions := make([]keyspace.Version, shardCount)
+	var group errgroup.Group
+	for shard := range versions {
+		key := "verify:marker"
+		for suffix := 0; shardCount.LocateKey([]byte(key)) != shard; suffix++ {
+			key = fmt.Sprint("verify:marker-", suffix)
+		}
+		group.Go(func() error {
+			result, err := g.regions[0].crawler.client.Set(ctx, key, nil)
+			versions[shard] = keyspace.Version(result.Version)
+			return err
+		})
+	}
+	return versions, group.Wait()
 }

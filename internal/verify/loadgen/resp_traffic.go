@@ -10,14 +10,17 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-const pipelineLength = 8
+const (
+	pipelineLength  = 8
+	maxKeyDrawCount = 1024
+)
 
 // respTarget is the background Session to one node.
 type respTarget struct {
-	region   *region
-	nodeName string
-	mutex    sync.Mutex
-	session  *Session
+	region  *region
+	node    history.Node
+	mutex   sync.Mutex
+	session *Session
 }
 
 // getSession returns an open session, or nil if the node is unreachable.
@@ -30,7 +33,7 @@ func (t *respTarget) getSession(ctx context.Context) *Session {
 		}
 		t.session.Close()
 	}
-	t.session, _ = t.region.OpenSession(ctx, t.nodeName) // The caller records the failure as unsent.
+	t.session, _ = t.region.OpenSession(ctx, t.node.Name) // The caller records the failure as unsent.
 	return t.session
 }
 
@@ -48,7 +51,7 @@ func (t *respTarget) Close() error {
 // inside a node: slow and fast reads of one key, around a write of that key.
 func (s *scheduler) drawPipeline(random *rand.Rand, scheduled time.Duration) *call {
 	target := s.targets[random.IntN(len(s.targets))]
-	writtenKey, readKey, usesMinVersion := s.drawKey(random), s.drawKey(random), random.IntN(2) == 0
+	writtenKey, readKey, usesMinVersion := s.drawServedKey(random, target.node), s.drawServedKey(random, target.node), random.IntN(2) == 0
 	newOperation := func(kind history.Kind, key history.Key) history.Operation {
 		return s.newOperation(history.ClassRESP, kind, key, scheduled)
 	}
@@ -56,7 +59,7 @@ func (s *scheduler) drawPipeline(random *rand.Rand, scheduled time.Duration) *ca
 	// that has yet to receive it. It uses either STRICT or MINVERSION, because reply
 	// order would let one hide a fault in the other.
 	first := newOperation(history.KindStrictGet, readKey)
-	if write := s.lastAcknowledged.Load(); write != nil {
+	if write := s.lastAcknowledged.Load(); write != nil && target.node.ServesKey(write.Key) {
 		first.Key = write.Key
 		if usesMinVersion {
 			first.Kind, first.MinVersion = history.KindGet, write.Version
@@ -74,6 +77,25 @@ func (s *scheduler) drawPipeline(random *rand.Rand, scheduled time.Duration) *ca
 		newOperation(history.KindGet, writtenKey),
 	)
 	return c
+}
+
+// drawServedKey draws a key of node's shard. After maxKeyDrawCount draws, the shard may have no base key.
+func (s *scheduler) drawServedKey(random *rand.Rand, node history.Node) history.Key {
+	for range maxKeyDrawCount {
+		if key := s.drawKey(random); node.ServesKey(key) {
+			return key
+		}
+	}
+	return FindServedKey(node, s.drawKey(random))
+}
+
+// FindServedKey returns the first key of node's shard in the family of first, from its item on.
+func FindServedKey(node history.Node, first history.Key) history.Key {
+	key := first
+	for !node.ServesKey(key) {
+		key = history.NewKey(key.FamilyIndex(), key.Item()+1)
+	}
+	return key
 }
 
 func (t *respTarget) startCall(c *call) { t.region.workers.Start(c) }

@@ -137,7 +137,7 @@ func (i *invocation) applyToProcesses(perform func(*process) error) error {
 func (i *invocation) endProcess(ctx context.Context, p *process, end func(*process, context.Context) error) error {
 	if p.Role == pki.RoleOrigin && p.IsResponsive() {
 		// An origin that has just started may not be listening yet.
-		if err := i.fleet.WaitUntil(ctx, func() error { return i.monitor.fetchAudit(ctx) }); err != nil {
+		if err := i.fleet.WaitUntil(ctx, func() error { return i.monitor.fetchOriginAudit(ctx, p) }); err != nil {
 			return err
 		}
 	}
@@ -236,7 +236,7 @@ func (i *invocation) buildRequests(kind history.Kind) []loadgen.Request {
 	return requests
 }
 
-// sendReads does not wait for the replies. Each read step has its own connection.
+// sendReads sends each node the keys of its shard, and does not wait for the replies. Each read step has its own connection.
 func (i *invocation) sendReads(ctx context.Context) error {
 	// A failure leaves an older count, and only wait_origin_read needs it.
 	_ = i.monitor.fetchAudit(ctx)
@@ -246,7 +246,10 @@ func (i *invocation) sendReads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		i.pendingProbes = append(i.pendingProbes, session.Send(i.buildRequests(history.KindGet)...))
+		requests := slices.DeleteFunc(i.buildRequests(history.KindGet), func(request loadgen.Request) bool {
+			return !i.history.GetNode(node.Name).ServesKey(request.Key)
+		})
+		i.pendingProbes = append(i.pendingProbes, session.Send(requests...))
 	}
 	return nil
 }
@@ -266,7 +269,7 @@ func (i *invocation) readKeysStrictly(ctx context.Context) error {
 func (i *invocation) completeOnEachNode(ctx context.Context, kind history.Kind) error {
 	return i.applyToProcesses(func(node *process) error {
 		for batch := range slices.Chunk(i.buildRequests(kind), writeBatchSize) {
-			if err := i.completeRequests(ctx, node, batch); err != nil {
+			if err := i.completeInShards(ctx, node, batch); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
@@ -27,15 +28,18 @@ var chaosFile []byte
 // GenerateChaos returns a scenario whose fleet, load and faults depend only on its
 // arguments. duration is the sum of the steps' delays; waits for recovery add to it.
 // size decides only whether the bound on memory applies.
-func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRegion int) (*Scenario, error) {
+func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRegion, shardCount int) (*Scenario, error) {
 	if duration < minChaosDuration || duration > maxChaosDuration {
 		return nil, fmt.Errorf("--duration is %v, expected %v to %v", duration, minChaosDuration, maxChaosDuration)
+	}
+	if err := keyspace.ShardCount(shardCount).Validate(); err != nil {
+		return nil, err
 	}
 	s := &Scenario{Name: fmt.Sprintf("chaos seed %d", seed), Size: size, TimeScale: 1, LoadScale: 1, Fleet: localcluster.NewConfig()}
 	if err := errors.Join(s.applyLayer(layer{"defaults.toml", defaultsFile}), s.applyLayer(layer{"chaos.toml", chaosFile})); err != nil {
 		return nil, err
 	}
-	s.Seed, s.SpareNodes = seed, s.Fleet.GetRegionNames()
+	s.Seed, s.SpareNodes = seed, slices.Repeat(s.Fleet.GetRegionNames(), shardCount)
 	s.Fleet.BasePort, s.Fleet.NetworkFaults = 0, true
 	s.Fleet.GatewaysPerRegion = gatewaysPerRegion
 	if gatewaysPerRegion != 0 {
@@ -45,6 +49,7 @@ func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRe
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.drawSettings(random)
+	s.SetShardCount(shardCount)
 	s.Steps = planChaos(random, s.Fleet.ListMembers(s.SpareNodes), len(s.SpareNodes), duration)
 	s.addSurges(random)
 	s.Description += " " + s.describeSettings()

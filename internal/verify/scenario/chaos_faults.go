@@ -116,7 +116,7 @@ func (c *chaosPlanner) planCut(at time.Duration, _ pki.Role) {
 	c.round.cuts = append(c.round.cuts, plannedCut{from: at, to: c.drawEnd(at), routes: routes})
 }
 
-// planMembershipChange makes a spare node join, or a member leave. A region keeps at least one member.
+// planMembershipChange makes a spare node join, or a member leave. A region keeps at least one member of each shard.
 func (c *chaosPlanner) planMembershipChange(at time.Duration, _ pki.Role) {
 	p := choose(c.random, slices.DeleteFunc(slices.Clone(c.processes), func(p *plannedProcess) bool { return p.Role != pki.RoleCache })...)
 	switch {
@@ -129,7 +129,7 @@ func (c *chaosPlanner) planMembershipChange(at time.Duration, _ pki.Role) {
 		c.addStep(at, "begin_leave", p)
 		c.addStep(end, "abort_leave", p)
 		c.planStart(c.drawEnd(end), p, c.drawDiskAction())
-	case len(c.selectProcesses(hasRole(p.Role), isInRegion(p.Region))) > 1:
+	case len(c.selectProcesses(hasRole(p.Role), isInRegion(p.Region), isInShard(p.Shard))) > 1:
 		p.isSpare, c.round.leavingNodes = true, append(c.round.leavingNodes, p)
 		c.addStep(at, "begin_leave", p)
 	}

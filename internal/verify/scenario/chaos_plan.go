@@ -173,6 +173,10 @@ func isInRegion(region string) func(*plannedProcess) bool {
 	return func(p *plannedProcess) bool { return p.Region == region }
 }
 
+func isInShard(shard int) func(*plannedProcess) bool {
+	return func(p *plannedProcess) bool { return p.Shard == shard }
+}
+
 func hasNoFaultAt(at time.Duration) func(*plannedProcess) bool {
 	return func(p *plannedProcess) bool { return p.faultEnd <= at }
 }

@@ -14,7 +14,7 @@ import (
 
 func generateChaos(t *testing.T, seed uint64, duration time.Duration, gatewaysPerRegion int) *Scenario {
 	t.Helper()
-	generated, err := GenerateChaos(seed, duration, SizeFull, gatewaysPerRegion)
+	generated, err := GenerateChaos(seed, duration, SizeFull, gatewaysPerRegion, 1)
 	if err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
 	}

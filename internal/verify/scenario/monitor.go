@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/localcluster"
@@ -20,10 +22,9 @@ import (
 
 const sampleInterval = 250 * time.Millisecond
 
-// monitor collects each process's metrics and the origin's audits, across restarts.
+// monitor collects each process's metrics and the origins' audits, across restarts.
 type monitor struct {
 	fleet   *localcluster.Fleet
-	origin  *process
 	audits  *checker.AuditCollector
 	cancel  context.CancelFunc
 	pollers sync.WaitGroup
@@ -33,10 +34,10 @@ type monitor struct {
 }
 
 func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
-	m := &monitor{fleet: fleet, origin: fleet.GetProcesses(pki.RoleOrigin)[0], samples: map[*process][]scoring.Sample{}}
+	m := &monitor{fleet: fleet, samples: map[*process][]scoring.Sample{}}
 	m.kernelSamples = map[*process][]scoring.Sample{}
-	m.audits = checker.NewAuditCollector(m.origin.HTTPAddr)
-	m.audits.Client = m.origin.HTTPClient
+	m.audits = checker.NewAuditCollector(ListOriginAddrs(fleet.GetSettings())...)
+	m.audits.Client = fleet.GetProcesses(pki.RoleOrigin)[0].HTTPClient
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.sampleFleet(ctx)
 	for _, p := range fleet.GetProcesses() {
@@ -62,8 +63,8 @@ func (m *monitor) sampleFleet(ctx context.Context) {
 
 // sampleProcess ignores failures: faults cause them, and a later sample covers the interval.
 func (m *monitor) sampleProcess(ctx context.Context, p *process) {
-	if p == m.origin {
-		_ = m.fetchAudit(ctx)
+	if p.Role == pki.RoleOrigin {
+		_ = m.fetchOriginAudit(ctx, p)
 	}
 	m.sampleResidentMemory(p)
 	if !p.IsResponsive() {
@@ -81,12 +82,28 @@ func (m *monitor) sampleProcess(ctx context.Context, p *process) {
 	m.samples[p] = append(m.samples[p], next)
 }
 
-// fetchAudit saves the origin's audit since the last one.
+// fetchAudit saves each origin's audit since the last one.
 func (m *monitor) fetchAudit(ctx context.Context) error {
-	if !m.origin.IsResponsive() {
-		return fmt.Errorf("%s is stopped or paused", m.origin.Name)
+	var problems []error
+	for _, origin := range m.fleet.GetProcesses(pki.RoleOrigin) {
+		problems = append(problems, m.fetchOriginAudit(ctx, origin))
 	}
-	return m.audits.FetchAudit(ctx)
+	return errors.Join(problems...)
+}
+
+func (m *monitor) fetchOriginAudit(ctx context.Context, origin *process) error {
+	if !origin.IsResponsive() {
+		return fmt.Errorf("%s is stopped or paused", origin.Name)
+	}
+	return m.audits.FetchShardAudit(ctx, origin.GetShardIndex())
+}
+
+// ListOriginAddrs returns the HTTP address of each shard's origin.
+func ListOriginAddrs(fleet *config.Fleet) (addrs []string) {
+	for _, shard := range fleet.ListShards() {
+		addrs = append(addrs, shard.GetOrigin().HTTPAddr)
+	}
+	return addrs
 }
 
 // getOriginReadTotal returns the reads of all origin processes, as last audited.

@@ -85,8 +85,8 @@ func (p *Plan) check() error {
 		if p.getOffset(window.From) >= p.getOffset(window.To) {
 			err = errors.Join(err, errors.New("from is not before to"))
 		}
-		if len(window.Families)+len(window.Keys)+len(window.Counters)+len(window.Checks) > 0 || window.HottestItems > 0 {
-			err = errors.Join(err, errors.New("a plan's window takes no families, keys, hottest_items, counters or checks"))
+		if len(window.Families)+len(window.Shards)+len(window.Keys)+len(window.Counters)+len(window.Checks) > 0 || window.HottestItems > 0 {
+			err = errors.Join(err, errors.New("a plan's window takes no families, shards, keys, hottest_items, counters or checks"))
 		}
 		err = errors.Join(err, scoring.CheckNeeds(window.Targets, scoring.NeedsCPU), scoring.CheckMembers("client", window.Clients, history.ClientKindNames[:]))
 		if err != nil {

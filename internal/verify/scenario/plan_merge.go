@@ -45,13 +45,13 @@ func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*scorin
 	if len(filters) != len(total.Tallies) || len(total.Audits) == 0 {
 		return nil, fmt.Errorf("the results have %d tallies and %d audits, expected %d and at least 1", len(total.Tallies), len(total.Audits), len(filters))
 	}
-	audits := checker.NewAuditCollector("")
+	audits := checker.NewAuditCollector()
 	merged := &scoring.Report{Scenario: total.PlanName, StartedAt: total.Start, FinalChecks: total.listFinalChecks(plan)}
 	for _, audit := range total.Audits {
 		at := time.UnixMilli(audit.NowUnixMillis)
 		audits.AddAudit(audit, at, at)
-		merged.OriginBudget = int(audit.Budget)
 	}
+	merged.OriginBudget = int(checker.FindBudget(total.Audits, total.Start))
 	merged.Timeline = total.buildTimeline(plan, audits)
 	for index, window := range plan.Windows {
 		filter := filters[index]
@@ -71,7 +71,7 @@ func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*scorin
 		}
 		merged.Windows = append(merged.Windows, result)
 	}
-	total.Checked.CheckBudget(total.Audits)
+	total.Checked.CheckBudget(checker.Options{Audits: total.Audits, ShardCount: history.CountShards(total.Nodes), FleetBudget: total.OriginBudget})
 	merged.Conclude(total.Checked)
 	return merged, nil
 }

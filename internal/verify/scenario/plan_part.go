@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	partResultFormat = 2
+	partResultFormat = 3
 	// exchangeTimeout bounds the wait for the other generators after the load.
 	exchangeTimeout = 5 * time.Minute
 	// partReadBackKeys bounds the written keys that one generator reads back.
@@ -43,6 +43,8 @@ type PlanRun struct {
 	// PreloadedItems is the number of items, from item 0, that the nodes hold.
 	PreloadedItems uint64   `json:"preloaded_items"`
 	StaleFamilies  []string `json:"stale_families"`
+	// OriginBudget is that of the config file, for all shards together.
+	OriginBudget int `json:"origin_budget"`
 	// LoadScale multiplies the plan's rates.
 	LoadScale float64 `json:"load_scale"`
 	Seed      uint64  `json:"seed"`
@@ -57,8 +59,9 @@ type PartOptions struct {
 	// Index selects this generator in Generators.
 	Index int
 	// Listener serves the exchange. Its clients need Token.
-	Listener       net.Listener
-	OriginHTTPAddr string
+	Listener net.Listener
+	// OriginHTTPAddrs is indexed by shard.
+	OriginHTTPAddrs []string
 	// TLS, Token and HTTPClient reach the fleet and the other generators.
 	TLS        *tls.Config
 	Token      string
@@ -92,10 +95,10 @@ type PartResult struct {
 type part struct {
 	run
 	PartOptions
-	exchange     *exchange.Exchange
-	burstKey     history.Key
-	priorVersion keyspace.Version
-	result       *PartResult
+	exchange      *exchange.Exchange
+	burstKey      history.Key
+	priorVersions []keyspace.Version
+	result        *PartResult
 }
 
 // RunPart offers one generator's share of a plan's load, and checks its share of the
@@ -116,7 +119,7 @@ func RunPart(ctx context.Context, options PartOptions) (*PartResult, error) {
 	go func() { _ = server.Serve(p.Listener) }() // The peers report a failure.
 	defer func() { _ = server.Close() }()
 
-	audits := checker.NewAuditCollector(p.OriginHTTPAddr)
+	audits := checker.NewAuditCollector(p.OriginHTTPAddrs...)
 	audits.Client = p.HTTPClient
 	if err := p.prepareLoad(ctx, audits); err != nil {
 		return nil, fmt.Errorf("before the start at %s: %w", p.result.Start.Format(time.RFC3339), err)
@@ -179,6 +182,7 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	}
 	p.history, p.printer = p.generator.History(), &progressPrinter{output: p.Progress}
 	p.scenario = &Scenario{Load: p.Plan.Load, LoadScale: p.LoadScale, ReadBackKeys: partReadBackKeys}
+	p.scenario.Fleet.OriginBudget = p.OriginBudget
 	var addrs []string
 	for _, generator := range p.Generators {
 		addrs = append(addrs, generator.Addr)
@@ -192,15 +196,16 @@ func (p *part) prepareLoad(ctx context.Context, audits *checker.AuditCollector) 
 	ctx, cancel := context.WithDeadline(ctx, p.history.Start())
 	defer cancel()
 	if err := p.waitUntil(ctx, func() (err error) {
-		p.priorVersion, err = p.generator.WriteMarker(ctx)
+		p.priorVersions, err = p.generator.WriteMarkers(ctx)
 		return err
 	}); err != nil {
 		return fmt.Errorf("write a marker: %w", err)
 	}
-	if err := audits.FetchAudit(ctx); err != nil {
-		return err
+	if p.Index == 0 {
+		if err := audits.FetchAudit(ctx); err != nil {
+			return err
+		}
 	}
-	p.scenario.Fleet.OriginBudget = int(audits.GetAudits()[0].Budget)
 	return p.exchange.MeasureClocks(ctx)
 }
 
@@ -231,7 +236,7 @@ func (p *part) checkSample(ctx context.Context) error {
 	p.printer.printLine("Exchanging and checking the sampled operations.")
 	ctx, cancel := withTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	options := checker.Options{Dataset: p.Dataset, StaleFamilies: p.StaleFamilies, PriorVersion: p.priorVersion}
+	options := checker.Options{Dataset: p.Dataset, StaleFamilies: p.StaleFamilies, PriorVersions: p.priorVersions}
 	gathered := history.NewSampled(p.Nodes, history.Sampling{Start: p.Start})
 	err := p.exchange.MeasureClocks(ctx)
 	if err == nil {

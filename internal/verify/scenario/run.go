@@ -72,6 +72,8 @@ type run struct {
 	timeline  timeline
 	quotas    quotaEnforcers
 	cores     coreAssignment
+	// fleetBudget is that of the config file, which bounds the sum of the shards' budgets.
+	fleetBudget int
 	// peakRate and capacityNote are set by applyCapacityShare.
 	peakRate     float64
 	capacityNote string
@@ -91,7 +93,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 		return nil, err
 	}
 	r := &run{
-		scenario: scenario, printer: &progressPrinter{output: options.Progress},
+		scenario: scenario, fleetBudget: scenario.Fleet.OriginBudget, printer: &progressPrinter{output: options.Progress},
 		marks: map[string]time.Time{}, resolvedNames: map[string]string{},
 		quotas: quotaEnforcers{executable: options.Executable, byRole: scenario.getQuotas()},
 	}
@@ -185,7 +187,11 @@ func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err erro
 		options.TLS, options.Token = operator.TLS, operator.Token
 	}
 	for _, node := range r.fleet.GetProcesses(servingRoles...) {
-		options.Nodes = append(options.Nodes, history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == pki.RoleGateway})
+		listed := history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == pki.RoleGateway}
+		if !listed.IsGateway {
+			listed.Shard = r.scenario.Fleet.GetShardCount().GetShard(node.GetShardIndex())
+		}
+		options.Nodes = append(options.Nodes, listed)
 	}
 	if r.generator, err = loadgen.New(ctx, options); err != nil {
 		return err
@@ -214,8 +220,29 @@ func (r *run) primeHottestItems(ctx context.Context) error {
 		group.Go(func() error {
 			ctx, cancel := withTimeout(ctx, stepTimeout)
 			defer cancel()
-			return r.completeRequests(ctx, nodes[batchIndex%len(nodes)], requests)
+			return r.completeInShards(ctx, nodes[batchIndex%len(nodes)], requests)
 		})
+	}
+	return group.Wait()
+}
+
+// completeInShards is completeRequests for keys of any shard. Those that node does not
+// serve go to a running cache node of their shard, if possible in the same region.
+func (r *run) completeInShards(ctx context.Context, node *process, requests []loadgen.Request) error {
+	others := r.getRunning(pki.RoleCache)
+	neighbors := slices.DeleteFunc(slices.Clone(others), func(other *process) bool { return other.Region != node.Region })
+	candidates := slices.Concat([]*process{node}, neighbors, others)
+	requestsByNode := map[*process][]loadgen.Request{}
+	for _, request := range requests {
+		index := slices.IndexFunc(candidates, func(p *process) bool { return r.history.GetNode(p.Name).ServesKey(request.Key) })
+		if index < 0 {
+			return fmt.Errorf("no running node serves %v", request.Key)
+		}
+		requestsByNode[candidates[index]] = append(requestsByNode[candidates[index]], request)
+	}
+	var group errgroup.Group
+	for server, served := range requestsByNode {
+		group.Go(func() error { return r.completeRequests(ctx, server, served) })
 	}
 	return group.Wait()
 }
@@ -389,7 +416,7 @@ func (r *run) getRunning(roles ...pki.Role) []*process {
 func (r *run) probeNodes(ctx context.Context, nodes []*process) error {
 	var group errgroup.Group
 	for index, node := range nodes {
-		key := history.NewKey(0, uint64(index))
+		key := loadgen.FindServedKey(r.history.GetNode(node.Name), history.NewKey(0, uint64(index)))
 		group.Go(func() error {
 			return r.completeRequests(ctx, node, []loadgen.Request{{Kind: history.KindSet, Key: key}, {Kind: history.KindStrictGet, Key: key}})
 		})
@@ -424,6 +451,7 @@ func (r *run) completeReport(ctx context.Context, report *scoring.Report) error 
 	config := &r.scenario.Fleet
 	checked := checker.Check(r.history, checker.Options{
 		Dataset: config.GetDataset(), StaleFamilies: config.GetStaleFamilies(), Audits: r.monitor.audits.GetAudits(),
+		ShardCount: config.GetShardCount(), FleetBudget: r.fleetBudget,
 	})
 	checked.Merge(reportWrongReplies(r.generator.GetReplyCheck()))
 	r.timeline.annotateViolations(&checked, r.history.Start())

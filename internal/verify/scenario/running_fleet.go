@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
@@ -47,15 +45,20 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*scoring.Report, er
 		return nil, err
 	}
 	operator := options.Operator
-	origin := &process{Name: "origin", HTTPAddr: operator.Fleet.GetOrigin().HTTPAddr, HTTPClient: operator.HTTPClient}
-	audits := checker.NewAuditCollector(origin.HTTPAddr)
-	audits.Client = origin.HTTPClient
-	if err := errors.Join(checkOriginIsUnwritten(ctx, origin), audits.FetchAudit(ctx)); err != nil {
+	originAddrs := ListOriginAddrs(operator.Fleet)
+	for _, addr := range originAddrs {
+		if err := checkOriginIsUnwritten(ctx, &process{Name: "origin", HTTPAddr: addr, HTTPClient: operator.HTTPClient}); err != nil {
+			return nil, err
+		}
+	}
+	audits := checker.NewAuditCollector(originAddrs...)
+	audits.Client = operator.HTTPClient
+	if err := audits.FetchAudit(ctx); err != nil {
 		return nil, err
 	}
 	r := &run{
-		scenario: options.buildScenario(int(audits.GetAudits()[0].Budget)),
-		printer:  &progressPrinter{output: options.Progress}, marks: map[string]time.Time{},
+		scenario: options.buildScenario(int(checker.FindBudget(audits.GetAudits(), time.Now()))), fleetBudget: operator.Fleet.Origin.Budget,
+		printer: &progressPrinter{output: options.Progress}, marks: map[string]time.Time{},
 	}
 	var err error
 	r.generator, err = loadgen.New(ctx, loadgen.Options{
@@ -98,7 +101,7 @@ func (o *FleetOptions) buildScenario(originBudget int) *Scenario {
 	return &Scenario{
 		Name: "the running fleet", TimeScale: 1, LoadScale: 1, Load: o.Load,
 		Fleet: localcluster.Config{
-			Layout: localcluster.Layout{BaseData: o.Operator.Fleet.Origin.Simulated.BaseData}, OriginBudget: originBudget,
+			Layout: localcluster.Layout{BaseData: o.Operator.Fleet.Origin.Simulated.BaseData, Shards: int(o.Operator.Fleet.GetShardCount())}, OriginBudget: originBudget,
 			StaleFamilies: strings.Join(slices.Sorted(maps.Keys(o.Operator.Fleet.GetMaxStaleByFamily())), ","),
 		},
 		Steps:   []Step{{After: config.Duration{Duration: o.Duration}}},
@@ -121,10 +124,6 @@ func checkOriginIsUnwritten(ctx context.Context, origin *process) error {
 func startAuditMonitor(ctx context.Context, audits *checker.AuditCollector, interval time.Duration) *monitor {
 	m := &monitor{audits: audits}
 	ctx, m.cancel = context.WithCancel(ctx)
-	m.pollers.Go(func() {
-		for clock.Sleep(ctx, interval) == nil {
-			_ = audits.FetchAudit(ctx) // Faults cause failures, and a later fetch covers the interval.
-		}
-	})
+	m.pollers.Go(func() { audits.Poll(ctx, interval) })
 	return m
 }

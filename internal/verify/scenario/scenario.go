@@ -125,6 +125,7 @@ type Window struct {
 	Clients      []string `toml:"clients"`
 	Families     []string `toml:"families"`
 	Keys         string   `toml:"keys"`
+	Shards       []int    `toml:"shards"`
 	HottestItems uint64   `toml:"hottest_items"`
 	RepliedBy    string   `toml:"replied_by"`
 	// On selects the processes whose metrics and logs are measured.
@@ -185,6 +186,15 @@ func (r *routeText) UnmarshalText(text []byte) error {
 		return fmt.Errorf("route is %q, expected two regions, such as r1>r0", text)
 	}
 	return nil
+}
+
+// SetShardCount divides the fleet into shards. It adds nodes and partitions until each shard has two of each per region.
+func (s *Scenario) SetShardCount(count int) {
+	s.Fleet.Shards = count
+	if count > 1 {
+		s.Fleet.NodesPerRegion = max(s.Fleet.NodesPerRegion, 2*count)
+		s.Fleet.Partitions = max(s.Fleet.Partitions, 2*int(s.Fleet.GetShardCount().GetMinPartitionCount()))
+	}
 }
 
 func (s *Scenario) getDelay(step *Step) time.Duration {
@@ -314,6 +324,9 @@ func (s *Scenario) checkWindow(window *Window) error {
 		if !s.hasMark(bound.mark) {
 			return fmt.Errorf("from or to names the mark %q, expected start, end or the mark of a step", bound.mark)
 		}
+	}
+	if slices.ContainsFunc(window.Shards, func(shard int) bool { return shard < 0 || shard >= s.Fleet.Shards }) {
+		return fmt.Errorf("shards is %v, expected indexes from 0 to %d", window.Shards, s.Fleet.Shards-1)
 	}
 	if s.IsSampled {
 		if err := window.checkTallied(); err != nil {

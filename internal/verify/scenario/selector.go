@@ -30,12 +30,29 @@ var dynamicSelectors = map[string]struct {
 func splitSelectors(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 func (s *Scenario) checkSelectors(list string) error {
-	selectors := slices.Concat([]string{"cache", "gateway", "log", "admission", "log-leader", "log-follower", "donor"},
+	selectors := slices.Concat([]string{"cache", "gateway", "origin", "log", "admission", "log-leader", "log-follower", "donor"},
 		s.Fleet.GetRegionNames(), s.Fleet.GetProcessNames(s.SpareNodes))
+	for _, member := range s.Fleet.ListMembers(nil) {
+		for _, alias := range listShardSelectors(member.Name, member.Role, member.Shard) {
+			if !slices.Contains(selectors, alias) {
+				selectors = append(selectors, alias)
+			}
+		}
+	}
 	if len(s.SpareNodes) > 0 {
 		selectors = append(selectors, selectorSpare)
 	}
 	return scoring.CheckMembers("process selector", splitSelectors(list), selectors)
+}
+
+// listShardSelectors returns the selectors that a process has by its shard: that of the shard, such as s1,
+// and the name that it would have in a fleet of one shard. So log-0 selects that replica of every shard.
+func listShardSelectors(name string, role pki.Role, shard int) []string {
+	if role == pki.RoleGateway {
+		return nil
+	}
+	shardSelector := fmt.Sprint("s", shard)
+	return []string{shardSelector, strings.Replace(name, "-"+shardSelector, "", 1)}
 }
 
 // selectProcesses resolves a list of selectors. A role selects its processes, and
@@ -62,6 +79,9 @@ func (r *run) selectProcesses(ctx context.Context, list string) ([]*localcluster
 	return slices.DeleteFunc(processes, func(process *localcluster.Process) bool {
 		isInGroup := slices.Contains(names, string(process.Role)) ||
 			process.Role == pki.RoleCache && slices.Contains(names, process.Region)
+		for _, alias := range listShardSelectors(process.Name, process.Role, process.GetShardIndex()) {
+			isInGroup = isInGroup || slices.Contains(names, alias)
+		}
 		return !slices.Contains(names, process.Name) && (!isInGroup || process.GetLatestPID() == 0)
 	}), nil
 }

@@ -75,7 +75,7 @@ func (w *Window) getClientKinds() (kinds []history.ClientKind) {
 
 // buildKeyMatcher returns nil if window selects all keys.
 func (r *run) buildKeyMatcher(window *Window) func(history.Key) bool {
-	if len(window.Families) == 0 && window.HottestItems == 0 && window.Keys == "" {
+	if len(window.Families)+len(window.Shards) == 0 && window.HottestItems == 0 && window.Keys == "" {
 		return nil
 	}
 	fleet := &r.scenario.Fleet
@@ -89,6 +89,8 @@ func (r *run) buildKeyMatcher(window *Window) func(history.Key) bool {
 		isPreloaded := float64(key.Item()) < fleet.Preload*float64(fleet.Items)
 		switch {
 		case len(window.Families) > 0 && !slices.Contains(window.Families, key.Family()):
+			return false
+		case len(window.Shards) > 0 && !slices.Contains(window.Shards, key.LocateShard(fleet.GetShardCount())):
 			return false
 		case window.HottestItems > 0 && !hottestItems[key.Item()]:
 			return false
