@@ -119,6 +119,7 @@ func followLogs(process *daemon.Process, node *cache.Node) (otherShards *followe
 
 // handleCacheOperations adds the operator's routes. A drained node calls stop.
 func handleCacheOperations(process *daemon.Process, node *cache.Node, stop func()) {
+	handleNodeScans(process, node.GetScanClient())
 	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
 		reply(node.ExplainKey(request), nil)
 	})

@@ -45,6 +45,7 @@ type commandLine struct {
 	Reload       reloadCommand       `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
 	Budget       budgetCommand       `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
 	ReplaceLog   replaceLogCommand   `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
+	Warm         warmCommand         `cmd:"" group:"Operate" help:"Scan the origin once into the running cache nodes of all regions."`
 	Export       exportCommand       `cmd:"" group:"Operate" help:"Write an export of the origin, from which cache nodes start warm."`
 
 	Origin    originCommand    `cmd:"" group:"Roles" help:"Run the origin, simulated or in front of PostgreSQL."`

@@ -63,6 +63,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	daemon.HandleOperation(process, auth.AccessAdmin, "PUT "+status.BudgetPath, func(request *status.BudgetRequest, reply func(any, error)) {
 		server.SetBudget(request.Budget, func(err error) { reply(request, err) })
 	})
+	handleOriginScans(process, server.GetScanner())
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	err = process.Serve(ctx, server, server.CheckAvailable)
 	stop(nil)

@@ -28,6 +28,8 @@ type session struct {
 	logID            keyspace.LogID
 	stalledTickCount int
 	hasActivePeer    bool
+	// lentPermits has the share of each permit that a scan holds, oldest first.
+	lentPermits []*share
 }
 
 func (s *Server) isOriginAvailable() bool {
@@ -64,12 +66,17 @@ func (s *Server) handleOriginMessage(message wire.Message) {
 		s.options.Logger.Info("shares changed", "permits", s.permits.heldCount)
 	case *wire.OriginReadReply:
 		s.handleReadReply(message)
+	case *wire.PermitQuery:
+		s.handlePermitQuery(message)
 	}
 	s.dispatchReads()
 }
 
 func (s *Server) handleOriginDisconnect() {
 	s.options.Logger.Warn("origin session ended", "origin", s.options.Origin, "is_suspended", s.isSuspended())
+	if s.isSuspended() {
+		s.suspension.unanswered = append(s.suspension.unanswered, s.session.lentPermits...)
+	}
 	s.session = session{}
 	for _, id := range slices.Sorted(maps.Keys(s.reads)) {
 		if lease := s.reads[id]; s.isSuspended() {

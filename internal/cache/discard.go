@@ -41,6 +41,7 @@ func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
 	p.Floor = max(p.Floor, record.Index)
 	n.hotCopies.Decay(math.MaxInt64)
 	n.store.DiscardFamily(record.Key, record.Version)
+	n.scan.HandleDiscard(p.ID, record.Key)
 	if isWarming {
 		n.startTransfer(p)
 	}

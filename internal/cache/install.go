@@ -41,6 +41,9 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 	if fences := n.recipient.GetFences(p.ID); fences != nil {
 		fences.Raise(o.Hash, o.Version)
 	}
+	if fences := n.scan.GetFences(p.ID); fences != nil {
+		fences.Raise(o.Hash, o.Version)
+	}
 	hadCopy := n.hotCopies.Invalidate(o.Hash, o.Key, o.Version)
 
 	if p.GetState() != coverage.StateUnfollowed {

@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/cache/lease"
 	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/cache/persist"
+	"example.com/lodestar/internal/cache/scanclient"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
@@ -84,6 +85,7 @@ type Node struct {
 	donor     *transfer.Donor
 	pacing    *transfer.Pacing
 	snapshots *persist.Writer
+	scan      *scanclient.Client
 	// hasSnapshotGap is set once a snapshot outside the log has been counted as a gap.
 	hasSnapshotGap bool
 }
@@ -102,6 +104,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()
 	n.snapshots = n.newSnapshotWriter()
+	n.scan = n.newScanClient()
 	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
 	for _, address := range options.Admissions {
 		n.admissions = append(n.admissions, n.connectPeer(address))

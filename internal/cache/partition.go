@@ -34,6 +34,7 @@ func (n *Node) dropPartition(p *coverage.Partition) {
 	n.startEpoch(p)
 	p.SetState(coverage.StateUnfollowed)
 	n.store.Drop(p.ID)
+	n.scan.HandleDiscard(p.ID, nil)
 	p.AsOf.Store(0)
 }
 

@@ -67,7 +67,7 @@ func (h transferHost) listPeerLinks(yield func(*rpc.Link) bool) {
 	}
 }
 
-func (h transferHost) describePartition(partition keyspace.Partition) (wire.TransferStatus, wire.Evidence) {
+func (h transferHost) describePartition(partition keyspace.Partition, requiredScan wire.ScanID) (wire.TransferStatus, wire.Evidence) {
 	if !h.isStarted || int(partition) >= len(h.partitions) {
 		return wire.TransferBusy, wire.Evidence{}
 	}
@@ -79,7 +79,7 @@ func (h transferHost) describePartition(partition keyspace.Partition) (wire.Tran
 	case !p.IsWarm:
 		return wire.TransferCold, evidence
 	default:
-		return wire.TransferOK, evidence
+		return h.scan.GetDonorStatus(partition, requiredScan), evidence
 	}
 }
 
@@ -90,11 +90,20 @@ func (h transferHost) ListOwners(partition keyspace.Partition) iter.Seq[transfer
 		for offset := range regions {
 			region := &regions[(int(partition)+offset)%len(regions)]
 			owner := h.getOwner(region, partition)
-			if owner != nil && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == h.membership.region}) {
+			if owner != nil && h.canDonate(owner.Link, partition) && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == h.membership.region}) {
 				return
 			}
 		}
 	}
+}
+
+// canDonate reports false for a node of an earlier release, if the request must name a scan.
+func (h transferHost) canDonate(link *rpc.Link, partition keyspace.Partition) bool {
+	return h.GetRequiredScan(partition) == 0 || link.GetState() != rpc.LinkUp || link.GetVersion() >= wire.Version2
+}
+
+func (h transferHost) GetRequiredScan(partition keyspace.Partition) wire.ScanID {
+	return h.scan.GetRequiredScan(partition)
 }
 
 func (h transferHost) RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset) {
@@ -111,6 +120,7 @@ func (h transferHost) InstallChunk(partition keyspace.Partition, chunk *wire.Tra
 func (h transferHost) HandleTransferEnd(partition keyspace.Partition, outcome transfer.Outcome) {
 	p := &h.partitions[partition]
 	p.IsWarm = true
+	h.scan.HandleTransferEnd(partition, outcome == transfer.Received)
 	if outcome == transfer.AllCold {
 		h.fills.RecordAllCold(p.ID)
 	} else {

@@ -27,7 +27,9 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 		return sender == pki.RoleGateway && receiver == pki.RoleLog
 	case *wire.Subscribe, *wire.Heartbeat, *wire.PlacementQuery:
 		return sender == pki.RoleCache && receiver == pki.RoleLog
-	case *wire.OriginRead, *wire.ShareQuery:
+	case *wire.ScanRequest:
+		return sender == pki.RoleCache && receiver == pki.RoleOrigin
+	case *wire.OriginRead, *wire.ShareQuery, *wire.PermitLoan:
 		return sender == pki.RoleAdmission && receiver == pki.RoleOrigin
 	case *wire.Write:
 		return (sender == pki.RoleCache || sender == pki.RoleGateway) && receiver == pki.RoleOrigin

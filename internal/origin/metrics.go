@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	sequencedWrites, refusedWrites prometheus.Counter
 	answeredReads, refusedReads    prometheus.Counter
+	scannedRows                    prometheus.Counter
 	rewinds, takeovers             prometheus.Counter
 	committedIndex, sequencedIndex prometheus.Gauge
 	backlogWrites, sessions        prometheus.Gauge
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusedWrites:   writes.WithLabelValues("refused"),
 		answeredReads:   reads.WithLabelValues("answered"),
 		refusedReads:    reads.WithLabelValues("refused"),
+		scannedRows:     newCounter("scanned_rows_total", "Rows that were read to warm the cache nodes."),
 		rewinds:         newCounter("publish_rewinds_total", "Times that unsequenced records were sent to a leader again."),
 		takeovers:       newCounter("share_takeovers_total", "Silent sessions that were closed to grant their shares to others."),
 		committedIndex:  newGauge("committed_index", "Last index that is durable at the origin."),

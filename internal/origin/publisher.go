@@ -84,6 +84,7 @@ func (p *publisher) publishBatches(batches []Batch) {
 			panic(fmt.Sprintf("I1: batch starts at index %d, expected %d", batch.First, p.committed+1))
 		}
 		p.batches, p.committed = append(p.batches, batch), batch.Last
+		p.server.scanner.RecordCommit(batch.Records)
 	}
 	for _, r := range p.replicas {
 		p.sendBatches(r)

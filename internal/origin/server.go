@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/origin/scanner"
 )
 
 // tickInterval is the period of the server's timeouts. Those that judge another
@@ -41,6 +42,8 @@ type Options struct {
 
 	Auditor  Auditor
 	Settings SettingsStore
+	// ScanSource supplies the rows that warm the cache nodes.
+	ScanSource scanner.Source
 	// OnFatal is called at most once, in a turn, with an error after which the
 	// server refuses every request.
 	OnFatal    func(error)
@@ -85,6 +88,8 @@ type Server struct {
 	writer    writePath
 	reader    *reader
 	shares    *shareTable
+	scanner   *scanner.Scanner
+	borrower  borrower
 	budget    budgetState
 	drain     drain
 }
@@ -112,6 +117,8 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 		return nil, fmt.Errorf("update the origin's settings: %w", err)
 	}
 	s.reader = &reader{server: s}
+	s.borrower = borrower{server: s}
+	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.borrower, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
 	s.publisher = newPublisher(s, outbox)
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
@@ -146,6 +153,10 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 		s.writer.handleWrite(conn, message)
 	case *wire.OriginRead:
 		s.reader.handleRead(conn, message)
+	case *wire.ScanRequest:
+		s.scanner.HandleRequest(conn, message)
+	case *wire.PermitLoan:
+		s.borrower.handleLoan(conn, message)
 	case *wire.ShareQuery:
 		if s.CheckReady() == nil {
 			s.shares.handleQuery(conn, message)
@@ -165,6 +176,7 @@ func (s *Server) handleTick() {
 	s.writer.handleTick()
 	s.reader.replyToWaitingReads()
 	s.shares.handleTick()
+	s.borrower.handleTick()
 	s.advanceLowering()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))
 	s.metrics.sequencedIndex.Set(float64(s.publisher.sequenced))

@@ -32,6 +32,7 @@ type session struct {
 	resizeEpoch                   uint64
 	silentTickCount, ageTickCount int
 	needsState                    bool
+	loan                          loan
 }
 
 func (s *session) isHomeOf(shareIndex int) bool { return shareIndex%s.serverCount == s.serverIndex }
@@ -227,6 +228,7 @@ func (t *shareTable) countShares(holder *session) int {
 func (t *shareTable) sendState(receiver *session) {
 	receiver.sentEpoch++
 	receiver.needsState = false
+	receiver.loan.revokePermits()
 	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID}
 	for index := range t.shares {
 		current := &t.shares[index]

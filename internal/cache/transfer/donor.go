@@ -34,7 +34,7 @@ type DonorOptions struct {
 	Filters *filters.Set
 	Pacing  *Pacing
 	// DescribePartition returns whether the node can donate a partition, and the evidence of its entries.
-	DescribePartition func(keyspace.Partition) (wire.TransferStatus, wire.Evidence)
+	DescribePartition func(keyspace.Partition, wire.ScanID) (wire.TransferStatus, wire.Evidence)
 	// MaxUnsentBytes bounds the output to one recipient.
 	MaxUnsentBytes int
 	SentBytes      prometheus.Counter
@@ -103,7 +103,7 @@ func (d *Donor) ServeRequests() {
 	sentCount, hasReadyRequest := 0, false
 	waiting := d.queue[:0]
 	for _, request := range d.queue {
-		status, evidence := d.DescribePartition(request.Partition)
+		status, evidence := d.DescribePartition(request.Partition, request.ScanID)
 		isBehind := evidence.AsOf < request.Required.Index
 		chunk := wire.TransferChunk{ID: request.ID, Status: wire.TransferBusy}
 		switch {

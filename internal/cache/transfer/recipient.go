@@ -40,6 +40,8 @@ const (
 type Host interface {
 	// ListOwners returns the other nodes that own partition. Of equal donors, the first is used.
 	ListOwners(partition keyspace.Partition) iter.Seq[Owner]
+	// GetRequiredScan returns the wire.TransferRequest.ScanID of partition.
+	GetRequiredScan(partition keyspace.Partition) wire.ScanID
 	// RegisterFences returns fences at the partition's floor, and that floor.
 	RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset)
 	// InstallChunk installs uncompressed entries whose evidence fences admits.
@@ -217,6 +219,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	donor.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, IsHotOnly: t.IsHotPass(),
 		MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
+		ScanID: r.Host.GetRequiredScan(t.partition),
 	})
 	return true
 }

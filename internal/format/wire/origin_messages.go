@@ -17,6 +17,10 @@ const (
 	typeShareState
 	typeOriginRead
 	typeOriginReadReply
+	typeScanRequest
+	typeScanChunk
+	typePermitQuery
+	typePermitLoan
 )
 
 func newOriginMessage(messageType Type) Message {
@@ -33,6 +37,14 @@ func newOriginMessage(messageType Type) Message {
 		return new(OriginRead)
 	case typeOriginReadReply:
 		return new(OriginReadReply)
+	case typeScanRequest:
+		return new(ScanRequest)
+	case typeScanChunk:
+		return new(ScanChunk)
+	case typePermitQuery:
+		return new(PermitQuery)
+	case typePermitLoan:
+		return new(PermitLoan)
 	default:
 		return nil
 	}

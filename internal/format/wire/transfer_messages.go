@@ -35,6 +35,8 @@ type TransferRequest struct {
 	MaxFilterBytes uint32
 	// FilterCursor is the start of the part of the filter to send.
 	FilterCursor uint32
+	// ScanID, unless 0, makes a donor report that it is cold unless it has received every row of that scan. It needs Version2.
+	ScanID ScanID
 }
 
 // Type implements Message.
@@ -51,6 +53,7 @@ func (m *TransferRequest) Code(c *Codec) {
 	Int(c, &m.MaxFilterBytes)
 	if c.HasFieldsOf(Version2) {
 		Int(c, &m.FilterCursor)
+		Int(c, &m.ScanID)
 	}
 }
 

@@ -68,8 +68,9 @@ type testFleet struct {
 	// listeners maps each address to the loopback address that serves it.
 	listeners sync.Map
 
-	backend *backend
-	node    *cache.Node
+	backend  *backend
+	node     *cache.Node
+	nodeLoop *rpc.Loop
 	// stopOrigin and stopNode may be called more than once.
 	stopOrigin, stopNode func()
 	// lastResults holds the latest answer for each key.
@@ -196,7 +197,7 @@ func (f *testFleet) startNode() {
 				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
 			})
 		})
-		f.node = node
+		f.node, f.nodeLoop = node, loop
 		return node, func() { node.Close() }, err
 	})
 	f.waitUntil("the node is ready", f.node.IsReady)

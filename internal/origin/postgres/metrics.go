@@ -19,7 +19,7 @@ const (
 // slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk. It also estimates the rows of the tables $2.
 const slotLagQuery = `
 SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0) AS retainedBytes,
-	(SELECT sum(greatest(reltuples, 0)::int8) FROM unnest($2::oid[]) AS id JOIN pg_class ON oid = id WHERE relkind = 'r') AS keyCount`
+	(SELECT json_object_agg(oid, greatest(reltuples, 0)::int8) FROM pg_class WHERE oid = ANY ($2::oid[]) AND relkind = 'r') AS rowCounts`
 
 type metrics struct {
 	decodedRows, queriedKeys, gaps prometheus.Counter
@@ -55,10 +55,13 @@ func (b *backend) monitorSlot(ctx context.Context) {
 		if conn, err := connect(ctx, b.config, b.config.URL, monitorApplicationName, querySettings, requirePrimary); err == nil {
 			// A new session may be on another server.
 			for s := b.session.Load(); err == nil && s == b.session.Load(); {
-				var slot struct{ RetainedBytes, KeyCount uint64 }
+				var slot struct {
+					RetainedBytes uint64
+					RowCounts     map[uint32]uint64
+				}
 				if err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.GetSlot(), b.getViews().formatMemberIDs()); err == nil {
 					b.metrics.slotLagBytes.Set(float64(slot.RetainedBytes))
-					b.keyCount.Store(slot.KeyCount)
+					b.rowCounts.Store(&slot.RowCounts)
 					err = clock.Sleep(ctx, slotPollInterval)
 				}
 			}

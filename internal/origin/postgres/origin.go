@@ -73,8 +73,8 @@ type backend struct {
 	// mappings replaces config.Tables.
 	mappings atomic.Pointer[mappingSet]
 	views    atomic.Pointer[familyViews]
-	// keyCount is an estimate from the tables' statistics.
-	keyCount atomic.Uint64
+	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
+	rowCounts atomic.Pointer[map[uint32]uint64]
 	// silentStreamCount counts the streams that were silent since the last marker.
 	silentStreamCount atomic.Int32
 	// failure is why there is no session.
@@ -104,7 +104,8 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	options.CountKeys = b.keyCount.Load
+	options.CountKeys = b.countKeys
+	options.ScanSource = b
 	if b.host, err = host.Start(env, options, store, b, b.export); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,11 @@ func (s *session) serveReads(catalog *catalogReader) error {
 		select {
 		case first := <-s.reads:
 			requests = append(requests, first)
+		case page := <-s.pages:
+			if err := s.answerPage(catalog, page); err != nil {
+				return err
+			}
+			continue
 		case <-s.ctx.Done():
 			return nil
 		}
@@ -106,13 +111,13 @@ func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest
 	}
 	for family, reads := range readsByFamily {
 		for len(reads) > 0 {
-			count, err := s.awaitPermits(reads)
+			count, err := s.awaitPermits(family, min(len(reads), maxQueryKeys), reads[0].budget, reads[0].deadline)
 			if err != nil {
 				failReads(reads, err)
 				break
 			}
 			err = s.queryFamily(catalog, reads[:count])
-			if err != nil && getStatementError(err) == nil && !errors.Is(err, errSchemaChanged) {
+			if isConnectionError(err) {
 				return err // The query may still run, so its permits stay in use.
 			}
 			s.permits.releasePermits(count)
@@ -125,13 +130,18 @@ func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest
 	return nil
 }
 
-// awaitPermits returns how many of reads, which are of one family, may be queried now.
-func (s *session) awaitPermits(reads []*keyRead) (int, error) {
-	if err := s.readFailures.checkUnlocked(reads[0].family); err != nil {
+// isConnectionError reports whether err, from queryRows, leaves the connection unusable.
+func isConnectionError(err error) bool {
+	return err != nil && getStatementError(err) == nil && !errors.Is(err, errSchemaChanged)
+}
+
+// awaitPermits returns how many of keyCount keys of family may be queried now.
+func (s *session) awaitPermits(family *familyView, keyCount, budget int, deadline time.Time) (int, error) {
+	if err := s.readFailures.checkUnlocked(family); err != nil {
 		return 0, err
 	}
-	for time.Now().Before(reads[0].deadline) {
-		if count := s.permits.takePermits(min(len(reads), maxQueryKeys), reads[0].budget); count > 0 {
+	for time.Now().Before(deadline) {
+		if count := s.permits.takePermits(keyCount, budget); count > 0 {
 			return count, nil
 		}
 		if clock.Sleep(s.ctx, pollInterval) != nil {

@@ -45,6 +45,7 @@ type session struct {
 	markers       *markerQueue
 	dials         dialHistory
 	reads         chan *readRequest
+	pages         chan *pageRequest
 	writer        *writer
 
 	mutex       sync.Mutex // guards connections
@@ -55,7 +56,7 @@ type session struct {
 func (b *backend) runSession(ctx context.Context) error {
 	s := &session{
 		backend: b, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10),
-		markers: newMarkerQueue(), reads: make(chan *readRequest),
+		markers: newMarkerQueue(), reads: make(chan *readRequest), pages: make(chan *pageRequest),
 	}
 	s.writer = newWriter(s)
 	s.ctx, s.fail = context.WithCancelCause(ctx)

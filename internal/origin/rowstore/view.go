@@ -1,8 +1,10 @@
 package rowstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -51,12 +53,26 @@ func (v *View) Close() error { return v.snapshot.Close() }
 // The key and the row's value are valid only during the visit.
 func (v *View) ScanRows(first, last keyspace.Slot, visit func(key []byte, row origin.Row) error) error {
 	lower, upper := GetRowKeyBounds(first, last)
-	return ScanRange(v.snapshot, lower, upper, func(rowKey, value []byte) error {
+	return scanRows(v.snapshot, lower, upper, func(_, key []byte, row origin.Row) error { return visit(key, row) })
+}
+
+// ScanRowsAfter visits the latest rows that follow position, which is empty or one that it has passed to visit.
+// The arguments are valid only during the visit.
+func (s *Store) ScanRowsAfter(position []byte, visit func(position, key []byte, row origin.Row) error) error {
+	lower, upper := GetRowKeyBounds(0, keyspace.SlotCount-1)
+	if next := slices.Concat(position, []byte{0}); bytes.Compare(lower, next) < 0 && bytes.Compare(next, upper) < 0 {
+		lower = next
+	}
+	return scanRows(s.pebble, lower, upper, visit)
+}
+
+func scanRows(reader pebble.Reader, lower, upper []byte, visit func(rowKey, key []byte, row origin.Row) error) error {
+	return ScanRange(reader, lower, upper, func(rowKey, value []byte) error {
 		row, err := parseRow(value)
 		if err != nil {
 			return err
 		}
-		return visit(ParseRowKey(rowKey), row)
+		return visit(rowKey, ParseRowKey(rowKey), row)
 	})
 }
 

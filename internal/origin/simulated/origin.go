@@ -26,6 +26,7 @@ func Start(env rpc.Env, options host.Options) (*Origin, error) {
 	o := &Origin{fs: options.FS, database: database}
 	keyCount := uint64(options.Shard.GetPart(int(database.dataset.CountKeys())))
 	options.CountKeys = func() uint64 { return keyCount }
+	options.ScanSource = database
 	if o.Host, err = host.Start(env, options, database.Store, database, o.exportRunning); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,8 @@ type config struct {
 	// InterleaveShare is the share of a node's clock readings at which the hit
 	// path runs in the middle of the turn.
 	InterleaveShare float64
+	// HasScans makes an operator warm the nodes from the origin throughout.
+	HasScans bool
 	// FaultDuration is the length of the phase with load and faults.
 	FaultDuration time.Duration
 }
@@ -116,6 +118,7 @@ func drawConfig(seed uint64) config {
 	}
 	c.Gateways, c.RoutedClients = choose(r, 0, 0, 1, 2), choose(r, 0, 0, 1, 2)
 	c.GatewayWriteShare = choose(r, 0, 0.1, 1)
+	c.HasScans = drawBool(r, 0.25)
 	return c
 }
 

@@ -101,6 +101,8 @@ func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 		n.observeFetchReply(message)
 	case *wire.TransferChunk:
 		n.observeChunk(message)
+	case *wire.ScanChunk:
+		n.observeScanChunk(message)
 	case *wire.Records:
 		if message.SubscriptionID == n.subscription.ID {
 			// Answers that the node gives while it applies the records may precede any of them.
@@ -135,11 +137,17 @@ func (n *cacheNode) observeChunk(chunk *wire.TransferChunk) {
 		data, err = s2.Decode(nil, data)
 		requireNoError(err)
 	}
+	n.checkEntries(data, &chunk.Evidence)
+}
+
+// checkEntries judges a sequence that wire.AppendEntry built.
+func (n *cacheNode) checkEntries(data []byte, evidence *wire.Evidence) {
 	for len(data) > 0 {
 		var entry keyspace.Entry
+		var err error
 		data, err = wire.ParseEntry(data, &entry)
 		requireNoError(err)
-		n.checkEvidence(parseKey(entry.Key), entry.Version, &chunk.Evidence, 0)
+		n.checkEvidence(parseKey(entry.Key), entry.Version, evidence, 0)
 	}
 }
 

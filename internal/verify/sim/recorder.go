@@ -22,7 +22,7 @@ type recorder struct {
 }
 
 func newRecorder(e *environment) *recorder {
-	return &recorder{environment: e, log: referenceLog{records: map[history.Key][]publishedRecord{}}, newestVersions: map[history.Key]keyspace.Version{}}
+	return &recorder{environment: e, log: referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}}, newestVersions: map[history.Key]keyspace.Version{}}
 }
 
 // startHistory numbers servers, the machines that answer clients.

@@ -26,6 +26,7 @@ type recoveryChecker struct {
 	keys     *keyChooser
 	recorder *recorder
 	faults   *faultInjector
+	scans    *scanOperator
 }
 
 // checkRecovery checks that, without further faults, every role becomes ready,
@@ -61,6 +62,7 @@ func (r *recoveryChecker) checkRecovery() {
 	if r.awaitStage("reads are not fresh", originTime, listFailures) {
 		r.result.RecoveryDuration = r.world.GetElapsed() - startedAt
 		r.awaitStage("requests are unanswered", 0, r.listUnansweredCalls)
+		r.awaitStage("the scan is not complete", r.scans.estimateScanDuration(), r.scans.listUnfinishedNodes)
 		r.awaitStage("partitions are not warm", 0, r.listColdNodes)
 		r.awaitStage("the last budget is not in force", 0, r.faults.listWrongBudget)
 	}
@@ -144,17 +146,26 @@ func (r *recoveryChecker) listUnansweredCalls() (problems []string) {
 // listColdNodes returns nothing while the map names a node that is down, because
 // a recipient waits for such a donor to return.
 func (r *recoveryChecker) listColdNodes() (problems []string) {
+	if r.fleet.isMappedNodeDown() {
+		return nil
+	}
 	for _, m := range filter(r.fleet.caches, (*machine).isRunning) {
-		layout := m.process.node.GetPlacement()
-		for _, node := range layout.Nodes {
-			if !r.fleet.machinesByName[node.Name].isRunning() {
-				return nil
-			}
-		}
 		_, gauges := readMetrics(m.process)
 		if count := gauges["lodestar_partitions{restoring}"] + gauges["lodestar_partitions{warming}"]; count > 0 {
 			problems = append(problems, fmt.Sprintf("%v has %v partitions that are restoring or warming", m, count))
 		}
 	}
 	return problems
+}
+
+// isMappedNodeDown reports whether the map of a running node names one that is down.
+func (f *fleet) isMappedNodeDown() bool {
+	for _, m := range filter(f.caches, (*machine).isRunning) {
+		for _, node := range m.process.node.GetPlacement().Nodes {
+			if !f.machinesByName[node.Name].isRunning() {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -21,6 +21,8 @@ import (
 type referenceLog struct {
 	// records holds each key's published records, in index order.
 	records map[history.Key][]publishedRecord
+	// mayBeWritten holds the keys of which the origin has received a write.
+	mayBeWritten map[history.Key]bool
 	// published is the last index that any replica has received.
 	published keyspace.Index
 	// commits holds each rise of the index that is known to be committed.
@@ -48,6 +50,8 @@ func (l *referenceLog) getCommitted() keyspace.Index {
 func (l *referenceLog) observeMessage(now time.Duration, message wire.Message) {
 	var committed keyspace.Index
 	switch message := message.(type) {
+	case *wire.Write:
+		l.mayBeWritten[parseKey(message.Key)] = true
 	case *wire.Publish:
 		visitRecords(message.Records, l.addRecord)
 	case *wire.PublishState:

@@ -64,13 +64,21 @@ type simulation struct {
 	network  *network
 	clients  *clients
 	faults   *faultInjector
+	scans    *scanOperator
 	recovery *recoveryChecker
 }
 
 // Run simulates one seed. If trace is not nil, it receives every log line,
 // message, operation and fault.
 func Run(seed uint64, trace io.Writer) *Result {
-	return newSimulation(seed, drawConfig(seed), trace).execute(func(s *simulation) { s.faults.runFaultSchedule() })
+	return newSimulation(seed, drawConfig(seed), trace).execute((*simulation).runFaultsAndScans)
+}
+
+func (s *simulation) runFaultsAndScans() {
+	if s.HasScans {
+		s.world.Schedule(time.Second, s.scans.startScan)
+	}
+	s.faults.runFaultSchedule()
 }
 
 func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
@@ -84,7 +92,8 @@ func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 	s.network = &network{environment: e, fleet: s.fleet}
 	s.clients = &clients{environment: e, fleet: s.fleet, keys: s.keys, recorder: s.recorder}
 	s.faults = &faultInjector{environment: e, fleet: s.fleet, network: s.network, clients: s.clients, keys: s.keys}
-	s.recovery = &recoveryChecker{environment: e, fleet: s.fleet, clients: s.clients, keys: s.keys, recorder: s.recorder, faults: s.faults}
+	s.scans = &scanOperator{environment: e, fleet: s.fleet}
+	s.recovery = &recoveryChecker{environment: e, fleet: s.fleet, clients: s.clients, keys: s.keys, recorder: s.recorder, faults: s.faults, scans: s.scans}
 	world.OnDeliver = s.observeDelivery
 	return s
 }

@@ -1,0 +1,105 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"example.com/lodestar/internal/admin/status"
+)
+
+var errEarlierRelease = errors.New("it runs a release without lodestar warm")
+
+// shardScan drives the scan of one origin.
+type shardScan struct {
+	Operator
+	origin    status.Member
+	request   status.WarmRequest
+	isResumed bool
+	placement *status.Placement
+
+	// The remaining fields are the results of the last round.
+	progress  status.OriginScan
+	originErr error
+	nodes     []nodeScan
+}
+
+// nodeScan is one node's reply, or the reason for which it gave none.
+type nodeScan struct {
+	status.NodeScan
+	name string
+	err  error
+}
+
+func (o *Operator) newShardScan(origin status.Member, request status.WarmRequest) *shardScan {
+	client := *o.Client
+	// A round has three calls in sequence, and a hung process must not end the leases of the others.
+	client.Timeout = min(cmp.Or(client.Timeout, status.DefaultTimeout), status.WarmLease/4)
+	return &shardScan{Operator: Operator{Client: &client}, origin: origin, request: request}
+}
+
+// startScan resumes the unfinished scan of the family that has come furthest, or else starts one.
+func (s *shardScan) startScan(ctx context.Context) (err error) {
+	if s.placement, err = s.fetchPlacement(ctx, s.origin.Shard); err != nil {
+		return err
+	}
+	s.callNodes(ctx, http.MethodGet, nil)
+	unfinished := slices.DeleteFunc(s.nodes, func(node nodeScan) bool {
+		return node.ScanID == 0 || node.Family != s.request.Family || node.State == status.NodeScanComplete
+	})
+	if s.isResumed = len(unfinished) > 0; s.isResumed {
+		s.request.ScanID = slices.MaxFunc(unfinished, func(first, second nodeScan) int { return cmp.Compare(first.RowCount, second.RowCount) }).ScanID
+	}
+	s.nodes = nil
+	return s.renewAtOrigin(ctx)
+}
+
+// renewScan returns an error only if repeating it cannot help.
+func (s *shardScan) renewScan(ctx context.Context) error {
+	s.originErr = s.renewAtOrigin(ctx)
+	if reply, isReply := errors.AsType[*status.ReplyError](s.originErr); isReply && reply.StatusCode < http.StatusInternalServerError {
+		return s.originErr
+	}
+	if placement, err := s.fetchPlacement(ctx, s.origin.Shard); err == nil {
+		s.placement = placement
+	}
+	s.callNodes(ctx, http.MethodPost, s.request)
+	return nil
+}
+
+func (s *shardScan) renewAtOrigin(ctx context.Context) error {
+	var progress status.OriginScan
+	if err := s.callProcess(ctx, s.origin, http.MethodPost, s.request, &progress); err != nil {
+		return fmt.Errorf("%s: %w", s.origin.Name, err)
+	}
+	s.progress, s.request.ScanID = progress, progress.ScanID
+	return nil
+}
+
+// pauseScan stops the load on the database before the lease ends.
+func (s *shardScan) pauseScan(ctx context.Context) error {
+	return s.callProcess(ctx, s.origin, http.MethodDelete, s.request, new(struct{}))
+}
+
+func (s *shardScan) callNodes(ctx context.Context, method string, body any) {
+	var calls sync.WaitGroup
+	s.nodes = make([]nodeScan, len(s.placement.Nodes))
+	for index, member := range s.placement.Nodes {
+		node := &s.nodes[index]
+		node.name = member.Name
+		calls.Go(func() { node.err = s.callProcess(ctx, member, method, body, &node.NodeScan) })
+	}
+	calls.Wait()
+}
+
+func (s *shardScan) callProcess(ctx context.Context, member status.Member, method string, body, result any) error {
+	err := s.Client.Call(ctx, method, member.HTTPAddr, status.WarmPath, body, result)
+	if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode == http.StatusNotFound {
+		return errEarlierRelease
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/scanner"
+)
+
+// scanCursor is a position in the order of a scan: the families by name, and each table by its key's index.
+type scanCursor struct {
+	family string
+	// lastKey is nil, or holds the key columns of the last row that was read during generation.
+	generation generation
+	lastKey    []string
+}
+
+// Code implements wire.Coder.
+func (s *scanCursor) Code(c *wire.Codec) {
+	wire.String(c, &s.family)
+	s.generation.Code(c)
+	wire.TrailingSlice(c, &s.lastKey, wire.String)
+}
+
+// pageRequest is the query for one page of a table.
+type pageRequest struct {
+	family           *familyView
+	rowCount, budget int
+	// lastKey precedes the page. The query moves it to the last of states, or sets it to nil at the end of the table.
+	lastKey []string
+	states  []origin.Write
+	err     error
+	// done is closed once the query has ended.
+	done chan struct{}
+}
+
+// listFamilies returns, in order, the names that family selects.
+func (v familyViews) listFamilies(family string) ([]string, error) {
+	names := slices.Sorted(maps.Keys(v))
+	switch {
+	case family == "":
+		return names, nil
+	case v[family] == nil:
+		return nil, fmt.Errorf("family is %q, expected one of %q, or none for all", family, names)
+	default:
+		return []string{family}, nil
+	}
+}
+
+// EstimateRows implements scanner.Source.
+func (b *backend) EstimateRows(family string) (rowCount uint64, _ error) {
+	views, rowCounts := b.getViews(), b.rowCounts.Load()
+	names, err := views.listFamilies(family)
+	for _, name := range names {
+		if view := views[name]; view.Family != nil && rowCounts != nil {
+			for _, id := range view.Table.ListMemberIDs() {
+				rowCount += (*rowCounts)[id]
+			}
+		}
+	}
+	return rowCount, err
+}
+
+func (b *backend) countKeys() uint64 {
+	keyCount, _ := b.EstimateRows("") // Only the name of a family can be wrong.
+	return keyCount
+}
+
+// ScanPage implements scanner.Source. It follows the rules of ReadRows, so it needs no snapshot across pages.
+func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []byte, _ error) {
+	var cursor scanCursor
+	if len(query.Cursor) > 0 {
+		if err := wire.Decode(query.Cursor, &cursor); err != nil {
+			return nil, fmt.Errorf("decode the scan's cursor: %w", err)
+		}
+	}
+	s, err := b.awaitSession()
+	if err != nil {
+		return nil, err
+	}
+	views := b.getViews()
+	names, err := views.listFamilies(query.Family)
+	names = slices.DeleteFunc(names, func(name string) bool { return name < cursor.family })
+	if len(names) == 0 {
+		return nil, err
+	}
+	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, budget: query.Budget, done: make(chan struct{})}
+	if cursor.family == names[0] && cursor.generation == request.family.generation {
+		request.lastKey = cursor.lastKey // Another generation may have other key columns.
+	}
+	switch err := s.readPage(request, page); {
+	case err != nil:
+		return nil, err
+	case request.lastKey != nil:
+		return wire.Append(nil, &scanCursor{family: names[0], generation: request.family.generation, lastKey: request.lastKey}), nil
+	case len(names) > 1:
+		return wire.Append(nil, &scanCursor{family: names[1]}), nil
+	default:
+		return nil, nil
+	}
+}
+
+// readPage queries on a connection of the session, so that the session's marker shows that the rows are durable.
+func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
+	family := request.family
+	if family.failure != nil {
+		return family.failure
+	}
+	select {
+	case s.pages <- request:
+		<-request.done
+	case <-s.ctx.Done():
+		return errDisconnected
+	}
+	if request.err != nil {
+		return request.err
+	}
+	if _, err := s.awaitEvidence(); err != nil {
+		return err
+	}
+	for index := range request.states {
+		state := &request.states[index]
+		row, err := s.readChangedRow(family, state.Key)
+		if err != nil {
+			return err
+		}
+		if row.Kind == 0 {
+			row = family.generation.buildBaseRow(state)
+		}
+		row.AddToPage(page, state.Key)
+	}
+	if !s.getViews().continues(family) {
+		return errGenerationEnded
+	}
+	return nil
+}
+
+// answerPage returns an error only if the connection is unusable.
+func (s *session) answerPage(catalog *catalogReader, request *pageRequest) error {
+	defer close(request.done)
+	permitCount := 0
+	if request.budget > 0 {
+		if permitCount, request.err = s.awaitPermits(request.family, request.rowCount, request.budget, time.Now().Add(readTimeout)); request.err != nil {
+			return nil
+		}
+		request.rowCount = permitCount
+	}
+	err := s.queryPage(catalog, request)
+	if isConnectionError(err) {
+		request.err = errDisconnected
+		return fmt.Errorf("scan %s: %w", request.family.TableName, err) // The query may still run, so its permits stay in use.
+	}
+	s.permits.releasePermits(permitCount)
+	if err != nil {
+		request.err = s.readFailures.recordFailure(request.family, err)
+	}
+	return nil
+}
+
+func (s *session) queryPage(catalog *catalogReader, request *pageRequest) error {
+	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
+	defer cancel()
+	f := request.family.Family
+	lastKey := make([]string, len(f.GetKeyFields()))
+	keptCount, byteCount := 0, 0
+	err := catalog.queryRows(ctx, f, f.BuildPage(request.lastKey, request.rowCount), func(texts [][]byte) {
+		if !scanner.HasRoom(byteCount) {
+			return
+		}
+		keptCount++
+		for index := range lastKey {
+			lastKey[index] = string(texts[index])
+		}
+		if state := f.BuildWrite(texts); state.Key != nil {
+			request.states = append(request.states, state)
+			byteCount += len(state.Key) + len(state.Value)
+		}
+	})
+	request.lastKey = lastKey
+	if keptCount < request.rowCount && scanner.HasRoom(byteCount) {
+		request.lastKey = nil
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package simulated
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/origin/scanner"
+)
+
+var errPageFull = errors.New("the page is full")
+
+// scanCursor is a position in the order of a scan: the base keys by item, and then the written keys by slot.
+type scanCursor struct {
+	baseKeyCount uint64
+	// lastRow is a position of rowstore.Store.ScanRowsAfter.
+	lastRow []byte
+}
+
+// Code implements wire.Coder.
+func (s *scanCursor) Code(c *wire.Codec) {
+	wire.Int(c, &s.baseKeyCount)
+	wire.Bytes(c, &s.lastRow)
+}
+
+// listBaseFamilies returns the indexes of the base families that family selects.
+func listBaseFamilies(family string) (indexes []int) {
+	for index, name := range dataset.Families {
+		if family == "" || family == name {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// EstimateRows implements scanner.Source.
+func (d *Database) EstimateRows(family string) (uint64, error) {
+	if family != "" && !slices.Contains(dataset.Families[:], family) {
+		return 0, fmt.Errorf("family is %q, expected one of %q, or none for all keys", family, dataset.Families)
+	}
+	return d.dataset.Items * uint64(len(listBaseFamilies(family))) / uint64(d.GetLogID().GetShard().GetCount()), nil
+}
+
+// ScanPage implements scanner.Source.
+func (d *Database) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []byte, err error) {
+	var cursor scanCursor
+	if len(query.Cursor) > 0 {
+		if err := wire.Decode(query.Cursor, &cursor); err != nil {
+			return nil, fmt.Errorf("decode the scan's cursor: %w", err)
+		}
+	}
+	remainingCount := query.MaxRowCount
+	countRow := func() error {
+		if remainingCount--; remainingCount == 0 || !page.HasRoom() {
+			return errPageFull
+		}
+		return nil
+	}
+	if err = d.scanBaseKeys(query.Family, &cursor, page, countRow); err == nil {
+		err = d.scanOtherKeys(query.Family, &cursor, page, countRow)
+	}
+	if errors.Is(err, errPageFull) {
+		return wire.Append(nil, &cursor), nil
+	}
+	return nil, err
+}
+
+func (d *Database) scanBaseKeys(family string, cursor *scanCursor, page *scanner.Page, countRow func() error) error {
+	familyIndexes := listBaseFamilies(family)
+	familyCount := uint64(len(familyIndexes))
+	var key []byte
+	for cursor.baseKeyCount < d.dataset.Items*familyCount {
+		key = dataset.AppendKey(key[:0], familyIndexes[cursor.baseKeyCount%familyCount], cursor.baseKeyCount/familyCount)
+		cursor.baseKeyCount++
+		if !d.GetLogID().GetShard().ContainsKey(key) {
+			continue
+		}
+		row, err := d.ReadRow(key)
+		if err != nil {
+			return err
+		}
+		row.AddToPage(page, key)
+		if err := countRow(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanOtherKeys adds the written keys that are not in the base data set.
+func (d *Database) scanOtherKeys(family string, cursor *scanCursor, page *scanner.Page, countRow func() error) error {
+	return d.ScanRowsAfter(cursor.lastRow, func(position, key []byte, row origin.Row) error {
+		cursor.lastRow = bytes.Clone(position)
+		if _, _, isBase := d.dataset.ParseKey(key); !isBase && (family == "" || family == string(keyspace.GetFamily(key))) {
+			row.AddToPage(page, key)
+		}
+		return countRow()
+	})
+}
