@@ -68,8 +68,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			Member: member, Shards: listShardAddresses(fleet),
 			Router: driver.Router, RunRouterTurn: driver.Do, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
 			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
-			ShedClients: func(fraction float64) {
-				server.resp.ShedConnections(int(fraction * float64(server.resp.GetConnectionCount())))
+			ShedClients: func(fraction float64, maxCount int) {
+				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount))
 			},
 		})
 		server.attachNode(node, resp.Options{Shedder: shedder, GetEndpoints: node.GetEndpoints})

@@ -1,6 +1,10 @@
 package flow
 
-import "example.com/lodestar/internal/clock"
+import (
+	"iter"
+
+	"example.com/lodestar/internal/clock"
+)
 
 // DeadlineQueue holds pending requests in the order of their IDs, which rise from 0,
 // until they are taken or expire. The zero value is ready.
@@ -27,6 +31,17 @@ func (q *DeadlineQueue[T]) Push(value T, deadline clock.Instant) {
 	entry := &queueEntry[T]{value: value, deadline: Timer[uint64]{Value: q.GetNextID()}}
 	q.entries = append(q.entries, entry)
 	q.deadlines.Set(&entry.deadline, deadline)
+}
+
+// ListValues yields the values with their IDs, in order.
+func (q *DeadlineQueue[T]) ListValues() iter.Seq2[uint64, T] {
+	return func(yield func(uint64, T) bool) {
+		for index, entry := range q.entries {
+			if entry != nil && !yield(q.firstID+uint64(index), entry.value) {
+				return
+			}
+		}
+	}
 }
 
 // Take removes and returns the value with this ID, if there is one.

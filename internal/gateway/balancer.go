@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,15 +15,25 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/router"
 )
 
 const (
 	fullWeight, minWeight = 1000, 10
-	// While requests queue, the weight falls by 1/decreaseDivisor per decreaseInterval, in which
-	// clients can react. Otherwise it rises by 1 per tick, so a full recovery takes 50 s.
+	// Once requests have queued for decreaseInterval, the weight falls by 1/decreaseDivisor in each such
+	// interval, in which clients can react. Otherwise it rises each tick, so a full recovery takes 25 s.
 	decreaseDivisor  = 4
 	decreaseInterval = flow.LatencyTarget
-	// A gateway is not ready while another has unreadyRatio times its weight.
+	weightIncrease   = 2
+	// spareWeight is the least weight of a gateway that has had no queue for seconds.
+	spareWeight = fullWeight * 9 / 10
+	// Once requests have queued for shedDelay, each decrease closes up to maxShedCount
+	// connections. Their handshakes then take about 5% of a core.
+	shedDelay    = time.Second
+	maxShedCount = 12
+	// economyLinger is how long router.EconomyQueueing outlasts a queue.
+	economyLinger = 2 * time.Second
+	// A gateway is not ready while another has spareWeight, and unreadyRatio times its own weight.
 	unreadyRatio = 4
 )
 
@@ -30,12 +41,14 @@ var errNoSpareCapacity = errors.New("requests have been queueing, and another ga
 
 // balancer moves clients to the gateways that have spare capacity. It runs in the router's turns.
 type balancer struct {
-	options     *Options
-	member      wire.Member
-	weight      uint16
-	decreasedAt clock.Instant
-	weightGauge prometheus.Gauge
-	view        atomic.Pointer[directoryView]
+	options               *Options
+	member                wire.Member
+	weight                uint16
+	decreasedAt, queuedAt clock.Instant
+	// queueDuration is the time with a queue less the time without one, within 0 and shedDelay.
+	queueDuration time.Duration
+	weightGauge   prometheus.Gauge
+	view          atomic.Pointer[directoryView]
 }
 
 // directoryView is immutable.
@@ -46,7 +59,7 @@ type directoryView struct {
 }
 
 func newBalancer(options *Options, member wire.Member) *balancer {
-	b := &balancer{options: options, member: member, weight: fullWeight, decreasedAt: clock.Never}
+	b := &balancer{options: options, member: member, weight: fullWeight, decreasedAt: clock.Never, queuedAt: clock.Never}
 	b.weightGauge = promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "lodestar_gateway_weight", Help: "Weight by which clients choose this gateway: 1 with spare capacity, 0 if it cannot serve.",
 	})
@@ -59,7 +72,7 @@ func (b *balancer) handleTick(now clock.Instant, servedShare float64, readiness 
 	gateways, bestWeight := b.listPeers()
 	b.adjustWeight(now, bestWeight)
 	own := native.Gateway{Member: b.member, Weight: uint16(math.Ceil(servedShare * float64(b.weight)))}
-	if readiness == nil && bestWeight >= unreadyRatio*b.weight {
+	if readiness == nil && bestWeight >= max(spareWeight, unreadyRatio*b.weight) {
 		readiness = errNoSpareCapacity
 	}
 	b.options.Router.Announce(own)
@@ -86,19 +99,34 @@ func (b *balancer) listPeers() (peers []native.Gateway, bestWeight uint16) {
 	return peers, bestWeight
 }
 
+// measureQueue also makes the router send fewer messages, which relieves the gateway at no cost to its peers.
+func (b *balancer) measureQueue(now clock.Instant) (isQueueing bool) {
+	isQueueing = !b.options.Shedder.HasSpareCapacity(now)
+	if isQueueing {
+		b.queueDuration, b.queuedAt = min(b.queueDuration+tickInterval, shedDelay), now
+	} else {
+		b.queueDuration = max(b.queueDuration-tickInterval, 0)
+	}
+	economy := router.EconomyGateway
+	if now.Sub(b.queuedAt) < economyLinger {
+		economy = router.EconomyQueueing
+	}
+	b.options.Router.SetEconomy(economy)
+	return isQueueing
+}
+
 func (b *balancer) adjustWeight(now clock.Instant, bestWeight uint16) {
-	if b.options.Shedder.HasSpareCapacity(now) {
-		b.weight = min(b.weight+1, fullWeight)
+	if !b.measureQueue(now) {
+		b.weight = min(b.weight+weightIncrease, fullWeight)
 		return
 	}
-	if now.Sub(b.decreasedAt) < decreaseInterval {
+	if b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
 		return
 	}
 	b.decreasedAt = now
-	// If every gateway queues, all weights fall together, and reconnections would only add load (I9).
-	hasSparePeer := bestWeight-bestWeight/decreaseDivisor > b.weight
 	b.weight = max(b.weight-b.weight/decreaseDivisor, minWeight)
-	if hasSparePeer && b.options.ShedClients != nil {
-		b.options.ShedClients(1.0 / decreaseDivisor)
+	// If every gateway queues, all weights fall together, and reconnections would only add load (I9).
+	if b.queueDuration == shedDelay && bestWeight >= spareWeight && b.options.ShedClients != nil {
+		b.options.ShedClients(1.0/decreaseDivisor, maxShedCount)
 	}
 }

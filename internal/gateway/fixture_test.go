@@ -38,6 +38,7 @@ type fixture struct {
 	peers      []native.Gateway
 	announced  native.Gateway
 	shedCount  int
+	economy    router.Economy
 	// editWriteReply, unless nil, changes the origin's acknowledgements.
 	editWriteReply func(*wire.WriteReply)
 }
@@ -59,7 +60,7 @@ func newFixture(t *testing.T, otherShards ...ShardAddresses) *fixture {
 			Shards: append([]ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}}, otherShards...),
 			Router: f, RunRouterTurn: func(turn func(clock.Instant)) { turn(f.GetNow()) },
 			Memory: PlanMemory(1 << 30), RequestTimeout: time.Second, Shedder: &f.shedder,
-			ShedClients: func(float64) { f.shedCount++ }, Logger: slog.New(slog.DiscardHandler),
+			ShedClients: func(_ float64, maxCount int) { f.shedCount += maxCount }, Logger: slog.New(slog.DiscardHandler),
 		})
 	})
 	return f
@@ -78,6 +79,7 @@ func (f *fixture) Submit(now clock.Instant, operations ...*router.Operation) {
 }
 
 func (f *fixture) SetPlacement(clock.Instant, *placement.Map) {}
+func (f *fixture) SetEconomy(economy router.Economy)          { f.economy = economy }
 func (f *fixture) Announce(own native.Gateway)                { f.announced = own }
 func (f *fixture) GetGateways() []native.Gateway              { return f.peers }
 func (f *fixture) GetNow() clock.Instant                      { return f.process.Now() }

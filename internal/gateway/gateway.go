@@ -36,6 +36,7 @@ const (
 type Router interface {
 	Submit(now clock.Instant, operations ...*router.Operation)
 	SetPlacement(now clock.Instant, next *placement.Map)
+	SetEconomy(economy router.Economy)
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway
 	GetNow() clock.Instant
@@ -55,8 +56,8 @@ type Options struct {
 	Shedder *flow.Shedder
 	// OpenClientPort, unless nil, is called once: when the gateway can serve, or after maxClosedPortDuration.
 	OpenClientPort func()
-	// ShedClients, unless nil, closes a fraction of the client connections. It runs in a turn.
-	ShedClients func(fraction float64)
+	// ShedClients, unless nil, closes a fraction of the client connections, but at most maxCount. It runs in a turn.
+	ShedClients func(fraction float64, maxCount int)
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }
@@ -78,11 +79,9 @@ func New(env rpc.Env, options Options) *Gateway {
 	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options)}
 	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
 	g.history.copies.limitBytes = options.Memory.CopyBytes
-	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes, waiterLimit: options.Memory.getWaiterLimit()}
+	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes, waiterLimit: int(options.Memory.getBacklogBytes() / pendingBytes)}
 	for index, addresses := range options.Shards {
-		writeRelay := &relay{router: options.Router, history: g.history, outcomes: g.outcomes, queues: map[relayKey]*relayQueue{}}
-		w := &writer{env: env, options: &g.options, outcomes: g.outcomes, relay: writeRelay}
-		w.origin = rpc.NewLink(env, addresses.Origin, rpc.LinkCallbacks{OnMessage: w.handleMessage, OnDisconnect: w.handleDisconnect})
+		w := newWriter(env, &g.options, g.history, g.outcomes, addresses.Origin)
 		g.shards = append(g.shards, shard{writer: w, log: newLogClient(env, &g.options, g.history, index)})
 	}
 	g.balancer = newBalancer(&g.options, g.GetMember())

@@ -32,6 +32,6 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 	}
 }
 
-// getWaiterLimit is the number of pending reads among which the shards have reserves. They take about
-// half of ClientBytes, because the replies to other shards' keys wait behind them in pages and pipelines.
-func (p MemoryPlan) getWaiterLimit() int { return int(p.ClientBytes / 2 / pendingBytes) }
+// getBacklogBytes returns the size of the pending requests among which the shards have reserves. The
+// rest of ClientBytes is for the replies to other shards' keys, which wait behind them in pages and pipelines.
+func (p MemoryPlan) getBacklogBytes() int64 { return p.ClientBytes / 2 }

@@ -22,17 +22,15 @@ const (
 
 // The reasons of refusals, and of writes with an unknown result.
 const (
-	reasonStarting          = "the gateway has not yet read the log's head"
-	reasonStopped           = "the gateway is shutting down"
-	reasonOverloaded        = "too many requests are pending on the gateway"
-	reasonShardBacklog      = "too many requests for the key's shard are pending on the gateway"
-	reasonTimeout           = "no fresh value was available within the request timeout"
-	reasonBelowFloor        = "the node's answer could be older than one that the gateway has returned"
-	reasonOriginClosing     = "the origin is shutting down"
-	reasonPredecessor       = "the origin has not answered the connection's earlier write of this key"
-	reasonLogReplaced       = "the log was replaced"
-	reasonWriteTimeout      = "the origin did not acknowledge the write within the request timeout"
-	reasonWriteDisconnected = "the connection to the origin closed before the acknowledgement"
+	reasonStarting      = "the gateway has not yet read the log's head"
+	reasonStopped       = "the gateway is shutting down"
+	reasonOverloaded    = "too many requests are pending on the gateway"
+	reasonShardBacklog  = "too many requests for the key's shard are pending on the gateway"
+	reasonTimeout       = "no fresh value was available within the request timeout"
+	reasonBelowFloor    = "the node's answer could be older than one that the gateway has returned"
+	reasonOriginClosing = "the origin is shutting down"
+	reasonPredecessor   = "the origin has not answered the connection's earlier write of this key"
+	reasonLogReplaced   = "the log was replaced"
 )
 
 // outcomes completes and counts requests. It is safe for concurrent use.

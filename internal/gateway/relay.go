@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/writelink"
 	"example.com/lodestar/internal/router"
 )
 
@@ -64,7 +65,7 @@ func (q *relayQueue) HandleOutcome(outcome *router.Outcome) {
 	r, request := q.relay, q.takeFirst()
 	now := r.router.GetNow()
 	if outcome.Status == frontend.StatusOK {
-		acknowledgeWrite(now, r.history, r.outcomes, &acknowledgement{pendingWrite: pendingWrite{request: request}, result: outcome.Result})
+		acknowledgeWrite(now, r.history, r.outcomes, &acknowledgement{Write: writelink.Write{Request: request}, result: outcome.Result})
 	} else {
 		r.outcomes.complete(request, &outcome.Result)
 	}

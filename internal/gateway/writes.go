@@ -2,43 +2,50 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/writelink"
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// writer sends writes straight to one shard's origin, so that no cache node's failure can lose one. They
-// share a connection, so they apply in order, and none is resent (I1). Its methods run in turns of env.
+const (
+	// From minBatchedWriteCount pending writes, a near origin gets one message per writeBatchInterval.
+	// A single caller's writes therefore never wait.
+	minBatchedWriteCount = 8
+	writeBatchInterval   = 5 * time.Millisecond
+)
+
+// writer sends writes straight to one shard's origin, so that no cache node's
+// failure can lose one. Its methods run in turns of env.
 type writer struct {
 	env      rpc.Env
 	options  *Options
-	origin   *rpc.Link
+	origin   *writelink.Link
 	outcomes *outcomes
 	relay    *relay
 
-	// pending[i] has the ID firstID+i. A completed write has a nil request.
-	pending []pendingWrite
-	firstID uint64
-	// lastIDs indexes pending. It is nil until a write is to be relayed, and again after each send.
+	// lastIDs indexes the pending writes. It is nil until a write is to be relayed, and again after each send.
 	lastIDs map[relayKey]uint64
-	// latestDeadline is the greatest deadline of any write that was sent.
-	latestDeadline clock.Instant
 	// acknowledged holds this turn's acknowledgements, which share one turn of the router.
-	acknowledged    []acknowledgement
-	isOriginClosing bool
+	acknowledged []acknowledgement
 }
 
-type pendingWrite struct {
-	request *frontend.Request
-	sentAt  clock.Instant
+func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
+	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o, queues: map[relayKey]*relayQueue{}}}
+	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, writelink.Callbacks{
+		OnSequenced: w.queueAcknowledgement, OnFailure: func(request *frontend.Request, result frontend.Result) { o.complete(request, &result) },
+	})
+	w.origin.SetMinBatchInterval(writeBatchInterval)
+	return w
 }
 
 // acknowledgement is a sequenced write. hasValue is true if the request's value is the key's state.
 type acknowledgement struct {
-	pendingWrite
+	writelink.Write
 	result   frontend.Result
 	hasValue bool
 }
@@ -46,18 +53,18 @@ type acknowledgement struct {
 // acknowledgeWrite returns a write's version, once later reads cannot go below it (I5).
 // The value answers reads until its record has reached the owner.
 func acknowledgeWrite(now clock.Instant, h *history, o *outcomes, a *acknowledgement) {
-	id, state := h.identifyKey(a.request.Key), a.result
+	id, state := h.identifyKey(a.Request.Key), a.result
 	if a.result.Evidence.LogID != h.logIDs[id.shardIndex] {
-		o.complete(a.request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
+		o.complete(a.Request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
 		return
 	}
-	state.Exists = a.request.Operation == frontend.OperationSet
+	state.Exists = a.Request.Operation == frontend.OperationSet
 	if a.hasValue && state.Exists {
-		state.Value = bytes.Clone(a.request.Value)
+		state.Value = bytes.Clone(a.Request.Value)
 	}
-	h.updateCopy(now, a.sentAt, id, a.request.Key, &state, a.hasValue)
+	h.updateCopy(now, a.SentAt, id, a.Request.Key, &state, a.hasValue)
 	h.floors.recordWrite(id, a.result.Evidence.WrittenAt)
-	o.complete(a.request, &a.result)
+	o.complete(a.Request, &a.result)
 }
 
 // canReachOrigin is false if a write would probably end as unknown.
@@ -66,22 +73,32 @@ func (w *writer) canReachOrigin() bool {
 	return state == rpc.LinkUp || state == rpc.LinkStalled && w.origin.GetSilence() < w.origin.GetRoundTrip()+flow.LatencyTarget
 }
 
+// isFull reports whether the shard has used its part of the gateway's limits.
+func (w *writer) isFull() bool {
+	memory, shardCount := &w.options.Memory, len(w.options.Shards)
+	hasBacklog := shardCount > 1 && int64(w.origin.GetPendingBytes()) > memory.getBacklogBytes()/int64(2*shardCount)
+	return hasBacklog || w.origin.GetPendingCount() >= memory.MaxPendingCount/shardCount || w.origin.GetBufferedBytes() > memory.WriteBytes/shardCount
+}
+
 func (w *writer) startWrite(request *frontend.Request) {
-	memory, shardCount, canReachOrigin := &w.options.Memory, len(w.options.Shards), w.canReachOrigin()
-	switch {
-	case w.env.Now() >= w.outcomes.getDeadline(request) || len(w.pending) >= memory.MaxPendingCount/shardCount || w.origin.GetBufferedBytes() > memory.WriteBytes/shardCount:
+	switch deadline, canReachOrigin := w.outcomes.getDeadline(request), w.canReachOrigin(); {
+	case w.env.Now() >= deadline || w.isFull():
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-	case w.isOriginClosing:
+	case w.origin.IsOriginClosing():
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonOriginClosing)
 	case !canReachOrigin && w.hasPredecessor(request):
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonPredecessor)
 	case !w.relayWrite(request, canReachOrigin):
-		w.origin.Send(&wire.Write{
-			ID: w.firstID + uint64(len(w.pending)), Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete,
-		})
-		w.watchEarlyDeadline(w.outcomes.getDeadline(request))
-		w.pending = append(w.pending, pendingWrite{request, w.env.Now()})
-		w.lastIDs = nil
+		w.sendWrite(request, deadline)
+	}
+}
+
+func (w *writer) sendWrite(request *frontend.Request, deadline clock.Instant) {
+	w.lastIDs = nil
+	if !w.origin.SendWrite(request, deadline) {
+		w.outcomes.refuse(request, frontend.RefusalNoOrigin, frontend.ReasonNoOrigin)
+	} else if w.origin.GetPendingCount() < minBatchedWriteCount {
+		w.origin.SendBatch()
 	}
 }
 
@@ -89,14 +106,15 @@ func (w *writer) startWrite(request *frontend.Request) {
 func (w *writer) hasPredecessor(request *frontend.Request) bool {
 	if w.lastIDs == nil {
 		w.lastIDs = map[relayKey]uint64{}
-		for index, write := range w.pending {
-			if write.request != nil {
-				w.lastIDs[makeRelayKey(write.request)] = w.firstID + uint64(index)
-			}
+		for id, write := range w.origin.ListPending() {
+			w.lastIDs[makeRelayKey(write.Request)] = id
 		}
 	}
 	id, wasSent := w.lastIDs[makeRelayKey(request)]
-	return wasSent && id >= w.firstID
+	for oldestID := range w.origin.ListPending() {
+		return wasSent && id >= oldestID
+	}
+	return false
 }
 
 // relayWrite reports whether it has passed request to the relay, because the origin is
@@ -115,28 +133,7 @@ func (w *writer) relayWrite(request *frontend.Request, canReachOrigin bool) bool
 	return isRelayed
 }
 
-func (w *writer) handleMessage(message wire.Message) {
-	reply, isWriteReply := message.(*wire.WriteReply)
-	if !isWriteReply || reply.ID-w.firstID >= uint64(len(w.pending)) {
-		return
-	}
-	write := w.pending[reply.ID-w.firstID]
-	w.pending[reply.ID-w.firstID].request = nil
-	switch {
-	case write.request == nil:
-	case reply.Status == wire.WriteSequenced:
-		w.queueAcknowledgement(write, reply)
-	case reply.Status == wire.WriteRefused:
-		w.isOriginClosing = reply.IsClosing
-		w.outcomes.complete(write.request, &frontend.Result{Status: frontend.StatusRefused, RetryAfter: reply.RetryAfter, Reason: reply.Reason})
-	case reply.Status == wire.WriteInvalid:
-		w.outcomes.complete(write.request, &frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
-	default:
-		w.outcomes.complete(write.request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
-	}
-}
-
-func (w *writer) queueAcknowledgement(write pendingWrite, reply *wire.WriteReply) {
+func (w *writer) queueAcknowledgement(write writelink.Write, reply *wire.WriteReply) {
 	if len(w.acknowledged) == 0 {
 		w.env.Defer(func() { w.options.RunRouterTurn(w.completeAcknowledged) })
 	}
@@ -153,47 +150,8 @@ func (w *writer) completeAcknowledged(now clock.Instant) {
 	w.acknowledged = w.acknowledged[:0]
 }
 
-func (w *writer) handleDisconnect() {
-	w.isOriginClosing = false
-	w.endWrites(reasonWriteDisconnected, w.env.Now().Add(w.options.RequestTimeout))
-}
-
 func (w *writer) handleTick() {
 	// An idle link is probed too, so that a rare write is not sent into a partition.
 	w.origin.Probe()
-	w.endWrites(reasonWriteTimeout, w.env.Now().Add(tickInterval))
-}
-
-// endWrites ends the oldest writes as unknown, up to the first whose deadline is past latest.
-func (w *writer) endWrites(reason string, latest clock.Instant) {
-	for len(w.pending) > 0 {
-		request := w.pending[0].request
-		if request != nil && w.outcomes.getDeadline(request) > latest {
-			return
-		}
-		w.pending[0].request = nil
-		w.pending = w.pending[1:]
-		w.firstID++
-		if request != nil {
-			w.outcomes.complete(request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
-		}
-	}
-}
-
-// watchEarlyDeadline gives the next write a timer of its own if it expires well before an
-// earlier one, at which endWrites would stop.
-func (w *writer) watchEarlyDeadline(deadline clock.Instant) {
-	w.latestDeadline = max(w.latestDeadline, deadline)
-	remaining := deadline.Sub(w.env.Now())
-	if w.latestDeadline.Sub(deadline) < deadlineSlack {
-		return
-	}
-	id := w.firstID + uint64(len(w.pending))
-	w.env.After(remaining, func() {
-		if index := id - w.firstID; index < uint64(len(w.pending)) && w.pending[index].request != nil {
-			request := w.pending[index].request
-			w.pending[index].request = nil
-			w.outcomes.complete(request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonWriteTimeout})
-		}
-	})
+	w.origin.ExpireWrites(w.env.Now().Add(tickInterval))
 }

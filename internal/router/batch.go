@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// failoverMessageSpacing applies to the links that a failover makes busy, because
-	// reads that cross regions have less time to spare.
-	failoverMessageSpacing = 60 * time.Microsecond
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10
@@ -34,12 +31,6 @@ type batchSchedule struct {
 	frames []byte
 	// duplicates maps a key's hash to the ID of its latest read, on any link.
 	duplicates [512]uint32
-}
-
-// setPace takes the number of links that serve this router while none has failed, and of those that have operations.
-func (s *batchSchedule) setPace(linkCount, busyLinkCount int) {
-	s.Pace = routing.ComputeNearPace(linkCount)
-	s.Pace.RoundInterval = max(s.Pace.RoundInterval, failoverMessageSpacing*time.Duration(busyLinkCount))
 }
 
 func (s *batchSchedule) request(l *link) { s.Request(&l.batch.Batch) }

@@ -102,6 +102,9 @@ func (r *Router) assign(operation *Operation, l *link) {
 	if operation.routeCount > 0 {
 		r.timers.watch(operation)
 	}
+	if operation.routeCount > 0 && r.isUrgent(operation) {
+		r.batches.Expedite(&l.batch.Batch)
+	}
 	operation.routeCount++
 	operation.primary = r.addAttempt(operation, l)
 }
@@ -109,9 +112,6 @@ func (r *Router) assign(operation *Operation, l *link) {
 func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
 	id := l.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})
 	r.batches.recordOperation(r.now, l)
-	if r.isUrgent(operation) {
-		r.batches.Expedite(&l.batch.Batch)
-	}
 	return attemptRef{l, id}
 }
 
@@ -224,6 +224,7 @@ func (r *Router) handleSlowAttempts(l *link) {
 		if target != nil && target.status.Load == flow.LoadNormal && s.hedges.TakeRetry(r.now) {
 			r.statistics.HedgeCount++
 			operation.secondary = r.addAttempt(operation, target)
+			r.batches.Expedite(&target.batch.Batch)
 		}
 	}
 }

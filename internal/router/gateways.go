@@ -25,6 +25,9 @@ const (
 	nodeFallbackDelay = ConnectTimeout + maxRemoteDelay
 	// maxRemoteDelay spreads the dials to other regions when the local gateways are connected but not ready.
 	maxRemoteDelay = time.Second
+	// A router that has a ready gateway waits at least this long to replace a failed one, and to look for one with spare capacity.
+	replacementDelay = 500 * time.Millisecond
+	spareSearchDelay = 5 * time.Second
 	// largeLoadDuration tells a large client from a burst.
 	largeLoadDuration = time.Second
 	// remoteGatewayDuration is how long other regions' gateways stand in for the local
@@ -55,6 +58,8 @@ type gatewayTable struct {
 	announcement *native.Gateway
 	// These are the latest times at which any gateway was responsive, a local one was ready, and none was.
 	responsiveAt, localReadyAt, localUnreadyAt clock.Instant
+	// lacksSpareSince is when too few local gateways came to have spare capacity, or forever.
+	lacksSpareSince clock.Instant
 	// remoteDelay is this router's draw below maxRemoteDelay.
 	remoteDelay time.Duration
 	// isLarge is set once the router has exceeded its message budget since exceededAt
@@ -213,9 +218,7 @@ func (r *Router) updateGateways() {
 	}
 	t.isLarge = t.isLarge || r.now.Sub(t.exceededAt) >= largeLoadDuration
 	local, remote := r.countGateways(true), r.countGateways(false)
-	for (t.isLarge || local.spare+local.starting < minGatewayLinkCount && local.connected+local.starting < maxGatewayLinkCount) && r.linkGateway(true) {
-		local.starting++
-	}
+	r.addLocalGateways(&local)
 	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration
 	isRemoteDue := usesRemote && (local.connected == 0 || r.now.Sub(t.localReadyAt) >= t.remoteDelay)
 	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
@@ -238,6 +241,41 @@ func (r *Router) updateGateways() {
 		r.setMode(modeGateways)
 	case t.level == healthUnusable && (!isWaiting || r.now.Sub(t.responsiveAt) >= nodeFallbackDelay):
 		r.setMode(modeNodes)
+	}
+}
+
+// addLocalGateways dials further gateways when that is due, and counts them in local.
+func (r *Router) addLocalGateways(local *gatewayCounts) {
+	t := &r.gateways
+	needsLink := func() bool {
+		return t.isLarge || local.spare+local.starting < minGatewayLinkCount && local.connected+local.starting < maxGatewayLinkCount
+	}
+	if !needsLink() {
+		t.lacksSpareSince = forever
+		return
+	}
+	t.lacksSpareSince = min(t.lacksSpareSince, r.now)
+	if dueAt := t.lacksSpareSince.Add(t.getDialDelay(local)); r.now < dueAt {
+		r.tickAt = min(r.tickAt, dueAt)
+		return
+	}
+	for needsLink() && r.linkGateway(true) {
+		local.starting++
+	}
+}
+
+// getDialDelay returns how long a shortage must last before the next dial. A gateway's clients all see its stall
+// or queue at once, and a handshake costs as much as dozens of pages, so their dials would overload the next one (I9).
+func (t *gatewayTable) getDialDelay(local *gatewayCounts) time.Duration {
+	switch {
+	case t.isLarge || local.connected == 0:
+		return 0
+	case local.ready == 0:
+		return t.remoteDelay
+	case local.ready < minGatewayLinkCount:
+		return replacementDelay + 2*t.remoteDelay
+	default:
+		return spareSearchDelay + 20*t.remoteDelay
 	}
 }
 

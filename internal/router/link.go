@@ -89,7 +89,7 @@ type link struct {
 	routing.Link
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
 	connectError error
-	// replyDelay is the smoothed time that a gateway takes to answer.
+	// replyDelay is the smoothed time that a gateway takes to answer a read.
 	replyDelay time.Duration
 
 	// The attempts before these IDs have been considered for a hedge, and for another route.

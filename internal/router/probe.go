@@ -18,6 +18,8 @@ const (
 	idleProbeInterval        = native.AnnouncementInterval
 	idleGatewayProbeInterval = 5 * time.Second
 
+	// minReplyTimeout leaves time to detect a stall and to read through another gateway within flow.LatencyTarget.
+	minReplyTimeout = 80 * time.Millisecond
 	// replyDelayDivisor is the number of replies over which link.replyDelay is smoothed.
 	replyDelayDivisor = 32
 )
@@ -44,7 +46,8 @@ func (l *link) getIdleProbeInterval() time.Duration {
 	case l.role == roleGateway && l.status.IsReady && l.hasSpareCapacity():
 		return idleGatewayProbeInterval
 	case l.role == roleGateway:
-		return idleProbeInterval
+		// Each reply confirms the status too.
+		return min(idleProbeInterval+max(l.GetReceivedAt().Sub(l.GetPingedAt()), 0), idleGatewayProbeInterval)
 	case !l.status.IsReady:
 		return unreadyProbeInterval
 	case !l.hasSpareCapacity():
@@ -54,11 +57,20 @@ func (l *link) getIdleProbeInterval() time.Duration {
 	}
 }
 
-// isReplyLate reports whether a gateway has been silent for longer than its replies
-// take. A ping with each page would double its messages, because a pong leaves at once.
+// isReplyLate reports whether a gateway has been silent for much longer than its replies take. A
+// ping costs it as many packets as a page, so its clients must not all ping when it slows a little.
 func (l *link) isReplyLate(now clock.Instant) bool {
-	waitingSince := max(l.GetReceivedAt(), l.attempts.getSlot(l.attempts.firstID).addedAt)
-	return now.Sub(waitingSince) > l.replyDelay+activeProbeInterval
+	timeout, silence := max(l.replyDelay+minReplyTimeout/2, minReplyTimeout), now.Sub(l.GetReceivedAt())
+	if silence <= timeout {
+		return false
+	}
+	for id, operation := range l.attempts.listAddedBefore(new(uint64), now.Add(-timeout)) {
+		// A write takes longer, and is not resent.
+		if operation == nil || operation.isRead() || min(silence, now.Sub(l.attempts.getSlot(id).addedAt)) > flow.LatencyTarget {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Router) requestPing(l *link, interval time.Duration) {

@@ -43,7 +43,7 @@ func (r *Router) deliverReply(l *link, id uint64) {
 	for found := l.attempts.find(id); found != nil && id < l.attempts.unsentID; found = l.attempts.find(id) {
 		reply.SentAt = found.addedAt
 		nextID, isResidentOnly := id+uint64(found.duplicateOffset), found.isResidentOnly
-		if l.role == roleGateway {
+		if l.role == roleGateway && found.operation != nil && found.operation.isRead() {
 			l.replyDelay += (min(r.now.Sub(found.addedAt), hedgeDelay) - l.replyDelay) / replyDelayDivisor
 		}
 		// A gateway with spare capacity passes on the refusals of one node, which do not concern other keys.

@@ -76,6 +76,7 @@ type Router struct {
 	queries    queries
 	gateways   gatewayTable
 	batches    batchSchedule
+	economy    Economy
 	hotKeys    hotKeyDetector
 	timers     timerHeap
 
@@ -102,7 +103,8 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 	r := &Router{
 		config: config, transport: transport, now: now, tickAt: now,
 		region: config.Region, regions: map[string]*region{}, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
-		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
+		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, lacksSpareSince: forever,
+			remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
 	}
 	r.setShardCount(1)
 	return r
@@ -116,7 +118,7 @@ func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
 	r.now = now
 	r.resumeTicks()
 	current := r.newPage(len(operations))
-	r.batches.RecordCall(now, r.pendingPageCount)
+	r.batches.RecordCall(now, r.getCallerCount())
 	pageExcess := ""
 	if count, limit := r.pending.keyCount+len(operations), r.config.MaxPendingKeys; count > limit {
 		pageExcess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", count, limit)
@@ -184,7 +186,7 @@ func (r *Router) Advance(now clock.Instant) clock.Instant {
 	if now >= r.tickAt {
 		r.tick()
 	}
-	batchAt := r.batches.Send(now, r.pendingPageCount)
+	batchAt := r.batches.Send(now, r.getCallerCount())
 	return min(r.tickAt, batchAt)
 }
 

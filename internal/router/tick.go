@@ -53,7 +53,7 @@ func (r *Router) tick() {
 	r.updateGateways()
 	r.releaseParked()
 	r.discover()
-	r.batches.setPace(r.countLocalNodes()+len(r.gateways.choices), busyLinkCount)
+	r.updatePace(busyLinkCount)
 	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())
 	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
 		r.resumeTicks()

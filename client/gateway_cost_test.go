@@ -1,0 +1,79 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/router"
+)
+
+func (c *Client) getStatistics() (statistics router.Statistics) {
+	c.driver.Do(func(clock.Instant) { statistics = c.driver.Router.GetStatistics() })
+	return statistics
+}
+
+func TestBriefStallsOfAGatewayCauseNoDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startGatewayFleet(t)
+		client := fleet.connectClient(Options{})
+		time.Sleep(settleTime)
+		stalled := fleet.listConnected()[0]
+		for range 5 {
+			stalled.isPaused.Store(true)
+			readPages(t, client, fleet.keys, 10*time.Millisecond, 300*time.Millisecond)
+			if count := len(fleet.listConnected()); count != 2 {
+				t.Fatalf("connection count = %d, expected 2", count)
+			}
+			stalled.isPaused.Store(false)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestSlowRepliesOfAGatewayCauseNoPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startGatewayFleet(t)
+		client := fleet.connectClient(Options{})
+		time.Sleep(time.Second)
+		delayReplies := func(delay time.Duration) {
+			for _, gateway := range fleet.gateways {
+				gateway.isPaused.Store(true)
+				time.AfterFunc(delay, func() { gateway.isPaused.Store(false) })
+			}
+		}
+		before := client.getStatistics().MessageCount
+		delayReplies(60 * time.Millisecond)
+		_, readErr := client.MGet(t.Context(), fleet.keys)
+		delayReplies(200 * time.Millisecond)
+		_, writeErr := client.Set(t.Context(), fleet.keys[0], nil)
+		if count := client.getStatistics().MessageCount - before; readErr != nil || writeErr != nil || count != 2 {
+			t.Errorf("a page (%v) and a write (%v) took %d messages, expected 2", readErr, writeErr, count)
+		}
+	})
+}
+
+func TestGrowingBacklogDoesNotEndTheRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 64)
+		keys := fleet.putKeys(200)
+		client := fleet.connectClient(Options{})
+		slow := fleet.nodes[0]
+		slow.Evict(keys...)
+		slow.SetHolding(true)
+		slowKey := fleet.putKey("slow", slow, "1")
+		slow.Evict(slowKey)
+		var before uint64
+		for index := range 3000 {
+			if index == 1000 {
+				before = client.getStatistics().MessageCount
+			}
+			go client.MGet(t.Context(), append([]string{slowKey}, keys[index%25*8:][:8]...)) //nolint:errcheck // Close ends the call.
+			time.Sleep(100 * time.Microsecond)
+		}
+		if count := client.getStatistics().MessageCount - before; count > 2200 {
+			t.Errorf("message count = %d in 200 ms, expected about 2,000", count)
+		}
+	})
+}
