@@ -164,7 +164,7 @@ func TestStoredSnapshotHasEveryValue(t *testing.T) {
 			for len(data) > 0 {
 				var entry keyspace.Entry
 				var err error
-				data, err = wire.ParseEntry(data, &entry)
+				data, _, err = wire.ParseRankedEntry(data, &entry)
 				requireSuccess(t, err)
 				// A write's acknowledgement is an invalidation, which may follow the record of its version.
 				if entry.Kind == keyspace.KindInvalidated && uint64(entry.Version) <= found[string(entry.Key)].Version {

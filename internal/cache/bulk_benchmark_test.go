@@ -78,7 +78,7 @@ func BenchmarkBulk(b *testing.B) {
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		installData := func() {
-			if err := n.installEntries(p, data, 0, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
+			if err := n.installEntries(p, data, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
 				b.Fatal(err)
 			}
 			data = data[:0]
@@ -97,7 +97,7 @@ func BenchmarkBulk(b *testing.B) {
 	for partition := range keyspace.Partition(bulkPartitionCount) {
 		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
 			addTime(func() {
-				data, cursor, isLast = n.store.Scan(partition, cursor, false, transfer.MaxChunkBytes, data[:0])
+				data, cursor, isLast = n.store.Scan(partition, cursor, wire.TierAll, transfer.MaxChunkBytes, data[:0])
 			})
 		}
 	}

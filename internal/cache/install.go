@@ -1,13 +1,11 @@
 package cache
 
 import (
-	"fmt"
-	"slices"
-
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -82,39 +80,23 @@ func (n *Node) installRecord(p *coverage.Partition, hash keyspace.Hash, entry *k
 	n.install(p, &o, p.RegisterFence(), store.PutSpeculative)
 }
 
-// installEntries installs a packed sequence of entries that share the evidence in
-// template. Those in its first hotBytes are in demand, and may evict others. After
-// an error it has installed nothing.
-func (n *Node) installEntries(p *coverage.Partition, entries []byte, hotBytes int, template fill.Observation, fences *fence.Set) error {
-	hashes, err := n.hashEntries(p, entries, n.entryHashes[:0])
-	if err != nil || len(hashes) == 0 {
-		return err
+// installBatch installs entries that share the evidence in template. Those that have
+// a frequency are in demand, and may evict others.
+func (n *Node) installBatch(p *coverage.Partition, batch *transfer.Batch, template fill.Observation, fences *fence.Set) {
+	n.store.Presplit(p.ID, batch.FirstHash, batch.LastHash, batch.CountEntries())
+	o := template
+	for index := range batch.CountEntries() {
+		var frequency wire.Frequency
+		o.Hash, frequency = batch.GetEntry(index, &o.Entry)
+		n.install(p, &o, fences.GetFence(o.Hash), store.GetCopyMode(frequency))
 	}
-	n.entryHashes = hashes
-	n.store.Presplit(p.ID, slices.Min(hashes), slices.Max(hashes), len(hashes))
-	o, unreadBytes := template, len(entries)-hotBytes
-	for _, o.Hash = range hashes {
-		mode := store.PutSpeculative
-		if len(entries) > unreadBytes {
-			mode = store.PutHot
-		}
-		entries, _ = wire.ParseEntry(entries, &o.Entry) // hashEntries has parsed it
-		n.install(p, &o, fences.GetFence(o.Hash), mode)
-	}
-	return nil
 }
 
-// hashEntries validates a packed sequence of entries of p, and appends their hashes.
-func (n *Node) hashEntries(p *coverage.Partition, entries []byte, hashes []keyspace.Hash) (_ []keyspace.Hash, err error) {
-	var entry keyspace.Entry
-	for len(entries) > 0 {
-		if entries, err = wire.ParseEntry(entries, &entry); err != nil {
-			return nil, err
-		}
-		if located := n.locateKey(entry.Key); located != p {
-			return nil, fmt.Errorf("an entry of partition %d is in the data of partition %d", located.ID, p.ID)
-		}
-		hashes = append(hashes, keyspace.HashKey(entry.Key))
+// installEntries is installBatch for a packed sequence of entries. After an error it has installed nothing.
+func (n *Node) installEntries(p *coverage.Partition, entries []byte, template fill.Observation, fences *fence.Set) error {
+	err := n.batch.Parse(entries, p.ID, n.options.PartitionCount)
+	if err == nil {
+		n.installBatch(p, &n.batch, template, fences)
 	}
-	return hashes, nil
+	return err
 }

@@ -251,7 +251,6 @@ func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
 				n.fills.HandleReply(message)
 			case *wire.TransferChunk:
 				n.recipient.HandleChunk(message)
-				n.requestChunks()
 			}
 		},
 		OnDisconnect: func() {

@@ -61,8 +61,8 @@ type Node struct {
 	isDraining      bool
 	drainStartedAt  clock.Instant
 	isTickScheduled bool
-	// entryHashes is scratch space of installEntries.
-	entryHashes   []keyspace.Hash
+	// batch is scratch space of installEntries.
+	batch         transfer.Batch
 	lookupBuffer  []byte
 	warmUpSamples []warmUpSample
 

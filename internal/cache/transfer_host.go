@@ -32,7 +32,8 @@ func (h transferHost) connect() {
 		MaxUnsentBytes: memory.PeerBytes / 2, SentBytes: h.metrics.transferSentBytes,
 	})
 	h.recipient = transfer.NewRecipient(h.env, h.options.PartitionCount, transfer.RecipientOptions{
-		Host: h, Filters: h.filters, Pacing: h.pacing, MaxBytes: memory.PeerBytes, ReceivedBytes: h.metrics.transferReceivedBytes, Logger: h.options.Logger,
+		Host: h, Store: h.store, Filters: h.filters, Pacing: h.pacing, MaxBytes: memory.PeerBytes,
+		ReceivedBytes: h.metrics.transferReceivedBytes, Logger: h.options.Logger,
 	})
 }
 
@@ -112,9 +113,12 @@ func (h transferHost) RegisterFences(partition keyspace.Partition) (*fence.Set, 
 	return fence.NewSet(floor, p.Epoch), h.makeOffset(floor)
 }
 
-func (h transferHost) InstallChunk(partition keyspace.Partition, chunk *wire.TransferChunk, fences *fence.Set) error {
-	template := fill.Observation{WrittenAt: chunk.Evidence.WrittenAt, AsOf: chunk.Evidence.AsOf, ValidAt: clock.Never, Source: frontend.SourcePeer}
-	return h.installEntries(&h.partitions[partition], chunk.Entries, int(chunk.HotBytes), template, fences)
+func (h transferHost) InstallBatch(partition keyspace.Partition, batch *transfer.Batch, evidence wire.Evidence, fences *fence.Set) {
+	h.installBatch(&h.partitions[partition], batch, makeChunkTemplate(evidence), fences)
+}
+
+func makeChunkTemplate(evidence wire.Evidence) fill.Observation {
+	return fill.Observation{WrittenAt: evidence.WrittenAt, AsOf: evidence.AsOf, ValidAt: clock.Never, Source: frontend.SourcePeer}
 }
 
 func (h transferHost) HandleTransferEnd(partition keyspace.Partition, outcome transfer.Outcome) {

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -67,30 +68,69 @@ func TestLargeFilterArrivesAfterTheFirstChunk(t *testing.T) {
 	f.expectOriginReads(0)
 }
 
-func TestTransferKeepsTheUsageOfEveryReadEntry(t *testing.T) {
-	const readCount = catalogSize / 2 // far more than the hot pass takes
+// startFleetWithReads returns a fleet whose node r1-0 has served far more keys than the hot passes take, some of them often.
+func startFleetWithReads(t *testing.T) *testFleet {
 	f := startFleetWithCatalog(t, 2)
-	for item := range readCount {
-		f.nodes["r1-0"].get(makeKey(item))
+	for item := range catalogSize / 2 {
+		for range 1 + 1000/(1+item*item) {
+			f.nodes["r1-0"].get(makeKey(item))
+		}
 	}
-	node := f.startNode("r0-0", vfs.NewMem())
-	f.waitUntil(2*time.Second, "warm", node.isWarm)
-	if count := countReadEntries(node.store); count != readCount {
-		t.Fatalf("%d entries are marked as read, expected %d", count, readCount)
+	return f
+}
+
+func TestTransferAndSnapshotKeepEveryFrequency(t *testing.T) {
+	f := startFleetWithReads(t)
+	expected := listFrequencies(f.nodes["r1-0"].store)
+	if len(expected) != catalogSize/2 || expected[makeKey(0)] < 8 {
+		t.Fatalf("the donor has %d read entries and key 0 at frequency %d, expected %d and at least 8", len(expected), expected[makeKey(0)], catalogSize/2)
+	}
+	disk := vfs.NewMem()
+	for _, source := range []string{"transfer", "snapshot"} {
+		node := f.startNode("r0-0", disk)
+		f.waitUntil(2*time.Second, "warm", node.isWarm)
+		if frequencies := listFrequencies(node.store); !maps.Equal(frequencies, expected) {
+			t.Fatalf("after the %s, the frequencies are %v, expected %v", source, frequencies, expected)
+		}
+		if receivedBytes := testutil.ToFloat64(node.metrics.transferReceivedBytes); (receivedBytes > 0) != (source == "transfer") {
+			t.Fatalf("the node has received %.0f bytes, expected it to warm from the %s", receivedBytes, source)
+		}
+		f.run(5 * time.Second)
 	}
 }
 
-func countReadEntries(entries *store.Store) (count int) {
-	var read, unread []byte
+func TestTransferOfVersion1KeepsWhichEntriesWereRead(t *testing.T) {
+	f := startFleetWithReads(t)
+	expected := listFrequencies(f.nodes["r1-0"].store)
+	for key := range expected {
+		expected[key] = 1
+	}
+	f.nodes["r1-0"].process.IsVersion1 = true
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "warm", node.isWarm)
+	if frequencies := listFrequencies(node.store); !maps.Equal(frequencies, expected) {
+		t.Fatalf("the frequencies are %v, expected %v", frequencies, expected)
+	}
+}
+
+// listFrequencies returns the frequency of each key that has one.
+func listFrequencies(entries *store.Store) map[string]wire.Frequency {
+	var data []byte
 	for partition := range keyspace.Partition(testPartitionCount) {
 		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
-			cursor, isLast = entries.ScanByUsage(partition, cursor, false, transfer.MaxChunkBytes, &read, &unread)
+			data, cursor, isLast = entries.Scan(partition, cursor, wire.TierAll, transfer.MaxChunkBytes, data)
 		}
 	}
-	for ; len(read) > 0; count++ {
-		read, _ = wire.ParseEntry(read, new(keyspace.Entry)) // an error shows in the count
+	frequencies := map[string]wire.Frequency{}
+	for len(data) > 0 {
+		var entry keyspace.Entry
+		var frequency wire.Frequency
+		data, frequency, _ = wire.ParseRankedEntry(data, &entry) // an error shows in the result
+		if frequency > 0 {
+			frequencies[string(entry.Key)] = frequency
+		}
 	}
-	return count
+	return frequencies
 }
 
 func TestChunksAreCompressedOnlyForARecipientThatKnowsHow(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -167,7 +168,7 @@ func (w *Writer) writeSnapshot(p *partitionFiles, rate int, onDone func(error)) 
 		case isLast:
 			runOnDisk(w.env, writer.Commit, done)
 		default:
-			block, cursor, isLast = w.options.Store.Scan(p.id, cursor, false, snapshotBlockBytes, block[:0])
+			block, cursor, isLast = w.options.Store.Scan(p.id, cursor, wire.TierAll, snapshotBlockBytes, block[:0])
 			snapshotBytes += len(block)
 			startedAt := w.env.Now()
 			blocks.AddTokens(startedAt, -float64(len(block))/snapshotBlockBytes)

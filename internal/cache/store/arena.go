@@ -1,6 +1,10 @@
 package store
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"sync/atomic"
+
+	"example.com/lodestar/internal/keyspace"
+)
 
 const noPage = -1
 
@@ -47,6 +51,8 @@ type arena struct {
 	firstFreePage    int32
 	freePageCount    int // includes the untouched pages
 	touchedPageCount int
+	// touchedBytes is their size, for Prefault.
+	touchedBytes atomic.Int64
 	// releasedPageCount pages were returned to the operating system for good.
 	releasedPageCount int
 
@@ -145,6 +151,7 @@ func (a *arena) takeFreePage() int {
 	if pageIndex == noPage {
 		pageIndex = a.touchedPageCount
 		a.touchedPageCount++
+		a.touchedBytes.Store(int64(a.touchedPageCount) << a.pageShift)
 	} else {
 		a.firstFreePage = a.pages[pageIndex].next
 	}

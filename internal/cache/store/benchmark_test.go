@@ -160,11 +160,11 @@ func measureTransfer(b *testing.B, donor *Store) {
 		for partition := range keyspace.Partition(benchmarkPartitionCount) {
 			for cursor, isLast := keyspace.Hash(0), false; !isLast; {
 				start := time.Now()
-				data, cursor, isLast = donor.Scan(partition, cursor, false, 256<<10, data[:0])
+				data, cursor, isLast = donor.Scan(partition, cursor, wire.TierAll, 256<<10, data[:0])
 				scanTime += time.Since(start)
 				start = time.Now()
 				for remaining := data; len(remaining) > 0; {
-					remaining, _ = wire.ParseEntry(remaining, &entry) // an error shows in the count
+					remaining, _, _ = wire.ParseRankedEntry(remaining, &entry) // an error shows in the count
 					receiver.Put(partition, keyspace.HashKey(entry.Key), &entry, PutSpeculative)
 				}
 				putTime += time.Since(start)

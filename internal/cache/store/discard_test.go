@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -26,7 +27,7 @@ func TestDiscardFamilyHidesOnlyItsEarlierVersions(t *testing.T) {
 		}
 	}
 	var scanned []string
-	for _, entry := range scanPartition(t, s, 0, false, 1<<10) {
+	for _, entry := range scanPartition(t, s, 0, wire.TierAll, 1<<10) {
 		scanned = append(scanned, string(entry.Key))
 	}
 	if slices.Sort(scanned); !slices.Equal(scanned, expected) {

@@ -80,7 +80,7 @@ func parseEntries(t testing.TB, data []byte) (entries []*keyspace.Entry) {
 	for len(data) > 0 {
 		entry := new(keyspace.Entry)
 		var err error
-		if data, err = wire.ParseEntry(data, entry); err != nil {
+		if data, _, err = wire.ParseRankedEntry(data, entry); err != nil {
 			t.Fatal(err)
 		}
 		entries = append(entries, entry)
@@ -89,10 +89,10 @@ func parseEntries(t testing.TB, data []byte) (entries []*keyspace.Entry) {
 }
 
 // scanPartition scans to the end and checks each call's range and size.
-func scanPartition(t testing.TB, s *Store, partition keyspace.Partition, isHotOnly bool, maxBytes int) (entries []*keyspace.Entry) {
+func scanPartition(t testing.TB, s *Store, partition keyspace.Partition, tier wire.Tier, maxBytes int) (entries []*keyspace.Entry) {
 	t.Helper()
 	for cursor := keyspace.Hash(0); ; {
-		data, next, isLast := s.Scan(partition, cursor, isHotOnly, maxBytes, nil)
+		data, next, isLast := s.Scan(partition, cursor, tier, maxBytes, nil)
 		batch := parseEntries(t, data)
 		for _, entry := range batch {
 			hash := s.hashKey(entry.Key)

@@ -4,3 +4,5 @@ package store
 func adviseHugePages([]byte) {}
 
 func adviseSmallPages([]byte) {}
+
+func populateMemory([]byte) {}

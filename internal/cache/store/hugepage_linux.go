@@ -8,3 +8,6 @@ func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAG
 
 // adviseSmallPages keeps the kernel from making released memory resident again as part of a huge page.
 func adviseSmallPages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) }
+
+// populateMemory makes memory resident without changing it. A kernel before 5.14 refuses, which costs only speed.
+func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }

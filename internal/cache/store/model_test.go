@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -145,7 +146,7 @@ func (m *model) checkContents() {
 	}
 	isScanned := map[string]bool{}
 	for partition := range keyspace.Partition(m.store.partitionCount) {
-		for _, entry := range scanPartition(m.t, m.store, partition, false, 1<<(10+m.random.IntN(12))) {
+		for _, entry := range scanPartition(m.t, m.store, partition, wire.TierAll, 1<<(10+m.random.IntN(12))) {
 			if expected := m.entries[string(entry.Key)]; expected == nil || !areEqual(entry, expected) || isScanned[string(entry.Key)] {
 				m.t.Fatalf("Scan returned an incorrect or repeated entry for key %q", entry.Key)
 			}
@@ -203,7 +204,7 @@ func TestEqualOperationsGiveEqualStores(t *testing.T) {
 		if s.GetStats().EvictionCount == 0 {
 			t.Fatal("the workload evicted nothing")
 		}
-		for _, entry := range scanPartition(t, s, 0, false, 1<<16) {
+		for _, entry := range scanPartition(t, s, 0, wire.TierAll, 1<<16) {
 			fmt.Fprintln(&contents[index], string(entry.Key), entry.Version)
 		}
 	}

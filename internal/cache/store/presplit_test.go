@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -12,7 +13,7 @@ func copyWithPresplit(t *testing.T, donor, receiver *Store) (lateSplitCount int)
 	t.Helper()
 	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
 		var data []byte
-		data, cursor, isLast = donor.Scan(0, cursor, false, 64<<10, nil)
+		data, cursor, isLast = donor.Scan(0, cursor, wire.TierAll, 64<<10, nil)
 		entries := parseEntries(t, data)
 		first, last := keyspace.Hash(math.MaxUint64), keyspace.Hash(0)
 		for _, entry := range entries {

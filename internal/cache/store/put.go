@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -14,12 +15,19 @@ const (
 	PutUpdate PutMode = iota
 	// PutDemanded stores an entry that a reader requested, evicting if necessary.
 	PutDemanded
-	// PutHot stores an entry that is hot on another node, evicting if necessary.
-	PutHot
 	// PutSpeculative creates an entry only in free memory or by evicting entries
 	// that were never read. It is not a use.
 	PutSpeculative
+	// PutHot stores an entry that was read once elsewhere, evicting if necessary.
+	// Each mode after it stands for the next frequency.
+	PutHot
 )
+
+// GetCopyMode returns the mode for an entry to which a Scan gave frequency.
+func GetCopyMode(frequency wire.Frequency) PutMode { return PutSpeculative + PutMode(frequency) }
+
+// getFrequency requires a mode of PutHot or later.
+func (m PutMode) getFrequency() usage { return min(frequencyReadOnce+usage(m-PutHot), maxFrequency) }
 
 // PutResult is the outcome of Put.
 type PutResult uint8
@@ -55,9 +63,11 @@ func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry
 	if l := s.findLeaf(root, hash); l != nil {
 		var resident entryView
 		if found := s.findKey(l, hash, entry.Key, &resident); found.bucket != nil {
-			isUse := mode == PutDemanded || mode == PutHot
-			if isUse {
+			isUse := mode == PutDemanded || mode >= PutHot
+			if mode == PutDemanded {
 				found.recordRead(getDraw(s.readCount.Add(1)))
+			} else if isUse && found.getUsage().getFrequency() < mode.getFrequency() {
+				found.setUsage(usageRecent | mode.getFrequency())
 			}
 			previous = resident.version
 			if resident.version > entry.Version || resident.version == entry.Version && resident.kind != keyspace.KindInvalidated {

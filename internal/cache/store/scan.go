@@ -16,44 +16,33 @@ const (
 	maxScanBuckets = 4096
 	// maxEncodingOverhead bounds what wire.AppendEntry adds to a key and a value.
 	maxEncodingOverhead = 1 + binary.MaxVarintLen64 + 2 + 3
-	// A hot scan returns at most 1/hotShareDivisor of a leaf's entries, or minHotCount
-	// if that is more. In a store that never evicts, every entry is eventually read.
-	hotShareDivisor = 32
-	minHotCount     = 8
+	// The hot tiers are shares of each leaf's entries, because in a store that never evicts,
+	// every entry is eventually read. Together they have room for at least minHotCount.
+	hottestShareDivisor = 128
+	hotShareDivisor     = 32
+	minHotCount         = 8
 )
 
-// Scan appends to destination the wire.AppendEntry encodings of the entries of
+// Scan appends to destination the ranked entries (wire.ParseRankedEntry) of
 // partition whose hash is at least cursor and, unless isLast, less than next.
 // A complete scan starts at cursor 0 and continues from next until isLast. It
 // returns each entry that stays resident exactly once. A cursor is valid in any
-// Store. With isHotOnly, Scan returns only the most frequently read entries.
+// Store. It returns only the entries that are in tier when it passes them.
 //
 // Scan appends at most maxBytes, unless the entries of its first hash are
 // larger. Its work is bounded, so it may append nothing without being last. It
 // marks nothing as read.
-func (s *Store) Scan(partition keyspace.Partition, cursor keyspace.Hash, isHotOnly bool, maxBytes int, destination []byte) (entries []byte, next keyspace.Hash, isLast bool) {
-	next, isLast = s.ScanByUsage(partition, cursor, isHotOnly, maxBytes, &destination, &destination)
-	return destination, next, isLast
-}
-
-// ScanByUsage is Scan with one destination for the entries that were read
-// recently and one for the others. The two may be the same.
-func (s *Store) ScanByUsage(partition keyspace.Partition, cursor keyspace.Hash, isHotOnly bool, maxBytes int, read, unread *[]byte) (next keyspace.Hash, isLast bool) {
+func (s *Store) Scan(partition keyspace.Partition, cursor keyspace.Hash, tier wire.Tier, maxBytes int, destination []byte) (_ []byte, next keyspace.Hash, isLast bool) {
 	t := s.partitions[partition].live
 	if t == nil {
-		return math.MaxUint64, true
+		return destination, math.MaxUint64, true
 	}
-	output := scanOutput{read: read, unread: unread}
+	output := scanOutput{data: destination}
 	meanEntryBytes := int(t.liveBytes/max(t.entryCount, 1)) + maxEncodingOverhead/2
 	nextPosition := getPosition(cursor)
 	for leafIndex := range maxScanBuckets / s.bucketCount {
 		l := s.getLeaf(t.getLeafID(nextPosition))
-		var entries []leafEntry
-		if isHotOnly {
-			entries = selectMostFrequent(s.listSlots(l, frequencyReadOnce), max(int(l.entryCount)/hotShareDivisor, minHotCount))
-		} else {
-			entries = s.listSlots(l, frequencyTombstone)
-		}
+		entries := s.listTier(l, tier)
 		// A whole leaf needs no hashes, so a scan ends between leaves if it can.
 		isWhole := leafIndex > 0 || cursor <= getFirstHash(l.firstPosition)
 		if !isWhole || output.size+len(entries)*meanEntryBytes > maxBytes || !s.appendEntries(&output, entries, maxBytes) {
@@ -63,34 +52,48 @@ func (s *Store) ScanByUsage(partition keyspace.Partition, cursor keyspace.Hash, 
 			entries = slices.DeleteFunc(s.hashEntries(entries), func(entry leafEntry) bool { return entry.hash < cursor })
 			count := selectLowestHashes(entries, maxBytes)
 			if s.appendEntries(&output, entries[:count], math.MaxInt); count < len(entries) {
-				return entries[count].hash, false
+				return output.data, entries[count].hash, false
 			}
 		}
 		if l.getEnd() > uint64(getPosition(math.MaxUint64)) {
-			return math.MaxUint64, true
+			return output.data, math.MaxUint64, true
 		}
 		nextPosition = position(l.getEnd())
 	}
-	return getFirstHash(nextPosition), false
+	return output.data, getFirstHash(nextPosition), false
 }
 
-// selectMostFrequent keeps at most maxCount of entries.
-func selectMostFrequent(entries []leafEntry, maxCount int) []leafEntry {
-	if len(entries) <= maxCount {
-		return entries
+// listTier is listSlots for the entries of tier.
+func (s *Store) listTier(l *leaf, tier wire.Tier) []leafEntry {
+	if tier == wire.TierAll {
+		return s.listSlots(l, frequencyTombstone)
 	}
-	var quotas [maxFrequency + 1]int
+	firstRank, endRank := 0, max(int(l.entryCount)/hotShareDivisor, minHotCount)
+	switch hottestCount := endRank * hotShareDivisor / hottestShareDivisor; tier {
+	case wire.TierHottest:
+		endRank = hottestCount
+	case wire.TierHot:
+		firstRank = hottestCount
+	default:
+	}
+	return selectRanks(s.listSlots(l, frequencyReadOnce), firstRank, endRank)
+}
+
+// selectRanks keeps the entries from firstRank to before endRank, in the stable order of falling frequency.
+func selectRanks(entries []leafEntry, firstRank, endRank int) []leafEntry {
+	var nextRanks [maxFrequency + 1]int
 	for _, entry := range entries {
-		quotas[entry.usage.getFrequency()]++
+		nextRanks[entry.usage.getFrequency()]++
 	}
-	for frequency, count := range slices.Backward(quotas[:]) {
-		quotas[frequency] = min(count, maxCount)
-		maxCount -= quotas[frequency]
+	higherCount := 0
+	for frequency, count := range slices.Backward(nextRanks[:]) {
+		nextRanks[frequency] = higherCount
+		higherCount += count
 	}
 	return slices.DeleteFunc(entries, func(entry leafEntry) bool {
-		quota := &quotas[entry.usage.getFrequency()]
-		*quota--
-		return *quota < 0
+		rank := nextRanks[entry.usage.getFrequency()]
+		nextRanks[entry.usage.getFrequency()]++
+		return rank < firstRank || rank >= endRank
 	})
 }
 
@@ -119,15 +122,15 @@ func selectLowestHashes(entries []leafEntry, maxBytes int) int {
 	return count
 }
 
-// scanOutput is the destinations of a scan, and the bytes appended to them.
+// scanOutput is the destination of a scan, and the bytes appended to it.
 type scanOutput struct {
-	read, unread *[]byte
-	size         int
+	data []byte
+	size int
 }
 
 // appendEntries appends all of entries, or none if output would exceed maxBytes.
 func (s *Store) appendEntries(output *scanOutput, entries []leafEntry, maxBytes int) (isAppended bool) {
-	readSize, unreadSize, size := len(*output.read), len(*output.unread), output.size
+	data, start := output.data, len(output.data)-output.size
 	var view entryView
 	s.prefetchEntries(entries, math.MaxInt)
 	for index := range entries {
@@ -138,19 +141,14 @@ func (s *Store) appendEntries(output *scanOutput, entries []leafEntry, maxBytes 
 		if s.getFamilyFloors().isDiscarded(view.getKey(), view.version) {
 			continue
 		}
-		if size+view.keySize+view.valueSize+maxEncodingOverhead > maxBytes {
-			*output.read, *output.unread = (*output.read)[:readSize], (*output.unread)[:unreadSize]
+		if len(data)-start+view.keySize+view.valueSize+maxEncodingOverhead > maxBytes {
 			return false
 		}
-		destination := output.unread
-		if entries[index].usage.getFrequency() >= frequencyReadOnce {
-			destination = output.read
-		}
-		size -= len(*destination)
-		*destination = s.appendEntry(*destination, &view)
-		size += len(*destination)
+		offset := len(data)
+		data = s.appendEntry(data, &view)
+		wire.SetFrequency(data[offset:], entries[index].usage.exportFrequency())
 	}
-	output.size = size
+	output.data, output.size = data, len(data)-start
 	return true
 }
 

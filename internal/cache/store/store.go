@@ -1,7 +1,7 @@
 // Package store holds a cache node's entries outside the Go heap.
 //
 // One goroutine, the writer, calls Put, Scan, Drop, ReleasePage and Close. Any goroutine may
-// call GetBatch, Prefetch and GetStats. A key's hash must be keyspace.HashKey of
+// call GetBatch, Prefetch, Prefault and GetStats. A key's hash must be keyspace.HashKey of
 // it and its partition must be PartitionCount.LocateKey of it: the store
 // recomputes both instead of storing them.
 //
@@ -72,6 +72,9 @@ type Store struct {
 	readCount atomic.Uint64
 	_         [cacheLineBytes]byte
 
+	// prefaultedBytes is the prefix of the pages that Prefault has passed.
+	prefaultedBytes atomic.Int64
+
 	// Written by the writer, and read by GetStats.
 	entryCount, liveBytes, residentBytes, evictionCount atomic.Int64
 
@@ -137,7 +140,8 @@ func (s *Store) GetStats() Stats {
 }
 
 func (s *Store) updateResidentBytes() {
-	size := s.fixedBytes + s.getResidentPageBytes(s.arena.touchedPageCount) - s.arena.releasedPageCount<<s.pageShift + min(s.directoryBytes, s.directoryBudget)
+	pageBytes := s.getResidentPageBytes(max(s.arena.touchedPageCount, int(s.prefaultedBytes.Load()>>s.pageShift)))
+	size := s.fixedBytes + pageBytes - s.arena.releasedPageCount<<s.pageShift + min(s.directoryBytes, s.directoryBudget)
 	if s.policy.hasHistory {
 		size += len(s.history)
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -92,7 +93,7 @@ func TestClosedStoreIsEmpty(t *testing.T) {
 	putRange(s, 0, 10, 10, PutDemanded)
 	s.Close()
 	s.Drop(0)
-	if putRange(s, 0, 10, 10, PutDemanded) != 0 || readRange(s, 0, 10) != 0 || len(scanPartition(t, s, 0, false, 100)) != 0 {
+	if putRange(s, 0, 10, 10, PutDemanded) != 0 || readRange(s, 0, 10) != 0 || len(scanPartition(t, s, 0, wire.TierAll, 100)) != 0 {
 		t.Fatal("a closed store holds entries")
 	}
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -28,6 +30,10 @@ const (
 
 func (u usage) getFrequency() usage { return u & maxFrequency }
 
+func (u usage) exportFrequency() wire.Frequency {
+	return wire.Frequency(max(u.getFrequency(), frequencyAged) - frequencyAged)
+}
+
 func (s slot) getUsageShift() uint { return uint(s.index) * usageBits & 63 }
 
 func (s slot) getUsage() usage { return usage(s.bucket.usages>>s.getUsageShift()) & usageMask }
@@ -44,11 +50,28 @@ func (u usage) addRead(draw uint32) usage {
 	switch frequency := u.getFrequency(); {
 	case u == frequencyTombstone || frequency == maxFrequency:
 		return u | usageRecent
-	case frequency >= frequencyLogarithmic && draw>>((31-frequency+frequencyLogarithmic)&31) != 0:
+	case uint64(draw)*frequency.getReadsPerStep()>>32 != 0:
 		return u | usageRecent
 	default:
 		return usageRecent | max(frequency+1, frequencyReadOnce)
 	}
+}
+
+// getReadsPerStep returns the mean number of reads that raise the frequency u.
+func (u usage) getReadsPerStep() uint64 {
+	return 1 << ((max(u+1, frequencyLogarithmic) - frequencyLogarithmic) & 63)
+}
+
+// DrawFrequency returns the frequency of a value after a Poisson process of expectedReadCount reads, without aging.
+func DrawFrequency(expectedReadCount float64) wire.Frequency {
+	frequency := frequencyAged
+	for ; frequency < maxFrequency; frequency++ {
+		expectedReadCount -= rand.ExpFloat64() * float64(frequency.getReadsPerStep())
+		if expectedReadCount < 0 {
+			break
+		}
+	}
+	return frequency.exportFrequency()
 }
 
 // getDraw returns a pseudo-random number for the read with readIndex. It has no
@@ -101,6 +124,9 @@ func (s *Store) getInitialUsage(hash keyspace.Hash, kind keyspace.Kind, mode Put
 	}
 	if mode == PutSpeculative {
 		return unread
+	}
+	if mode >= PutHot {
+		return usageRecent | mode.getFrequency()
 	}
 	if s.policy.hasHistory {
 		if element, fingerprint := s.locateHistory(hash); *element == fingerprint {

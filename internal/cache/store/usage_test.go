@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -58,7 +59,7 @@ func measureHotScan(t testing.TB, s *Store, first, readsPerEntry int) (readPerce
 			putRange(s, index, index+1, 0, PutUpdate)
 		}
 	}
-	entries := scanPartition(t, s, 0, true, 1<<20)
+	entries := scanPartition(t, s, 0, wire.TierBothHot, 1<<20)
 	for _, entry := range entries {
 		index, _ := strconv.Atoi(string(entry.Key[len("key:"):]))
 		rank := float64(1 + (index-first+entryCount)%entryCount)
@@ -92,5 +93,26 @@ func BenchmarkHotScanCoverage(b *testing.B) {
 				b.ReportMetric(entryPercent, "%entries")
 			}
 		})
+	}
+}
+
+func TestDrawFrequencyMatchesRealReads(t *testing.T) {
+	const entryCount, readsPerEntry = 4000, 100
+	s, random := newTestStore(t, 8<<20, 1), rand.New(rand.NewPCG(1, 2))
+	putRange(s, 0, entryCount, 0, PutSpeculative)
+	for range entryCount * readsPerEntry {
+		index := random.IntN(entryCount)
+		readRange(s, index, index+1)
+	}
+	data, _, _ := s.Scan(0, 0, wire.TierAll, math.MaxInt32, nil)
+	var difference float64
+	for range entryCount {
+		var frequency wire.Frequency
+		data, frequency, _ = wire.ParseRankedEntry(data, new(keyspace.Entry)) // an error shows in the mean
+		difference += (float64(frequency) - float64(DrawFrequency(readsPerEntry))) / entryCount
+	}
+	// The standard error is about 0.02.
+	if math.Abs(difference) > 0.15 {
+		t.Fatalf("the mean frequencies differ by %.2f, expected at most 0.15", difference)
 	}
 }

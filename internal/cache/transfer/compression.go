@@ -15,42 +15,51 @@ const (
 	skippedChunkCount = 63
 )
 
-// compressor compresses a donor's chunks while that saves enough bytes.
-type compressor struct {
-	buffer []byte
+// compressionPolicy compresses a donor's chunks while that saves enough bytes.
+type compressionPolicy struct {
 	// skipBytes is the size of the entries still to send before the next attempt.
 	skipBytes int
-	// ratio is by how much the last chunk shrank, or 0 if it was not compressed.
+	// ratio is by how much the last attempt shrank its chunk, or 0 before the first.
 	ratio float64
 }
 
-// compressChunk may replace chunk.Entries with a buffer that is valid until the next call.
-func (c *compressor) compressChunk(chunk *wire.TransferChunk) {
+// shouldCompress reports whether to attempt a chunk of entryBytes.
+func (c *compressionPolicy) shouldCompress(entryBytes int) bool {
 	if c.skipBytes > 0 {
-		c.skipBytes -= len(chunk.Entries)
-		return
+		c.skipBytes -= entryBytes
+		return false
 	}
-	c.buffer = s2.Encode(c.buffer[:cap(c.buffer)], chunk.Entries)
-	if len(c.buffer)*100 > len(chunk.Entries)*maxCompressedPercent {
-		c.ratio, c.skipBytes = 0, skippedChunkCount*len(chunk.Entries)
-		return
-	}
-	c.ratio = float64(len(chunk.Entries)) / float64(len(c.buffer))
-	chunk.Entries, chunk.IsCompressed = c.buffer, true
+	return entryBytes > 0
 }
 
-// decompressChunk replaces compressed entries with a buffer that is valid until the next call.
-func (c *compressor) decompressChunk(chunk *wire.TransferChunk) error {
-	if !chunk.IsCompressed {
+func (c *compressionPolicy) recordAttempt(b *chunkBuffer) {
+	c.ratio = float64(len(b.plain)) / float64(len(b.Entries))
+	if !b.IsCompressed {
+		c.skipBytes = skippedChunkCount * len(b.plain)
+	}
+}
+
+func (c *compressionPolicy) getExpectedRatio() float64 { return max(c.ratio, 1) }
+
+// compressEntries replaces the entries with their compressed form, if that is small enough.
+func (b *chunkBuffer) compressEntries() {
+	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.Entries)
+	if len(b.compressed)*100 <= len(b.Entries)*maxCompressedPercent {
+		b.Entries, b.IsCompressed = b.compressed, true
+	}
+}
+
+func (b *chunkBuffer) decompressEntries() error {
+	if !b.IsCompressed {
 		return nil
 	}
-	if size, err := s2.DecodedLen(chunk.Entries); err != nil || size > wire.MaxFrameBytes {
+	if size, err := s2.DecodedLen(b.Entries); err != nil || size > wire.MaxFrameBytes {
 		return fmt.Errorf("compressed entries declare %d bytes, expected 1 to %d", size, wire.MaxFrameBytes)
 	}
-	entries, err := s2.Decode(c.buffer, chunk.Entries)
+	entries, err := s2.Decode(b.plain, b.Entries)
 	if err != nil {
 		return fmt.Errorf("decompress entries: %w", err)
 	}
-	c.buffer, chunk.Entries, chunk.IsCompressed = entries, entries, false
+	b.plain, b.Entries, b.IsCompressed = entries, entries, false
 	return nil
 }

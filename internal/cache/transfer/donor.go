@@ -47,8 +47,9 @@ type Donor struct {
 	queue []queuedRequest
 	// isDeferred and isTimerSet each mean that a call of ServeRequests is pending.
 	isDeferred, isTimerSet bool
-	entries, unreadEntries []byte
-	compressor             compressor
+	compression            compressionPolicy
+	// compressingCount chunks are being compressed outside the turns.
+	compressingCount int
 }
 
 type queuedRequest struct {
@@ -112,14 +113,18 @@ func (d *Donor) ServeRequests() {
 			chunk.Status = status
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case request.conn.GetBufferedBytes() > d.MaxUnsentBytes:
-		case isBehind || pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
-			hasReadyRequest = hasReadyRequest || !isBehind
+		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
+			waiting = append(waiting, request)
+			continue
+		case pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
+			hasReadyRequest = true
 			waiting = append(waiting, request)
 			continue
 		default:
 			sentCount++
 			chunk.Status, chunk.Evidence, chunk.Wait = wire.TransferOK, evidence, now.Sub(request.receivedAt)
-			d.fillChunk(&chunk, &request)
+			d.sendChunk(acquireChunkBuffer(&chunk), &request)
+			continue
 		}
 		request.conn.Send(&chunk)
 	}
@@ -134,18 +139,43 @@ func (d *Donor) ServeRequests() {
 	}
 }
 
+// sendChunk completes chunk, and sends it in this turn or, after compressing it, in a later one.
+func (d *Donor) sendChunk(chunk *chunkBuffer, request *queuedRequest) {
+	d.fillChunk(chunk, request)
+	conn := request.conn
+	if conn.GetVersion() == wire.Version1 || !d.compression.shouldCompress(len(chunk.Entries)) {
+		d.finishChunk(chunk, conn, 0)
+		return
+	}
+	expectedBytes := int(float64(len(chunk.Entries))/d.compression.getExpectedRatio()) + len(chunk.Filter)
+	d.Pacing.Send.ChargeBytes(d.env.Now(), expectedBytes)
+	d.compressingCount++
+	d.env.Go(chunk.compressEntries, func() {
+		d.compressingCount--
+		d.compression.recordAttempt(chunk)
+		d.finishChunk(chunk, conn, expectedBytes)
+		d.DeferRequests()
+	})
+}
+
+// finishChunk sends and releases a chunk, of which the rate has been charged chargedBytes.
+func (d *Donor) finishChunk(chunk *chunkBuffer, conn rpc.Conn, chargedBytes int) {
+	size := len(chunk.Entries) + len(chunk.Filter)
+	d.Pacing.MarkUsed()
+	d.Pacing.Send.ChargeBytes(d.env.Now(), size-chargedBytes)
+	d.SentBytes.Add(float64(size))
+	conn.Send(&chunk.TransferChunk)
+	chunk.release()
+}
+
 // fillChunk adds the entries and the part of the filter that request asks for.
-func (d *Donor) fillChunk(chunk *wire.TransferChunk, request *queuedRequest) {
-	pacer := &d.Pacing.Send
-	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), int(pacer.GetRate()*maxChunkDuration.Seconds()*max(d.compressor.ratio, 1)))
-	d.entries, d.unreadEntries = d.entries[:0], d.unreadEntries[:0]
-	chunk.NextCursor, chunk.IsLast = d.Store.ScanByUsage(request.Partition, request.Cursor, request.IsHotOnly, maxBytes, &d.entries, &d.unreadEntries)
-	chunk.HotBytes = uint32(len(d.entries))
-	d.entries = append(d.entries, d.unreadEntries...)
-	chunk.Entries = d.entries
+func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest) {
+	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), int(d.Pacing.Send.GetRate()*maxChunkDuration.Seconds()*d.compression.getExpectedRatio()))
+	chunk.plain, chunk.NextCursor, chunk.IsLast = d.Store.Scan(request.Partition, request.Cursor, request.Tier, maxBytes, chunk.plain[:0])
+	chunk.Entries = chunk.plain
 	isVersion1 := request.conn.GetVersion() == wire.Version1
-	if !isVersion1 {
-		d.compressor.compressChunk(chunk)
+	if isVersion1 {
+		chunk.compressed = convertToVersion1(&chunk.TransferChunk, chunk.compressed)
 	}
 	if filter := d.Filters.GetFilter(request.Partition); filter != nil && (!isVersion1 || !filter.HasGrown()) {
 		chunk.FilterBytes = uint32(min(filter.GetBytes(), existence.MaxBytes))
@@ -153,7 +183,4 @@ func (d *Donor) fillChunk(chunk *wire.TransferChunk, request *queuedRequest) {
 			chunk.Filter, _ = filter.AppendPart(nil, first, existence.MaxBytes)
 		}
 	}
-	size := len(chunk.Entries) + len(chunk.Filter)
-	pacer.ChargeBytes(d.env.Now(), size)
-	d.SentBytes.Add(float64(size))
 }

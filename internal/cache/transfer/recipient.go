@@ -16,6 +16,7 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/filters"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -44,8 +45,8 @@ type Host interface {
 	GetRequiredScan(partition keyspace.Partition) wire.ScanID
 	// RegisterFences returns fences at the partition's floor, and that floor.
 	RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset)
-	// InstallChunk installs uncompressed entries whose evidence fences admits.
-	InstallChunk(partition keyspace.Partition, chunk *wire.TransferChunk, fences *fence.Set) error
+	// InstallBatch installs entries whose evidence fences admits.
+	InstallBatch(partition keyspace.Partition, batch *Batch, evidence wire.Evidence, fences *fence.Set)
 	// HandleTransferEnd reports the end of a transfer that was not stopped.
 	HandleTransferEnd(partition keyspace.Partition, outcome Outcome)
 	// HandleAllReceived reports that the last transfer has ended, and that some ended as Received.
@@ -55,6 +56,7 @@ type Host interface {
 // RecipientOptions connects a Recipient to its node.
 type RecipientOptions struct {
 	Host    Host
+	Store   *store.Store
 	Filters *filters.Set
 	Pacing  *Pacing
 	// MaxBytes bounds the chunks in the memory of this node, and those that one donor holds for it.
@@ -77,7 +79,8 @@ type Recipient struct {
 	donors        donorTable
 	// activeDonorCount donors have a request in flight.
 	activeDonorCount int
-	compressor       compressor
+	// decodingBytes is the memory of the chunks that have arrived and are not yet installed.
+	decodingBytes int
 }
 
 type chunkRequest struct {
@@ -162,7 +165,7 @@ func (r *Recipient) AbandonRequests(link *rpc.Link) {
 	}
 }
 
-// RequestChunks fills the window of requests, with every hot pass first.
+// RequestChunks fills the window of requests, the hottest tiers first.
 func (r *Recipient) RequestChunks() {
 	if len(r.transfers) == 0 {
 		return
@@ -176,7 +179,7 @@ func (r *Recipient) RequestChunks() {
 		}
 	}
 	hasRoom := true
-	for _, current := range []phase{phaseHotPass, phaseFullPass} {
+	for current := range phaseEnded {
 		for _, t := range r.transfers {
 			isIdle := t.request == nil && r.env.Now() >= t.retryAt
 			if hasRoom && isIdle && t.phase == current {
@@ -186,7 +189,7 @@ func (r *Recipient) RequestChunks() {
 	}
 	r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool { return t.phase == phaseEnded })
 	if len(r.transfers) == 0 && r.hasReceived {
-		r.hasReceived, r.compressor = false, compressor{}
+		r.hasReceived = false
 		r.Host.HandleAllReceived()
 	}
 }
@@ -217,7 +220,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	}
 	donor.requestCount++
 	donor.link.Send(&wire.TransferRequest{
-		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, IsHotOnly: t.IsHotPass(),
+		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, Tier: t.getTier(),
 		MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
 		ScanID: r.Host.GetRequiredScan(t.partition),
 	})
@@ -233,31 +236,65 @@ func (r *Recipient) hasMemoryFor(donor *donorState) bool {
 	return donor.requestCount < r.MaxBytes/2/MaxChunkBytes
 }
 
-// HandleChunk handles a donor's reply. The caller then calls RequestChunks.
-func (r *Recipient) HandleChunk(chunk *wire.TransferChunk) {
-	index := slices.IndexFunc(r.requests, func(request *chunkRequest) bool { return request.id == chunk.ID })
+// HandleChunk handles a donor's reply. Its request, and so its fences, last until its entries are installed.
+func (r *Recipient) HandleChunk(message *wire.TransferChunk) {
+	index := slices.IndexFunc(r.requests, func(request *chunkRequest) bool { return request.id == message.ID })
 	if index < 0 {
 		return
 	}
-	request, now := r.requests[index], r.env.Now()
-	t, size := request.transfer, len(chunk.Entries)+len(chunk.Filter)
-	r.endRequest(request)
+	request := r.requests[index]
+	t, size := request.transfer, len(message.Entries)+len(message.Filter)
 	r.Pacing.MarkUsed()
-	r.Pacing.Receive.ChargeBytes(now, size-t.expectedBytes)
+	r.Pacing.Receive.ChargeBytes(r.env.Now(), size-t.expectedBytes)
 	r.ReceivedBytes.Add(float64(size))
-	t.expectedBytes = len(chunk.Entries)
+	t.expectedBytes = len(message.Entries)
+	chunk := acquireChunkBuffer(message)
+	chunk.copyContent()
+	r.decodeChunk(request, chunk)
+}
+
+// decodeChunk leaves to other cores whatever needs no turn. Past MaxBytes it works in this
+// turn, which keeps the connections from being read.
+func (r *Recipient) decodeChunk(request *chunkRequest, chunk *chunkBuffer) {
+	partition, size := request.transfer.partition, max(len(chunk.Entries)+len(chunk.Filter), chunkBufferBytes)
+	var err error
+	work := func() {
+		err = chunk.decodeEntries(partition, keyspace.PartitionCount(len(r.byPartition)))
+		r.Store.Prefault()
+	}
+	done := func() {
+		r.decodingBytes -= size
+		if request.transfer.request == request {
+			r.completeRequest(request, chunk, err)
+		}
+		chunk.release()
+		r.RequestChunks()
+	}
+	r.decodingBytes += size
+	if len(chunk.Entries) > 0 && r.decodingBytes <= r.MaxBytes {
+		r.env.Go(work, done)
+		return
+	}
+	work()
+	done()
+}
+
+// completeRequest installs a decoded chunk, and advances its transfer.
+func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, decodeErr error) {
+	t, now := request.transfer, r.env.Now()
+	r.endRequest(request)
 	switch {
 	case chunk.Status == wire.TransferCold:
 		// The transfer keeps its turn, so that it hears from the other donors before the report expires.
 		t.coldDonors, t.coldReportedAt = append(t.coldDonors, request.donor.link), now
 		return
-	case chunk.Status != wire.TransferOK || !r.installChunk(request, chunk):
+	case chunk.Status != wire.TransferOK || !r.installChunk(request, chunk, decodeErr):
 		t.failedDonor, t.retryAt = request.donor.link, now.Add(busyRetryDelay)
 	default:
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
-		t.advance(chunk, r.Filters.GetNextPart(t.partition))
+		t.advance(&chunk.TransferChunk, r.Filters.GetNextPart(t.partition))
 	}
 	if t.phase == phaseEnded {
 		r.finishTransfer(t, Received)
@@ -267,21 +304,19 @@ func (r *Recipient) HandleChunk(chunk *wire.TransferChunk) {
 	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *Transfer) bool { return other == t }), t)
 }
 
-// installChunk reports whether the chunk was usable.
-func (r *Recipient) installChunk(request *chunkRequest, chunk *wire.TransferChunk) bool {
+// installChunk reports whether the chunk was usable. err is that of its decoding.
+func (r *Recipient) installChunk(request *chunkRequest, chunk *chunkBuffer, err error) bool {
 	if chunk.Evidence.LogID != request.logID || !request.fences.CanAdmit(chunk.Evidence.AsOf) {
 		return false
 	}
 	partition := request.transfer.partition
-	err := r.compressor.decompressChunk(chunk)
 	if err == nil {
 		err = r.Filters.InstallPart(partition, chunk.Filter, request.fences.GetHashes())
 	}
-	if err == nil {
-		err = r.Host.InstallChunk(partition, chunk, request.fences)
-	}
 	if err != nil {
 		r.Logger.Error("a donor sent a malformed chunk", "donor", request.donor.link.GetAddress(), "error", err)
+		return false
 	}
-	return err == nil
+	r.Host.InstallBatch(partition, &chunk.batch, chunk.Evidence, request.fences)
+	return true
 }

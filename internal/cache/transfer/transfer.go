@@ -21,9 +21,10 @@ const (
 type phase uint8
 
 const (
-	// phaseHotPass copies the most frequently read entries.
-	phaseHotPass phase = iota
-	// phaseFullPass copies all entries, and what remains of the filter.
+	phaseHottestPass phase = iota
+	phaseHotPass
+	// phaseFullPass copies what remains of the filter, and all entries. That includes the 1/32 of
+	// the earlier passes, because ranks differ between passes and between donors.
 	phaseFullPass
 	phaseEnded
 )
@@ -56,7 +57,11 @@ func newTransfer(partition keyspace.Partition, needsFilter bool) *Transfer {
 }
 
 // IsHotPass reports whether the transfer is still copying the hottest entries.
-func (t *Transfer) IsHotPass() bool { return t.phase == phaseHotPass }
+func (t *Transfer) IsHotPass() bool { return t.phase < phaseFullPass }
+
+func (t *Transfer) getTier() wire.Tier {
+	return [...]wire.Tier{phaseHottestPass: wire.TierHottest, phaseHotPass: wire.TierHot, phaseFullPass: wire.TierAll}[t.phase]
+}
 
 // HasNoWarmDonor reports whether the owner in this region was cold while no other responsive
 // one was warm. The node then loses nothing by taking the partition over.
@@ -89,7 +94,7 @@ func (t *Transfer) advance(chunk *wire.TransferChunk, nextPart existence.Cursor)
 	case !chunk.IsLast:
 		t.cursor = chunk.NextCursor
 	case t.IsHotPass():
-		t.phase, t.cursor = phaseFullPass, 0
+		t.phase, t.cursor = t.phase+1, 0
 	case t.filterBytes > 0 && chunk.FilterBytes > 0:
 		// The last chunk is repeated with the rest of the filter.
 		t.chunkBytes = MaxChunkBytes

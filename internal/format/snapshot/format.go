@@ -32,8 +32,9 @@ const MaxBlockBytes = 4 << 20
 var ErrCorrupt = errors.New("corrupt snapshot")
 
 const (
-	magic            = "LODESNAP"
-	formatVersion    = 1
+	magic = "LODESNAP"
+	// Format 1 differs only in that no entry has a wire.Frequency.
+	formatVersion    = 2
 	preambleBytes    = len(magic) + 4
 	frameHeaderBytes = 1 + 4 + 8
 )

@@ -56,8 +56,8 @@ func (r *Reader) readMetadata(partition keyspace.Partition) error {
 	if string(preamble[:len(magic)]) != magic {
 		return fmt.Errorf("magic is %q, expected %q", preamble[:len(magic)], magic)
 	}
-	if version := binary.LittleEndian.Uint32(preamble[len(magic):]); version != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(preamble[len(magic):]); version < 1 || version > formatVersion {
+		return fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	_, header, err := r.readFrame(nil, frameHeader)
 	if err != nil {

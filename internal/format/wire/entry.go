@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"example.com/lodestar/internal/keyspace"
 )
@@ -21,14 +22,14 @@ func AppendEntry(destination []byte, entry *keyspace.Entry) []byte {
 // ParseEntry decodes the first entry of data and returns the remainder.
 // entry.Key and entry.Value alias data.
 func ParseEntry(data []byte, entry *keyspace.Entry) ([]byte, error) {
-	return parseEntry(data, entry, keyspace.KindInvalidated)
+	return parseEntry(data, entry, math.MaxUint8, keyspace.KindInvalidated)
 }
 
-func parseEntry(data []byte, entry *keyspace.Entry, lastKind keyspace.Kind) ([]byte, error) {
-	if len(data) == 0 || data[0] < byte(keyspace.KindValue) || data[0] > byte(lastKind) {
+func parseEntry(data []byte, entry *keyspace.Entry, kindBits byte, lastKind keyspace.Kind) ([]byte, error) {
+	if len(data) == 0 || data[0]&kindBits < byte(keyspace.KindValue) || data[0]&kindBits > byte(lastKind) {
 		return nil, fmt.Errorf("%w: entry kind is missing or unknown", ErrMalformed)
 	}
-	entry.Kind = keyspace.Kind(data[0])
+	entry.Kind = keyspace.Kind(data[0] & kindBits)
 	version, data := parseUvarint(data[1:])
 	keySize, data := parseUvarint(data)
 	valueSize, data := parseUvarint(data)
@@ -56,11 +57,14 @@ func ParseRecord(data []byte, record *keyspace.Record) ([]byte, error) {
 		return nil, fmt.Errorf("%w: record slot is %d, expected below %d", ErrMalformed, slot, keyspace.SlotCount)
 	}
 	record.Index, record.Slot = keyspace.Index(index), keyspace.Slot(slot)
-	return parseEntry(data, &record.Entry, keyspace.KindDiscarded)
+	return parseEntry(data, &record.Entry, math.MaxUint8, keyspace.KindDiscarded)
 }
 
 // parseUvarint returns a nil remainder if data does not start with a varint.
 func parseUvarint(data []byte) (uint64, []byte) {
+	if len(data) > 0 && data[0] <= math.MaxInt8 {
+		return uint64(data[0]), data[1:]
+	}
 	value, size := binary.Uvarint(data)
 	if size <= 0 {
 		return 0, nil

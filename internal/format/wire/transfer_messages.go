@@ -27,8 +27,8 @@ type TransferRequest struct {
 	Required keyspace.Offset
 	// Cursor is the least key hash to send. It is valid at any donor.
 	Cursor keyspace.Hash
-	// IsHotOnly restricts the chunk to the most frequently read entries.
-	IsHotOnly bool
+	// Tier selects the entries. A donor of Version1 takes each hot tier for TierBothHot.
+	Tier Tier
 	// MaxBytes bounds the chunk's entries, unless those of its first hash are larger.
 	MaxBytes uint32
 	// MaxFilterBytes asks for a part of the partition's existence filter too, if it has at most this size.
@@ -48,10 +48,15 @@ func (m *TransferRequest) Code(c *Codec) {
 	Int(c, &m.Partition)
 	Offset(c, &m.Required)
 	Int(c, &m.Cursor)
-	Bool(c, &m.IsHotOnly)
+	isHotOnly := m.Tier != TierAll
+	Bool(c, &isHotOnly)
+	if isHotOnly && m.Tier == TierAll {
+		m.Tier = TierBothHot
+	}
 	Int(c, &m.MaxBytes)
 	Int(c, &m.MaxFilterBytes)
 	if c.HasFieldsOf(Version2) {
+		Int(c, &m.Tier)
 		Int(c, &m.FilterCursor)
 		Int(c, &m.ScanID)
 	}
@@ -63,9 +68,10 @@ type TransferChunk struct {
 	Status TransferStatus
 	// Evidence applies to every entry and to the filter.
 	Evidence Evidence
-	// Entries is a sequence that AppendEntry built.
+	// Entries is a sequence for ParseRankedEntry.
 	Entries []byte
 	// HotBytes is the size of the prefix of Entries that holds recently read entries.
+	// From Version2 on it is 0, and each entry has a Frequency.
 	HotBytes uint32
 	// FilterBytes is the size of a part of the donor's existence filter, also if Filter omits it.
 	FilterBytes uint32
@@ -74,7 +80,7 @@ type TransferChunk struct {
 	IsLast      bool
 	// Wait is the time from the request's arrival to this reply.
 	Wait time.Duration
-	// IsCompressed means that Entries is an S2 block. HotBytes refers to its content.
+	// IsCompressed means that Entries is an S2 block.
 	IsCompressed bool
 }
 

@@ -43,6 +43,8 @@ type ExportOptions struct {
 	Server string `json:"server,omitempty"`
 	// Shard is the origin's. Only its partitions are exported.
 	Shard keyspace.Shard `json:"-"`
+	// GetFrequency, if set, ranks each key for the nodes that load the export. Calls overlap.
+	GetFrequency func(key []byte) wire.Frequency `json:"-"`
 	// OnProgress, if set, is called after each partition. Calls do not overlap.
 	OnProgress func(doneCount, partitionCount int) `json:"-"`
 }
@@ -161,7 +163,12 @@ func (s *ExportSource) writePartition(ctx context.Context, fs vfs.FS, options *E
 	defer writer.Abort()
 	var block []byte
 	err = s.ScanEntries(partition, func(entry *keyspace.Entry) error {
-		if block = wire.AppendEntry(block, entry); len(block) < exportBlockBytes {
+		start := len(block)
+		block = wire.AppendEntry(block, entry)
+		if options.GetFrequency != nil {
+			wire.SetFrequency(block[start:], options.GetFrequency(entry.Key))
+		}
+		if len(block) < exportBlockBytes {
 			return nil
 		}
 		err := errors.Join(writer.WriteBlock(block), ctx.Err())

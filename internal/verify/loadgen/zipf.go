@@ -1,7 +1,9 @@
 package loadgen
 
 import (
+	"cmp"
 	"math"
+	"math/big"
 	"math/bits"
 	"math/rand/v2"
 )
@@ -54,6 +56,18 @@ func (z *zipfSampler) drawRank(random *rand.Rand) uint64 {
 func (z *zipfSampler) getItem(rank uint64) uint64 {
 	high, low := bits.Mul64(rank, z.stride)
 	return (bits.Rem64(high, low, z.itemCount) + z.offset) % z.itemCount
+}
+
+// NewZipfShares returns a function that gives the share of a generator's draws that select an item below
+// itemCount, at the default exponent.
+func NewZipfShares(itemCount, seed uint64) func(item uint64) float64 {
+	z := newZipfSampler(itemCount, defaultZipfExponent, seed)
+	inverseStride := new(big.Int).ModInverse(new(big.Int).SetUint64(z.stride), new(big.Int).SetUint64(itemCount)).Uint64()
+	return func(item uint64) float64 {
+		high, low := bits.Mul64(item+itemCount-z.offset, inverseStride)
+		rank := cmp.Or(bits.Rem64(high, low, itemCount), itemCount)
+		return math.Pow(float64(rank), -z.exponent) / (z.lastArea - z.firstArea)
+	}
 }
 
 // integrate returns the integral of t^-exponent from 1 to x.

@@ -77,3 +77,17 @@ func TestHotItemsAreSpread(t *testing.T) {
 		}
 	}
 }
+
+func TestZipfSharesMatchTheDraws(t *testing.T) {
+	const itemCount, drawCount, seed = 100, 200_000, 7
+	sampler, getShare, random := newZipfSampler(itemCount, defaultZipfExponent, seed), NewZipfShares(itemCount, seed), rand.New(rand.NewPCG(1, 2))
+	var counts [itemCount]float64
+	for range drawCount {
+		counts[sampler.drawItem(random)]++
+	}
+	for item, count := range counts {
+		if expected := drawCount * getShare(uint64(item)); math.Abs(count-expected) > 5*math.Sqrt(expected) {
+			t.Errorf("item %d was drawn %.0f times, expected about %.0f", item, count, expected)
+		}
+	}
+}

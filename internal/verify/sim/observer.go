@@ -145,7 +145,7 @@ func (n *cacheNode) checkEntries(data []byte, evidence *wire.Evidence) {
 	for len(data) > 0 {
 		var entry keyspace.Entry
 		var err error
-		data, err = wire.ParseEntry(data, &entry)
+		data, _, err = wire.ParseRankedEntry(data, &entry)
 		requireNoError(err)
 		n.checkEvidence(parseKey(entry.Key), entry.Version, evidence, 0)
 	}
