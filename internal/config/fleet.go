@@ -137,7 +137,7 @@ func NewFleet(directory string) *Fleet {
 		}},
 		Log: Log{Retention: Duration{15 * time.Minute}, RetentionBytes: 8 << 30},
 		Cache: Cache{
-			Memory: 256 << 20, TransferRate: 64 << 20, RequestTimeout: Duration{time.Second}, FailureGrace: Duration{5 * time.Minute},
+			Memory: 256 << 20, TransferRate: 1 << 30, RequestTimeout: Duration{time.Second}, FailureGrace: Duration{5 * time.Minute},
 		},
 		Clients: Clients{TLS: true, RequireCredentials: true, IdleTimeout: Duration{10 * time.Minute}, MaxConnections: 10000},
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	GatewaysPerRegion int             `toml:"gateways_per_region" default:"0" help:"Gateways in each region. Their ports follow all others."`
 	GatewayMemory     config.ByteSize `toml:"gateway_memory" default:"1GiB" help:"Limit on the resident memory of each gateway."`
 	CacheMemory       config.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
-	TransferRate      config.ByteSize `toml:"transfer_rate" default:"64MiB" help:"The most bytes per second that each cache node sends as a donor."`
+	TransferRate      config.ByteSize `toml:"transfer_rate" default:"1GiB" help:"The most bytes per second that each cache node sends as a donor."`
 	LogRetention      config.Duration `toml:"log_retention" default:"15m" help:"Age at which log records are trimmed."`
 	FailureGrace      config.Duration `toml:"failure_grace" default:"5m" help:"How long an unreachable cache node keeps its partitions."`
 	LogInlineLimit    config.ByteSize `toml:"log_inline_limit" default:"4KiB" help:"Largest value that a record carries; 0 makes every record a plain invalidation."`
