@@ -204,8 +204,8 @@ func (r *Router) rerouteSent(l *link) {
 // handleSlowAttempts visits each attempt that reaches hedgeDelay, once. It watches its
 // deadline, and hedges it to an owner with spare capacity while the budget lasts.
 func (r *Router) handleSlowAttempts(l *link) {
-	// An overloaded node is slow for every read, and a gateway hedges by itself.
-	canHedge := l.role == roleNode && l.status.Load == flow.LoadNormal && r.now >= l.hedgesResumeAt
+	// An overloaded region is slow for every read, and a gateway hedges by itself.
+	canHedge := l.role == roleNode && (l.status.Load == flow.LoadNormal || l.isOutlier) && r.now >= l.hedgesResumeAt
 	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-hedgeDelay)) {
 		if operation == nil {
 			continue

@@ -71,13 +71,15 @@ const (
 
 // link is the router's state for one node or gateway, across reconnections.
 type link struct {
-	health   health
-	duty     duty
-	role     role
-	batch    linkBatch
-	attempts attemptTable
-	throttle flow.Throttle
-	status   native.Status
+	health health
+	duty   duty
+	role   role
+	// isOutlier is true while the node is one of a few slow ones in its region.
+	isOutlier bool
+	batch     linkBatch
+	attempts  attemptTable
+	throttle  flow.Throttle
+	status    native.Status
 
 	member wire.Member
 	// shard and region are nil unless the role is roleNode.

@@ -106,6 +106,7 @@ func (r *Router) detectStalls(pause time.Duration) clock.Instant {
 	silentAt := forever
 	for _, g := range r.regions {
 		g.updateRoundTrip()
+		g.markOutliers(r.now)
 		silentAt = min(silentAt, g.detectSilence(r.now, pause))
 	}
 	return silentAt

@@ -14,6 +14,8 @@ const (
 	minSilentLinkCount = 3
 	// regionStallMargin replaces routing.StallMargin for those pings. It can be shorter, because one node's delay cannot exceed it.
 	regionStallMargin = 30 * time.Millisecond
+	// At most one in outlierDivisor of a region's nodes is an outlier.
+	outlierDivisor = 6
 )
 
 // region is the state of the links to one region's nodes, of all shards.
@@ -61,6 +63,28 @@ func (g *region) updateRoundTrip() {
 		if l.IsConnected() {
 			g.roundTrip = min(g.roundTrip, l.GetRoundTrip())
 		}
+	}
+}
+
+// markOutliers finds the few nodes that are much slower than their region, as on a busy host. Their reads
+// may leave the region. If many are slow, the region is overloaded, and its load stays there (I9).
+func (g *region) markOutliers(now clock.Instant) {
+	slowCount := 0
+	for _, l := range g.links {
+		roundTrip := l.GetRoundTrip()
+		if l.IsPingPending() {
+			roundTrip = max(roundTrip, now.Sub(l.GetPingedAt()))
+		}
+		l.isOutlier = l.health == healthReady && (l.status.Load != flow.LoadNormal || roundTrip > g.roundTrip+routing.StallMargin)
+		if l.isOutlier {
+			slowCount++
+		}
+	}
+	if slowCount <= len(g.links)/outlierDivisor {
+		return
+	}
+	for _, l := range g.links {
+		l.isOutlier = false
 	}
 }
 

@@ -105,7 +105,7 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 		return s.selectWriteLink(operation.slot, r.now)
 	case reply.Code == frontend.RefusalOverloaded:
 		// A region's own overload stays there (I9). A read that had already left its region may use any other with room.
-		if l.member.Region == r.region {
+		if l.member.Region == r.region && !l.isOutlier {
 			return nil
 		}
 	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:

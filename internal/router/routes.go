@@ -84,7 +84,7 @@ func (t *routeTable) selectLink(operation *Operation, level health, excluded *li
 		}
 	}
 	if owner != nil {
-		return t.avoidWarmingOwner(owner, operation.slot, excluded)
+		return t.avoidOutlier(t.avoidWarmingOwner(owner, operation.slot, excluded), operation.slot, excluded)
 	}
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
 	index := uint(operation.slot)
@@ -118,7 +118,7 @@ func (t *routeTable) canSubstitute(l *link) bool {
 }
 
 func (l *link) hasSpareCapacity() bool {
-	return l.status.Warming == "" && l.status.Load == flow.LoadNormal
+	return l.status.Warming == "" && l.status.Load == flow.LoadNormal && !l.isOutlier
 }
 
 // avoidWarmingOwner selects a warm owner in another region while the local owner is
@@ -129,6 +129,17 @@ func (t *routeTable) avoidWarmingOwner(owner *link, slot keyspace.Slot, excluded
 		return owner
 	}
 	if remote := t.findRemoteOwner(slot, healthReady, excluded); remote != nil && !t.isWarming(remote, slot) {
+		return remote
+	}
+	return owner
+}
+
+// avoidOutlier selects an owner with spare capacity in another region while owner is an outlier.
+func (t *routeTable) avoidOutlier(owner *link, slot keyspace.Slot, excluded *link) *link {
+	if !owner.isOutlier {
+		return owner
+	}
+	if remote := t.findRemoteOwner(slot, healthReady, excluded); remote != nil && remote.hasSpareCapacity() {
 		return remote
 	}
 	return owner
@@ -155,7 +166,7 @@ func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded 
 	return t.owners.SelectRemote(t.owners.GetPartition(slot), int(slot), func(l *link) routing.Route {
 		return routing.Route{
 			IsUsable: l.isUsable(level, excluded), IsWarming: t.isWarming(l, slot),
-			IsBusy: l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip,
+			IsBusy: l.isOutlier || l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip,
 		}
 	})
 }

@@ -10,6 +10,26 @@ import (
 	"example.com/lodestar/internal/flow"
 )
 
+// reportQueue makes the node report a standing queue for the rest of the test.
+func (n *testNode) reportQueue() {
+	for index := range 100 {
+		n.server.Shedder.ShouldShed(clock.Now().Add(time.Hour+time.Duration(index)*flow.TargetQueueDelay), flow.MaxQueueDelay, false)
+	}
+}
+
+func TestOnlyAFewBusyNodesAreAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 12)
+		key := fleet.putKey("price", fleet.nodes[0], "1")
+		client := fleet.connectClient(Options{})
+		for index, expectedNode := range []string{"r1-0", "r1-0", "r0-0"} {
+			fleet.nodes[index].reportQueue()
+			time.Sleep(settleTime)
+			requireAnswerFrom(t, client, key, expectedNode)
+		}
+	})
+}
+
 // A region of full size has long rounds, and nearly always has some node with a queue.
 func TestLargeSilentRegionWithABusyNodeFailsOverWithin130Milliseconds(t *testing.T) {
 	for _, faultAt := range []time.Duration{300 * time.Millisecond, 309 * time.Millisecond, 318 * time.Millisecond} {
@@ -18,9 +38,7 @@ func TestLargeSilentRegionWithABusyNodeFailsOverWithin130Milliseconds(t *testing
 				const nodesPerRegion = 133
 				fleet := startFleet(t, 2, nodesPerRegion)
 				keys := fleet.putKeys(120)
-				for index := range 10 {
-					fleet.nodes[0].server.Shedder.ShouldShed(clock.Now().Add(time.Hour+time.Duration(index)*flow.TargetQueueDelay), flow.MaxQueueDelay, false)
-				}
+				fleet.nodes[0].reportQueue()
 				client := fleet.connectClient(Options{})
 				defer time.AfterFunc(faultAt, func() {
 					for _, node := range fleet.nodes[:nodesPerRegion] {
