@@ -52,6 +52,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "414": { $ref: "#/components/responses/TooLarge" }
+        "421": { $ref: "#/components/responses/WrongShard" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Other" }
     head:
@@ -74,6 +75,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "414": { $ref: "#/components/responses/TooLarge" }
+        "421": { $ref: "#/components/responses/WrongShard" }
         "503": { $ref: "#/components/responses/Refused" }
         "504": { $ref: "#/components/responses/Unknown" }
         default: { $ref: "#/components/responses/Other" }
@@ -86,6 +88,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "414": { $ref: "#/components/responses/TooLarge" }
+        "421": { $ref: "#/components/responses/WrongShard" }
         "503": { $ref: "#/components/responses/Refused" }
         "504": { $ref: "#/components/responses/Unknown" }
         default: { $ref: "#/components/responses/Other" }
@@ -183,8 +186,8 @@ components:
       properties:
         status:
           type: integer
-          enum: [413, 503]
-          description: 413 if the batch's values exceed 4 MiB with this one; 503 if the read was refused.
+          enum: [413, 421, 503]
+          description: 413 if the batch's values exceed 4 MiB with this one; 421 for a key outside the node's shard; 503 if the read was refused.
         retry_after_ms: { type: integer, minimum: 1 }
         error: { type: string }
   responses:
@@ -216,5 +219,6 @@ components:
         Retry-After: { required: true, description: Whole seconds., schema: { type: integer, minimum: 1 } }
         Lodestar-Retry-After-Ms: { required: true, schema: { type: integer, minimum: 1 } }
       content: *text
+    WrongShard: { description: "The key is outside this cache node's shard. Send it to a gateway.", content: *text }
     Unknown: { description: "The write may apply, once, at any later time.", content: *text }
     Other: { description: 408 for a request that is too slow; 411 for an HTTP/1.0 body without Content-Length; 431 for headers over 16 KiB or 100 lines., content: *text }

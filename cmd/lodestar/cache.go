@@ -90,13 +90,14 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server.attachNode(node, resp.Options{Shedder: node.GetShedder()})
+	otherShards := followLogs(process, node)
+	server.attachNode(node, resp.Options{Shedder: node.GetShedder(), Shard: fleet.GetShard(), OtherShards: otherShards})
 	server.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
 		// A fleet that needs no credentials cannot tell a gateway from an application.
 		return grant.GetUser() == secrets.GatewayUser || grant == process.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite
 	}
 	handleCacheOperations(process, node, stop)
-	server.native.GetShardPlacement = followLogs(process, node).GetPlacement
+	server.native.GetShardPlacement = otherShards.GetPlacement
 	return server.serve(ctx, node, node.CheckServing)
 }
 

@@ -65,7 +65,7 @@ func appendResultFields(output []byte, result *frontend.Result) []byte {
 		output = append(append(output, `,"state":"`...), getState(result)[0]...)
 		return append(append(append(output, `","source":"`...), result.Source.String()...), '"')
 	}
-	if result.Status == frontend.StatusRefused {
+	if getStatusCode(result) == http.StatusServiceUnavailable {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), getRetryMilliseconds(result), 10)
 	}
 	reason, _ := json.Marshal(result.Reason) // A string always encodes.

@@ -23,6 +23,8 @@ func interceptByKey(request *frontend.Request) (frontend.Result, bool) {
 		return frontend.Result{Status: frontend.StatusOK, Exists: true, IsStale: true, Version: 3, Value: []byte("o")}, true
 	case key == "old", key == "busy":
 		return frontendtest.Refuse(40*time.Millisecond, `"over" budget`), true
+	case key == "foreign":
+		return frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalWrongShard, Reason: frontend.ReasonWrongShard}, true
 	case key == "huge":
 		return frontend.Result{Status: frontend.StatusOK, Exists: true, Value: make([]byte, maxBatchValueBytes+1)}, true
 	case key == "lost":

@@ -80,6 +80,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		check(401, method, "/v1/keys/k", "", "Authorization", "Bearer wrong")
 		check(403, method, "/v1/keys/k", "", "Authorization", "Bearer secret-m")
 		check(414, method, keysPath+strings.Repeat("k", 1025), "")
+		check(421, method, "/v1/keys/foreign", "")
 		check(503, method, "/v1/keys/busy", "")
 		if method == http.MethodPut || method == http.MethodDelete {
 			check(200, method, "/v1/keys/k", "")

@@ -45,6 +45,8 @@ func getStatusCode(result *frontend.Result) int {
 		return http.StatusOK
 	case result.Status == frontend.StatusOK:
 		return http.StatusNotFound
+	case result.Status == frontend.StatusRefused && result.Code == frontend.RefusalWrongShard:
+		return http.StatusMisdirectedRequest
 	case result.Status == frontend.StatusRefused:
 		return http.StatusServiceUnavailable
 	case result.Status == frontend.StatusUnknown:
@@ -102,12 +104,12 @@ func matchesEntityTag(fields []string, entityTag string) bool {
 
 func writeFailure(writer http.ResponseWriter, result *frontend.Result) {
 	message := result.Reason
-	switch result.Status {
-	case frontend.StatusRefused:
+	switch getStatusCode(result) {
+	case http.StatusServiceUnavailable:
 		seconds := max(1, (result.RetryAfter+time.Second-1)/time.Second)
 		writer.Header().Set("Retry-After", strconv.FormatInt(int64(seconds), 10))
 		writer.Header().Set("Lodestar-Retry-After-Ms", strconv.FormatInt(getRetryMilliseconds(result), 10))
-	case frontend.StatusUnknown:
+	case http.StatusGatewayTimeout:
 		message = "the write may or may not be applied: " + message
 	}
 	writeError(writer, getStatusCode(result), message)

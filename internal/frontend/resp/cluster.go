@@ -14,15 +14,15 @@ import (
 )
 
 // topology maps every slot to a live node of this node's region. It only saves
-// clients a hop: any node answers any key.
+// clients a hop: any node answers any key of its shard.
 type topology struct {
 	epoch uint64
-	// shards starts with this node.
-	shards []*shard
+	// nodes starts with this node.
+	nodes  []*clusterNode
 	ranges []*slotRange
 }
 
-type shard struct {
+type clusterNode struct {
 	id, host string
 	port     int
 	ranges   []*slotRange
@@ -30,7 +30,7 @@ type shard struct {
 
 type slotRange struct {
 	first, last int
-	shard       *shard
+	node        *clusterNode
 }
 
 func getNodeID(name string) string {
@@ -38,52 +38,61 @@ func getNodeID(name string) string {
 	return hex.EncodeToString(digest[:20])
 }
 
-// newShard returns nil if address is not one that a client can dial.
-func newShard(name, address string) *shard {
+// newClusterNode returns nil if address is not one that a client can dial.
+func newClusterNode(name, address string) *clusterNode {
 	host, portText, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(portText)
 	if port == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
 		return nil
 	}
-	return &shard{id: getNodeID(name), host: host, port: port}
+	return &clusterNode{id: getNodeID(name), host: host, port: port}
 }
 
-// newOwnShard uses localAddress if the address of self is a wildcard.
-func newOwnShard(self wire.Member, localAddress string) *shard {
-	return cmp.Or(newShard(self.Name, self.RESPAddr), newShard(self.Name, localAddress), &shard{id: getNodeID(self.Name)})
+// newOwnNode uses localAddress if the address of self is a wildcard.
+func newOwnNode(self wire.Member, localAddress string) *clusterNode {
+	return cmp.Or(newClusterNode(self.Name, self.RESPAddr), newClusterNode(self.Name, localAddress), &clusterNode{id: getNodeID(self.Name)})
 }
 
-// newTopology builds the topology from placementMap, which may be nil. A node that the
-// map lists as dead keeps its slots only if it is ready, which a draining one is not.
-func newTopology(placementMap *placement.Map, self wire.Member, localAddress string, isReady bool) *topology {
-	ownShard := newOwnShard(self, localAddress)
-	t := &topology{shards: []*shard{ownShard}}
-	if placementMap == nil || placementMap.FindRegion(self.Region) == nil {
-		t.addRange(0, keyspace.SlotCount-1, ownShard)
-		return t
+// newTopology builds the topology from each shard's map, which may be nil.
+func newTopology(placements []*placement.Map, self wire.Member, localAddress string, isReady bool) *topology {
+	t := &topology{nodes: []*clusterNode{newOwnNode(self, localAddress)}}
+	for index, placementMap := range placements {
+		if placementMap == nil || placementMap.FindRegion(self.Region) == nil {
+			first, last := keyspace.ShardCount(len(placements)).GetShard(index).GetSlotRange()
+			t.addRange(int(first), int(last), t.nodes[0])
+		} else {
+			t.addShard(placementMap, self, isReady)
+		}
 	}
-	t.epoch = placementMap.Epoch
+	return t
+}
+
+// addShard appends the slots of one map. A node that the map lists as dead keeps
+// its slots only if it is ready, which a draining one is not.
+func (t *topology) addShard(placementMap *placement.Map, self wire.Member, isReady bool) {
+	ownNode := t.nodes[0]
+	t.epoch += placementMap.Epoch
 	// live is in map order, so that all nodes choose the same substitute for a dead owner.
-	var live []*shard
-	liveByIndex := map[placement.NodeIndex]*shard{}
+	var live []*clusterNode
+	liveByIndex := map[placement.NodeIndex]*clusterNode{}
 	for index, node := range placementMap.Nodes {
-		candidate := ownShard
+		candidate := ownNode
 		if node.Name != self.Name {
-			if candidate = newShard(node.Name, node.RESPAddr); candidate == nil || !node.IsAlive || node.Region != self.Region {
+			if candidate = newClusterNode(node.Name, node.RESPAddr); candidate == nil || !node.IsAlive || node.Region != self.Region {
 				continue
 			}
-			t.shards = append(t.shards, candidate)
+			t.nodes = append(t.nodes, candidate)
 		} else if !node.IsAlive && !isReady {
 			continue
 		}
 		live, liveByIndex[placement.NodeIndex(index)] = append(live, candidate), candidate
 	}
 	if len(live) == 0 {
-		live = t.shards
+		live = t.nodes[:1]
 	}
 	region, substituteCount := placementMap.FindRegion(self.Region), 0
-	for partition, owner := range region.Owners {
-		target := liveByIndex[owner]
+	for _, partition := range placementMap.Shard.GetPartitions(placementMap.PartitionCount).List() {
+		target := liveByIndex[region.Owners[partition]]
 		if target == nil {
 			target = liveByIndex[region.Successors[partition]]
 		}
@@ -91,29 +100,28 @@ func newTopology(placementMap *placement.Map, self wire.Member, localAddress str
 			target = live[substituteCount%len(live)]
 			substituteCount++
 		}
-		first, last := placementMap.PartitionCount.GetSlotRange(keyspace.Partition(partition))
+		first, last := placementMap.PartitionCount.GetSlotRange(partition)
 		t.addRange(int(first), int(last), target)
 	}
-	return t
 }
 
 // addRange appends a range, merging it with the previous one if they have the same target.
-func (t *topology) addRange(first, last int, target *shard) {
-	if count := len(t.ranges); count > 0 && t.ranges[count-1].shard == target {
+func (t *topology) addRange(first, last int, target *clusterNode) {
+	if count := len(t.ranges); count > 0 && t.ranges[count-1].node == target {
 		t.ranges[count-1].last = last
 		return
 	}
-	added := &slotRange{first: first, last: last, shard: target}
+	added := &slotRange{first: first, last: last, node: target}
 	t.ranges, target.ranges = append(t.ranges, added), append(target.ranges, added)
 }
 
-func (t *topology) getShardsWithSlots() (shards []*shard) {
-	for _, candidate := range t.shards {
+func (t *topology) getNodesWithSlots() (nodes []*clusterNode) {
+	for _, candidate := range t.nodes {
 		if len(candidate.ranges) > 0 {
-			shards = append(shards, candidate)
+			nodes = append(nodes, candidate)
 		}
 	}
-	return shards
+	return nodes
 }
 
 func (c *connection) handleCluster(arguments [][]byte) []byte {
@@ -123,7 +131,7 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 			epoch, endpoints := getEndpoints()
 			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.stream.GetConn())
 		}
-		return newTopology(node.GetPlacement(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
+		return newTopology(c.server.listPlacements(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
 	}
 	switch {
 	case isKeyword(subcommand, "KEYSLOT") && len(arguments) == 2:
@@ -147,15 +155,15 @@ func (t *topology) encodeSlots() []byte {
 	output := appendArrayHeader(nil, len(t.ranges))
 	for _, slots := range t.ranges {
 		output = appendInteger(appendInteger(appendArrayHeader(output, 3), slots.first), slots.last)
-		output = appendBulk(appendInteger(appendBulk(appendArrayHeader(output, 3), slots.shard.host), slots.shard.port), slots.shard.id)
+		output = appendBulk(appendInteger(appendBulk(appendArrayHeader(output, 3), slots.node.host), slots.node.port), slots.node.id)
 	}
 	return output
 }
 
 func (t *topology) encodeShards(protocol protocolVersion) []byte {
-	shards := t.getShardsWithSlots()
-	output := appendArrayHeader(nil, len(shards))
-	for _, s := range shards {
+	nodes := t.getNodesWithSlots()
+	output := appendArrayHeader(nil, len(nodes))
+	for _, s := range nodes {
 		output = appendArrayHeader(appendBulk(protocol.appendMapHeader(output, 2), "slots"), 2*len(s.ranges))
 		for _, slots := range s.ranges {
 			output = appendInteger(appendInteger(output, slots.first), slots.last)
@@ -170,7 +178,7 @@ func (t *topology) encodeShards(protocol protocolVersion) []byte {
 
 func (t *topology) formatNodes() (text []byte) {
 	flags := "myself,master"
-	for _, s := range t.shards {
+	for _, s := range t.nodes {
 		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d connected", s.id, s.host, s.port, flags, t.epoch)
 		for _, slots := range s.ranges {
 			text = fmt.Appendf(text, " %d-%d", slots.first, slots.last)
@@ -184,5 +192,5 @@ func (t *topology) formatInfo() []byte {
 	return fmt.Appendf(nil, "cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
 		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[3]d\r\n"+
 		"cluster_current_epoch:%[4]d\r\ncluster_my_epoch:%[4]d\r\n",
-		keyspace.SlotCount, len(t.shards), len(t.getShardsWithSlots()), t.epoch)
+		keyspace.SlotCount, len(t.nodes), len(t.getNodesWithSlots()), t.epoch)
 }

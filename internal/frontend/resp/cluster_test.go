@@ -42,8 +42,8 @@ func TestTopologyMapsEverySlotToLiveNode(t *testing.T) {
 	}
 	for name, test := range tests {
 		var ranges []string
-		for _, slots := range newTopology(test.placementMap, test.self, "local:9", name != "draining").ranges {
-			ranges = append(ranges, fmt.Sprintf("%d-%d %s:%d", slots.first, slots.last, slots.shard.host, slots.shard.port))
+		for _, slots := range newTopology([]*placement.Map{test.placementMap}, test.self, "local:9", name != "draining").ranges {
+			ranges = append(ranges, fmt.Sprintf("%d-%d %s:%d", slots.first, slots.last, slots.node.host, slots.node.port))
 		}
 		if actual := strings.Join(ranges, ", "); actual != test.expected {
 			t.Errorf("%s: ranges = %q, expected %q", name, actual, test.expected)

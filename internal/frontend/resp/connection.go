@@ -131,6 +131,8 @@ func (c *connection) finishTurn(status executionStatus) {
 	switch {
 	case status == statusStarved:
 		c.stream.WakeAfter(c.memory.getRetryDelay())
+	case status == statusNeedsPlacement:
+		c.stream.WakeAfter(placementPollInterval)
 	case status == statusYield, c.canExecute() && (status == statusBlocked || c.input.hasSkippedStream):
 		c.stream.Yield()
 	}

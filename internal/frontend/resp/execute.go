@@ -17,6 +17,8 @@ const (
 	statusBlocked
 	// statusStarved resumes after a delay, in case other clients release memory.
 	statusStarved
+	// statusNeedsPlacement resumes after a delay, in which another shard's map may arrive.
+	statusNeedsPlacement
 	// statusYield resumes after other connections' turns.
 	statusYield
 )
@@ -145,6 +147,10 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 		return c.rejectCommand(size, c.explainReadOnly(definition))
 	case c.expectsMulti && definition.name != "multi":
 		return c.rejectCommand(size, []byte(cachingWithoutMultiReply))
+	case definition.format != 0 && c.server.hasForeignKey(definition.getKeys(arguments)):
+		return c.redirectCommand(definition.getKeys(arguments), size)
+	case definition.name == "cluster" && c.server.isLoadingPlacements():
+		return statusNeedsPlacement
 	case c.transaction != nil && !isTransactionControl(definition):
 		return c.queueInTransaction(definition, arguments, options, size)
 	case definition.format != 0:

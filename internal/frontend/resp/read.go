@@ -26,6 +26,9 @@ func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *lo
 			c.finishCommand(read.size)
 		case progress.isOutputFull && start > 0:
 			c.output.buffer, status = c.output.buffer[:start], statusYield
+		case c.server.hasForeignKey(keys[:read.keyCount]):
+			c.output.buffer = c.output.buffer[:start]
+			status = c.redirectCommand(keys[:read.keyCount], read.size)
 		default:
 			encoded := c.output.buffer[start:]
 			c.output.buffer = c.output.buffer[:start]

@@ -26,6 +26,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/security/auth"
 )
@@ -58,6 +59,9 @@ type Options struct {
 	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
 	// replies. epoch rises when the endpoints change. It must not block.
 	GetEndpoints func() (epoch uint64, endpoints []frontend.Endpoint)
+	// Shard holds the keys that Node serves. Unless that is all of them, OtherShards is required.
+	Shard       keyspace.Shard
+	OtherShards OtherShards
 	// StallTimeout closes a connection that holds buffer memory and neither
 	// completes a command nor reads its replies. The default is 10 s.
 	StallTimeout time.Duration

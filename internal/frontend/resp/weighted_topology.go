@@ -16,18 +16,18 @@ import (
 // gets one slot, because clients fail over only to nodes that their slot map names.
 // If no endpoint has a weight, this process takes all slots.
 func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, conn net.Conn) *topology {
-	ownShard := newOwnShard(self, conn.LocalAddr().String())
-	t := &topology{epoch: epoch, shards: []*shard{ownShard}}
-	var candidates []*shard
-	chosen, lowestScore := ownShard, math.Inf(1)
+	ownNode := newOwnNode(self, conn.LocalAddr().String())
+	t := &topology{epoch: epoch, nodes: []*clusterNode{ownNode}}
+	var candidates []*clusterNode
+	chosen, lowestScore := ownNode, math.Inf(1)
 	for _, endpoint := range endpoints {
-		target := ownShard
+		target := ownNode
 		if endpoint.Name != self.Name {
-			target = newShard(endpoint.Name, endpoint.RESPAddr)
+			target = newClusterNode(endpoint.Name, endpoint.RESPAddr)
 			if target == nil {
 				continue
 			}
-			t.shards = append(t.shards, target)
+			t.nodes = append(t.nodes, target)
 		}
 		if endpoint.Weight <= 0 {
 			continue

@@ -19,6 +19,8 @@ const (
 	demandInterval = 50 * time.Millisecond
 	// idleTimeout is how long the links to a shard's log outlast the last such call.
 	idleTimeout = 5 * time.Minute
+	// loadTimeout allows a TLS handshake and a query between distant regions.
+	loadTimeout = 400 * time.Millisecond
 )
 
 // Sequence orders the maps that the replicas of one log send. The zero value is ready.
@@ -54,11 +56,13 @@ type Follower struct {
 type followedShard struct {
 	latest     atomic.Pointer[placement.Map]
 	isDemanded atomic.Bool
+	// isOverdue is set while the links have been open for longer than loadTimeout.
+	isOverdue atomic.Bool
 
 	addresses []rpc.Address
 	// links is nil without demand.
-	links      []*rpc.Link
-	demandedAt clock.Instant
+	links                []*rpc.Link
+	demandedAt, openedAt clock.Instant
 }
 
 // New returns a follower of the logs whose replicas are listed by shard. It must be called in a turn of env.
@@ -83,6 +87,11 @@ func (f *Follower) GetPlacement(shardIndex int) *placement.Map {
 	return f.shards[shardIndex].latest.Load()
 }
 
+// IsLoading is GetPlacement that reports whether a missing map is still worth a wait.
+func (f *Follower) IsLoading(shardIndex int) bool {
+	return f.GetPlacement(shardIndex) == nil && !f.shards[shardIndex].isOverdue.Load()
+}
+
 // SetLogReplicas changes the addresses of one shard's log replicas, but not their number. It runs in a turn.
 func (f *Follower) SetLogReplicas(shardIndex int, addresses []rpc.Address) {
 	f.shards[shardIndex].addresses = addresses
@@ -93,7 +102,8 @@ func (f *Follower) SetLogReplicas(shardIndex int, addresses []rpc.Address) {
 
 func (f *Follower) followDemand() {
 	for index := range f.shards {
-		switch s := &f.shards[index]; {
+		s := &f.shards[index]
+		switch {
 		case s.isDemanded.Swap(false):
 			s.demandedAt = f.env.Now()
 			if s.links == nil {
@@ -102,11 +112,13 @@ func (f *Follower) followDemand() {
 		case s.links != nil && f.env.Now().Sub(s.demandedAt) >= idleTimeout:
 			s.closeLinks()
 		}
+		s.isOverdue.Store(s.links != nil && f.env.Now().Sub(s.openedAt) > loadTimeout)
 	}
 }
 
 func (f *Follower) openLinks(shardIndex int) {
 	s, shard := &f.shards[shardIndex], keyspace.ShardCount(len(f.shards)).GetShard(shardIndex)
+	s.openedAt = f.env.Now()
 	var maps Sequence
 	handleMessage := func(message wire.Message) {
 		encoded, isPlacement := message.(*wire.Placement)
