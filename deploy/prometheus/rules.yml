@@ -1,5 +1,5 @@
 # Each alert has an entry under its name in docs/runbook.md. The rules cover one fleet,
-# whose targets have the job lodestar and the labels instance, role and region.
+# whose targets have the job lodestar and the labels instance, role, region and, with several shards, shard.
 groups:
   - name: lodestar
     rules:
@@ -52,8 +52,8 @@ groups:
       # Roles
       - alert: LodestarRegionDown
         expr: |
-          count by (region) (up{job="lodestar", role="cache"} unless lodestar_ready == 1)
-          / count by (region) (up{job="lodestar", role="cache"}) > 1 / 3
+          count by (region, shard) (up{job="lodestar", role="cache"} unless lodestar_ready == 1)
+          / count by (region, shard) (up{job="lodestar", role="cache"}) > 1 / 3
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -65,13 +65,15 @@ groups:
         annotations:
           summary: "The origin is down or not ready, so writes and misses are refused."
       - alert: LodestarLogHasNoLeader
-        expr: count(up{job="lodestar", role="log"}) unless count(lodestar_log_is_leader == 1)
+        expr: count by (shard) (up{job="lodestar", role="log"}) unless count by (shard) (lodestar_log_is_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No log replica is the leader, so writes stop and proofs expire."
       - alert: LodestarPermitsMissing
-        expr: (sum(lodestar_admission_permits) or vector(0)) / max(lodestar_origin_budget) < 0.5
+        expr: |
+          (sum by (shard) (lodestar_admission_permits) or 0 * max by (shard) (lodestar_origin_budget))
+          / max by (shard) (lodestar_origin_budget) < 0.5
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -143,6 +143,27 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No log replica is the leader, so writes stop and proofs expire."}
 
+  - name: a healthy shard hides no fault of another
+    interval: 10s
+    input_series:
+      - {series: 'up{job="lodestar", role="log", shard="0"}', values: 1x20}
+      - {series: 'up{job="lodestar", role="log", shard="1"}', values: 1x20}
+      - {series: 'lodestar_log_is_leader{shard="0"}', values: 1x20}
+      - {series: 'lodestar_origin_budget{shard="0"}', values: 500x20}
+      - {series: 'lodestar_origin_budget{shard="1"}', values: 500x20}
+      - {series: 'lodestar_admission_permits{shard="0"}', values: 500x20}
+    alert_rule_test:
+      - alertname: LodestarLogHasNoLeader
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: "1"}
+            exp_annotations: {summary: "No log replica is the leader, so writes stop and proofs expire."}
+      - alertname: LodestarPermitsMissing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: "1"}
+            exp_annotations: {summary: "The admission servers hold only 0% of the budget."}
+
   - name: no admission server reports permits
     interval: 10s
     input_series:
