@@ -39,7 +39,7 @@ func (f *fleetFlags) connect() (*operate.Operator, error) {
 
 // nodeShardFlag tells apart cache nodes of one name, such as a node that has moved to another shard and its earlier entry.
 type nodeShardFlag struct {
-	Shard *int `placeholder:"INDEX" help:"Shard of the node. It is needed only if several shards list the name."`
+	Shard *int `placeholder:"INDEX" help:"Shard of the node. It is needed unless exactly one shard lists the name."`
 }
 
 func newOperator(loaded *config.Operator) *operate.Operator {

@@ -80,7 +80,7 @@ func startOrigin(process *daemon.Process, files *config.FileFlags, options host.
 		}
 		daemon.HandleOperation(process, auth.AccessAdmin, "POST "+operate.ReloadPath, func(request *struct{}, reply func(any, error)) {
 			var err error
-			process.Loop.Go(func() { err = reloadMappings(started, files) }, func() { reply(request, err) })
+			process.Loop.Go(func() { err = reloadMappings(started, files, options.Shard.GetIndex()) }, func() { reply(request, err) })
 		})
 		return started.Host, started.Close, nil
 	}

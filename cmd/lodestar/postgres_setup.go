@@ -7,20 +7,59 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/postgres"
 )
 
 type postgresSetupCommand struct {
-	Config   string `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
-	Apply    bool   `help:"Run the SQL instead of only printing it."`
-	AdminURL string `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
+	Config   string              `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
+	Apply    bool                `help:"Run the SQL instead of only printing it."`
+	AdminURL string              `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
+	Shards   keyspace.ShardCount `default:"1" help:"The --shards of lodestar up, for a file without [[shards]]."`
+	Shard    *int                `placeholder:"INDEX" help:"Set up only this shard. The default is all."`
 }
 
 func (c *postgresSetupCommand) Run(ctx context.Context) error {
-	database, err := config.LoadPostgres(c.Config)
+	shards, err := c.selectShards()
 	if err != nil {
 		return err
 	}
+	var problems []error
+	for _, shard := range shards {
+		prefix := ""
+		if !shard.GetShard().IsWhole() {
+			prefix = fmt.Sprintf("shard %d: ", shard.GetShard().GetIndex())
+			fmt.Printf("-- %s%q\n", prefix, shard.Origin.Postgres.URL)
+		}
+		if err := c.setUpDatabase(ctx, shard.Origin.Postgres); err != nil {
+			problems = append(problems, fmt.Errorf("%s%w", prefix, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c *postgresSetupCommand) selectShards() ([]*config.Fleet, error) {
+	fleet, err := config.LoadPostgres(c.Config)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(fleet.Shards) == 0:
+		fleet.Shards = make([]config.Shard, c.Shards)
+	case c.Shards > 1 && c.Shards != fleet.GetShardCount():
+		return nil, fmt.Errorf("--shards is %d, expected the %d that the file lists", c.Shards, fleet.GetShardCount())
+	}
+	if c.Shard != nil {
+		shard, err := fleet.SelectShard(*c.Shard)
+		return []*config.Fleet{shard}, err
+	}
+	shards := fleet.ListShards()
+	if c.AdminURL != "" && shards[0].Origin.Postgres.CountShards() < len(shards) {
+		return nil, errors.New("--admin-url names one database, and the shards have several: add --shard")
+	}
+	return shards, nil
+}
+
+func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *config.Postgres) error {
 	if err := c.solveProblems(ctx, database); err != nil {
 		return err
 	}

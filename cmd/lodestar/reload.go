@@ -25,17 +25,17 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 	if err := operator.ReloadMappings(ctx); err != nil {
 		return err
 	}
-	fmt.Println("The origin serves the mappings of its config file.")
+	fmt.Println("Every origin serves the mappings of its config file.")
 	return nil
 }
 
 // reloadMappings runs in the origin's process.
-func reloadMappings(origin *postgres.Origin, files *config.FileFlags) error {
-	settings, err := config.LoadPostgres(files.Config)
+func reloadMappings(origin *postgres.Origin, files *config.FileFlags, shardIndex int) error {
+	shard, err := config.ShardFlag{Shard: &shardIndex}.LoadShard(*files)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), operate.ReloadTimeout)
 	defer cancel()
-	return origin.Reload(ctx, settings)
+	return origin.Reload(ctx, shard.Origin.Postgres)
 }

@@ -141,6 +141,18 @@ func TestStoredFleetResumesWarm(t *testing.T) {
 	})
 }
 
+func TestStoredFleetIsOneShard(t *testing.T) {
+	runOnEachSample(t, func(t *testing.T, directory string, _ map[string]storedKey) {
+		f, up := startShardedFleet(t)
+		up.stopWithSignal(syscall.SIGTERM, "")
+		for name, storedName := range map[string]string{"origin-s0": "origin", "log-s0-0": "log-0"} {
+			startChild(t, append(f.processes[name].Argv, "--data-dir", filepath.Join(directory, "data", storedName))...).
+				expectExit("belongs to shard 0 of 1, expected shard 0 of 2")
+		}
+		startLodestar(t, "up", "--dir", directory, "--base-port=0", "--shards=2").expectExit("--shards is 2, but the data in --dir was set up with 1")
+	})
+}
+
 func TestStoredOriginHasEveryValue(t *testing.T) {
 	runOnEachSample(t, func(t *testing.T, directory string, keys map[string]storedKey) {
 		requireSuccess(t, os.RemoveAll(getSampleNodeDirectory(directory)))

@@ -35,9 +35,15 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			return element.Flag != nil && element.Flag.Name == flagName
 		})
 	}
+	var shardDatabases []*config.ShardDatabase
 	if c.PostgresConfig != "" {
-		if c.Postgres, err = config.LoadPostgres(c.PostgresConfig); err != nil {
+		file, err := config.LoadPostgres(c.PostgresConfig)
+		if err != nil {
 			return err
+		}
+		c.Postgres = file.Origin.Postgres
+		for _, shard := range file.Shards {
+			shardDatabases = append(shardDatabases, shard.Postgres)
 		}
 		if isFlagOmitted("preload") {
 			c.Preload = 0
@@ -45,6 +51,7 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	}
 	fleet, err := localcluster.Start(ctx, localcluster.Options{
 		Config: c.Config, Directory: c.Dir, Executable: executable, ProgressOutput: os.Stderr, IsFlagOmitted: isFlagOmitted,
+		ShardDatabases: shardDatabases,
 	})
 	if err != nil {
 		if ctx.Err() != nil {

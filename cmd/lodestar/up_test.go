@@ -27,6 +27,7 @@ type manifestEntry struct {
 	DataDir  string   `json:"data_dir"`
 	RESPAddr string   `json:"resp_addr"`
 	HTTPAddr string   `json:"http_addr"`
+	Shard    *int     `json:"shard"`
 }
 
 func startUp(t *testing.T, directory string, flags ...string) (*child, map[string]manifestEntry) {

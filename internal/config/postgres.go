@@ -6,11 +6,12 @@ import (
 
 const postgresSetting = "origin.postgres"
 
-// LoadPostgres reads the table origin.postgres of a file, which need not describe a fleet.
-func LoadPostgres(path string) (*Postgres, error) {
+// LoadPostgres reads a file that has the table origin.postgres, and need not list any process.
+func LoadPostgres(path string) (*Fleet, error) {
 	fleet, err := load(path, func(f *Fleet, lines lineIndex) []problem {
 		c := &checker{Fleet: f, lines: lines}
 		c.checkPostgres()
+		c.checkShards()
 		return c.problems
 	})
 	if err != nil {
@@ -19,7 +20,7 @@ func LoadPostgres(path string) (*Postgres, error) {
 	if fleet.Origin.Postgres == nil {
 		return nil, fmt.Errorf("%s has no [%s] table", path, postgresSetting)
 	}
-	return fleet.Origin.Postgres, nil
+	return fleet, nil
 }
 
 func (c *checker) checkPostgres() {

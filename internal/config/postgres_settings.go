@@ -31,7 +31,13 @@ type Postgres struct {
 	Slot            string          `toml:"slot,omitempty"`
 	ReadConnections int             `toml:"read_connections,omitempty"`
 	Tables          []PostgresTable `toml:"tables"`
+
+	// otherShardCount is the number of other shards that have the same URL.
+	otherShardCount int
 }
+
+// CountShards returns the number of shards whose keys the database holds.
+func (c *Postgres) CountShards() int { return 1 + c.otherShardCount }
 
 // GetSlot returns the name of the replication slot and of the publication.
 func (c *Postgres) GetSlot() string { return cmp.Or(c.Slot, defaultSlot) }

@@ -66,19 +66,24 @@ func (f *Fleet) buildView(index int) *Fleet {
 	view.Origin.Budget = view.shard.GetPart(f.Origin.Budget)
 	view.Cache.InitialNodes = view.shard.GetPart(f.Cache.InitialNodes)
 	if f.Origin.Postgres != nil {
-		view.Origin.Postgres = f.Origin.Postgres.buildView(view.shard, listed.Postgres)
+		view.Origin.Postgres = f.Origin.Postgres.buildView(view.shard, f.Shards)
 	}
 	return &view
 }
 
 // buildView gives each shard a slot of its own, because slot names are unique within a PostgreSQL server.
-func (c *Postgres) buildView(shard keyspace.Shard, own *ShardDatabase) *Postgres {
+func (c *Postgres) buildView(shard keyspace.Shard, shards []Shard) *Postgres {
 	view := *c
 	if !shard.IsWhole() {
 		view.Slot = fmt.Sprintf("%s_s%d", c.GetSlot(), shard.GetIndex())
 	}
-	if own != nil {
+	if own := shards[shard.GetIndex()].Postgres; own != nil {
 		view.URL, view.StandbyURL, view.PasswordFile = own.URL, own.StandbyURL, cmp.Or(own.PasswordFile, c.PasswordFile)
+	}
+	for index, other := range shards {
+		if index != shard.GetIndex() && cmp.Or(other.Postgres, &ShardDatabase{URL: c.URL}).URL == view.URL {
+			view.otherShardCount++
+		}
 	}
 	return &view
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -66,11 +67,11 @@ func findTupleIndexes(view *familyView, relation *pglogrepl.RelationMessage) (in
 	return indexes
 }
 
-// addRow adds the family's part of a change to t.
+// addRow adds the family's part of a change to t, unless its key belongs to another shard.
 //
 // The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
 // stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
-func (b *binding) addRow(t *transaction, row *rowMessage) {
+func (b *binding) addRow(t *transaction, row *rowMessage, shard keyspace.Shard) {
 	addOnce(&t.evidence.bindings, b)
 	if b.indexes == nil {
 		return
@@ -82,10 +83,11 @@ func (b *binding) addRow(t *transaction, row *rowMessage) {
 	}
 	keyCount := len(b.GetKeyFields())
 	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
-	if isKeyRemoved {
+	isInShard := func(texts [][]byte) bool { return shard.IsWhole() || shard.ContainsKey(b.BuildKey(texts)) }
+	if isKeyRemoved && isInShard(b.oldTexts) {
 		t.addChange(origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}, row.subtransactionID)
 	}
-	if len(b.newTexts) == 0 {
+	if len(b.newTexts) == 0 || !isInShard(b.newTexts) {
 		return
 	}
 	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1

@@ -112,7 +112,7 @@ func (d *decoder) addRow() error {
 		if d.unprintable != nil && d.unprintable.transactionID == t.id {
 			_ = d.session.decodeFailures.recordFailure(bound.familyView, d.unprintable) // Only the status shows it.
 		}
-		bound.addRow(t, &d.row)
+		bound.addRow(t, &d.row, d.session.GetLogID().GetShard())
 	}
 	if t.byteCount >= maxTransactionBytes {
 		return t.spillChanges(d.session.backend)

@@ -63,7 +63,7 @@ func (b *backend) EstimateRows(family string) (rowCount uint64, _ error) {
 			}
 		}
 	}
-	return rowCount, err
+	return rowCount / uint64(b.config.CountShards()), err
 }
 
 func (b *backend) countKeys() uint64 {

@@ -52,6 +52,8 @@ type Options struct {
 	ProgressOutput io.Writer
 	// Environments holds, by role, further NAME=VALUE variables for the processes.
 	Environments map[pki.Role][]string
+	// ShardDatabases, unless empty, has an element for each shard: its own database, or nil for that of Config.Postgres.
+	ShardDatabases []*config.ShardDatabase
 }
 
 // Fleet is a set of running processes that has exclusive use of a directory.
@@ -63,7 +65,8 @@ type Fleet struct {
 	ports      *portAllocator
 	progress   *progress.Reporter
 
-	environments map[pki.Role][]string
+	environments   map[pki.Role][]string
+	shardDatabases []*config.ShardDatabase
 
 	// settings is the config file that the processes read, and httpClient has the operator's token.
 	settings   *config.Fleet
@@ -81,12 +84,6 @@ func Start(ctx context.Context, options Options) (*Fleet, error) {
 	if err := options.Config.Check(); err != nil {
 		return nil, err
 	}
-	if database := options.Config.Postgres; database != nil {
-		// The origin would wait for the database instead.
-		if err := postgres.CheckReady(ctx, database); err != nil {
-			return nil, err
-		}
-	}
 	directory, err := filepath.Abs(options.Directory)
 	if err != nil {
 		return nil, err
@@ -99,6 +96,7 @@ func Start(ctx context.Context, options Options) (*Fleet, error) {
 		config: options.Config, directory: directory, executable: options.Executable,
 		lock: lock, ports: newPortAllocator(options.Config.BasePort, directory),
 		progress: progress.NewReporter(cmp.Or(options.ProgressOutput, io.Discard)), environments: options.Environments,
+		shardDatabases: options.ShardDatabases,
 	}
 	if err := fleet.startProcesses(ctx, options.IsFlagOmitted); err != nil {
 		return nil, errors.Join(err, fleet.Close())
@@ -141,6 +139,9 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 	if err := f.planProcesses(); err != nil {
 		return err
 	}
+	if err := f.checkDatabases(ctx); err != nil {
+		return err
+	}
 	if stored == nil {
 		if err := f.setUpData(ctx); err != nil {
 			return err
@@ -173,6 +174,18 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 		}
 	}
 	return writeJSONFile(filepath.Join(f.directory, ManifestFileName), Manifest{f.processes})
+}
+
+// checkDatabases fails where an origin would wait for its database.
+func (f *Fleet) checkDatabases(ctx context.Context) error {
+	for _, shard := range f.settings.ListShards() {
+		if database := shard.Origin.Postgres; database != nil {
+			if err := postgres.CheckReady(ctx, database); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (f *Fleet) startRoles(roles ...pki.Role) error {

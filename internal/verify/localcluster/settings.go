@@ -93,7 +93,7 @@ func (f *Fleet) buildSettings() *config.Fleet {
 	for _, family := range flags.GetStaleFamilies() {
 		settings.Families[family] = config.Family{MaxStale: &config.Duration{Duration: maxStale}}
 	}
-	if shards := f.listShardServers(); len(shards) > 1 {
+	if shards := f.listShardServers(); len(shards) > 1 || shards[0].Postgres != nil {
 		settings.Shards = shards
 	} else {
 		settings.Origin.Server, settings.Log.Replicas, settings.Admission.Servers = shards[0].Origin, shards[0].LogReplicas, shards[0].AdmissionServers
@@ -103,6 +103,9 @@ func (f *Fleet) buildSettings() *config.Fleet {
 
 func (f *Fleet) listShardServers() []config.Shard {
 	shards := make([]config.Shard, f.config.Shards)
+	for index, database := range f.shardDatabases {
+		shards[index].Postgres = database
+	}
 	for _, process := range f.processes {
 		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
 		switch shard := &shards[process.GetShardIndex()]; process.Role {

@@ -77,6 +77,9 @@ func (c Config) GetProcessNames(addedNodeRegions []string) (names []string) {
 }
 
 func (f *Fleet) planProcesses() error {
+	if count := len(f.shardDatabases); count > 0 && count != f.config.Shards {
+		return fmt.Errorf("--shards is %d, expected the %d that --postgres-config lists", f.config.Shards, count)
+	}
 	for _, next := range f.config.ListMembers(nil) {
 		if _, err := f.addProcess(next); err != nil {
 			return err
