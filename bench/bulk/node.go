@@ -15,6 +15,8 @@ import (
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
@@ -99,7 +101,12 @@ func restartUntilWarm(ctx context.Context, fleet *harness.Fleet, node *harness.S
 	return time.Since(startedAt), err
 }
 
+// getServer returns the first server of role in shard.
+func getServer(fleet *harness.Fleet, role pki.Role, shard keyspace.Shard) *harness.Server {
+	return fleet.GetServer(config.FormatServerName(role, shard, 0))
+}
+
 // getLogReplica returns the preferred leader, which the nodes of region r0 follow.
 func getLogReplica(fleet *harness.Fleet) *harness.Server {
-	return fleet.GetServer(fleet.GetProcesses(pki.RoleLog)[0].Name)
+	return getServer(fleet, pki.RoleLog, 0)
 }

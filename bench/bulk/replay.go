@@ -44,7 +44,7 @@ func runReplay(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	load, err := startWriteLoad(ctx, env, fleet, config.GetDataset(), 1)
+	load, err := startWriteLoad(ctx, env, fleet, 0, config.GetDataset(), 1)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func runLogReplay(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	load, err := startWriteLoad(ctx, env, fleet, config.GetDataset(), 1)
+	load, err := startWriteLoad(ctx, env, fleet, 0, config.GetDataset(), 1)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func runLogReplay(ctx context.Context, env *harness.Env) error {
 	for _, nodeCount := range []int{1, regionNodeCount} {
 		contenders = append(contenders, env.NewScopedContender(fmt.Sprint(nodeCount), func(ctx context.Context) ([]harness.Figure, error) {
 			meter := startMeter(replica)
-			nodes, err := startSubscribers(env, fleet, replica, nodeCount, keyspace.Offset{LogID: written.last.LogID})
+			nodes, err := startSubscribers(env, fleet, replica, nodeCount, regionNodeCount, keyspace.Offset{LogID: written.last.LogID})
 			if err != nil {
 				return nil, err
 			}

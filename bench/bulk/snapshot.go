@@ -83,7 +83,7 @@ func measureSnapshots(ctx context.Context, env *harness.Env, cores harness.Cores
 // measureSnapshotRounds measures the node while it applies writes and keeps its snapshot current.
 func measureSnapshotRounds(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, report func(...harness.Figure)) error {
 	node := fleet.GetServer("cache-r0-0")
-	load, err := startWriteLoad(ctx, env, fleet, base, 1)
+	load, err := startWriteLoad(ctx, env, fleet, 0, base, 1)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ func startFleetWithoutNodes(ctx context.Context, env *harness.Env, config localc
 // subscribers follow a log replica as cache nodes of the reference fleet do, and check their records.
 type subscribers struct {
 	loop *rpc.Loop
+	// regionSize is the number of nodes that the shard has in a region.
+	regionSize int
 	// throughs holds each subscriber's position.
 	throughs       []keyspace.Index
 	recordCount    uint64
@@ -55,18 +57,21 @@ type subscribers struct {
 
 // startSubscribers subscribes the first nodeCount nodes of a region from after. They
 // stop when the scope of env ends.
-func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.Server, nodeCount int, after keyspace.Offset) (*subscribers, error) {
+func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.Server, nodeCount, regionSize int, after keyspace.Offset) (*subscribers, error) {
 	loop, err := startNodeLoop(env, fleet, pki.RoleLog)
 	if err != nil {
 		return nil, err
 	}
-	s := &subscribers{loop: loop, throughs: make([]keyspace.Index, nodeCount)}
+	shard := after.LogID.GetShard()
+	s := &subscribers{loop: loop, regionSize: regionSize, throughs: make([]keyspace.Index, nodeCount)}
 	s.loop.Do(func() {
 		for node := range nodeCount {
 			s.throughs[node] = after.Index
 			request := &wire.Subscribe{After: after}
-			for partition := node; partition < int(fleetPartitionCount); partition += regionNodeCount {
-				request.Partitions = append(request.Partitions, keyspace.Partition(partition))
+			for _, partition := range shard.GetPartitions(fleetPartitionCount).List() {
+				if int(partition)%s.regionSize == node {
+					request.Partitions = append(request.Partitions, partition)
+				}
 			}
 			var link *rpc.Link
 			link = rpc.NewLink(s.loop, getRPCAddress(replica), rpc.LinkCallbacks{
@@ -77,7 +82,7 @@ func startSubscribers(env *harness.Env, fleet *harness.Fleet, replica *harness.S
 					}
 				},
 			})
-			s.loop.After(headQueryInterval*time.Duration(node)/regionNodeCount, func() {
+			s.loop.After(headQueryInterval*time.Duration(node)/time.Duration(s.regionSize), func() {
 				rpc.Repeat(s.loop, headQueryInterval, func() { link.Send(&wire.HeadQuery{ID: uint64(s.loop.Now())}) })
 			})
 		}
@@ -95,7 +100,7 @@ func (s *subscribers) handleMessage(node int, message wire.Message) (err error) 
 			if data, err = wire.ParseRecord(data, &record); err != nil {
 				return err
 			}
-			if record.Index <= s.throughs[node] || int(fleetPartitionCount.LocateKey(record.Key))%regionNodeCount != node {
+			if record.Index <= s.throughs[node] || int(fleetPartitionCount.LocateKey(record.Key))%s.regionSize != node {
 				return fmt.Errorf("subscriber %d received record %d of key %q after index %d", node, record.Index, record.Key, s.throughs[node])
 			}
 			s.throughs[node] = record.Index
@@ -121,7 +126,7 @@ func (s *subscribers) waitUntilThrough(ctx context.Context, last keyspace.Index,
 				return fmt.Errorf("subscriber %d is at index %d, expected %d", node, through, last)
 			}
 		}
-		if s.err == nil && len(s.throughs) == regionNodeCount && s.recordCount != recordCount {
+		if s.err == nil && len(s.throughs) == s.regionSize && s.recordCount != recordCount {
 			return fmt.Errorf("the subscribers received %d records, expected %d", s.recordCount, recordCount)
 		}
 		return s.err

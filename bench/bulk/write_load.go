@@ -35,18 +35,27 @@ const (
 
 // writeResult describes the writes of one run. Latency counts from the scheduled send time.
 type writeResult struct {
-	acknowledgedCount, refusedCount uint64
-	latencies                       history.Histogram
+	sentCount, acknowledgedCount, refusedCount uint64
+	latencies                                  history.Histogram
 	// last is the highest offset that was acknowledged.
 	last keyspace.Offset
 }
 
-// writeLoad sends writes to the origin open loop, as the cache nodes of a fleet would.
+// add includes the counts and latencies of other.
+func (r *writeResult) add(other *writeResult) {
+	r.sentCount += other.sentCount
+	r.acknowledgedCount += other.acknowledgedCount
+	r.refusedCount += other.refusedCount
+	r.latencies.Merge(&other.latencies)
+}
+
+// writeLoad sends one shard's part of a fleet's writes to its origin, open loop, as cache nodes would.
 type writeLoad struct{ workers []*writeWorker }
 
 type writeWorker struct {
 	loop    *rpc.Loop
 	links   []*rpc.Link
+	shard   keyspace.Shard
 	base    dataset.Dataset
 	drawKey func(*rand.Rand) uint64
 	random  *rand.Rand
@@ -60,8 +69,8 @@ type writeWorker struct {
 	samples        map[string]keyspace.Entry
 }
 
-// startWriteLoad connects to the origin of fleet. The connections last until the scope of env ends.
-func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
+// startWriteLoad connects to the origin of shard. The connections last until the scope of env ends.
+func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, shard keyspace.Shard, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
 	load, drawKey := new(writeLoad), loadgen.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, rand.Uint64())
 	for range writeWorkerCount {
 		loop, err := startNodeLoop(env, fleet, pki.RoleOrigin)
@@ -69,13 +78,13 @@ func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 			return nil, err
 		}
 		w := &writeWorker{
-			loop: loop, base: base, drawKey: drawKey, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+			loop: loop, shard: shard, base: base, drawKey: drawKey, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 			values: make([]byte, valuePoolBytes+keyspace.MaxValueBytes), pendingSamples: map[uint64]keyspace.Entry{}, samples: map[string]keyspace.Entry{},
 		}
 		_, _ = rand.NewChaCha8([32]byte{}).Read(w.values) // never fails
 		w.loop.Do(func() {
 			for range max(connectionCount/writeWorkerCount, 1) {
-				w.links = append(w.links, rpc.NewLink(w.loop, getRPCAddress(fleet.GetServer("origin")), rpc.LinkCallbacks{OnMessage: w.handleReply}))
+				w.links = append(w.links, rpc.NewLink(w.loop, getRPCAddress(getServer(fleet, pki.RoleOrigin, shard)), rpc.LinkCallbacks{OnMessage: w.handleReply}))
 			}
 		})
 		if err := waitInLoop(ctx, w.loop, w.checkLinks); err != nil {
@@ -95,7 +104,7 @@ func (w *writeWorker) checkLinks() error {
 	return nil
 }
 
-// sendWrites offers rate writes per second for duration, and waits for every reply.
+// sendWrites offers the shard's part of rate writes per second for duration, and waits for every reply.
 func (l *writeLoad) sendWrites(ctx context.Context, rate int, duration time.Duration) (*writeResult, error) {
 	var group errgroup.Group
 	for _, w := range l.workers {
@@ -106,9 +115,7 @@ func (l *writeLoad) sendWrites(ctx context.Context, rate int, duration time.Dura
 	}
 	total := new(writeResult)
 	for _, w := range l.workers {
-		total.acknowledgedCount += w.result.acknowledgedCount
-		total.refusedCount += w.result.refusedCount
-		total.latencies.Merge(&w.result.latencies)
+		total.add(w.result)
 		if w.result.last.Index > total.last.Index {
 			total.last = w.result.last
 		}
@@ -134,7 +141,6 @@ func (w *writeWorker) getSendTime(id uint64) clock.Instant { return w.startedAt.
 
 func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration time.Duration) error {
 	w.loop.Do(func() { w.startedAt, w.write.ID, w.result = w.loop.Now(), 0, new(writeResult) })
-	var writeCount uint64
 	var dueTimes []time.Duration
 	stream := schedule.NewStream(rate, func(scheduled time.Duration) { dueTimes = append(dueTimes, scheduled) })
 	loadContext, cancel := context.WithTimeout(ctx, duration)
@@ -148,11 +154,11 @@ func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration tim
 				}
 			})
 		}
-		writeCount, dueTimes = writeCount+uint64(len(dueTimes)), dueTimes[:0]
+		dueTimes = dueTimes[:0]
 	})
 	return waitInLoop(ctx, w.loop, func() error {
-		if replyCount := w.result.acknowledgedCount + w.result.refusedCount; replyCount != writeCount {
-			return fmt.Errorf("%d writes have a reply, expected %d", replyCount, writeCount)
+		if replyCount := w.result.acknowledgedCount + w.result.refusedCount; replyCount != w.result.sentCount {
+			return fmt.Errorf("%d writes have a reply, expected %d", replyCount, w.result.sentCount)
 		}
 		return nil
 	})
@@ -161,6 +167,10 @@ func (w *writeWorker) sendWrites(ctx context.Context, rate float64, duration tim
 func (w *writeWorker) sendWrite() {
 	write, keyIndex := &w.write, w.drawKey(w.random)
 	write.Key = dataset.AppendKeyAt(write.Key[:0], keyIndex)
+	if !w.shard.ContainsKey(write.Key) {
+		return
+	}
+	w.result.sentCount++
 	write.Value = w.values[w.random.IntN(valuePoolBytes):][:w.base.GetValueSize(int(keyIndex%uint64(len(dataset.Families))))]
 	if keyspace.HashKey(write.Key)%sampleDivisor == 0 {
 		w.pendingSamples[write.ID] = keyspace.Entry{Key: []byte(string(write.Key)), Value: write.Value}

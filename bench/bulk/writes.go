@@ -37,7 +37,7 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	load, err := startWriteLoad(ctx, env, fleet, config.GetDataset(), writesFlags.Connections)
+	load, err := startWriteLoad(ctx, env, fleet, 0, config.GetDataset(), writesFlags.Connections)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func runWrites(ctx context.Context, env *harness.Env) error {
 	var contenders []harness.Contender
 	for _, rate := range writesFlags.Rates {
 		contenders = append(contenders, env.NewScopedContender(fmt.Sprint(rate), func(ctx context.Context) ([]harness.Figure, error) {
-			region, err := startSubscribers(env, fleet, leader, regionNodeCount, result.last)
+			region, err := startSubscribers(env, fleet, leader, regionNodeCount, regionNodeCount, result.last)
 			if err != nil {
 				return nil, err
 			}
