@@ -39,7 +39,7 @@ type applier struct {
 	trackers       []*tracker
 	lastEpoch      uint64
 	isSlotUnusable bool
-	unprintable    *unprintableRow
+	unprintable    *unprintableRowError
 	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
 	backlogWindowBytes int
 

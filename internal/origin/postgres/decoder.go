@@ -28,7 +28,7 @@ type decoder struct {
 	resumed  cursor
 	bindings bindingTable
 	// unprintable is nil unless the stream is in binary format.
-	unprintable *unprintableRow
+	unprintable *unprintableRowError
 	current     *transaction
 	// isRepeated is set if the store includes current.
 	isRepeated bool

@@ -28,7 +28,7 @@ type familyFailure struct {
 }
 
 func (f familyFailure) getRetention() time.Duration {
-	if row, _ := errors.AsType[*unprintableRow](f.err); row != nil {
+	if row, _ := errors.AsType[*unprintableRowError](f.err); row != nil {
 		return unprintableRetention
 	}
 	if hasCode(f.err, codeLockNotAvailable, codeInsufficientPrivilege) {

@@ -6,11 +6,11 @@ import (
 	"github.com/jackc/pglogrepl"
 )
 
-// unprintableRow is a row that PostgreSQL has failed to send as text, such as one with over 512 MB of bytea.
+// unprintableRowError is a row that PostgreSQL has failed to send as text, such as one with over 512 MB of bytea.
 //
 // Streams use the binary format until they are past its transaction. The origin converts only the
 // types of key columns from that, so a change of any other value becomes a plain invalidation.
-type unprintableRow struct {
+type unprintableRowError struct {
 	transactionID transactionID
 	cause         error
 	// endLSN, unless 0, is past the end of the transaction. It belongs to the applier.
@@ -18,18 +18,18 @@ type unprintableRow struct {
 }
 
 // checkEnded takes an applied marker at markerLSN.
-func (r *unprintableRow) checkEnded(m *marker, markerLSN pglogrepl.LSN) {
+func (r *unprintableRowError) checkEnded(m *marker, markerLSN pglogrepl.LSN) {
 	if r != nil && r.endLSN == 0 && m.seen.snapshot.hasEnded(r.transactionID) {
 		r.endLSN = markerLSN
 	}
 }
 
 // precedes reports whether a stream from startLSN would not send the row.
-func (r *unprintableRow) precedes(startLSN pglogrepl.LSN) bool {
+func (r *unprintableRowError) precedes(startLSN pglogrepl.LSN) bool {
 	return r != nil && r.endLSN != 0 && r.endLSN <= startLSN
 }
 
-func (r *unprintableRow) Error() string {
+func (r *unprintableRowError) Error() string {
 	return fmt.Sprintf("transaction %d wrote a row that PostgreSQL cannot print, which delays all families: %v; "+
 		"move the large or unprintable column to a table that is not mapped", r.transactionID, r.cause)
 }
@@ -39,7 +39,7 @@ func (a *applier) switchToBinary(decodeErr error, t *transaction) bool {
 	if a.unprintable != nil || t == nil || !isLastingStreamError(decodeErr) {
 		return false
 	}
-	a.unprintable = &unprintableRow{transactionID: t.id, cause: decodeErr}
+	a.unprintable = &unprintableRowError{transactionID: t.id, cause: decodeErr}
 	a.logger.Warn("decoding in binary format until a transaction has ended", "cause", a.unprintable)
 	return true
 }
