@@ -137,7 +137,7 @@ func (w *Writer) writeSnapshot(p *partitionFiles, rate int, onDone func(error)) 
 	view := w.host.GetPartition(p.id)
 	header := snapshot.Header{
 		Offset: view.CompleteThrough, Partition: p.id,
-		PartitionCount: w.options.PartitionCount, IsComplete: view.IsWarm,
+		PartitionCount: w.options.PartitionCount, IsComplete: view.IsWarm, HasFrequencies: true,
 	}
 	filter := w.host.EncodeFilter(p.id)
 	p.changes, p.isWritingFiles = changeRecorder{}, true

@@ -33,10 +33,11 @@ var ErrCorrupt = errors.New("corrupt snapshot")
 
 const (
 	magic = "LODESNAP"
-	// Format 1 differs only in that no entry has a wire.Frequency.
-	formatVersion    = 2
-	preambleBytes    = len(magic) + 4
-	frameHeaderBytes = 1 + 4 + 8
+	// The formats differ only in that the entries of the later may have a wire.Frequency.
+	plainFormatVersion  = 1
+	rankedFormatVersion = 2
+	preambleBytes       = len(magic) + 4
+	frameHeaderBytes    = 1 + 4 + 8
 )
 
 type frameKind uint8
@@ -68,6 +69,15 @@ type Header struct {
 	PartitionCount keyspace.PartitionCount
 	// IsComplete is false if the writer held only a part of its source's entries.
 	IsComplete bool
+	// HasFrequencies selects the format. A file without them opens in every release.
+	HasFrequencies bool
+}
+
+func (h *Header) getFormatVersion() uint32 {
+	if h.HasFrequencies {
+		return rankedFormatVersion
+	}
+	return plainFormatVersion
 }
 
 // Code implements wire.Coder.

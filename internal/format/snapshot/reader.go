@@ -56,9 +56,11 @@ func (r *Reader) readMetadata(partition keyspace.Partition) error {
 	if string(preamble[:len(magic)]) != magic {
 		return fmt.Errorf("magic is %q, expected %q", preamble[:len(magic)], magic)
 	}
-	if version := binary.LittleEndian.Uint32(preamble[len(magic):]); version < 1 || version > formatVersion {
-		return fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
+	version := binary.LittleEndian.Uint32(preamble[len(magic):])
+	if version != plainFormatVersion && version != rankedFormatVersion {
+		return fmt.Errorf("format version is %d, expected %d or %d", version, plainFormatVersion, rankedFormatVersion)
 	}
+	r.Header.HasFrequencies = version == rankedFormatVersion
 	_, header, err := r.readFrame(nil, frameHeader)
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func Create(fs vfs.FS, directory string, header Header, filter []byte) (*Writer,
 	}
 	writer := &Writer{
 		fs: fs, directory: directory, path: path, file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}),
-		pending: binary.LittleEndian.AppendUint32([]byte(magic), formatVersion),
+		pending: binary.LittleEndian.AppendUint32([]byte(magic), header.getFormatVersion()),
 	}
 	err = writer.writeFrame(frameHeader, wire.Append(nil, &header))
 	if err == nil {

@@ -155,7 +155,7 @@ func (s *ExportSource) writePartition(ctx context.Context, fs vfs.FS, options *E
 	if err != nil {
 		return err
 	}
-	header := snapshot.Header{Offset: s.Offset, Partition: partition, PartitionCount: options.PartitionCount, IsComplete: true}
+	header := snapshot.Header{Offset: s.Offset, Partition: partition, PartitionCount: options.PartitionCount, IsComplete: true, HasFrequencies: options.GetFrequency != nil}
 	writer, err := snapshot.Create(fs, options.OutputDirectory, header, filter)
 	if err != nil {
 		return err
