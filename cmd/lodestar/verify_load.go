@@ -94,11 +94,11 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 		Plan: plan, Index: index, Listener: listener, OriginHTTPAddrs: scenario.ListOriginAddrs(fleet),
 		TLS: operator.TLS, Token: operator.Token, HTTPClient: operator.HTTPClient, Progress: os.Stdout,
 	})
-	if err != nil {
+	if result == nil {
 		return err
 	}
 	compressor := gzip.NewWriter(output)
-	return errors.Join(json.NewEncoder(compressor).Encode(result), compressor.Close(), output.Close())
+	return errors.Join(err, json.NewEncoder(compressor).Encode(result), compressor.Close(), output.Close())
 }
 
 func (c *verifyLoadCommand) listenForGenerators(addr string, fleet *config.Fleet) (net.Listener, error) {

@@ -53,7 +53,7 @@ type History struct {
 	nodeRegions []RegionID
 	shards      [shardCount]shard
 	// isSampled and selectors are set by NewSampled.
-	isSampled func(Key) bool
+	isSampled func(*Operation) bool
 	selectors []*selector
 }
 
@@ -117,7 +117,7 @@ func (h *History) Append(operations ...Operation) {
 	}
 	for index := range operations {
 		operation := &operations[index]
-		if h.isSampled == nil || h.isSampled(operation.Key) {
+		if h.isSampled == nil || h.isSampled(operation) {
 			s.chunks[last] = append(s.chunks[last], *operation)
 		}
 		if operation.Class == ClassMain {

@@ -11,8 +11,8 @@ import (
 type Sampling struct {
 	// Start is the instant that times count from. It may be in the future.
 	Start time.Time
-	// IsSampled selects the keys whose operations are kept. It is called concurrently.
-	IsSampled func(Key) bool
+	// IsSampled selects the operations that are kept. It is called concurrently.
+	IsSampled func(*Operation) bool
 	// Filters select the operations of each Tally. Their From must be set.
 	Filters []Filter
 }

@@ -11,6 +11,10 @@ import (
 const (
 	sampleDivisor       = 80
 	sampledHottestItems = 3
+	// In a run of more than maxWhollySampledReads, the hottest items' pages are kept only in the first part of each
+	// hotSamplePeriod, because one machine checks a key. Consecutive reads stay together, so their order is still checked.
+	maxWhollySampledReads = 200e6
+	hotSamplePeriod       = 230 * time.Millisecond
 )
 
 // Sample makes a Generator check each answer's bytes as it
@@ -18,6 +22,19 @@ const (
 type Sample struct {
 	// Keys are kept in addition.
 	Keys []history.Key
+	// PlannedReadCount is the number of key reads that all generators will offer, or 0 if that is unknown.
+	PlannedReadCount float64
+}
+
+// newSelector returns a function for history.Sampling.IsSampled.
+func (s *Sample) newSelector(hottestItems []uint64) func(*history.Operation) bool {
+	keptInterval := time.Duration(float64(hotSamplePeriod) * maxWhollySampledReads / max(s.PlannedReadCount, maxWhollySampledReads))
+	return func(o *history.Operation) bool {
+		if slices.Contains(hottestItems, o.Key.Item()) {
+			return o.PageIndex == 0 || o.Scheduled%hotSamplePeriod < keptInterval
+		}
+		return (getSampleOrder(o.Key)>>32)%sampleDivisor == 0 || slices.Contains(s.Keys, o.Key)
+	}
 }
 
 func (g *Generator) createHistory() {
@@ -35,7 +52,5 @@ func (g *Generator) createHistory() {
 	for rank := range min(sampledHottestItems, g.sampler.itemCount) {
 		hottestItems = append(hottestItems, g.GetItem(rank+1))
 	}
-	g.history = history.NewSampled(g.options.Nodes, history.Sampling{Start: start, Filters: g.options.TallyFilters, IsSampled: func(key history.Key) bool {
-		return (getSampleOrder(key)>>32)%sampleDivisor == 0 || slices.Contains(hottestItems, key.Item()) || slices.Contains(sample.Keys, key)
-	}})
+	g.history = history.NewSampled(g.options.Nodes, history.Sampling{Start: start, Filters: g.options.TallyFilters, IsSampled: sample.newSelector(hottestItems)})
 }

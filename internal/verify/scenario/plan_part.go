@@ -102,7 +102,8 @@ type part struct {
 }
 
 // RunPart offers one generator's share of a plan's load, and checks its share of the
-// sampled keys. The fleet may have had writes, but only from earlier runs.
+// sampled keys. The fleet may have had writes, but only from earlier runs. If ctx ends after the
+// load, it returns both an error and a result, whose Failures name what was not checked.
 func RunPart(ctx context.Context, options PartOptions) (*PartResult, error) {
 	p := &part{PartOptions: options}
 	source := options.Plan.source
@@ -169,7 +170,8 @@ func (p *part) connectGenerator(ctx context.Context) error {
 	options := loadgen.Options{
 		Nodes: p.Nodes, Dataset: p.Dataset, DrawnItems: p.PreloadedItems, Seed: p.Seed, TLS: p.TLS, Token: p.Token,
 		Part: &loadgen.Part{Index: p.Index, Start: p.Start}, Clients: p.Clients,
-		Sample: &loadgen.Sample{Keys: []history.Key{p.burstKey}}, TallyFilters: filters, ExplainsMisses: true,
+		Sample:       &loadgen.Sample{Keys: []history.Key{p.burstKey}, PlannedReadCount: p.Plan.Load.ReadRate * p.LoadScale * p.Plan.GetDuration().Seconds()},
+		TallyFilters: filters, ExplainsMisses: true,
 	}
 	for _, generator := range p.Generators {
 		options.Part.Regions = append(options.Part.Regions, generator.Region)
