@@ -13,6 +13,7 @@ lodestar=$fleet_directory/lodestar
 config=$fleet_directory/lodestar.toml
 preloaded_items=$(<"$fleet_directory/preloaded-items")
 reference_node_count=400
+daily_reads_per_node=$((15000 * 86400))
 ready_timeout_seconds=300
 mkdir -p "$data_directory" "$output_directory"
 
@@ -103,6 +104,7 @@ install_process() {
 	cache)
 		"$lodestar" export-share --config "$config" --log-start "$(sed -n "$(($6 + 1))p" "$fleet_directory/log-start")" --data-dir "$data_directory/$1" \
 			--preloaded-items "$preloaded_items" --name "$1" --region "$3" \
+			--prior-reads "$(select_processes "\$2 == \"cache\" && \$3 == \"$3\" { count++ } END { print count * $daily_reads_per_node }")" \
 			--region-nodes "$(select_processes "\$2 == \"cache\" && \$3 == \"$3\" && \$6 == $6 { print \$1 }" | paste -sd,)"
 		;;
 	esac

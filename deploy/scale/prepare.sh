@@ -6,7 +6,7 @@ if (($# < 4)); then
 	exit 2
 fi
 executable=$1 inventory=$2 fleet_directory=$3 preloaded_items=$4
-cache_memory=${5:-3GiB} transfer_rate=${6:-64MiB} partition_count=${7:-4096}
+cache_memory=${5:-3GiB} transfer_rate=${6:-1GiB} partition_count=${7:-4096}
 script_directory=$(dirname "$0")
 
 mkdir "$fleet_directory"
