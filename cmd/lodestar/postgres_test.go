@@ -38,7 +38,7 @@ func executeSQL(t *testing.T, server *postgrestest.Server, statements string) st
 
 func TestScenariosOnPostgres(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"region-wipe", "long-pause", "log-trim", "chaos"} {
+	for _, name := range []string{"region-wipe", "long-pause", "log-trim", "all-wipe-warm", "chaos"} {
 		t.Run(name, func(t *testing.T) {
 			acquireFleetSlot(t)
 			server := postgrestest.StartForTest(t)

@@ -234,6 +234,8 @@ type testFleet struct {
 	// The audit spans restarts of the origin. A result's version is the read's index plus 1.
 	readTimes []time.Duration
 	readKeys  []string
+	// scannedRowCount is the number of rows that scans have asked the backend for.
+	scannedRowCount int
 	// clientCount makes the clients' addresses distinct.
 	clientCount int
 }

@@ -45,7 +45,7 @@ func (f *testFleet) startProductionOrigin() {
 	f.world.Start(logAddress).Listen(idleLog{})
 	backend := &readOnlyBackend{fleet: f}
 	server, err := origin.NewServer(f.origin, backend, origin.Options{
-		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend, Settings: backend,
+		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend, Settings: backend, ScanSource: backend,
 		OnFatal: func(cause error) { f.tb.Fatal(cause) }, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	if err != nil {

@@ -41,6 +41,8 @@ type mockBackend struct {
 	recordLimit keyspace.Index
 	// writeDelay delays acknowledgements after the commit.
 	writeDelay time.Duration
+	// onScanRequest must be set before a node joins a scan.
+	onScanRequest func(rpc.Conn, *wire.ScanRequest)
 }
 
 type mockConsumer struct {
@@ -113,6 +115,8 @@ func (b *mockBackend) HandleMessage(conn rpc.Conn, message wire.Message) {
 		record := b.commit(string(message.Key), value)
 		reply := &wire.WriteReply{ID: message.ID, Status: wire.WriteSequenced, Version: record.Version, WrittenAt: b.getHead(), IsInvalidation: b.isInvalidationOnly}
 		b.env.After(b.writeDelay, func() { conn.Send(reply) })
+	case *wire.ScanRequest:
+		b.onScanRequest(conn, message)
 	case *wire.Fetch:
 		b.handleFetch(conn, message)
 	}

@@ -167,3 +167,13 @@ func TestScanWithinTheBudgetTakesTheDatabasesPermits(t *testing.T) {
 		t.Fatal("a page was read while all permits were in use, expected a timeout")
 	}
 }
+
+func TestPageFromBeforeAGapFails(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	result, resumeMarkers := f.startPageWithoutMarkers("")
+	f.execute("TRUNCATE products")
+	resumeMarkers()
+	if err := <-result; err == nil {
+		t.Fatal("the page succeeded, expected an error: its generation ended before its marker")
+	}
+}

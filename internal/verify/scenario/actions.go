@@ -75,6 +75,10 @@ var actions = map[string]action{
 	"install_export":  {required: "on", perform: (*invocation).installExport},
 	"rolling_restart": {required: "on", optional: "interval", perform: (*invocation).restartInSequence},
 
+	"start_scan": {optional: "count", perform: (*invocation).startScan},
+	"kill_scan":  {perform: (*invocation).killScan},
+	"wait_scan":  {perform: (*invocation).waitForScan},
+
 	"cut":        {required: "routes", perform: (*invocation).blockRoutes},
 	"heal":       {perform: (*invocation).blockRoutes},
 	"add_load":   {required: "load", perform: (*invocation).setLoad},

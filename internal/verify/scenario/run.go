@@ -71,7 +71,9 @@ type run struct {
 	monitor   *monitor
 	timeline  timeline
 	quotas    quotaEnforcers
-	cores     coreAssignment
+	// scan is nil unless a step has started lodestar warm.
+	scan  *scanCommand
+	cores coreAssignment
 	// fleetBudget is that of the config file, which bounds the sum of the shards' budgets.
 	fleetBudget int
 	// peakRate and capacityNote are set by applyCapacityShare.
@@ -295,6 +297,7 @@ func (r *run) runSteps(ctx context.Context) error {
 	progress.Go(func() { r.printProgress(progressContext, start) })
 	defer progress.Wait()
 	defer stopProgress()
+	defer r.stopScan()
 	for index := range r.scenario.Steps {
 		step := &r.scenario.Steps[index]
 		if err := r.runStep(ctx, step); err != nil {

@@ -1,0 +1,71 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"strings"
+)
+
+var errNoScan = errors.New("lodestar warm is not running, expected an earlier start_scan step")
+
+// scanCommand is a lodestar warm that runs beside the steps.
+type scanCommand struct {
+	kill context.CancelFunc
+	// exited is closed once err is set.
+	exited chan struct{}
+	err    error
+}
+
+func (i *invocation) startScan(ctx context.Context) error {
+	i.stopScan()
+	arguments := []string{"warm", "--dir", i.directory}
+	if rowsPerSecond := float64(i.step.Count); rowsPerSecond > 0 {
+		if i.scenario.Size == SizeSmall {
+			rowsPerSecond *= i.scenario.LoadScale
+		}
+		arguments = append(arguments, fmt.Sprintf("--rows-per-second=%.0f", math.Ceil(rowsPerSecond)))
+	}
+	ctx, kill := context.WithCancel(context.WithoutCancel(ctx))
+	scan := &scanCommand{kill: kill, exited: make(chan struct{})}
+	i.scan = scan
+	go func() {
+		output, err := exec.CommandContext(ctx, i.quotas.executable, arguments...).CombinedOutput()
+		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+		i.printer.printLine("lodestar warm: %s", lines[len(lines)-1])
+		scan.err = err
+		close(scan.exited)
+	}()
+	return nil
+}
+
+// stopScan kills the command, if one runs.
+func (r *run) stopScan() {
+	if r.scan != nil {
+		r.scan.kill()
+		<-r.scan.exited
+		r.scan = nil
+	}
+}
+
+func (i *invocation) killScan(context.Context) error {
+	if i.scan == nil {
+		return errNoScan
+	}
+	i.stopScan()
+	return nil
+}
+
+func (i *invocation) waitForScan(ctx context.Context) error {
+	if i.scan == nil {
+		return errNoScan
+	}
+	select {
+	case <-i.scan.exited:
+		return i.scan.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
