@@ -123,16 +123,19 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 	if _, err := s.awaitEvidence(); err != nil {
 		return err
 	}
-	for index := range request.states {
-		state := &request.states[index]
-		row, err := s.readChangedRow(family, state.Key)
-		if err != nil {
-			return err
+	keys := make([][]byte, len(request.states))
+	for index := range keys {
+		keys[index] = request.states[index].Key
+	}
+	rows, err := s.Store.ReadRows(keys)
+	if err != nil {
+		return err
+	}
+	for index, row := range rows {
+		if !family.generation.hasRow(&row) {
+			row = family.generation.buildBaseRow(&request.states[index])
 		}
-		if row.Kind == 0 {
-			row = family.generation.buildBaseRow(state)
-		}
-		row.AddToPage(page, state.Key)
+		row.AddToPage(page, keys[index])
 	}
 	if !s.getViews().continues(family) {
 		return errGenerationEnded
