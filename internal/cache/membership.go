@@ -113,7 +113,7 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	}
 	m.mapLogID, m.region, m.self = message.LogID, region, next.FindNode(n.options.Member.Name)
 	n.placement.Store(next)
-	n.writes.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
+	n.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
 	n.connectNodes(next.Nodes)
 	m.owners = routing.NewOwners(next, region.Name, m.peers)
 	n.connectOtherOwners(next)

@@ -25,6 +25,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/writelink"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
@@ -76,9 +77,10 @@ type Node struct {
 	admissions  []*fill.Peer
 	strictReads flow.DeadlineQueue[strictRead]
 	readOutage  outage
+	writeOutage outage
 	// warming is read outside the turns. It is nil while no partition is warming.
 	warming   atomic.Pointer[frontend.PartitionSet]
-	writes    writes
+	origin    *writelink.Link
 	server    peerServer
 	filters   *filters.Set
 	recipient *transfer.Recipient
@@ -105,7 +107,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	transferHost{n}.connect()
 	n.snapshots = n.newSnapshotWriter()
 	n.scan = n.newScanClient()
-	n.writes.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{OnMessage: n.handleOriginMessage, OnDisconnect: n.abandonWrites})
+	n.origin = writelink.New(env, rpc.NewLinkGroup(env), options.Origin, writelink.Callbacks{OnSequenced: n.acknowledgeWrite, OnFailure: n.failWrite})
 	for _, address := range options.Admissions {
 		n.admissions = append(n.admissions, n.connectPeer(address))
 	}
@@ -234,11 +236,11 @@ func (n *Node) tick(dueAt clock.Instant) {
 	n.tickStrictReads()
 	n.publishWarmingPartitions()
 	n.fills.Tick()
-	n.tickWrites()
+	n.origin.HandleTick(now)
 	n.server.parkedLookups.TakeExpired(now, n.continueLookup)
 	n.donor.ServeRequests()
 	n.requestChunks()
-	pendingCount := n.earlyRequests.GetCount() + n.strictReads.GetCount() + n.fills.GetCount() + n.writes.pending.GetCount() +
+	pendingCount := n.earlyRequests.GetCount() + n.strictReads.GetCount() + n.fills.GetCount() + n.origin.GetPendingCount() +
 		n.server.parkedLookups.GetCount() + n.donor.CountRequests() + n.recipient.CountTransfers()
 	if pendingCount > 0 {
 		n.scheduleTick()

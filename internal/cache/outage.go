@@ -37,7 +37,7 @@ func (n *Node) getRetryJitter(reason string) time.Duration {
 	var duration time.Duration
 	switch reason {
 	case fill.ReasonNoOrigin:
-		duration = n.writes.outage.recordRefusal(n.env.Now())
+		duration = n.writeOutage.recordRefusal(n.env.Now())
 	case fill.ReasonNoHead, fill.ReasonNoAdmission, fill.ReasonNameExpired:
 		duration = n.readOutage.recordRefusal(n.env.Now())
 	}

@@ -66,7 +66,7 @@ func (n *Node) updateReadiness() {
 }
 
 func (n *Node) hasStartingLink() bool {
-	isStarting := n.writes.origin.GetState() == rpc.LinkStarting
+	isStarting := n.origin.GetState() == rpc.LinkStarting
 	for _, peers := range [][]*fill.Peer{n.admissions, n.membership.peers} {
 		for _, p := range peers {
 			isStarting = isStarting || p != nil && p.Link.GetState() == rpc.LinkStarting

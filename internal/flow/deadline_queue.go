@@ -33,23 +33,31 @@ func (q *DeadlineQueue[T]) Push(value T, deadline clock.Instant) {
 	q.deadlines.Set(&entry.deadline, deadline)
 }
 
-// ListValues yields the values with their IDs, in order.
+// ListValues yields the values in order, with their IDs. The caller may take any of them.
 func (q *DeadlineQueue[T]) ListValues() iter.Seq2[uint64, T] {
 	return func(yield func(uint64, T) bool) {
-		for index, entry := range q.entries {
-			if entry != nil && !yield(q.firstID+uint64(index), entry.value) {
+		for id, endID := q.firstID, q.GetNextID(); id < endID; id++ {
+			if value := q.Find(id); value != nil && !yield(id, *value) {
 				return
 			}
 		}
 	}
 }
 
+// Find returns the value with this ID, or nil.
+func (q *DeadlineQueue[T]) Find(id uint64) *T {
+	if index := id - q.firstID; index < uint64(len(q.entries)) && q.entries[index] != nil {
+		return &q.entries[index].value
+	}
+	return nil
+}
+
 // Take removes and returns the value with this ID, if there is one.
 func (q *DeadlineQueue[T]) Take(id uint64) (value T, isFound bool) {
-	index := id - q.firstID
-	if index >= uint64(len(q.entries)) || q.entries[index] == nil {
+	if q.Find(id) == nil {
 		return value, false
 	}
+	index := id - q.firstID
 	entry := q.entries[index]
 	q.entries[index] = nil
 	q.deadlines.Stop(&entry.deadline)

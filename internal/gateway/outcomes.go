@@ -22,15 +22,14 @@ const (
 
 // The reasons of refusals, and of writes with an unknown result.
 const (
-	reasonStarting      = "the gateway has not yet read the log's head"
-	reasonStopped       = "the gateway is shutting down"
-	reasonOverloaded    = "too many requests are pending on the gateway"
-	reasonShardBacklog  = "too many requests for the key's shard are pending on the gateway"
-	reasonTimeout       = "no fresh value was available within the request timeout"
-	reasonBelowFloor    = "the node's answer could be older than one that the gateway has returned"
-	reasonOriginClosing = "the origin is shutting down"
-	reasonPredecessor   = "the origin has not answered the connection's earlier write of this key"
-	reasonLogReplaced   = "the log was replaced"
+	reasonStarting     = "the gateway has not yet read the log's head"
+	reasonStopped      = "the gateway is shutting down"
+	reasonOverloaded   = "too many requests are pending on the gateway"
+	reasonShardBacklog = "too many requests for the key's shard are pending on the gateway"
+	reasonTimeout      = "no fresh value was available within the request timeout"
+	reasonBelowFloor   = "the node's answer could be older than one that the gateway has returned"
+	reasonPredecessor  = "the origin has not answered the connection's earlier write of this key"
+	reasonLogReplaced  = "the log was replaced"
 )
 
 // outcomes completes and counts requests. It is safe for concurrent use.

@@ -37,7 +37,7 @@ type writer struct {
 func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
 	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o, queues: map[relayKey]*relayQueue{}}}
 	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, writelink.Callbacks{
-		OnSequenced: w.queueAcknowledgement, OnFailure: func(request *frontend.Request, result frontend.Result) { o.complete(request, &result) },
+		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
 	w.origin.SetMinBatchInterval(writeBatchInterval)
 	return w
@@ -70,22 +70,20 @@ func acknowledgeWrite(now clock.Instant, h *history, o *outcomes, a *acknowledge
 // canReachOrigin is false if a write would probably end as unknown.
 func (w *writer) canReachOrigin() bool {
 	state := w.origin.GetState()
-	return state == rpc.LinkUp || state == rpc.LinkStalled && w.origin.GetSilence() < w.origin.GetRoundTrip()+flow.LatencyTarget
+	return w.origin.IsHolding() || state == rpc.LinkUp || state == rpc.LinkStalled && w.origin.GetSilence() < w.origin.GetRoundTrip()+flow.LatencyTarget
 }
 
 // isFull reports whether the shard has used its part of the gateway's limits.
 func (w *writer) isFull() bool {
 	memory, shardCount := &w.options.Memory, len(w.options.Shards)
 	hasBacklog := shardCount > 1 && int64(w.origin.GetPendingBytes()) > memory.getBacklogBytes()/int64(2*shardCount)
-	return hasBacklog || w.origin.GetPendingCount() >= memory.MaxPendingCount/shardCount || w.origin.GetBufferedBytes() > memory.WriteBytes/shardCount
+	return hasBacklog || w.origin.GetPendingCount() >= memory.MaxPendingCount/shardCount || w.origin.GetUnsentBytes() > memory.WriteBytes/shardCount
 }
 
 func (w *writer) startWrite(request *frontend.Request) {
 	switch deadline, canReachOrigin := w.outcomes.getDeadline(request), w.canReachOrigin(); {
 	case w.env.Now() >= deadline || w.isFull():
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-	case w.origin.IsOriginClosing():
-		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonOriginClosing)
 	case !canReachOrigin && w.hasPredecessor(request):
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonPredecessor)
 	case !w.relayWrite(request, canReachOrigin):
@@ -95,11 +93,17 @@ func (w *writer) startWrite(request *frontend.Request) {
 
 func (w *writer) sendWrite(request *frontend.Request, deadline clock.Instant) {
 	w.lastIDs = nil
-	if !w.origin.SendWrite(request, deadline) {
-		w.outcomes.refuse(request, frontend.RefusalNoOrigin, frontend.ReasonNoOrigin)
-	} else if w.origin.GetPendingCount() < minBatchedWriteCount {
+	w.origin.StartWrite(request, deadline)
+	if w.origin.GetPendingCount() < minBatchedWriteCount {
 		w.origin.SendBatch()
 	}
+}
+
+func (w *writer) failWrite(request *frontend.Request, result frontend.Result) {
+	if result.Status == frontend.StatusRefused && result.RetryAfter == 0 {
+		result = makeRefusal(result.Code, result.Reason, request.ReceivedAt)
+	}
+	w.outcomes.complete(request, &result)
 }
 
 // hasPredecessor reports whether request, if it were relayed, could overtake a pending write of its connection and key.
@@ -153,5 +157,5 @@ func (w *writer) completeAcknowledged(now clock.Instant) {
 func (w *writer) handleTick() {
 	// An idle link is probed too, so that a rare write is not sent into a partition.
 	w.origin.Probe()
-	w.origin.ExpireWrites(w.env.Now().Add(tickInterval))
+	w.origin.HandleTick(w.env.Now().Add(tickInterval))
 }

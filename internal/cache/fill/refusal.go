@@ -11,7 +11,7 @@ func GetRefusalCode(reason string) frontend.RefusalCode {
 		return frontend.RefusalOverBudget
 	case ReasonNoHead:
 		return frontend.RefusalNoHead
-	case ReasonNoOrigin, ReasonOriginClosing:
+	case ReasonNoOrigin:
 		return frontend.RefusalNoOrigin
 	case ReasonNoAdmission:
 		return frontend.RefusalNoAdmission
@@ -41,7 +41,6 @@ const (
 	ReasonNoOrigin      = frontend.ReasonNoOrigin
 	ReasonNameExpired   = "the node has not reached the log for too long to answer under its name"
 	ReasonNameInUse     = frontend.ReasonNameInUse
-	ReasonOriginClosing = "the origin is shutting down"
 	ReasonWrongShard    = frontend.ReasonWrongShard
 	ReasonLogReplaced   = "the log was replaced"
 	ReasonFamilyLagging = "a large transaction on the key's table is still being applied"

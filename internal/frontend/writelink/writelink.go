@@ -1,5 +1,6 @@
 // Package writelink sends the writes of a cache node or a gateway to an origin. They share
-// one connection, so they apply in order, and none is resent (I1).
+// one connection, so they apply in order. Only a write that the origin has refused is
+// sent again (I1), and never after a later one that may have applied.
 package writelink
 
 import (
@@ -21,16 +22,22 @@ const (
 // maxBatchedValueBytes bounds the value of a write that waits for a batch, where GetBufferedBytes does not count it.
 const maxBatchedValueBytes = 1 << 10
 
-// Write is a request that has been sent.
+var noOriginRefusal = frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalNoOrigin, Reason: frontend.ReasonNoOrigin}
+
+// Write is a pending request.
 type Write struct {
 	Request *frontend.Request
-	SentAt  clock.Instant
+	// SentAt is clock.Never while the write is held.
+	SentAt clock.Instant
+	id     uint64
 }
+
+func (w Write) isHeld() bool { return w.SentAt == clock.Never }
 
 // Callbacks receives each write's outcome, in exactly one call.
 type Callbacks struct {
 	OnSequenced func(write Write, reply *wire.WriteReply)
-	// OnFailure gets a result that is refused, invalid or unknown.
+	// OnFailure gets a result that is refused, invalid or unknown. A refusal may lack a RetryAfter.
 	OnFailure func(request *frontend.Request, result frontend.Result)
 }
 
@@ -41,18 +48,20 @@ type Link struct {
 	callbacks    Callbacks
 	pending      flow.DeadlineQueue[Write]
 	pendingBytes int
-	isClosing    bool
+	// minSendableID is past every write that has ended and may have applied.
+	minSendableID uint64
+
+	state state
+	// holdEndsAt is the end of every state but stateSending.
+	holdEndsAt clock.Instant
 }
 
 // New starts connecting to origin, in group.
 func New(env rpc.Env, group *rpc.LinkGroup, origin rpc.Address, callbacks Callbacks) *Link {
 	l := &Link{env: env, callbacks: callbacks}
-	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnMessage: l.handleReply, OnDisconnect: l.handleDisconnect})
+	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnConnect: l.sendTrial, OnMessage: l.handleReply, OnDisconnect: l.handleDisconnect})
 	return l
 }
-
-// IsOriginClosing reports whether the origin's exit would leave a write unknown.
-func (l *Link) IsOriginClosing() bool { return l.isClosing }
 
 // GetPendingCount returns the number of writes without an outcome.
 func (l *Link) GetPendingCount() int { return l.pending.GetCount() }
@@ -63,55 +72,95 @@ func (l *Link) GetPendingBytes() int { return l.pendingBytes }
 // ListPending yields those writes with their IDs, which rise.
 func (l *Link) ListPending() iter.Seq2[uint64, Write] { return l.pending.ListValues() }
 
-// SendWrite reports false, and calls no callback, if the link is not connected.
-func (l *Link) SendWrite(request *frontend.Request, deadline clock.Instant) bool {
-	message := &wire.Write{ID: l.pending.GetNextID(), Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete}
-	if !l.SendBatched(message) {
+// GetUnsentBytes returns the size of the writes that wait for the socket, or for the origin's restart.
+func (l *Link) GetUnsentBytes() int {
+	if l.IsHolding() {
+		return l.pendingBytes
+	}
+	return l.GetBufferedBytes()
+}
+
+// StartWrite sends request, holds it while the origin restarts, or refuses it.
+func (l *Link) StartWrite(request *frontend.Request, deadline clock.Instant) {
+	l.endExpiredHold()
+	id := l.pending.GetNextID()
+	l.pending.Push(Write{Request: request, SentAt: clock.Never, id: id}, deadline)
+	l.pendingBytes += len(request.Value)
+	if l.state == stateSending {
+		l.sendHeldWrite(id)
+	}
+}
+
+// HandleTick ends the writes whose deadlines are at or before limit, and continues a hold.
+func (l *Link) HandleTick(limit clock.Instant) {
+	l.pending.TakeExpired(limit, func(write Write) { l.abandonWrite(write, reasonTimeout) })
+	l.endExpiredHold()
+	l.sendTrial()
+}
+
+// isOriginSilent reports whether a write would probably end as unknown. A refusal
+// is better, because the client can then send the write through another region.
+func (l *Link) isOriginSilent() bool {
+	return l.GetState() == rpc.LinkStalled && !l.IsBrieflyStalled()
+}
+
+// sendHeldWrite sends a write or refuses it, and reports whether it sent it.
+func (l *Link) sendHeldWrite(id uint64) bool {
+	write := l.pending.Find(id)
+	request := write.Request
+	message := &wire.Write{ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete}
+	if id < l.minSendableID || l.isOriginSilent() || !l.SendBatched(message) {
+		l.failWrite(id, noOriginRefusal)
 		return false
 	}
-	l.pending.Push(Write{Request: request, SentAt: l.env.Now()}, deadline)
-	l.pendingBytes += len(request.Value)
+	write.SentAt = l.env.Now()
 	if len(request.Value) > maxBatchedValueBytes {
 		l.SendBatch()
 	}
 	return true
 }
 
-// ExpireWrites ends the writes whose deadlines are at or before limit, as unknown.
-func (l *Link) ExpireWrites(limit clock.Instant) {
-	l.pending.TakeExpired(limit, func(write Write) { l.abandonWrite(write, reasonTimeout) })
-}
-
-func (l *Link) handleDisconnect() {
-	l.isClosing = false
-	l.pending.TakeAll(func(write Write) { l.abandonWrite(write, reasonDisconnected) })
-}
-
-func (l *Link) abandonWrite(write Write, reason string) {
-	l.SendBatch() // It refers to the request's key and value, which the callback releases.
+func (l *Link) takeWrite(id uint64) Write {
+	write, _ := l.pending.Take(id)
 	l.pendingBytes -= len(write.Request.Value)
+	return write
+}
+
+func (l *Link) failWrite(id uint64, result frontend.Result) {
+	l.callbacks.OnFailure(l.takeWrite(id).Request, result)
+}
+
+// abandonWrite ends a write that has left the queue without a reply.
+func (l *Link) abandonWrite(write Write, reason string) {
+	l.pendingBytes -= len(write.Request.Value)
+	if write.isHeld() {
+		l.callbacks.OnFailure(write.Request, noOriginRefusal)
+		return
+	}
+	l.minSendableID = max(l.minSendableID, write.id+1)
+	l.SendBatch() // It refers to the request's key and value, which the callback releases.
 	l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
 }
 
 func (l *Link) handleReply(message wire.Message) {
 	reply, isWriteReply := message.(*wire.WriteReply)
-	if !isWriteReply {
+	if !isWriteReply || l.pending.Find(reply.ID) == nil {
 		return
 	}
-	write, isPending := l.pending.Take(reply.ID)
-	if !isPending {
+	if reply.Status == wire.WriteRefused {
+		l.handleRefusal(reply)
 		return
 	}
-	l.pendingBytes -= len(write.Request.Value)
+	l.minSendableID = max(l.minSendableID, reply.ID+1)
 	switch reply.Status {
 	case wire.WriteSequenced:
-		l.callbacks.OnSequenced(write, reply)
-	case wire.WriteRefused:
-		l.isClosing = reply.IsClosing
-		l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusRefused, RetryAfter: reply.RetryAfter, Reason: reply.Reason})
+		l.callbacks.OnSequenced(l.takeWrite(reply.ID), reply)
 	case wire.WriteInvalid:
-		l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
+		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
 	default:
-		l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
+		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
+	}
+	if l.state == stateTrial {
+		l.endHold()
 	}
 }

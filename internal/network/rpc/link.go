@@ -73,6 +73,7 @@ type Link struct {
 	core         routing.Link
 	phase        linkPhase
 	isDialQueued bool
+	hasTimedOut  bool
 	batch        linkBatch
 
 	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
@@ -113,6 +114,9 @@ func (l *Link) GetVersion() wire.Version {
 
 // IsFirstAttempt reports whether no dial has yet succeeded or failed.
 func (l *Link) IsFirstAttempt() bool { return l.phase <= phaseStarting }
+
+// HasTimedOut reports whether the peer had been silent for long when the latest connection ended.
+func (l *Link) HasTimedOut() bool { return l.hasTimedOut }
 
 // GetAddress returns the remote address.
 func (l *Link) GetAddress() Address { return l.address }
@@ -198,6 +202,7 @@ func (l *Link) Reset() {
 		return
 	}
 	wasConnected := l.core.IsConnected()
+	l.hasTimedOut = l.core.GetSilence(l.env.Now()) > BriefStallDuration
 	l.conn.Close()
 	l.conn = nil
 	l.batch.clearMessages()

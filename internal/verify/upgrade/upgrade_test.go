@@ -24,7 +24,6 @@ import (
 const currentSource = "../../.."
 
 var releasedSource = flag.String("released-source", "", "absolute path of a checkout of the release to upgrade from")
-var roleOrder = flag.String("order", "origin,admission,log,cache", "the order in which the roles are upgraded")
 
 // process is an entry of cluster.json.
 type process struct {
@@ -44,11 +43,19 @@ func TestRollingUpgrade(t *testing.T) {
 	requireNoError(t, err)
 	current := buildProgram(t, currentSource, "./cmd/lodestar")
 	applications := map[string]string{"released": buildProgram(t, *releasedSource, applicationSource), "current": buildProgram(t, currentSource, applicationSource)}
-	processes := startFleet(t, buildProgram(t, *releasedSource, "./cmd/lodestar"))
+	released := buildProgram(t, *releasedSource, "./cmd/lodestar")
+	for _, roleOrder := range []string{"cache,log,admission,origin", "origin,admission,log,cache"} {
+		t.Run(roleOrder, func(t *testing.T) { upgradeFleet(t, startFleet(t, released), current, applications, roleOrder) })
+	}
+}
+
+func upgradeFleet(t *testing.T, processes []process, current string, applications map[string]string, roleOrder string) {
+	// A released cache node refuses writes while the origin restarts. A current one holds them.
+	allowsRefusedWrites := strings.Index(roleOrder, "origin") < strings.Index(roleOrder, "cache")
 	seed := processes[slices.IndexFunc(processes, func(p process) bool { return p.Role == "cache" })].RESPAddr
-	slices.SortStableFunc(processes, func(a, b process) int { return strings.Index(*roleOrder, a.Role) - strings.Index(*roleOrder, b.Role) })
+	slices.SortStableFunc(processes, func(a, b process) int { return strings.Index(roleOrder, a.Role) - strings.Index(roleOrder, b.Role) })
 	for name, executable := range applications {
-		defer startApplication(t, name, executable, seed)()
+		defer startApplication(t, name, executable, fmt.Sprint("-allow-refused-writes=", allowsRefusedWrites), seed)()
 	}
 	time.Sleep(3 * time.Second)
 	for _, replaced := range processes {
@@ -97,8 +104,8 @@ func startProcess(t *testing.T, executable string, arguments ...string) {
 	})
 }
 
-func startApplication(t *testing.T, name, executable, seed string) (stop func()) {
-	command, output := exec.Command(executable, seed), new(strings.Builder)
+func startApplication(t *testing.T, name, executable string, arguments ...string) (stop func()) {
+	command, output := exec.Command(executable, arguments...), new(strings.Builder)
 	command.Stdout, command.Stderr = output, output
 	input, err := command.StdinPipe()
 	requireNoError(t, err)

@@ -1,9 +1,11 @@
 // Command application reads and writes through the Go client until its input ends. It
-// uses only the released API, and exits with status 1 if a read fails or breaks a promise.
+// uses only the released API, and exits with status 1 if a read or a write fails or breaks a promise.
 package main
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -16,10 +18,14 @@ import (
 	"example.com/lodestar/client"
 )
 
-var readCount, writeCount, failedWriteCount, failureCount atomic.Int64
+var readCount, writeCount, refusedWriteCount, failureCount atomic.Int64
+
+var allowsRefusedWrites = flag.Bool("allow-refused-writes", false, "allow the refusal of less than a tenth of the writes")
 
 func main() {
-	fleet, err := client.New(context.Background(), client.Options{Addrs: os.Args[1:]})
+	flag.Parse()
+	log.SetFlags(log.Lmicroseconds)
+	fleet, err := client.New(context.Background(), client.Options{Addrs: flag.Args()})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -40,8 +46,8 @@ func main() {
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	isStopped.Store(true)
 	workers.Wait()
-	fmt.Printf("%d reads, %d writes, %d failed writes, %d failures\n", readCount.Load(), writeCount.Load(), failedWriteCount.Load(), failureCount.Load())
-	if failureCount.Load() > 0 || writeCount.Load() <= 10*failedWriteCount.Load() {
+	fmt.Printf("%d reads, %d writes, %d refused writes, %d failures\n", readCount.Load(), writeCount.Load(), refusedWriteCount.Load(), failureCount.Load())
+	if failureCount.Load() > 0 || writeCount.Load() <= 10*refusedWriteCount.Load() {
 		os.Exit(1)
 	}
 }
@@ -71,8 +77,12 @@ type worker struct {
 func (w *worker) writeKey(value string) {
 	writeCount.Add(1)
 	written, err := w.fleet.Set(context.Background(), w.key, []byte(value))
+	if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused && *allowsRefusedWrites {
+		refusedWriteCount.Add(1)
+		return
+	}
 	if err != nil {
-		failedWriteCount.Add(1)
+		reportFailure("Set error = %v, expected none", err)
 		return
 	}
 	w.values[written.Version], w.versionByNode[written.Node] = value, written.Version

@@ -1,0 +1,86 @@
+package writelink
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
+)
+
+const (
+	// maxRestartDuration is how long writes are held, each until its deadline, after the origin has announced its exit.
+	maxRestartDuration = 5 * time.Second
+	// maxReconnectDuration replaces it if the connection just closes, which is all that a writer without recent writes sees.
+	maxReconnectDuration = rpc.BriefStallDuration
+)
+
+// state is the step of the origin's restart. Writes are held in all but stateSending.
+type state uint8
+
+const (
+	stateSending state = iota
+	// stateAwaitingExit: the origin is shutting down, and its exit would leave a write unknown.
+	stateAwaitingExit
+	// stateAwaitingStart: the origin is disconnected, or has refused the last trial.
+	stateAwaitingStart
+	// stateTrial: the first write is in flight alone. A starting origin could refuse it and accept the next.
+	stateTrial
+)
+
+// IsHolding reports whether writes are waiting for the origin's restart.
+func (l *Link) IsHolding() bool { return l.state != stateSending && l.GetPendingCount() > 0 }
+
+func (l *Link) handleRefusal(reply *wire.WriteReply) {
+	switch {
+	case reply.IsClosing:
+		l.state, l.holdEndsAt = stateAwaitingExit, l.env.Now().Add(maxRestartDuration)
+	case l.state == stateTrial:
+		l.state = stateAwaitingStart
+	default:
+		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusRefused, Reason: reply.Reason, RetryAfter: reply.RetryAfter})
+		return
+	}
+	l.pending.Find(reply.ID).SentAt = clock.Never
+}
+
+func (l *Link) handleDisconnect() {
+	l.state = stateAwaitingStart
+	if !l.HasTimedOut() {
+		l.holdEndsAt = max(l.holdEndsAt, l.env.Now().Add(maxReconnectDuration))
+	}
+	for id, pending := range l.pending.ListValues() {
+		if !pending.isHeld() {
+			l.pending.Take(id)
+			l.abandonWrite(pending, reasonDisconnected)
+		}
+	}
+}
+
+func (l *Link) sendTrial() {
+	if l.state != stateAwaitingStart || l.GetState() != rpc.LinkUp {
+		return
+	}
+	for id := range l.pending.ListValues() {
+		if l.sendHeldWrite(id) {
+			l.state = stateTrial
+			return
+		}
+	}
+}
+
+func (l *Link) endExpiredHold() {
+	if l.state != stateSending && l.env.Now() >= l.holdEndsAt {
+		l.endHold()
+	}
+}
+
+func (l *Link) endHold() {
+	l.state, l.holdEndsAt = stateSending, clock.Never
+	for id, pending := range l.pending.ListValues() {
+		if pending.isHeld() {
+			l.sendHeldWrite(id)
+		}
+	}
+}
