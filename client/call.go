@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -22,8 +21,9 @@ const (
 	// therefore the most that one retained small value keeps from the collector.
 	slabBytes         = 4 << 10
 	maxSlabValueBytes = 512
-	// maxPooledOperations bounds the operations that a pooled call keeps.
+	// maxPooledOperations and maxPooledValueBytes bound what a pooled call keeps.
 	maxPooledOperations = 256
+	maxPooledValueBytes = 64 << 10
 )
 
 // request is what one invocation of Get, MGet, Set or Delete does to each of its keys.
@@ -33,16 +33,26 @@ type request struct {
 	value       []byte
 }
 
-// call is the memory for one request. The router's turns own it from start until done.
+// call is the memory for one request. The router's turns own it from start until finish.
 type call struct {
-	client     *Client
+	client         *Client
+	remainingCount int
+	// handle is nil if a caller waits for done. Otherwise values holds the bytes of all values.
+	handle func([]KeyResult)
+	values []byte
+
+	request  request
+	deadline clock.Instant
+	// keys holds the bytes of the keys whose size is valid.
+	keys       []byte
+	keySizes   []int
 	operations []operation
 	submitted  []*router.Operation
-	// keys holds the bytes of all keys.
-	keys           []byte
-	remainingCount int
-	start, finish  router.Task
-	done           chan struct{}
+
+	start, finish router.Task
+	done          chan struct{}
+	// stopCancellation is nil unless the call has both a handler and a context that can end.
+	stopCancellation func() bool
 }
 
 // operation is the part of a call that concerns one key.
@@ -61,59 +71,99 @@ type operation struct {
 
 func (c *Client) newCall() any {
 	created := &call{client: c, done: make(chan struct{}, 1)}
-	created.start.Run = func(now clock.Instant) { c.driver.Router.Submit(now, created.submitted...) }
-	created.finish.Run = func(clock.Instant) { created.done <- struct{}{} }
+	created.start.Run, created.finish.Run = created.submitOperations, created.deliverResults
 	return created
+}
+
+// prepareCall returns a call that must be started and then released, or why it cannot start.
+func (c *Client) prepareCall(ctx context.Context, request *request, keys []string) (*call, error) {
+	if err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if err := c.limiter.startCall(len(keys)); err != nil {
+		return nil, err
+	}
+	call := c.callPool.Get().(*call)
+	call.request, call.deadline, call.keys, call.keySizes = *request, 0, call.keys[:0], call.keySizes[:0]
+	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// The margin lets the context end first, so that the caller gets its error and not a node's.
+		call.deadline = clock.Instant(min(contextDeadline.Sub(c.startedAt), maxDeadline) + deadlineMargin)
+	}
+	for _, key := range keys {
+		call.keySizes = append(call.keySizes, len(key))
+		if len(key) <= keyspace.MaxKeyBytes {
+			call.keys = append(call.keys, key...)
+		}
+	}
+	return call, nil
+}
+
+func (c *call) release() {
+	c.request.value = nil
+	if cap(c.operations) <= maxPooledOperations && cap(c.values) <= maxPooledValueBytes {
+		c.client.callPool.Put(c)
+	}
 }
 
 // runCall performs request on keys, and appends a result for each to results.
 func (c *Client) runCall(ctx context.Context, request *request, keys []string, results []KeyResult) []KeyResult {
-	err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err())
-	if err == nil {
-		err = c.limiter.startCall(len(keys))
-	}
+	call, err := c.prepareCall(ctx, request, keys)
 	if err != nil {
-		results = slices.Grow(results, len(keys))[:len(keys)]
-		for index := range results {
-			results[index].Err = err
-		}
-		return results
+		return appendFailures(results, len(keys), err)
 	}
 	defer c.limiter.finishCall(len(keys))
-	call := c.callPool.Get().(*call)
-	var deadline clock.Instant
-	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// The margin lets the context end first, so that the caller gets its error and not a node's.
-		deadline = clock.Instant(min(contextDeadline.Sub(c.startedAt), maxDeadline) + deadlineMargin)
-	}
-	call.prepare(request, keys, deadline)
-	if call.remainingCount > 0 {
-		c.driver.Post(&call.start)
-		call.wait(ctx)
-	}
-	results = slices.Grow(results, len(keys))[:len(keys)]
-	call.copyResults(results)
-	if cap(call.operations) <= maxPooledOperations {
-		c.callPool.Put(call)
+	c.driver.Post(&call.start)
+	call.wait(ctx)
+	results = call.appendResults(results)
+	call.release()
+	return results
+}
+
+func appendFailures(results []KeyResult, count int, err error) []KeyResult {
+	results = slices.Grow(results, count)
+	for range count {
+		results = append(results, KeyResult{Err: err})
 	}
 	return results
 }
 
-func (c *call) prepare(request *request, keys []string, deadline clock.Instant) {
-	c.operations = slices.Grow(c.operations[:0], len(keys))[:len(keys)]
-	c.submitted, c.keys = c.submitted[:0], c.keys[:0]
-	for index, key := range keys {
+// submitOperations runs in a turn, so that the operations' memory is not first loaded by the caller's processor.
+func (c *call) submitOperations(now clock.Instant) {
+	c.operations, c.submitted = slices.Grow(c.operations[:0], len(c.keySizes))[:len(c.keySizes)], c.submitted[:0]
+	keys := c.keys
+	for index, size := range c.keySizes {
 		o := &c.operations[index]
-		if len(key) > keyspace.MaxKeyBytes {
-			*o = operation{err: keyspace.CheckKeySize(len(key))}
+		if size > keyspace.MaxKeyBytes {
+			*o = operation{err: keyspace.CheckKeySize(size)}
 			continue
 		}
-		c.keys = append(c.keys, key...)
-		o.call, o.Handler, o.Key, o.Deadline = c, o, c.keys[len(c.keys)-len(key):], deadline
-		o.Kind, o.ReadOptions, o.Value = request.kind, request.readOptions, request.value
+		o.call, o.Handler, o.Key, o.Deadline = c, o, keys[:size], c.deadline
+		o.Kind, o.ReadOptions, o.Value = c.request.kind, c.request.readOptions, c.request.value
+		keys = keys[size:]
 		c.submitted = append(c.submitted, &o.Operation)
 	}
 	c.remainingCount = len(c.submitted)
+	if c.remainingCount == 0 {
+		c.scheduleFinish()
+	}
+	c.client.driver.Router.Submit(now, c.submitted...)
+}
+
+// scheduleFinish runs in a turn.
+func (c *call) scheduleFinish() {
+	if c.handle == nil {
+		c.client.driver.Defer(&c.finish)
+	} else {
+		c.client.driver.Spawn(&c.finish)
+	}
+}
+
+func (c *call) deliverResults(clock.Instant) {
+	if c.handle == nil {
+		c.done <- struct{}{}
+	} else {
+		c.runHandler()
+	}
 }
 
 func (c *call) wait(ctx context.Context) {
@@ -124,17 +174,18 @@ func (c *call) wait(ctx context.Context) {
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		var cancellation sync.WaitGroup
-		cancellation.Add(1)
-		c.client.driver.Post(&router.Task{Run: func(clock.Instant) {
-			for _, operation := range c.submitted {
-				c.client.driver.Router.Cancel(operation, ctx.Err())
-			}
-			cancellation.Done()
-		}})
-		cancellation.Wait()
+		c.cancelOperations(ctx.Err())
 		<-c.done
 	}
+}
+
+// cancelOperations ends the operations of a call that has been posted.
+func (c *call) cancelOperations(cause error) {
+	c.client.driver.PostAndWait(func(clock.Instant) {
+		for _, operation := range c.submitted {
+			c.client.driver.Router.Cancel(operation, cause)
+		}
+	})
 }
 
 // HandleOutcome implements router.Handler.
@@ -145,16 +196,25 @@ func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	if outcome.Status != frontend.StatusOK {
 		o.err = o.newError(outcome)
 	} else if outcome.Exists {
-		o.value = c.client.copyValue(outcome.Value)
+		o.value = c.copyValue(outcome.Value)
 	}
 	c.remainingCount--
 	if c.remainingCount == 0 {
-		c.client.driver.Defer(&c.finish)
+		c.scheduleFinish()
 	}
 }
 
-// copyValue is called in a turn.
-func (c *Client) copyValue(value []byte) []byte {
+func (c *call) copyValue(value []byte) []byte {
+	if c.handle == nil || len(value) == 0 || len(value) > maxPooledValueBytes/4 {
+		return c.client.allocateValue(value)
+	}
+	start := len(c.values)
+	c.values = append(c.values, value...)
+	return slices.Clip(c.values[start:])
+}
+
+// allocateValue returns a copy that the caller can keep. It is called in a turn.
+func (c *Client) allocateValue(value []byte) []byte {
 	if len(value) == 0 || len(value) > maxSlabValueBytes {
 		return append([]byte{}, value...)
 	}
@@ -197,15 +257,18 @@ func newTimeoutError(timeout time.Duration) error {
 	return fmt.Errorf("lodestar: no reply within Options.Timeout (%v): %w", timeout, context.DeadlineExceeded)
 }
 
-// copyResults moves the operations' results to the caller's memory.
-func (c *call) copyResults(results []KeyResult) {
+// appendResults moves the operations' results to results, which is empty.
+func (c *call) appendResults(results []KeyResult) []KeyResult {
+	results = slices.Grow(results, len(c.operations))[:len(c.operations)]
 	for index := range results {
 		o, result := &c.operations[index], &results[index]
 		result.Version, result.Exists, result.IsStale, result.Source, result.Err = uint64(o.version), o.exists, o.isStale, Source(o.source), o.err
+		result.Node, result.ReceivedAt = "", time.Time{}
 		if o.receivedAt != 0 {
 			result.Node, result.ReceivedAt = o.node.Name, c.client.startedAt.Add(time.Duration(o.receivedAt))
 		}
 		result.Value = o.value
 		o.Value, o.value, o.err = nil, nil, nil
 	}
+	return results
 }

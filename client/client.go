@@ -51,7 +51,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
-	c.callPool.New, c.limiter.waitForTurn = c.newCall, func() { c.driver.Do(func(clock.Instant) {}) }
+	c.callPool.New, c.limiter.waitForTurn = c.newCall, func() { c.driver.PostAndWait(func(clock.Instant) {}) }
 	c.driver = router.NewDriver(router.Config{
 		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},

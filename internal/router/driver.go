@@ -42,8 +42,8 @@ type Driver struct {
 	mutex   sync.Mutex
 	timer   *time.Timer
 	timerAt clock.Instant
-	// deferred is a stack of the tasks that follow the turn.
-	deferred *Task
+	// deferred is a stack of the tasks that follow the turn, and spawned of those that get another goroutine.
+	deferred, spawned *Task
 }
 
 // NewDriver returns a driver that has started to connect.
@@ -80,9 +80,12 @@ func (d *Driver) Do(callback func(now clock.Instant)) {
 		d.timerAt = wakeAt
 		d.timer.Reset(wakeAt.Sub(now))
 	}
-	deferred := d.deferred
-	d.deferred = nil
+	deferred, spawned := d.deferred, d.spawned
+	d.deferred, d.spawned = nil, nil
 	d.mutex.Unlock()
+	if spawned != nil {
+		go runTasks(spawned, now)
+	}
 	runTasks(deferred, now)
 }
 
@@ -113,8 +116,21 @@ func (d *Driver) Post(task *Task) {
 	}
 }
 
+// PostAndWait is Post that returns once callback has run.
+func (d *Driver) PostAndWait(callback func(now clock.Instant)) {
+	done := make(chan struct{})
+	d.Post(&Task{Run: func(now clock.Instant) {
+		callback(now)
+		close(done)
+	}})
+	<-done
+}
+
 // Defer has task run after the current turn, without the mutex. It is called in a turn.
 func (d *Driver) Defer(task *Task) { task.next, d.deferred = d.deferred, task }
+
+// Spawn is Defer for a task that may take long. The tasks of one turn share a new goroutine.
+func (d *Driver) Spawn(task *Task) { task.next, d.spawned = d.spawned, task }
 
 // Close fails the pending operations, and waits until the connections have closed.
 func (d *Driver) Close() {

@@ -24,19 +24,24 @@ const (
 // startPage starts the read of pages[index], which ends with a call of finish.
 type startPage func(index int, finish func(isAnswered bool))
 
-var connectByAPI = map[string]func(seed string, pages [][]string) startPage{"client": connectClient}
+var startersByAPI = map[string]func(fleet *client.Client, pages [][]string) startPage{"MGet": newBlockingStarter}
 
-func connectClient(seed string, pages [][]string) startPage {
-	fleet, err := client.New(context.Background(), client.Options{Addrs: []string{seed}})
-	if err != nil {
-		log.Fatal(err)
-	}
+func newBlockingStarter(fleet *client.Client, pages [][]string) startPage {
 	return func(index int, finish func(bool)) {
 		go func() {
-			results, err := fleet.MGet(context.Background(), pages[index])
-			finish(err == nil && len(results[pageKeys-1].Value) == valueBytes)
+			results, _ := fleet.MGet(context.Background(), pages[index]) // Each result has its error.
+			finish(isAnswered(results))
 		}()
 	}
+}
+
+func isAnswered(results []client.KeyResult) bool {
+	for index := range results {
+		if len(results[index].Value) != valueBytes {
+			return false
+		}
+	}
+	return len(results) == pageKeys
 }
 
 func drawPages() [][]string {
@@ -58,10 +63,14 @@ func getCPUTime() time.Duration {
 
 func main() {
 	keyRate, duration := flag.Int("rate", 500_000, "keys per second"), flag.Duration("duration", 4*time.Second, "length of the run")
-	api := flag.String("api", "client", "client or callback")
+	api := flag.String("api", "MGet", "MGet or StartMGet")
 	flag.Parse()
+	fleet, err := client.New(context.Background(), client.Options{Addrs: flag.Args()})
+	if err != nil {
+		log.Fatal(err)
+	}
 	pages := drawPages()
-	start, spacing := connectByAPI[*api](flag.Arg(0), pages), time.Second*pageKeys/time.Duration(*keyRate)
+	start, spacing := startersByAPI[*api](fleet, pages), time.Second*pageKeys/time.Duration(*keyRate)
 	latencies := make([]time.Duration, *duration/spacing)
 	var pending sync.WaitGroup
 	pending.Add(len(latencies))

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"sync"
+)
+
+// resultsPool holds *[]KeyResult.
+var resultsPool = sync.Pool{New: func() any { return new([]KeyResult) }}
+
+// StartMGet is MGet without the wait, for a process that reads hundreds of thousands of
+// keys per second. It needs no goroutine per call and allocates no results. It does not retain keys.
+//
+// handle is called exactly once, on another goroutine. The results and their values are
+// valid only until it returns. The handlers of other calls may wait for it, so it should not block.
+func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(results []KeyResult), options ...ReadOption) {
+	call, err := c.prepareCall(ctx, &request{readOptions: mergeReadOptions(options)}, keys)
+	if err != nil {
+		go handle(appendFailures(nil, len(keys), err))
+		return
+	}
+	call.handle = handle
+	if ctx.Done() == nil {
+		c.driver.Post(&call.start)
+		return
+	}
+	var posted sync.WaitGroup
+	posted.Add(1)
+	call.stopCancellation = context.AfterFunc(ctx, func() {
+		posted.Wait()
+		call.cancelOperations(ctx.Err())
+	})
+	c.driver.Post(&call.start)
+	posted.Done()
+}
+
+func (c *call) runHandler() {
+	results := resultsPool.Get().(*[]KeyResult)
+	*results = c.appendResults((*results)[:0])
+	c.handle(*results)
+	resultsPool.Put(results)
+	c.client.limiter.finishCall(len(c.keySizes))
+	// A cancellation that has started still refers to the operations.
+	if c.stopCancellation == nil || c.stopCancellation() {
+		c.handle, c.stopCancellation, c.values = nil, nil, c.values[:0]
+		c.release()
+	}
+}
