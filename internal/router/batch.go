@@ -75,6 +75,7 @@ func (s *linkSender) SendOutput(isRound bool) {
 		}
 		l.addRoundPing(r.now)
 	}
+	r.rounds.recordMessage(isRound)
 	r.sendQueued(l)
 }
 

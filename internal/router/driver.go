@@ -22,12 +22,6 @@ type DriverOptions struct {
 	Now func() clock.Instant
 }
 
-// Task is work for a turn. It can be posted again once Run has been called.
-type Task struct {
-	Run  func(now clock.Instant)
-	next *Task
-}
-
 // Driver runs a Router over sockets. Its methods are safe for concurrent use, outside turns.
 type Driver struct {
 	// Router is used only in turns.
@@ -35,8 +29,13 @@ type Driver struct {
 
 	options    DriverOptions
 	goroutines sync.WaitGroup
-	// tasks is a stack, newest first.
-	tasks atomic.Pointer[Task]
+	// tasks holds what Post adds, and inputs what the goroutines of connections add.
+	tasks, inputs taskStack
+	// inputLoop starts with the first TCP connection to a node.
+	inputLoop     *inputLoop
+	inputLoopOnce sync.Once
+	// isPolled is true while the input loop runs the timers and the posted tasks.
+	isPolled atomic.Bool
 
 	// mutex is held during a turn, which does no I/O. It guards the fields below.
 	mutex   sync.Mutex
@@ -67,16 +66,18 @@ func NewDriver(config Config, options DriverOptions) *Driver {
 }
 
 // Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
-func (d *Driver) Do(callback func(now clock.Instant)) {
+func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(callback) }
+
+// runTurn returns when the router needs the next one.
+func (d *Driver) runTurn(callback func(now clock.Instant)) (wakeAt clock.Instant) {
 	d.mutex.Lock()
-	var oldest *Task
-	for newest := d.tasks.Swap(nil); newest != nil; {
-		newest.next, oldest, newest = oldest, newest, newest.next
-	}
+	inputs, tasks := d.inputs.takeAll(), d.tasks.takeAll()
 	now := d.options.Now()
-	runTasks(oldest, now)
+	runTasks(inputs, now)
+	runTasks(tasks, now)
 	callback(now)
-	if wakeAt := d.Router.Advance(now); wakeAt < d.timerAt {
+	wakeAt = d.Router.Advance(now)
+	if wakeAt < d.timerAt && !d.isPolled.Load() {
 		d.timerAt = wakeAt
 		d.timer.Reset(wakeAt.Sub(now))
 	}
@@ -87,14 +88,7 @@ func (d *Driver) Do(callback func(now clock.Instant)) {
 		go runTasks(spawned, now)
 	}
 	runTasks(deferred, now)
-}
-
-func runTasks(first *Task, now clock.Instant) {
-	for first != nil {
-		current := first
-		first, current.next = current.next, nil
-		current.Run(now)
-	}
+	return wakeAt
 }
 
 // Post has task run in a turn, in the order of the calls, and may return before that.
@@ -103,17 +97,21 @@ func runTasks(first *Task, now clock.Instant) {
 // all that others have added meanwhile. If each took the mutex, a backlog would
 // pass it on one goroutine wake-up at a time, more slowly than they arrive.
 func (d *Driver) Post(task *Task) {
-	for {
-		previous := d.tasks.Load()
-		task.next = previous
-		if !d.tasks.CompareAndSwap(previous, task) {
-			continue
-		}
-		if previous == nil {
-			d.Do(func(clock.Instant) {})
-		}
-		return
+	if d.tasks.push(task) && !d.isPolled.Load() {
+		d.Do(func(clock.Instant) {})
 	}
+}
+
+func (d *Driver) postInput(task *Task) {
+	if d.inputs.push(task) {
+		d.Do(func(clock.Instant) {})
+	}
+}
+
+// getInputLoop returns nil where the system has no poller.
+func (d *Driver) getInputLoop() *inputLoop {
+	d.inputLoopOnce.Do(func() { d.inputLoop = startInputLoop(d) })
+	return d.inputLoop
 }
 
 // PostAndWait is Post that returns once callback has run.
@@ -137,4 +135,7 @@ func (d *Driver) Close() {
 	d.Do(d.Router.Close)
 	d.timer.Stop()
 	d.goroutines.Wait()
+	if d.inputLoop != nil {
+		d.inputLoop.stop()
+	}
 }

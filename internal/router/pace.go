@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/network/routing"
 )
 
@@ -14,6 +15,12 @@ const (
 	maxRoundInterval = 40 * time.Millisecond
 	// maxWidePoolSize is the number of callers from which their pages fill the batches of a round.
 	maxWidePoolSize = 128
+
+	roundDetectionPeriod = 100 * time.Millisecond
+	pollsPerRound        = 6
+	// minPollInterval is the resolution of the runtime's timers.
+	minPollInterval = time.Millisecond
+	maxPollInterval = 3 * time.Millisecond
 )
 
 // Economy says how much latency a router gives up to send fewer messages.
@@ -53,4 +60,32 @@ func (r *Router) getCallerCount() int {
 		return 0
 	}
 	return r.pendingPageCount
+}
+
+// roundDetector recognizes the periods in which nearly all messages leave in rounds.
+type roundDetector struct {
+	// The counts describe the period that ends at periodEndsAt.
+	roundMessageCount, earlyMessageCount int
+	periodEndsAt                         clock.Instant
+	isInRounds                           bool
+}
+
+func (d *roundDetector) recordMessage(isRound bool) {
+	if isRound {
+		d.roundMessageCount++
+	} else {
+		d.earlyMessageCount++
+	}
+}
+
+// getPollInterval returns how long input and new operations may wait for a turn, which is 0 outside long rounds.
+func (r *Router) getPollInterval() time.Duration {
+	if d := &r.rounds; r.now >= d.periodEndsAt {
+		isInRounds := d.roundMessageCount > 4*d.earlyMessageCount && r.batches.IsBudgetExceeded(r.now)
+		*d = roundDetector{periodEndsAt: r.now.Add(roundDetectionPeriod), isInRounds: isInRounds}
+	}
+	if interval := r.batches.Pace.RoundInterval / pollsPerRound; r.rounds.isInRounds && interval >= minPollInterval && !r.isClosed {
+		return min(interval, maxPollInterval)
+	}
+	return 0
 }

@@ -77,6 +77,7 @@ type Router struct {
 	gateways   gatewayTable
 	batches    batchSchedule
 	economy    Economy
+	rounds     roundDetector
 	hotKeys    hotKeyDetector
 	timers     timerHeap
 

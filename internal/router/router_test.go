@@ -156,7 +156,7 @@ func TestSocketLagsOnlyByItsOwnDelay(t *testing.T) {
 	defer conn.Close()
 	defer peer.Close()
 	s, backlog := new(socket), newBacklogConn(conn)
-	s.backlog.Store(backlog)
+	s.stream = &blockingStream{backlog: backlog}
 	backlog.isWriterStarting.Store(true)
 	if !s.IsLagging() {
 		t.Error("IsLagging = false before the writer has run, expected true")
@@ -192,7 +192,7 @@ func TestReadDoesNotAllocate(t *testing.T) {
 func TestOnlyALateFlushIsALag(t *testing.T) {
 	conn, _ := net.Pipe()
 	s := &socket{driver: &Driver{Router: newFixture(Config{}).Router}}
-	s.backlog.Store(newBacklogConn(conn))
+	s.stream = &blockingStream{backlog: newBacklogConn(conn)}
 	s.Write([]byte{1})
 	for _, expected := range []bool{false, true} {
 		if s.IsLagging() != expected {

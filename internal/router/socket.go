@@ -6,17 +6,11 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/network/rawsocket"
-)
-
-// A connection's input buffer doubles each time that a read fills it.
-const (
-	minInputBytes = 1 << 10
-	maxInputBytes = 32 << 10
 )
 
 // socketTransport is the Transport of a Driver.
@@ -28,28 +22,28 @@ func (t socketTransport) Dial(region, hostPort string, connection *Connection) S
 	s := &socket{driver: t.driver, cancel: cancel, isFlushDue: true}
 	s.flushTask.Run = s.flush
 	t.driver.goroutines.Go(func() {
-		err := s.connect(ctx, region, hostPort)
-		if err == nil {
-			s.flush(0)
-			err = s.readInput(connection)
+		if err := s.serve(ctx, region, hostPort, connection); err != nil {
+			t.driver.postInput(&Task{Run: func(now clock.Instant) { connection.HandleClose(now, err) }})
 		}
-		t.driver.Post(&Task{Run: func(now clock.Instant) { connection.HandleClose(now, err) }})
 	})
 	return s
 }
 
-// socket is one connection of a Driver. It has a goroutine for input. Output is written after each turn, by that turn's goroutine.
-type socket struct {
-	driver *Driver
-	cancel context.CancelFunc
-	// stream is backlog, or TLS over it.
-	stream  net.Conn
-	backlog atomic.Pointer[backlogConn]
-	// hasPostedInput is true from a read until its turn.
-	hasPostedInput atomic.Bool
-	flushTask      Task
+// stream is an established connection. Its methods are safe for concurrent use, and do not block.
+type stream interface {
+	Write(data []byte) error
+	GetUnsentBytes() int
+	isLagging() bool
+}
 
-	mutex sync.Mutex
+// socket is one connection of a Driver. Its output is written after each turn.
+type socket struct {
+	driver    *Driver
+	cancel    context.CancelFunc
+	flushTask Task
+
+	mutex  sync.Mutex
+	stream stream
 	// queued awaits a flush, and spare is the buffer that replaces it.
 	queued, spare []byte
 	// isFlushDue is true while a flush runs or is certain to follow.
@@ -73,16 +67,15 @@ func (s *socket) Write(data []byte) {
 func (s *socket) GetUnsentBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.queued) + int(s.backlog.Load().unsentBytes.Load())
+	return len(s.queued) + s.stream.GetUnsentBytes()
 }
 
 func (s *socket) IsLagging() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	backlog := s.backlog.Load()
 	// A round's writes take milliseconds, so one that has just become due does not explain the silence.
 	isFlushLate := s.isFlushDue && s.driver.Router.now.Sub(s.flushDueAt) > flow.TargetQueueDelay
-	return isFlushLate || backlog.isWriterStarting.Load() || rawsocket.HasInput(backlog.Conn) || s.hasPostedInput.Load()
+	return isFlushLate || s.stream.isLagging()
 }
 
 func (s *socket) flush(clock.Instant) {
@@ -92,61 +85,58 @@ func (s *socket) flush(clock.Instant) {
 		data := s.queued
 		s.queued = s.spare
 		s.mutex.Unlock()
-		_, _ = s.stream.Write(data) // The reader reports a failure.
+		_ = s.stream.Write(data) // The reader reports a failure.
 		s.mutex.Lock()
 		s.spare = emptyBuffer(data)
 	}
 	s.isFlushDue = false
 }
 
-func (s *socket) connect(ctx context.Context, region, hostPort string) error {
+// serve connects, and returns the error that ended the connection, or nil once the input loop has it.
+func (s *socket) serve(ctx context.Context, region, hostPort string, connection *Connection) error {
 	conn, err := s.driver.options.Dial(ctx, region, hostPort)
 	if err != nil {
 		return err
 	}
+	conn = rawsocket.Wrap(conn)
+	if tcp, isTCP := conn.(*rawsocket.Conn); isTCP && connection.link.role == roleNode && s.driver.getInputLoop() != nil {
+		polled := multiplex.NewConn(tcp.TCPConn)
+		secured, err := s.secure(ctx, polled, hostPort)
+		if err == nil {
+			s.driver.getInputLoop().attachSocket(s, polled, secured, connection)
+		}
+		return err
+	}
+	stream := &blockingStream{backlog: newBacklogConn(conn)}
+	if stream.secured, err = s.secure(ctx, stream.backlog, hostPort); err != nil {
+		return err
+	}
+	s.startOutput(stream)
+	return stream.readInput(s.driver, connection)
+}
+
+// secure returns conn, or TLS over it. conn closes when ctx ends, without the TLS
+// closure alert. Frames carry their own sizes, so a truncation is detected.
+func (s *socket) secure(ctx context.Context, conn net.Conn, hostPort string) (net.Conn, error) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	backlog := newBacklogConn(rawsocket.Wrap(conn))
-	s.backlog.Store(backlog)
 	config := s.driver.options.GetTLSConfig()
 	if config == nil {
-		s.stream = backlog
-		return nil
+		return conn, nil
 	}
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(hostPort) // Dial has accepted hostPort.
 	}
-	// The socket closes without the TLS closure alert. Frames carry their own sizes, so a truncation is detected.
-	secured := tls.Client(backlog, config)
+	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
-		return fmt.Errorf("TLS handshake with %s: %w", hostPort, err)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", hostPort, err)
 	}
-	s.stream = secured
-	return nil
+	return secured, nil
 }
 
-// readInput returns the error that ended the connection.
-func (s *socket) readInput(connection *Connection) error {
-	buffer, handled := make([]byte, minInputBytes), make(chan struct{}, 1)
-	var size int
-	task := &Task{Run: func(now clock.Instant) {
-		connection.HandleInput(now, buffer[:size])
-		s.hasPostedInput.Store(false)
-		handled <- struct{}{}
-	}}
-	for {
-		var err error
-		size, err = s.stream.Read(buffer)
-		if size > 0 {
-			s.hasPostedInput.Store(true)
-			s.driver.Post(task)
-			<-handled
-		}
-		if err != nil {
-			return err
-		}
-		if size == len(buffer) && size < maxInputBytes {
-			buffer = make([]byte, 2*size)
-		}
-	}
+func (s *socket) startOutput(connected stream) {
+	s.mutex.Lock()
+	s.stream = connected
+	s.mutex.Unlock()
+	s.flush(0)
 }

@@ -1,3 +1,7 @@
 package multiplex
 
+import "errors"
+
 func newSystemPoller() (poller, error) { return newChannelPoller(), nil }
+
+func newPacedPoller(Pacer) (poller, error) { return nil, errors.ErrUnsupported }
