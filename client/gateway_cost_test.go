@@ -77,3 +77,19 @@ func TestGrowingBacklogDoesNotEndTheRounds(t *testing.T) {
 		}
 	})
 }
+
+func TestIndependentCallsStayInRoundsAtFullWidth(t *testing.T) {
+	for _, spacing := range []time.Duration{50 * time.Microsecond, 200 * time.Microsecond} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet := startFleet(t, 1, 133)
+			keys := fleet.putKeys(12)
+			client := fleet.connectClient(Options{})
+			readPages(t, client, keys, spacing, 100*time.Millisecond)
+			before := client.getStatistics().MessageCount
+			readPages(t, client, keys, spacing, 400*time.Millisecond)
+			if count := client.getStatistics().MessageCount - before; count > 600 {
+				t.Errorf("message count = %d with a call per %v, expected about 360 for 30 rounds", count, spacing)
+			}
+		})
+	}
+}

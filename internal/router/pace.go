@@ -50,16 +50,15 @@ func (r *Router) updatePace(busyLinkCount int) {
 	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.economy.scaleLinkCount(busyLinkCount)))
 	pace.RoundInterval = min(pace.RoundInterval, maxRoundInterval)
 	r.batches.Pace = pace
-}
-
-// getCallerCount returns the number of pages in progress, or 0 if they must not count as a fixed
-// pool of callers. A growing backlog looks like such a pool, and would end the rounds to many nodes.
-func (r *Router) getCallerCount() int {
-	isWide := r.batches.Pace.RoundInterval > routing.ComputeNearPace(1).RoundInterval
-	if isWide && (r.economy != EconomyClient || r.pendingPageCount > maxWidePoolSize) {
-		return 0
+	// A growing backlog looks like a fixed pool of callers, and must not end the rounds to many nodes.
+	switch {
+	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:
+		r.batches.MaxPoolSize = 0
+	case r.economy == EconomyClient:
+		r.batches.MaxPoolSize = maxWidePoolSize
+	default:
+		r.batches.MaxPoolSize = 1
 	}
-	return r.pendingPageCount
 }
 
 // roundDetector recognizes the periods in which nearly all messages leave in rounds.

@@ -119,7 +119,7 @@ func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
 	r.now = now
 	r.resumeTicks()
 	current := r.newPage(len(operations))
-	r.batches.RecordCall(now, r.getCallerCount())
+	r.batches.RecordCall(now, r.pendingPageCount)
 	pageExcess := ""
 	if count, limit := r.pending.keyCount+len(operations), r.config.MaxPendingKeys; count > limit {
 		pageExcess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", count, limit)
@@ -187,7 +187,7 @@ func (r *Router) Advance(now clock.Instant) clock.Instant {
 	if now >= r.tickAt {
 		r.tick()
 	}
-	batchAt := r.batches.Send(now, r.getCallerCount())
+	batchAt := r.batches.Send(now, r.pendingPageCount)
 	return min(r.tickAt, batchAt)
 }
 

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// peakPeriod spans a few rounds.
-	peakPeriod = 10 * time.Millisecond
+	// A period spans roundsPerPeriod rounds, in each of which independent arrivals reach a peak.
+	roundsPerPeriod = 3
+	minPeakPeriod   = 10 * time.Millisecond
 	// A period in which the peak was reached more than maxPeakCount times is followed
 	// by a trial period, but at most one period in trialSpacing is one.
 	maxPeakCount = 16
@@ -41,8 +42,8 @@ func (t *peakTracker) recordCount(callerCount int) bool {
 }
 
 // advancePeriod forgets the previous period if the current one has ended.
-func (t *peakTracker) advancePeriod(now clock.Instant) {
-	if now.Sub(t.periodStartedAt).Abs() < peakPeriod {
+func (t *peakTracker) advancePeriod(now clock.Instant, roundInterval time.Duration) {
+	if now.Sub(t.periodStartedAt).Abs() < max(minPeakPeriod, roundsPerPeriod*roundInterval) {
 		return
 	}
 	if t.periodsUntilTrial > 0 {

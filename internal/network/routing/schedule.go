@@ -44,6 +44,8 @@ type Batch struct {
 // heavy one stays in rounds at far below the budget. Each turn that uses it ends with Send.
 type Schedule struct {
 	Pace Pace
+	// MaxPoolSize, unless 0, is the most calls that can count as a fixed pool of callers.
+	MaxPoolSize int
 
 	// requested is examined at the end of the turn, and delayed is sent at roundAt.
 	requested, delayed []*Batch
@@ -91,13 +93,17 @@ func (s *Schedule) getBacklog(now clock.Instant) time.Duration {
 
 // RecordCall follows the start of a call. It ends the wait for further callers once all have called.
 func (s *Schedule) RecordCall(now clock.Instant, callerCount int) {
-	s.callerPeak.advancePeriod(now)
-	if !s.callerPeak.recordCount(callerCount) {
+	s.callerPeak.advancePeriod(now, s.Pace.RoundInterval)
+	if !s.haveAllCalled(callerCount) {
 		return
 	}
 	for _, b := range s.delayed {
 		s.Request(b)
 	}
+}
+
+func (s *Schedule) haveAllCalled(callerCount int) bool {
+	return s.callerPeak.recordCount(callerCount) && (s.MaxPoolSize == 0 || callerCount <= s.MaxPoolSize)
 }
 
 // Send sends the batches that are due, and returns the time of the next round, or
@@ -128,7 +134,7 @@ func (s *Schedule) canSendEarly(now clock.Instant, b *Batch, callerCount int) bo
 	case output == OutputFull || b.urgentIn == s.turn || !s.IsBudgetExceeded(now):
 		return true
 	default:
-		return output == OutputAwaited && s.callerPeak.recordCount(callerCount)
+		return output == OutputAwaited && s.haveAllCalled(callerCount)
 	}
 }
 
