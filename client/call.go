@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 	"example.com/lodestar/internal/router"
 )
 
@@ -130,6 +131,8 @@ func appendFailures(results []KeyResult, count int, err error) []KeyResult {
 // submitOperations runs in a turn, so that the operations' memory is not first loaded by the caller's processor.
 func (c *call) submitOperations(now clock.Instant) {
 	c.operations, c.submitted = slices.Grow(c.operations[:0], len(c.keySizes))[:len(c.keySizes)], c.submitted[:0]
+	prefetch.Slice(c.keys)
+	prefetch.Slice(c.operations)
 	keys := c.keys
 	for index, size := range c.keySizes {
 		o := &c.operations[index]
@@ -259,6 +262,7 @@ func newTimeoutError(timeout time.Duration) error {
 
 // appendResults moves the operations' results to results, which is empty.
 func (c *call) appendResults(results []KeyResult) []KeyResult {
+	prefetch.Slice(c.operations)
 	results = slices.Grow(results, len(c.operations))[:len(c.operations)]
 	for index := range results {
 		o, result := &c.operations[index], &results[index]

@@ -4,10 +4,14 @@ import (
 	"iter"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // minAttemptCapacity is the size of an attemptTable's smallest ring.
 const minAttemptCapacity = 64
+
+// prefetchDistance is the number of attempts whose encoding takes about as long as two cache misses.
+const prefetchDistance = 12
 
 // attempt is an operation on one link.
 type attempt struct {
@@ -74,6 +78,23 @@ func (t *attemptTable) find(id uint64) *attempt {
 		return t.getSlot(id)
 	}
 	return nil
+}
+
+// prefetchRange prefetches the operations of the attempts from firstID up to endID.
+func (t *attemptTable) prefetchRange(firstID, endID uint64) {
+	for id := firstID; id < min(endID, t.nextID); id++ {
+		if operation := t.getSlot(id).operation; operation != nil {
+			prefetch.Object(operation)
+		}
+	}
+}
+
+// prefetchAhead is for a loop over the attempts that has reached id. A key's address is known only once its operation has been loaded.
+func (t *attemptTable) prefetchAhead(id uint64) {
+	t.prefetchRange(id+prefetchDistance, id+prefetchDistance+1)
+	if next := t.find(id + prefetchDistance/2); next != nil && next.operation != nil && len(next.operation.Key) > 0 {
+		prefetch.Object(&next.operation.Key[0])
+	}
 }
 
 // end removes an open attempt and returns a copy.

@@ -117,10 +117,12 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 	// The reads from sharedID onwards can share a reply.
 	sharedID, endID := attempts.unsentID, min(attempts.nextID, attempts.unsentID+maxBatchOperations)
 	r.hotKeys.batchCount += min(attempts.countUnsent(), 1)
+	attempts.prefetchRange(attempts.unsentID, attempts.unsentID+prefetchDistance)
 	var currentPage *page
 	for pageStartID := sharedID; attempts.unsentID < endID && len(encoder.frames) < maxBatchBytes; {
 		id := attempts.unsentID
 		attempts.unsentID++
+		attempts.prefetchAhead(id)
 		operation := attempts.getSlot(id).operation
 		if operation == nil {
 			attempts.end(id)

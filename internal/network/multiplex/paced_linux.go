@@ -3,7 +3,6 @@ package multiplex
 import (
 	"errors"
 	"os"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,13 +35,12 @@ func (p pacedPoller) duplicateDescriptor() (int, error) {
 func (p pacedPoller) run(l *Loop) {
 	defer func() { _, _ = unix.Close(p.descriptor), unix.Close(p.signalDescriptor) }()
 	for outcome := roundIdle; outcome != roundFinal; {
-		switch {
-		case !p.pacer.IsPolling():
+		if !p.pacer.IsPolling() {
 			outcome = p.runOnEvents(l)
 			continue
-		case outcome == roundYield:
-			runtime.Gosched()
-		default:
+		}
+		// A polling loop does not yield: it would wait behind the callers that it has just woken.
+		if outcome == roundIdle {
 			p.pacer.SleepUntilPoll()
 		}
 		outcome = p.runRound(l)
