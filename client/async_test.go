@@ -48,8 +48,8 @@ func TestStartMGetReportsEveryFailureToItsHandler(t *testing.T) {
 			client.StartMGet(ctx, keys, func(results []KeyResult) { failure <- results[len(keys)-1].Err })
 			return failure
 		}
-		requireErrorType[*LimitError](t, <-startRead(t.Context(), strings.Repeat("k", 1025)))
-		requireErrorType[*LimitError](t, <-startRead(t.Context(), make([]string, 4097)...))
+		_ = requireErrorType[*LimitError](t, <-startRead(t.Context(), strings.Repeat("k", 1025)))
+		_ = requireErrorType[*LimitError](t, <-startRead(t.Context(), make([]string, 4097)...))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		for range 2 {

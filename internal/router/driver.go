@@ -43,6 +43,8 @@ type Driver struct {
 	timerAt clock.Instant
 	// deferred is a stack of the tasks that follow the turn, and spawned of those that get another goroutine.
 	deferred, spawned *Task
+	// roundFlushes is a stack of the socket writes that get a goroutine of their own.
+	roundFlushes *Task
 }
 
 // NewDriver returns a driver that has started to connect.
@@ -81,11 +83,13 @@ func (d *Driver) runTurn(callback func(now clock.Instant)) (wakeAt clock.Instant
 		d.timerAt = wakeAt
 		d.timer.Reset(wakeAt.Sub(now))
 	}
-	deferred, spawned := d.deferred, d.spawned
-	d.deferred, d.spawned = nil, nil
+	deferred, concurrent := d.deferred, [...]*Task{d.spawned, d.roundFlushes}
+	d.deferred, d.spawned, d.roundFlushes = nil, nil, nil
 	d.mutex.Unlock()
-	if spawned != nil {
-		go runTasks(spawned, now)
+	for _, first := range concurrent {
+		if first != nil {
+			go runTasks(first, now)
+		}
 	}
 	runTasks(deferred, now)
 	return wakeAt
@@ -129,6 +133,15 @@ func (d *Driver) Defer(task *Task) { task.next, d.deferred = d.deferred, task }
 
 // Spawn is Defer for a task that may take long. The tasks of one turn share a new goroutine.
 func (d *Driver) Spawn(task *Task) { task.next, d.spawned = d.spawned, task }
+
+// deferFlush is Defer for a socket write. Those of a long round take milliseconds, for which the turn's goroutine would serve no input.
+func (d *Driver) deferFlush(task *Task) {
+	if d.isPolled.Load() {
+		task.next, d.roundFlushes = d.roundFlushes, task
+	} else {
+		d.Defer(task)
+	}
+}
 
 // Close fails the pending operations, and waits until the connections have closed.
 func (d *Driver) Close() {
