@@ -40,6 +40,8 @@ type applier struct {
 	lastEpoch      uint64
 	isSlotUnusable bool
 	unprintable    *unprintableRowError
+	// streamUsableAt is the last marker at which the stream was not outdated.
+	streamUsableAt time.Time
 	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
 	backlogWindowBytes int
 
@@ -244,7 +246,11 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	for _, family := range a.trackers {
 		hasChanged = !a.isLagging(family.name) && family.advanceLayout(m.seen) || hasChanged
 	}
-	if hasChanged || a.needsNewStream() || len(a.group.changes) > 0 || time.Since(a.savedAt) >= saveInterval {
+	isReplaced, err := a.shouldReplaceStream(s)
+	if err != nil {
+		return err
+	}
+	if hasChanged || isReplaced || len(a.group.changes) > 0 || time.Since(a.savedAt) >= saveInterval {
 		if err := a.saveGroup(); err != nil {
 			return err
 		}
@@ -253,7 +259,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 		a.publishViews()
 	}
 	a.completeMarker(m, t.position)
-	if a.needsNewStream() {
+	if isReplaced {
 		s.markers.requestMarker()
 		return errStreamOutdated
 	}

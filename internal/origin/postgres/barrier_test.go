@@ -47,3 +47,19 @@ func TestSkippedMarkersAreADiscontinuity(t *testing.T) {
 		}
 	})
 }
+
+func TestMarkersContinueOnlyWhileTheServerIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		markers := newMarkerQueue()
+		for count := range 2 * maxUndecodedMarkers {
+			if markers.takeNext() == nil {
+				t.Fatalf("takeNext = nil with %d markers at the server, expected another", count)
+			}
+			time.Sleep(laggingMarkerInterval)
+		}
+		markers.receivedID.Store(1)
+		if markers.takeNext() != nil {
+			t.Fatal("takeNext returned a marker, expected none while the applier is behind")
+		}
+	})
+}

@@ -157,6 +157,7 @@ func (d *decoder) handleOwnMessage(fields []string) error {
 	id, err := strconv.ParseUint(fields[1], 10, 64)
 	if fields[0] == "marker" {
 		d.current.markerID = id
+		d.session.markers.receivedID.Store(id)
 	} else if write := d.session.writer.findWrite(id); write != nil {
 		write.existed.Store(fields[2] == "t")
 		d.current.write = write

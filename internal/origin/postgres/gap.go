@@ -18,9 +18,6 @@ SELECT string_agg(transactionid::text, ',' ORDER BY age(transactionid) DESC) FRO
 	SELECT virtualtransaction FROM locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
 	AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock') AND (cardinality($1::oid[]) = 0 OR relation = ANY ($1::oid[])))`
 
-// errStreamOutdated ends a stream so that a new one replaces it.
-var errStreamOutdated = errors.New("the stream lacks a table that has joined the publication, or has the wrong format")
-
 // transientStreamCodes are the SQLSTATEs after which the same stream may succeed.
 var transientStreamCodes = []string{"08", "28", "53", "57", codeObjectInUse, codeLockNotAvailable, codeInsufficientPrivilege}
 
@@ -76,8 +73,10 @@ func (a *applier) handleGaps(gaps []gap) error {
 	for _, current := range gaps {
 		t := current.family
 		if t.mayBeCached() && (a.state.hasBeenReadable || a.GetCommitted() > 0) {
-			a.logger.Warn("found a gap in PostgreSQL's changes; the family's cached entries are discarded", "family", t.name, "cause", current.cause)
 			discarded = append(discarded, t.name)
+		}
+		if t.phase == phaseReadable {
+			a.logger.Warn("found a gap in PostgreSQL's changes; the family's cached entries are discarded", "family", t.name, "cause", current.cause)
 		}
 		if t.problem != nil {
 			a.logger.Error("reads and writes of a family are refused until its table is repaired", "family", t.name, "error", t.problem)
@@ -123,12 +122,12 @@ func (a *applier) handleStreamError(err error) error {
 }
 
 // advanceRecoveries is called at the marker m, once every transaction that has ended in its snapshot is applied or in the backlog.
-// It reports whether a generation has started.
-func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.LSN) (hasStarted bool, _ error) {
+// It reports whether a family's view has changed.
+func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.LSN) (hasChanged bool, _ error) {
 	for _, t := range a.trackers {
 		if t.phase == phaseRestarted {
 			if err := a.listWriters(s, t); err != nil {
-				return hasStarted, fmt.Errorf("list the open write transactions: %w", err)
+				return hasChanged, fmt.Errorf("list the open write transactions: %w", err)
 			}
 			a.publishViews()
 		}
@@ -137,13 +136,15 @@ func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.L
 		return false, nil // Its changes may precede some that were dropped.
 	}
 	for _, t := range a.trackers {
+		previous := t.phase
 		if t.advanceRecovery(m, markerLSN, a.streamLSN) {
 			t.phase, t.generation = phaseReadable, generation{baseIndex: a.state.discardIndex, startLSN: markerLSN}
-			a.state.hasBeenReadable, hasStarted = true, true
+			a.state.hasBeenReadable = true
 			a.logger.Info("following a table", "family", t.name, "table", t.family.TableName, "lsn", markerLSN)
 		}
+		hasChanged = hasChanged || t.phase != previous
 	}
-	return hasStarted, nil
+	return hasChanged, nil
 }
 
 // listWriters runs after the decoder has got the family's definition. Any change that was
@@ -162,13 +163,6 @@ func (a *applier) listWriters(s *session, t *tracker) error {
 	}
 	t.phase, t.firstMarkerID = phaseAwaitingWriters, s.markers.requestMarker().id
 	return nil
-}
-
-// needsNewStream reports whether a stream that started now would let a family recover, or could use the text format again.
-func (a *applier) needsNewStream() bool {
-	startLSN := a.state.cursor.getStartLSN()
-	isAwaited := func(t *tracker) bool { return t.phase == phaseAwaitingStream && startLSN >= t.writersEndLSN }
-	return len(a.backlog) == 0 && (a.unprintable.precedes(startLSN) || slices.ContainsFunc(a.trackers, isAwaited))
 }
 
 func (a *applier) publishViews() {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/config"
@@ -138,4 +139,31 @@ func TestReloadChangesOnlyTheFamiliesThatDiffer(t *testing.T) {
 	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
 	f.expectCached("price:{1}")
 	f.expectInvalidKey("item:1", "lodestar reload")
+}
+
+func TestNewTableWaitsUntilAStreamWouldRereadLittleWAL(t *testing.T) {
+	f := startFleet(t, productsSchema+";"+partitionedSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("CREATE DATABASE other")
+	holder, err := pgconn.Connect(t.Context(), f.server.GetURL()+"&dbname=other")
+	f.requireNoError(err)
+	defer closeConnection(holder)
+	f.executeOn(holder, "BEGIN; CREATE TABLE keeps_the_slot_back ()")
+	for range maxRereadBytes>>24 + 2 {
+		f.execute("UPDATE items SET value = value; SELECT pg_switch_wal()")
+	}
+	f.config.Tables = append(f.config.Tables, itemTable)
+	f.setUpDatabase()
+	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.waitForStatus("until a new replication stream")
+	for range 5 {
+		f.expectCached("price:{1}")
+	}
+	f.expectRefusal("item:1")
+	f.executeOn(holder, "COMMIT")
+	f.waitUntil("the new family is followed", func() bool {
+		f.execute("CHECKPOINT")
+		return f.backend.CheckAvailable() == nil
+	})
+	f.expectValue("item:1", "first")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -20,6 +21,8 @@ const (
 	// maxUndecodedMarkers paces markers by the applier, to which each can cost a sync.
 	// A long queue of them would keep itself, and every later marker, behind.
 	maxUndecodedMarkers = 2
+	// laggingMarkerInterval applies instead while the server is behind. The time between markers adds to the age of proofs.
+	laggingMarkerInterval = 100 * time.Millisecond
 	// A stream may have skipped those, which only a later marker can show. One more follows each evidenceTimeout, up to maxOverdueMarkers.
 	maxOverdueMarkers = 256
 )
@@ -51,6 +54,8 @@ func newMarker(id uint64) *marker {
 // markerQueue holds the markers of one session from their request until they are applied.
 type markerQueue struct {
 	demand chan struct{}
+	// receivedID is that of the last marker that the decoder has seen.
+	receivedID atomic.Uint64
 
 	mutex     sync.Mutex // guards the fields below
 	next      *marker
@@ -74,11 +79,23 @@ func (q *markerQueue) requestMarker(keys ...[]byte) *marker {
 	return q.next
 }
 
+// getInterval returns the least time between the last marker and the next.
+func (q *markerQueue) getInterval() time.Duration {
+	switch count := len(q.undecoded); {
+	case count < maxUndecodedMarkers:
+		return 0
+	case q.undecoded[0].id > q.receivedID.Load() && count < int(evidenceTimeout/laggingMarkerInterval):
+		return laggingMarkerInterval
+	default:
+		return evidenceTimeout
+	}
+}
+
 // takeNext returns the marker to emit now, or nil if too many are undecoded.
 func (q *markerQueue) takeNext() *marker {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.undecoded) >= maxUndecodedMarkers && time.Since(q.takenAt) < evidenceTimeout || len(q.undecoded) >= maxOverdueMarkers {
+	if time.Since(q.takenAt) < q.getInterval() || len(q.undecoded) >= maxOverdueMarkers {
 		return nil
 	}
 	q.takenAt = time.Now()

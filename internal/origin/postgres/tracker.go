@@ -41,7 +41,10 @@ const (
 	scopePublication
 )
 
-var errRecovering = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
+var (
+	errRecovering     = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
+	errAwaitingStream = fmt.Errorf("waiting for up to %v, until a new replication stream would not delay the other families", maxReplacementDelay)
+)
 
 // tracker follows one family through its generations. It does no I/O.
 type tracker struct {
@@ -138,6 +141,8 @@ func (t *tracker) buildView() *familyView {
 		view.failure = errDisconnected
 	case t.phase == phaseAwaitingWriters && len(t.writers) > 0:
 		view.failure = fmt.Errorf("family %q of %s: %w: transaction %d", t.name, t.family.TableName, errRecovering, t.writers[0])
+	case t.phase == phaseAwaitingStream:
+		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errAwaitingStream)
 	case t.phase != phaseReadable:
 		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errRecovering)
 	}
