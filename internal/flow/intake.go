@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Each intakePeriod changes the rate by intakeGain times the relative error of the longest delay.
+	// Each intakePeriod changes the rate by intakeGain times the relative error of the mean delay.
 	intakePeriod = 2 * TargetQueueDelay
 	intakeGain   = 0.1
 	// maxIntakeError bounds what one stall takes from the rate.
@@ -16,8 +16,8 @@ const (
 	minIntakeRate = 64 << 10
 )
 
-// intake paces the client input that an overloaded process accepts, so that its queue delay
-// peaks at overloadQueueDelay. A threshold alone oscillates: accepting a request is cheap and its
+// intake paces the client input that an overloaded process accepts, so that its mean
+// queue delay is the allowed one. A threshold alone oscillates: accepting a request is cheap and its
 // work comes later, so one pass over the sockets accepts the work of many.
 type intake struct {
 	// rate is in bytes per second. Without an overload it follows the accepted input.
@@ -25,34 +25,19 @@ type intake struct {
 	refilledAt   clock.Instant
 
 	// The remaining fields describe the period since periodStart.
-	periodStart clock.Instant
-	maxDelay    time.Duration
-	hasRefused  bool
+	periodStart       clock.Instant
+	waitedByteSeconds float64
+	waitedBytes       int
+	hasRefused        bool
 }
 
-// ShouldShedInput is ShouldShed for size bytes of a home client's requests. In an overload it also paces them.
-func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
-	s.inputBytes.Add(int64(size))
-	isLate := s.ShouldShed(now, queueDelay, false)
-	if !s.isActive.Load() {
-		return isLate
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.intake.maxDelay = max(s.intake.maxDelay, queueDelay)
-	if now.Sub(s.intake.periodStart) >= intakePeriod {
-		s.intake.endPeriod(now, s.load == LoadOverloaded, s.inputBytes.Swap(0))
-	}
-	if isLate || s.load != LoadOverloaded || s.intake.takeTokens(now, size) {
-		return isLate
-	}
-	// The overload lasts while the pace keeps the queue short.
-	s.startPeriod(now, LoadOverloaded)
-	return true
+func (i *intake) recordDelay(queueDelay time.Duration, size int) {
+	i.waitedByteSeconds += queueDelay.Seconds() * float64(size)
+	i.waitedBytes += size
 }
 
-func (i *intake) takeTokens(now clock.Instant, size int) bool {
-	i.tokens = min(i.tokens+i.rate*max(now.Sub(i.refilledAt), 0).Seconds(), i.rate*intakePeriod.Seconds())
+func (i *intake) takeTokens(now clock.Instant, size int, maxBurst time.Duration) bool {
+	i.tokens = min(i.tokens+i.rate*max(now.Sub(i.refilledAt), 0).Seconds(), i.rate*maxBurst.Seconds())
 	i.refilledAt = max(i.refilledAt, now)
 	if i.tokens < 0 {
 		i.hasRefused = true
@@ -62,9 +47,9 @@ func (i *intake) takeTokens(now clock.Instant, size int) bool {
 	return true
 }
 
-func (i *intake) endPeriod(now clock.Instant, isOverloaded bool, inputBytes int64) {
+func (i *intake) endPeriod(now clock.Instant, isOverloaded bool, inputBytes int64, allowedDelay time.Duration) {
 	elapsed := now.Sub(i.periodStart)
-	delayError := i.maxDelay.Seconds()/overloadQueueDelay.Seconds() - 1
+	delayError := i.waitedByteSeconds/float64(max(i.waitedBytes, 1))/allowedDelay.Seconds() - 1
 	switch {
 	case !isOverloaded:
 		i.rate += (float64(inputBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()

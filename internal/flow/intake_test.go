@@ -66,3 +66,32 @@ func TestIntakeKeepsGoodputAndDelayUnderOverload(t *testing.T) {
 		}
 	}
 }
+
+// The modelled server has one queue, and loses its core for stall after every 60 ms of running.
+func TestStallsDoNotSustainAnOverload(t *testing.T) {
+	const work, runDuration, requestBytes = 100 * time.Microsecond, 60 * time.Millisecond, 600
+	for _, stall := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 90 * time.Millisecond} {
+		var shedder Shedder
+		var now, arrivedAt, resumedAt clock.Instant
+		run := func(duration, arrivalGap time.Duration) (shedCount int) {
+			for end := now.Add(duration); arrivedAt < end; arrivedAt = arrivedAt.Add(arrivalGap) {
+				if now = max(now, arrivedAt); now.Sub(resumedAt) >= runDuration {
+					now = now.Add(stall)
+					resumedAt = now
+				}
+				if shedder.ShouldShedInput(now, now.Sub(arrivedAt), requestBytes) {
+					shedCount++
+				} else {
+					now = now.Add(work)
+				}
+			}
+			return shedCount
+		}
+		servedGap := work * (runDuration + stall) / runDuration * 5 / 4
+		earlierCount, spikeCount := run(2*time.Second, servedGap), run(5*time.Second, servedGap/10)
+		run(2*time.Second, servedGap)
+		if laterCount := run(5*time.Second, servedGap); earlierCount > 0 || spikeCount == 0 || laterCount > 0 {
+			t.Errorf("stall %v: shed %d requests before a spike, %d in it and %d after it, expected some only in it", stall, earlierCount, spikeCount, laterCount)
+		}
+	}
+}

@@ -16,8 +16,8 @@ const (
 	MaxQueueDelay = LatencyTarget * 4 / 5
 	// TargetQueueDelay is the wait above which a request counts as late.
 	TargetQueueDelay = MaxQueueDelay / 10
-	// overloadQueueDelay replaces MaxQueueDelay in an overload, where a longer queue adds no throughput.
-	overloadQueueDelay = MaxQueueDelay / 4
+	// overloadQueueDelay is the mean wait in a heavy overload, where a longer queue adds no throughput.
+	overloadQueueDelay = MaxQueueDelay / 6
 	// burstDuration is how long most requests may be late before the queue counts as standing.
 	burstDuration = MaxQueueDelay / 2
 	// loadPeriod is how long a Load outlasts its cause.
@@ -25,8 +25,12 @@ const (
 
 	// maxLateExcess is the number of punctual requests that end a standing queue.
 	maxLateExcess = 16
-	// An overload continues while it sheds one request in minShedDivisor. Stalls alone then cannot sustain it.
-	minShedDivisor = 8
+	// nominalRequestBytes, about a page, is the weight of a request whose size is unknown.
+	nominalRequestBytes = 512
+	// A load continues while it sheds more than minShedShare of the requests. An overload is heavy
+	// from heavyShedShare, which is what a Throttle leaves to the server.
+	minShedShare   = 1.0 / 8
+	heavyShedShare = 1 - 1/throttleFactor
 )
 
 // Load says how much room a process has. The values cross the wire, so they do not change.
@@ -65,7 +69,9 @@ type Shedder struct {
 	// The counts describe the period of load, which ends at periodEndsAt.
 	load                     Load
 	periodEndsAt             clock.Instant
-	observedCount, shedCount int
+	observedBytes, shedBytes int
+	// shedShare is that of the previous period. An overload counts as heavy in its first.
+	shedShare float64
 
 	intake intake
 }
@@ -73,25 +79,60 @@ type Shedder struct {
 // ShouldShed records that a request, or a batch that arrived together, has waited for
 // queueDelay, and reports whether to refuse it. A failover request is one from another region.
 func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration, isFailover bool) bool {
-	isLate := queueDelay > TargetQueueDelay
-	if !isLate && !s.isActive.Load() {
+	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordLateness(now, isLate)
+	s.recordDelay(now, queueDelay)
+	isExcess := s.isOverdue(queueDelay) || s.load == LoadBusy && isFailover && queueDelay > TargetQueueDelay
+	s.recordVerdict(nominalRequestBytes, isExcess)
+	return isExcess || isFailover && s.load == LoadOverloaded
+}
+
+// ShouldShedInput is ShouldShed for size bytes of a home client's requests. In an overload it also paces them.
+func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
+	s.inputBytes.Add(int64(size))
+	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordDelay(now, queueDelay)
+	s.intake.recordDelay(queueDelay, size)
+	if now.Sub(s.intake.periodStart) >= intakePeriod {
+		s.intake.endPeriod(now, s.load == LoadOverloaded, s.inputBytes.Swap(0), s.getAllowedDelay())
+	}
+	isExcess := s.isOverdue(queueDelay) || s.load == LoadOverloaded && !s.intake.takeTokens(now, size, s.getAllowedDelay())
+	s.recordVerdict(size, isExcess)
+	return isExcess
+}
+
+func (s *Shedder) recordDelay(now clock.Instant, queueDelay time.Duration) {
+	s.recordLateness(now, queueDelay > TargetQueueDelay)
 	s.endPeriod(now)
 	if isStanding := s.lateDuration >= burstDuration; isStanding && queueDelay > MaxQueueDelay {
 		s.raiseLoad(now, LoadOverloaded)
 	} else if isStanding {
 		s.raiseLoad(now, LoadBusy)
 	}
-	isExcess := s.load == LoadOverloaded && queueDelay > overloadQueueDelay || s.load == LoadBusy && isFailover && isLate
-	s.observedCount++
-	if isExcess {
-		s.shedCount++
+}
+
+func (s *Shedder) recordVerdict(size int, isShed bool) {
+	s.observedBytes += size
+	if isShed {
+		s.shedBytes += size
 	}
-	return isExcess || isFailover && s.load == LoadOverloaded
+}
+
+func (s *Shedder) isOverdue(queueDelay time.Duration) bool {
+	return s.load == LoadOverloaded && queueDelay > 2*s.getAllowedDelay()
+}
+
+// getAllowedDelay returns the mean wait at which an overload holds the queue. It rises as the shed
+// share falls, so the waits of a load that was served before an overload do not prolong it.
+func (s *Shedder) getAllowedDelay() time.Duration {
+	return time.Duration(float64(overloadQueueDelay) * heavyShedShare / min(max(s.shedShare, minShedShare), heavyShedShare))
 }
 
 // HasSpareCapacity reports whether to accept a failover request whose own queue delay is unknown.
@@ -133,6 +174,7 @@ func (s *Shedder) recordLateness(now clock.Instant, isLate bool) {
 func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 	if load > s.load {
 		s.startPeriod(now, load)
+		s.shedShare = heavyShedShare
 		s.isActive.Store(true)
 	}
 }
@@ -141,7 +183,8 @@ func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 func (s *Shedder) endPeriod(now clock.Instant) {
 	for s.load != LoadNormal && now >= s.periodEndsAt {
 		load := s.load
-		if s.shedCount*minShedDivisor <= s.observedCount {
+		s.shedShare = float64(s.shedBytes) / float64(max(s.observedBytes, 1))
+		if s.shedShare <= minShedShare {
 			load--
 		}
 		s.startPeriod(s.periodEndsAt, load)
@@ -151,5 +194,5 @@ func (s *Shedder) endPeriod(now clock.Instant) {
 
 func (s *Shedder) startPeriod(startAt clock.Instant, load Load) {
 	s.load, s.periodEndsAt = load, startAt.Add(loadPeriod)
-	s.observedCount, s.shedCount = 0, 0
+	s.observedBytes, s.shedBytes = 0, 0
 }
