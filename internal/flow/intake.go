@@ -47,12 +47,12 @@ func (i *intake) takeTokens(now clock.Instant, size int, maxBurst time.Duration)
 	return true
 }
 
-func (i *intake) endPeriod(now clock.Instant, isOverloaded bool, inputBytes int64, allowedDelay time.Duration) {
+func (i *intake) endPeriod(now clock.Instant, isPacing bool, acceptedBytes int64, allowedDelay time.Duration) {
 	elapsed := now.Sub(i.periodStart)
 	delayError := i.waitedByteSeconds/float64(max(i.waitedBytes, 1))/allowedDelay.Seconds() - 1
 	switch {
-	case !isOverloaded:
-		i.rate += (float64(inputBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()
+	case !isPacing:
+		i.rate += (float64(acceptedBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()
 	case delayError > 0 || i.hasRefused:
 		i.rate *= 1 - intakeGain*min(delayError, maxIntakeError)
 	}

@@ -95,3 +95,24 @@ func TestStallsDoNotSustainAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestOneStallCostsOnlyOverdueRequests(t *testing.T) {
+	const work, requestBytes, stallIndex = 100 * time.Microsecond, 600, 10_000
+	var shedder Shedder
+	var now clock.Instant
+	shedCount := 0
+	for index := range time.Duration(4 * stallIndex) {
+		arrivedAt := clock.Instant(index * work * 5 / 4)
+		if now = max(now, arrivedAt); index == stallIndex {
+			now = now.Add(LatencyTarget)
+		}
+		if delay := now.Sub(arrivedAt); !shedder.ShouldShedInput(now, delay, requestBytes) {
+			now = now.Add(work)
+		} else if shedCount++; delay < MaxQueueDelay {
+			t.Fatalf("request %d was shed after %v, expected at least %v", index, delay, MaxQueueDelay)
+		}
+	}
+	if shedCount == 0 {
+		t.Error("shedCount = 0, expected that the overdue requests are shed")
+	}
+}

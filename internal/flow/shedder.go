@@ -17,7 +17,7 @@ const (
 	// TargetQueueDelay is the wait above which a request counts as late.
 	TargetQueueDelay = MaxQueueDelay / 10
 	// overloadQueueDelay is the mean wait in a heavy overload, where a longer queue adds no throughput.
-	overloadQueueDelay = MaxQueueDelay / 6
+	overloadQueueDelay = MaxQueueDelay * 3 / 16
 	// burstDuration is how long most requests may be late before the queue counts as standing.
 	burstDuration = MaxQueueDelay / 2
 	// loadPeriod is how long a Load outlasts its cause.
@@ -56,8 +56,8 @@ func (l Load) String() string {
 type Shedder struct {
 	// isActive is false while the load is normal and lateExcess is 0.
 	isActive atomic.Bool
-	// inputBytes is the input since the start of the intake's period.
-	inputBytes atomic.Int64
+	// acceptedBytes is the accepted input since the start of the intake's period.
+	acceptedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// lateExcess is the late requests less the punctual ones, within 0 and maxLateExcess.
@@ -70,7 +70,7 @@ type Shedder struct {
 	load                     Load
 	periodEndsAt             clock.Instant
 	observedBytes, shedBytes int
-	// shedShare is that of the previous period. An overload counts as heavy in its first.
+	// shedShare is that of the previous period. It is 0 in the first period of a load.
 	shedShare float64
 
 	intake intake
@@ -84,16 +84,23 @@ func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration, isFail
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isFailover {
+		// Its backlog is no reason to refuse home requests.
+		queueDelay = min(queueDelay, MaxQueueDelay)
+	}
 	s.recordDelay(now, queueDelay)
+	if isFailover && s.load == LoadOverloaded {
+		return true
+	}
 	isExcess := s.isOverdue(queueDelay) || s.load == LoadBusy && isFailover && queueDelay > TargetQueueDelay
 	s.recordVerdict(nominalRequestBytes, isExcess)
-	return isExcess || isFailover && s.load == LoadOverloaded
+	return isExcess
 }
 
-// ShouldShedInput is ShouldShed for size bytes of a home client's requests. In an overload it also paces them.
+// ShouldShedInput is ShouldShed for size bytes of a home client's requests. In a lasting overload it also paces them.
 func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
-	s.inputBytes.Add(int64(size))
 	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
+		s.acceptedBytes.Add(int64(size))
 		return false
 	}
 	s.mutex.Lock()
@@ -101,10 +108,13 @@ func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, s
 	s.recordDelay(now, queueDelay)
 	s.intake.recordDelay(queueDelay, size)
 	if now.Sub(s.intake.periodStart) >= intakePeriod {
-		s.intake.endPeriod(now, s.load == LoadOverloaded, s.inputBytes.Swap(0), s.getAllowedDelay())
+		s.intake.endPeriod(now, s.isPacing(), s.acceptedBytes.Swap(0), s.getAllowedDelay())
 	}
-	isExcess := s.isOverdue(queueDelay) || s.load == LoadOverloaded && !s.intake.takeTokens(now, size, s.getAllowedDelay())
+	isExcess := s.isOverdue(queueDelay) || s.isPacing() && !s.intake.takeTokens(now, size, s.getAllowedDelay())
 	s.recordVerdict(size, isExcess)
+	if !isExcess {
+		s.acceptedBytes.Add(int64(size))
+	}
 	return isExcess
 }
 
@@ -124,6 +134,9 @@ func (s *Shedder) recordVerdict(size int, isShed bool) {
 		s.shedBytes += size
 	}
 }
+
+// isPacing is false in an overload's first period, so a stall costs only the requests that it has made overdue.
+func (s *Shedder) isPacing() bool { return s.load == LoadOverloaded && s.shedShare > 0 }
 
 func (s *Shedder) isOverdue(queueDelay time.Duration) bool {
 	return s.load == LoadOverloaded && queueDelay > 2*s.getAllowedDelay()
@@ -174,7 +187,7 @@ func (s *Shedder) recordLateness(now clock.Instant, isLate bool) {
 func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 	if load > s.load {
 		s.startPeriod(now, load)
-		s.shedShare = heavyShedShare
+		s.shedShare = 0
 		s.isActive.Store(true)
 	}
 }

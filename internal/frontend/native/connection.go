@@ -48,6 +48,9 @@ type connection struct {
 	// input is nil unless requests are partly received, or wait for the client to read.
 	input *input
 
+	// wasFailover describes the latest request, and predicts those of the next socket read.
+	wasFailover bool
+
 	phase      phase
 	sentStatus Status
 	receivedAt clock.Instant

@@ -133,7 +133,9 @@ func (in *input) receive() error {
 
 func (in *input) selectShedding(queueDelay time.Duration, size int) shedding {
 	switch shedder := in.server.Shedder; {
-	case shedder.ShouldShedInput(in.receivedAt, queueDelay, size):
+	case in.wasFailover && shedder.ShouldShed(in.receivedAt, queueDelay, true):
+		return shedFailover
+	case !in.wasFailover && shedder.ShouldShedInput(in.receivedAt, queueDelay, size):
 		return shedAll
 	case !shedder.HasSpareCapacity(in.receivedAt):
 		return shedFailover

@@ -27,6 +27,7 @@ var (
 // handleRequest takes the request that was decoded at reads[readCount].
 func (in *input) handleRequest() {
 	request := &in.reads[in.readCount]
+	in.wasFailover = request.IsFailover
 	switch {
 	case len(request.Key) > keyspace.MaxKeyBytes || len(request.Value) > keyspace.MaxValueBytes:
 		err := cmp.Or(keyspace.CheckKeySize(len(request.Key)), keyspace.CheckValueSize(len(request.Value)))

@@ -98,7 +98,7 @@ func (c *connection) runTurn() admission {
 		}
 		switch {
 		case !hasReceived:
-		case c.server.options.Shedder.ShouldShedInput(c.loop.getRoundTime(), queueDelay, len(c.input.getUnexecuted())):
+		case c.shouldShedInput(queueDelay):
 			verdict = shedCommands
 		case c.input.isBorrowed() && c.isAuthorized() && c.loop.joinGroup(c):
 			return verdict

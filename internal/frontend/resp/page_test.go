@@ -184,6 +184,19 @@ func TestLateInputIsRefusedUnexecuted(t *testing.T) {
 	serve(0).expect("nil", "+PONG", "+OK", "[nil nil]")
 }
 
+func TestBusyServerRefusesOnlyClientsOfOtherRegions(t *testing.T) {
+	shedder, now := new(flow.Shedder), clock.Now().Add(time.Hour)
+	for ; shedder.GetLoad(now) != flow.LoadBusy; now = now.Add(time.Millisecond) {
+		shedder.ShouldShed(now, flow.MaxQueueDelay, false)
+	}
+	for name, expected := range map[string]string{"checkout": "nil", "checkout,region=r0": "nil", "checkout,region=r1": "-RETRYAFTER ... overloaded"} {
+		naming := encodeCommand("CLIENT", "SETNAME", name)
+		stream := &memoryStream{input: []byte(naming + encodeCommand("GET", "k")), readBytes: len(naming), queueDelay: flow.MaxQueueDelay}
+		serveToEnd(t, Options{Node: frontendtest.NewNode(wire.Member{Region: "r0"}), Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)
+		(&testClient{t: t, reader: bufio.NewReader(&stream.output)}).expect("+OK", expected)
+	}
+}
+
 func TestPendingWritesLeaveMemoryForReads(t *testing.T) {
 	f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
 	f.node.SetHolding(true)

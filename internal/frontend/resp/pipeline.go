@@ -12,6 +12,8 @@ type pipeline struct {
 	memory  *memory
 	session frontend.Session
 	mailbox mailbox
+	// isFailover is true if the client has named another region as its own.
+	isFailover bool
 
 	replies replyQueue
 	// lastOperations holds the last unsettled operation of each key.
@@ -50,6 +52,7 @@ func (p *pipeline) startReply(r, group *reply, lookup *localLookup) {
 	for index := range r.operations {
 		o := &r.operations[index]
 		o.request.ReceivedAt, o.request.Session = lookup.receivedAt, &p.session
+		o.request.IsFailover = p.isFailover
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():
 			p.deferred = append(p.deferred, o)

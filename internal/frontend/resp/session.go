@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"strings"
 
 	"example.com/lodestar/internal/security/auth"
 )
@@ -78,11 +79,19 @@ func (c *connection) handleHello(arguments [][]byte) []byte {
 	if grant.GetAccess() == auth.AccessNone {
 		return noAuthReply
 	}
-	c.protocol, c.name = protocol, name
+	c.protocol = protocol
+	c.setName(name)
 	c.setGrant(grant)
 	output := appendBulks(protocol.appendMapHeader(nil, 7), "server", "lodestar", "version", compatibleVersion, "proto")
 	output = appendInteger(appendBulk(appendInteger(output, int(protocol)), "id"), int(c.id))
 	return appendArrayHeader(appendBulks(output, "mode", "cluster", "role", "master", "modules"), 0)
+}
+
+// setName also applies a suffix "region=NAME", by which a stock client can say where it runs.
+func (c *connection) setName(name string) {
+	_, region, hasRegion := strings.Cut(name, "region=")
+	c.name = name
+	c.pipeline.isFailover = hasRegion && region != c.server.options.Node.GetMember().Region
 }
 
 func (c *connection) handleClient(arguments [][]byte) []byte {
@@ -99,7 +108,7 @@ func (c *connection) handleClient(arguments [][]byte) []byte {
 		if errorReply := checkClientName(arguments[0]); errorReply != nil {
 			return errorReply
 		}
-		c.name = string(arguments[0])
+		c.setName(string(arguments[0]))
 		return okReply
 	case isKeyword(subcommand, "SETINFO") && len(arguments) == 2 && (isKeyword(arguments[0], "LIB-NAME") || isKeyword(arguments[0], "LIB-VER")):
 		return okReply

@@ -25,6 +25,15 @@ var overloadReplies = func() (replies [16][]byte) {
 	return replies
 }()
 
+// shouldShedInput gives a client of another region only spare capacity.
+func (c *connection) shouldShedInput(queueDelay time.Duration) bool {
+	shedder, now := c.server.options.Shedder, c.loop.getRoundTime()
+	if c.pipeline.isFailover {
+		return shedder.ShouldShed(now, queueDelay, true)
+	}
+	return shedder.ShouldShedInput(now, queueDelay, len(c.input.getUnexecuted()))
+}
+
 // shedNext refuses the next command if it is a complete data command outside a transaction.
 func (c *connection) shedNext() bool {
 	name, size := skipCommand(c.input.getUnexecuted())

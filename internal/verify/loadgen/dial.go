@@ -20,21 +20,24 @@ func (r *region) dialNode(ctx context.Context, node history.Node) (net.Conn, err
 	if r.options.TLS != nil {
 		conn = tls.Client(conn, r.options.TLS)
 	}
-	if r.options.Token == "" {
-		return conn, nil
+	if r.options.Token != "" {
+		err = runSetupCommand(conn, r.options.Timeout, "AUTH", r.options.Token)
 	}
-	if err := authenticate(conn, r.options.Token, r.options.Timeout); err != nil {
+	if err == nil && node.Region != r.name {
+		err = runSetupCommand(conn, r.options.Timeout, "CLIENT", "SETNAME", "region="+r.name)
+	}
+	if err != nil {
 		_ = conn.Close()
-		return nil, fmt.Errorf("authenticate: %w", err)
+		return nil, fmt.Errorf("set up the connection: %w", err)
 	}
 	return conn, nil
 }
 
-func authenticate(conn net.Conn, token string, timeout time.Duration) error {
+func runSetupCommand(conn net.Conn, timeout time.Duration, arguments ...string) error {
 	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	if _, err := conn.Write(appendArguments(nil, "AUTH", token)); err != nil {
+	if _, err := conn.Write(appendArguments(nil, arguments...)); err != nil {
 		return err
 	}
 	// The node sends nothing after this reply, so the reader buffers no more than it.

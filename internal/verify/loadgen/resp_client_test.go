@@ -51,6 +51,8 @@ func (n *fakeRESPNode) buildReply(arguments []string, nodes []*fakeRESPNode) str
 		})]
 		_, port, _ := net.SplitHostPort(owner.Addr)
 		return "*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + port + "\r\n$1\r\nx\r\n"
+	case "CLIENT":
+		return "+OK\r\n"
 	case "PING":
 		n.connectionCount.Add(1)
 		return "+PONG\r\n"
