@@ -162,7 +162,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return fmt.Errorf("start a RESP loop: %w", err)
 		}
 		shared := newLoop(s)
-		shared.maxReplyDelay = flow.TargetQueueDelay
+		shared.maxReplyDelay = flow.LatencyTarget / 2
 		newHandler := func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream) }
 		loops, attachers = append(loops, multiplexer), append(attachers, func(socket net.Conn) { multiplexer.Attach(socket, newHandler) })
 		running.Go(func() { multiplexer.Run(shared.finishRound) })
