@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	writeWorkerCount = 2
+	// A worker also draws the writes of the other shards, so there are more workers with more shards.
+	writeWorkersPerShard = 2
 	// Each connection sends one batch per writeBatchInterval, as a busy cache node does.
 	writeBatchInterval = 5 * time.Millisecond
 	// maxWritesPerTurn keeps turns short, because a turn's output is written when it ends.
@@ -32,6 +33,9 @@ const (
 	sampleDivisor  = 256
 	valuePoolBytes = 1 << 20
 )
+
+// popularitySeed is the same for all shards' loads, on any machine, so that they add up to one distribution.
+const popularitySeed = 1
 
 // writeResult describes the writes of one run. Latency counts from the scheduled send time.
 type writeResult struct {
@@ -71,8 +75,9 @@ type writeWorker struct {
 
 // startWriteLoad connects to the origin of shard. The connections last until the scope of env ends.
 func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet, shard keyspace.Shard, base dataset.Dataset, connectionCount int) (*writeLoad, error) {
-	load, drawKey := new(writeLoad), loadgen.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, rand.Uint64())
-	for range writeWorkerCount {
+	load, drawKey := new(writeLoad), loadgen.NewZipfSampler(base.CountKeys(), harness.ZipfExponent, popularitySeed)
+	workerCount := writeWorkersPerShard * int(shard.GetCount())
+	for range workerCount {
 		loop, err := startNodeLoop(env, fleet, pki.RoleOrigin)
 		if err != nil {
 			return nil, err
@@ -83,7 +88,7 @@ func startWriteLoad(ctx context.Context, env *harness.Env, fleet *harness.Fleet,
 		}
 		_, _ = rand.NewChaCha8([32]byte{}).Read(w.values) // never fails
 		w.loop.Do(func() {
-			for range max(connectionCount/writeWorkerCount, 1) {
+			for range max(connectionCount/workerCount, 1) {
 				w.links = append(w.links, rpc.NewLink(w.loop, getRPCAddress(getServer(fleet, pki.RoleOrigin, shard)), rpc.LinkCallbacks{OnMessage: w.handleReply}))
 			}
 		})
@@ -108,7 +113,7 @@ func (w *writeWorker) checkLinks() error {
 func (l *writeLoad) sendWrites(ctx context.Context, rate int, duration time.Duration) (*writeResult, error) {
 	var group errgroup.Group
 	for _, w := range l.workers {
-		group.Go(func() error { return w.sendWrites(ctx, float64(rate)/writeWorkerCount, duration) })
+		group.Go(func() error { return w.sendWrites(ctx, float64(rate)/float64(len(l.workers)), duration) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
