@@ -35,8 +35,33 @@ type missLog struct {
 	tallies map[missCause]missTally
 }
 
+// addCall takes the mutex once for each run of operations with one cause, which is usually the whole page.
 func (l *missLog) addCall(c *call) {
-	if !slices.ContainsFunc(c.operations, isMiss) {
+	var cause missCause
+	var tally missTally
+	for _, o := range c.operations {
+		if !isMiss(o) {
+			continue
+		}
+		next := missCause{o.Region, o.Client, o.Class, o.Kind, o.Outcome, o.Node, ""}
+		if !o.HasVersion() {
+			next.reason = c.reason
+		}
+		if next != cause {
+			l.addTally(cause, tally)
+			cause, tally = next, missTally{}
+		}
+		tally = tally.add(missTally{1, o.Latency(), o.Sent - o.Scheduled})
+	}
+	l.addTally(cause, tally)
+}
+
+func (t missTally) add(other missTally) missTally {
+	return missTally{t.count + other.count, max(t.maxLatency, other.maxLatency), max(t.maxSendDelay, other.maxSendDelay)}
+}
+
+func (l *missLog) addTally(cause missCause, tally missTally) {
+	if tally.count == 0 {
 		return
 	}
 	l.mutex.Lock()
@@ -44,17 +69,10 @@ func (l *missLog) addCall(c *call) {
 	if l.tallies == nil {
 		l.tallies = map[missCause]missTally{}
 	}
-	for _, o := range c.operations {
-		if !isMiss(o) {
-			continue
-		}
-		cause := missCause{o.Region, o.Client, o.Class, o.Kind, o.Outcome, o.Node, ""}
-		if !o.HasVersion() && len(l.tallies) < maxMissCauses {
-			cause.reason = c.reason
-		}
-		tally := l.tallies[cause]
-		l.tallies[cause] = missTally{tally.count + 1, max(tally.maxLatency, o.Latency()), max(tally.maxSendDelay, o.Sent-o.Scheduled)}
+	if len(l.tallies) >= maxMissCauses {
+		cause.reason = ""
 	}
+	l.tallies[cause] = l.tallies[cause].add(tally)
 }
 
 func isMiss(o history.Operation) bool {
