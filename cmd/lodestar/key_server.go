@@ -93,7 +93,7 @@ func (s *keyServer) openClientPort() {
 // attachNode creates the servers. options has what is particular to the role.
 func (s *keyServer) attachNode(node frontend.Node, options resp.Options) {
 	p, budget := s.process, s.flags.ClientBudget
-	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, node, budget, p.Authenticator)
+	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder})
 	s.native = native.NewServer(node, budget, p.Logger)
 	s.native.Shedder = options.Shedder
 	options.Node, options.Budget, options.AdoptNative = node, budget, s.native.Adopt

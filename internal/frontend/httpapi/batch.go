@@ -54,7 +54,17 @@ type batch struct {
 func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) {
 	b := &batch{account: quota.Account{Budget: h.budget}}
 	defer b.account.ReleaseAll()
-	if err := b.parseRequest(request); err != nil {
+	form, err := b.readForm(request)
+	if err != nil {
+		writeRequestError(writer, err, batchMethods)
+		return
+	}
+	isShed := h.shouldShed(request, len(form))
+	if isShed && len(form) > maxCheapBatchBytes {
+		writeFailure(writer, new(makeOverloadRefusal()))
+		return
+	}
+	if err := b.parseForm(form); err != nil {
 		writeRequestError(writer, err, batchMethods)
 		return
 	}
@@ -62,16 +72,16 @@ func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) 
 	if !b.options.IsStrict {
 		h.readBatchLocally(b)
 	}
-	h.readBatchRemotely(b)
+	if isShed {
+		b.refuseMisses()
+	} else {
+		h.readBatchRemotely(b)
+	}
 	setWriteTimeout(writer)
 	b.writeResponse(writer)
 }
 
-func (b *batch) parseRequest(request *http.Request) error {
-	form, err := b.readForm(request)
-	if err != nil {
-		return err
-	}
+func (b *batch) parseForm(form string) error {
 	parameterCount := strings.Count(form, "&") + 1
 	if parameterCount > keyspace.MaxKeysPerCommand+maxBatchOptionCount {
 		return newStatusError(http.StatusRequestEntityTooLarge, "%v", keyspace.CheckKeyCount(parameterCount))
@@ -166,6 +176,14 @@ func (h *handler) readBatchLocally(b *batch) {
 		}
 		h.readers <- reader
 		keys, results = keys[count:], results[count:]
+	}
+}
+
+func (b *batch) refuseMisses() {
+	for index := range b.results {
+		if b.results[index].Status == frontend.StatusPending {
+			b.results[index] = makeOverloadRefusal()
+		}
 	}
 }
 

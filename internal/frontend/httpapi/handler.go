@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/security/auth"
@@ -22,7 +23,16 @@ const (
 	readerBytes = 64 << 10
 )
 
+// Options configures the key routes. All fields are required.
+type Options struct {
+	Node          frontend.Node
+	Budget        *frontend.BufferBudget
+	Authenticator *auth.Authenticator
+	Shedder       *flow.Shedder
+}
+
 type handler struct {
+	shedder *flow.Shedder
 	node    frontend.Node
 	budget  *frontend.BufferBudget
 	readers chan *localReader
@@ -30,19 +40,18 @@ type handler struct {
 
 // Attach adds the key routes to mux, and makes it the handler of server. It returns
 // the listener for server to serve, which holds the connections of listener within budget.
-func Attach(
-	server *http.Server, mux *http.ServeMux, listener net.Listener, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator,
-) net.Listener {
-	registerRoutes(mux, node, budget, authenticator)
+func Attach(server *http.Server, mux *http.ServeMux, listener net.Listener, options Options) net.Listener {
+	registerRoutes(mux, options)
 	server.Handler, server.ConnContext, server.ConnState = markRequestStart(preserveKeyPaths(mux)), addConnectionToContext, markRequestEnd
-	return newLimitedListener(listener, budget)
+	return newLimitedListener(listener, options.Budget)
 }
 
-func registerRoutes(mux *http.ServeMux, node frontend.Node, budget *frontend.BufferBudget, authenticator *auth.Authenticator) {
+func registerRoutes(mux *http.ServeMux, options Options) {
+	node, budget, authenticator := options.Node, options.Budget, options.Authenticator
 	if !budget.ForConnections().Reserve(readerCount * readerBytes) {
 		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
 	}
-	h := &handler{node: node, budget: budget, readers: make(chan *localReader, readerCount)}
+	h := &handler{node: node, budget: budget, shedder: options.Shedder, readers: make(chan *localReader, readerCount)}
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
@@ -88,7 +97,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
-	result := h.execute(operation, account)
+	result := h.execute(operation, account, h.shouldShed(request, len(request.RequestURI)+len(operation.Value)))
 	setWriteTimeout(writer)
 	switch {
 	case result.Status != frontend.StatusOK:
@@ -103,9 +112,9 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // execute runs request, and reserves the result's value in account. If that must
 // wait, the value is released and read again afterwards.
-func (h *handler) execute(request *frontend.Request, account *quota.Account) frontend.Result {
+func (h *handler) execute(request *frontend.Request, account *quota.Account, isShed bool) frontend.Result {
 	for {
-		result, missingBytes := h.executeOnce(request, account)
+		result, missingBytes := h.executeOnce(request, account, isShed)
 		if missingBytes == 0 {
 			return result
 		}
@@ -115,7 +124,7 @@ func (h *handler) execute(request *frontend.Request, account *quota.Account) fro
 	}
 }
 
-func (h *handler) executeOnce(request *frontend.Request, account *quota.Account) (result frontend.Result, missingBytes int) {
+func (h *handler) executeOnce(request *frontend.Request, account *quota.Account, isShed bool) (result frontend.Result, missingBytes int) {
 	keepResult := func(candidate frontend.Result) {
 		if size := len(candidate.Value) - account.GetUsedBytes(); size > 0 && !account.Reserve(size) {
 			missingBytes = size
@@ -134,6 +143,9 @@ func (h *handler) executeOnce(request *frontend.Request, account *quota.Account)
 		if h.readers <- reader; isHit {
 			return result, missingBytes
 		}
+	}
+	if isShed {
+		return makeOverloadRefusal(), 0
 	}
 	done := make(chan struct{})
 	submitted := *request

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
@@ -43,7 +44,7 @@ func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture 
 func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
 	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), budget: frontend.NewBufferBudget(limitBytes)}
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, f.node, f.budget, authenticator)
+	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{Node: f.node, Budget: f.budget, Authenticator: authenticator, Shedder: new(flow.Shedder)})
 	f.listener = server.Listener.(*limitedListener)
 	idleBytes := f.budget.GetUsedBytes()
 	server.Start()

@@ -52,17 +52,22 @@ func Wrap(conn net.Conn) net.Conn {
 // HasInput reports whether conn is a socket that has unread bytes. It does not
 // block, also while another goroutine is in Read.
 func HasInput(conn net.Conn) (hasInput bool) {
+	controlSocket(conn, func(descriptor int) {
+		size, _, err := syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		hasInput = err == nil && size > 0
+	})
+	return hasInput
+}
+
+// controlSocket calls control if conn is an open socket.
+func controlSocket(conn net.Conn, control func(descriptor int)) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
-		return false
+		return
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // A closed socket has no input.
-			size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-			hasInput = err == nil && size > 0
-		})
+		_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
 	}
-	return hasInput
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {

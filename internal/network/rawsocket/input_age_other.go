@@ -1,0 +1,11 @@
+//go:build !linux
+
+package rawsocket
+
+import (
+	"net"
+	"time"
+)
+
+// GetInputAge is 0 except on Linux.
+func GetInputAge(net.Conn) time.Duration { return 0 }
