@@ -3,10 +3,14 @@ package cache
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/keyspace"
 )
+
+// discardSweepInterval leaves the sweep less than half of the turns' time.
+const discardSweepInterval = time.Millisecond
 
 // applyDiscard handles a gap at the origin (I7): p loses its entries, and is then
 // warmed as after a cold start. The origin discards all slots in one commit, so
@@ -40,9 +44,17 @@ func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
 	n.startEpoch(p)
 	p.Floor = max(p.Floor, record.Index)
 	n.hotCopies.Decay(math.MaxInt64)
-	n.store.DiscardFamily(record.Key, record.Version)
+	if n.store.DiscardFamily(record.Key, record.Version) {
+		n.env.After(discardSweepInterval, n.sweepDiscarded)
+	}
 	n.scan.HandleDiscard(p.ID, record.Key)
 	if isWarming {
 		n.startTransfer(p)
+	}
+}
+
+func (n *Node) sweepDiscarded() {
+	if n.store.SweepDiscarded() {
+		n.env.After(discardSweepInterval, n.sweepDiscarded)
 	}
 }

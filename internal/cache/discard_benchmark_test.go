@@ -25,5 +25,9 @@ func BenchmarkDiscardFamily(b *testing.B) {
 			n.discardFamily(&n.partitions[index], &keyspace.Record{Entry: keyspace.Entry{Key: []byte(family), Version: dataset.BaseVersion + 1}, Index: 1})
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds(), "s/"+family)
+		stepCount := 1
+		for ; n.store.SweepDiscarded(); stepCount++ {
+		}
+		b.ReportMetric(time.Since(startedAt).Seconds()*1000/float64(stepCount), "ms/"+family+"-sweep-step")
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -32,5 +33,24 @@ func TestDiscardFamilyHidesOnlyItsEarlierVersions(t *testing.T) {
 	}
 	if slices.Sort(scanned); !slices.Equal(scanned, expected) {
 		t.Errorf("the scan has %q, expected %q", scanned, expected)
+	}
+}
+
+func TestSweepRemovesEveryDiscardedEntryInSteps(t *testing.T) {
+	const discardedCount, keptCount = 10 * maxSweptEntries, 100
+	s := newTestStore(t, 32<<20, 4)
+	putRange(s, 0, discardedCount, 10, PutDemanded)
+	for index := range keptCount {
+		putEntry(s, makeEntry(makeKey(-1-index), 9, 10), PutDemanded)
+		putEntry(s, makeEntry(fmt.Appendf(nil, "stock:%d", index), 1, 10), PutDemanded)
+	}
+	if !s.DiscardFamily([]byte("key"), 9) || !s.SweepDiscarded() || s.DiscardFamily([]byte("stock"), 9) {
+		t.Fatal("expected one sweep, of more than one step")
+	}
+	for s.SweepDiscarded() {
+		checkAllocations(t, s)
+	}
+	if count := s.GetStats().EntryCount; count != keptCount || readRange(s, -keptCount, 0) != keptCount {
+		t.Fatalf("entry count is %d, expected the %d that were not discarded", count, keptCount)
 	}
 }

@@ -83,6 +83,7 @@ type Store struct {
 	policy         policy
 	tables         []*table // the live tables, in sweep order
 	dropped        []*table // a stack of tables whose cells are yet to be freed
+	discardSweep   discardSweep
 	directoryBytes int
 	pinned         cellID      // the entry that Put is replacing; eviction skips it
 	scratch        []leafEntry // the result of collectEntries
