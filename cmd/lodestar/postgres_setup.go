@@ -13,7 +13,8 @@ import (
 
 type postgresSetupCommand struct {
 	Config   string              `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
-	Apply    bool                `help:"Run the SQL instead of only printing it."`
+	Apply    bool                `xor:"action" help:"Run the SQL instead of only printing it."`
+	DropSlot bool                `xor:"action" help:"Only drop the stopped origin's replication slot, as pg_upgrade requires. Its next start empties the cache."`
 	AdminURL string              `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
 	Shards   keyspace.ShardCount `default:"1" help:"The --shards of lodestar up, for a file without [[shards]]."`
 	Shard    *int                `placeholder:"INDEX" help:"Set up only this shard. The default is all."`
@@ -60,6 +61,13 @@ func (c *postgresSetupCommand) selectShards() ([]*config.Fleet, error) {
 }
 
 func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *config.Postgres) error {
+	if c.DropSlot {
+		err := postgres.DropSlot(ctx, database)
+		if err == nil {
+			fmt.Printf("-- The slot %s no longer exists.\n", database.GetSlot())
+		}
+		return err
+	}
 	if err := c.solveProblems(ctx, database); err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ type testFleet struct {
 	backend  *backend
 	node     *cache.Node
 	nodeLoop *rpc.Loop
+	logLoop  *rpc.Loop
 	// stopOrigin and stopNode may be called more than once.
 	stopOrigin, stopNode func()
 	// lastResults holds the latest answer for each key.
@@ -117,6 +118,7 @@ func (f *testFleet) start(tables ...config.PostgresTable) *testFleet {
 	f.requireNoError(err)
 	f.requireNoError(changelog.Create(f.disk, "/log", changelog.CreateOptions{LogID: logID, PartitionCount: testPartitionCount, ReplicaCount: 1}))
 	f.startRole(logAddress, func(loop *rpc.Loop, logger *slog.Logger) (handler rpc.Handler, _ func(), err error) {
+		f.logLoop = loop
 		loop.Do(func() {
 			handler, err = changelog.NewReplica(loop, changelog.Options{
 				FS: f.disk, Directory: "/log", Replicas: []rpc.Address{logAddress}, GetWallTime: time.Now, OnFailure: f.reportFatal,

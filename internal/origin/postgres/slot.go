@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/config"
 )
 
 // failoverSlotVersion is the first major version whose logical slots can survive a failover.
@@ -65,4 +68,18 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		}
 	}
 	return facts.FlushedLSN, nil
+}
+
+// DropSlot drops the origin's replication slot, if it exists. The origin creates another at its next start, after a gap.
+func DropSlot(ctx context.Context, settings *config.Postgres) error {
+	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, querySettings, requirePrimary)
+	if err != nil {
+		return err
+	}
+	defer closeConnection(conn)
+	const dropQuery = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput'"
+	if _, err = queryText(ctx, conn, dropQuery, settings.GetSlot()); hasCode(err, codeObjectInUse) {
+		return fmt.Errorf("%w: stop the origin first", err)
+	}
+	return err
 }

@@ -1,0 +1,55 @@
+package postgres
+
+import (
+	"testing"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
+)
+
+// setUpAsOwner runs the set-up as the role admin, which owns the database and the table and is no superuser.
+func (f *testFleet) setUpAsOwner() {
+	f.execute("ALTER DATABASE postgres OWNER TO admin; ALTER TABLE products OWNER TO admin")
+	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{priceTable}
+	problems, err := FindProblems(f.Context(), f.config)
+	f.requireNoError(err)
+	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURLFor("admin"), problems))
+}
+
+// expectServiceWithoutFurtherSetUp uses each privilege of the origin: its slot, markers, writes, a restart and a gap.
+func (f *testFleet) expectServiceWithoutFurtherSetUp() {
+	if problems, err := FindProblems(f.Context(), f.config); err != nil || len(problems) > 0 {
+		f.Fatalf("problems are %v (%v), expected none", problems, err)
+	}
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	f.write("price:{1}", "2", frontend.StatusOK)
+	f.stopOrigin()
+	f.execute("UPDATE products SET price = 3")
+	f.startOrigin()
+	f.expectValue("price:{1}", "3.00")
+	f.expectGapCount(0)
+	f.execute("TRUNCATE products")
+	f.expectValue("price:{1}", absent)
+}
+
+// On Cloud SQL and Azure, the administrator may give a role the attribute. PostgreSQL allows that from 16 on.
+func TestReplicationAttributeFromAnAdministrator(t *testing.T) {
+	f := newFleetAtLeast(t, 16, productsSchema+"; CREATE ROLE admin LOGIN CREATEROLE REPLICATION; SET ROLE admin; CREATE ROLE reader LOGIN", "max_slot_wal_keep_size = 1GB")
+	f.setUpAsOwner()
+	f.expectServiceWithoutFurtherSetUp()
+}
+
+// On RDS, the members of a role may replicate without the attribute. Here they get it, and no catalog that they can read shows it.
+func TestReplicationThroughMembership(t *testing.T) {
+	f := newFleet(t, productsSchema+`; CREATE ROLE admin LOGIN; CREATE ROLE reader LOGIN; CREATE ROLE rds_replication ADMIN admin;
+		DO $$BEGIN
+			EXECUTE 'CREATE OR REPLACE VIEW pg_catalog.pg_roles AS ' || regexp_replace(pg_get_viewdef('pg_roles'), '\S*rolreplication', 'false AS rolreplication');
+		END$$;
+		REVOKE SELECT ON pg_user FROM PUBLIC`, "max_slot_wal_keep_size = 1GB", "allow_system_table_mods = on")
+	f.setUpAsOwner()
+	f.execute("DO $$BEGIN IF pg_has_role('reader', 'rds_replication', 'USAGE') THEN ALTER ROLE reader REPLICATION; END IF; END$$")
+	if shown := f.execute("SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = 'reader'"); shown != "f" {
+		t.Fatalf("rolsuper OR rolreplication is %s, expected f", shown)
+	}
+	f.expectServiceWithoutFurtherSetUp()
+}
