@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -11,11 +12,6 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
-
-// messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, and a commit mode.
-// If there are synchronous standbys, it makes the write wait for them before it becomes visible.
-const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, %s)),
-	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END`
 
 const (
 	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
@@ -28,9 +24,10 @@ var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 // pendingWrite is one transaction: a message that names it, and then its change.
 type pendingWrite struct {
 	origin.Write
-	id         uint64
-	family     *familyView
-	statements []writeStatement
+	id       uint64
+	family   *familyView
+	row      *mapping.RowWrite
+	template *writeTemplate
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
@@ -41,12 +38,6 @@ type pendingWrite struct {
 	// The decoder sets existed and the applier outcome, before any later marker is applied.
 	existed atomic.Bool
 	outcome atomic.Pointer[origin.Outcome]
-}
-
-type writeStatement struct {
-	mapping.Statement
-	// prepared may be nil.
-	prepared *pgconn.StatementDescription
 }
 
 // ApplyWrites implements origin.ExternalBackend.
@@ -97,36 +88,28 @@ func (w *pendingWrite) reject(status wire.WriteStatus, cause error) {
 	w.rejection = &origin.Outcome{Status: status, Reason: cause.Error()}
 }
 
-// buildStatements rejects the write, and returns false, if no statement can apply it now.
-func (w *pendingWrite) buildStatements(views familyViews, token, commitMode string) bool {
+// parseRow rejects the write, and returns false, if no statement can apply it now.
+func (w *pendingWrite) parseRow(views familyViews) bool {
 	family, err := views.findReadable(w.Key)
 	if err != nil && !errors.Is(err, origin.ErrInvalidKey) {
 		w.reject(wire.WriteRefused, err)
 		return false
 	}
-	var built *mapping.WriteStatements
 	if err == nil {
-		built, err = family.BuildWriteStatements(&w.Write)
+		w.row, err = family.ParseWrite(&w.Write)
 	}
 	if err != nil {
 		w.reject(wire.WriteInvalid, err)
 		return false
 	}
-	message := &built.Existence
-	prefix, name := message.AddText(token), message.AddText(fmt.Sprintf("write %d ", w.id))
-	message.Text = fmt.Sprintf(messageFormat, prefix, name, message.Text, commitMode)
-	w.family, w.statements = family, []writeStatement{{Statement: *message}, {Statement: built.Change}}
+	w.family = family
 	return true
 }
 
-func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline) {
-	for _, current := range w.statements {
-		if current.prepared != nil {
-			pipeline.SendQueryStatement(current.prepared, current.Arguments, nil, nil)
-		} else {
-			pipeline.SendQueryParams(current.Text, current.Arguments, current.Types, nil, nil)
-		}
-	}
+func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
+	keyArguments := slices.Clip(w.row.Arguments[:len(w.family.GetKeyFields())])
+	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id)))
+	w.template.change.send(pipeline, w.row.Arguments)
 	pipeline.SendPipelineSync()
 }
 

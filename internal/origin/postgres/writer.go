@@ -13,12 +13,9 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
-	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
-	// maxPreparedStatements bounds the statements that JSON values with different fields can create.
-	maxPreparedStatements = 256
 	// A write that waits for a lock delays all later ones. After one has timed
 	// out, the writes of its key are refused unsent for lockedKeyDelay.
 	lockTimeout    = 100 * time.Millisecond
@@ -41,6 +38,7 @@ type writer struct {
 	// conn is nil unless the writer is open.
 	conn        *pgconn.PgConn
 	prepared    map[string]*pgconn.StatementDescription
+	templates   map[templateKey]*writeTemplate
 	lastID      uint64
 	lockedUntil map[string]time.Time
 	// lockTimeout is the connection's lock_timeout.
@@ -52,7 +50,10 @@ type writer struct {
 }
 
 func newWriter(s *session) *writer {
-	return &writer{session: s, prepared: map[string]*pgconn.StatementDescription{}, lockedUntil: map[string]time.Time{}, lockTimeout: lockTimeout}
+	return &writer{
+		session: s, prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{},
+		lockedUntil: map[string]time.Time{}, lockTimeout: lockTimeout,
+	}
 }
 
 func (w *writer) open() (err error) {
@@ -117,7 +118,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	}
 	pipeline := w.conn.StartPipeline(ctx)
 	for _, write := range accepted {
-		write.sendStatements(pipeline)
+		write.sendStatements(pipeline, []byte(w.session.token))
 	}
 	err := pipeline.Flush()
 	for index := 0; index < len(accepted) && err == nil; index++ {
@@ -147,18 +148,19 @@ func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, 
 func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*familyView]bool) error {
 	w.lastID++
 	write.id = w.lastID
-	if !write.buildStatements(w.session.getViews(), w.session.token, w.standbyCommitMode) {
+	if !write.parseRow(w.session.getViews()) {
 		return nil
 	}
 	if time.Now().Before(w.lockedUntil[string(write.Key)]) {
 		write.reject(wire.WriteRefused, errRowLocked)
 		return nil
 	}
+	write.template = w.getTemplate(write)
 	failures := &w.session.writeFailures
 	if !probedFamilies[write.family] && failures.checkUnlocked(write.family) == nil {
 		probedFamilies[write.family] = true
 		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
-		change := &write.statements[len(write.statements)-1]
+		change := &write.template.change
 		_, err := w.conn.Prepare(ctx, "", change.Text, change.Types)
 		if hasCode(err, codeLockNotAvailable) {
 			_ = failures.recordFailure(write.family, err) // checkUnlocked returns it.
@@ -170,27 +172,12 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		write.reject(wire.WriteRefused, err)
 		return nil
 	}
-	for index := range write.statements {
-		prepared, err := w.prepareStatement(ctx, &write.statements[index].Statement)
-		if err != nil {
+	for _, statement := range []*writeStatement{&write.template.message, &write.template.change} {
+		if err := w.prepareStatement(ctx, statement); err != nil {
 			return write.recordError(err)
 		}
-		write.statements[index].prepared = prepared
 	}
 	return nil
-}
-
-// prepareStatement returns nil if the connection has too many prepared statements.
-func (w *writer) prepareStatement(ctx context.Context, statement *mapping.Statement) (*pgconn.StatementDescription, error) {
-	key := statement.Text + mapping.FormatNumbers(statement.Types)
-	if prepared := w.prepared[key]; prepared != nil || len(w.prepared) >= maxPreparedStatements {
-		return prepared, nil
-	}
-	prepared, err := w.conn.Prepare(ctx, fmt.Sprint("write", len(w.prepared)), statement.Text, statement.Types)
-	if err == nil {
-		w.prepared[key] = prepared
-	}
-	return prepared, err
 }
 
 func (w *writer) setLockTimeout(ctx context.Context, writeCount int) error {

@@ -1,8 +1,10 @@
 package mapping
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/lodestar/internal/config"
@@ -17,9 +19,7 @@ type Statement struct {
 }
 
 // AddText adds a parameter of type text, and returns its placeholder.
-func (s *Statement) AddText(text string) string {
-	return s.addArgument(append([]byte{}, text...), typeText)
-}
+func (s *Statement) AddText() string { return s.addArgument(nil, typeText) }
 
 func (s *Statement) addArgument(argument []byte, typeID uint32) string {
 	s.Arguments = append(s.Arguments, argument)
@@ -71,17 +71,34 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
 	return s
 }
 
+// RowWrite is a write that its mapping allows.
+type RowWrite struct {
+	// Arguments holds the text of each key column, and then that of each of fields.
+	Arguments [][]byte
+	fields    []Field
+	isDelete  bool
+}
+
+// GetShape returns equal strings for the writes of one family that have equal WriteStatements.
+func (w *RowWrite) GetShape() string {
+	shape := strconv.AppendBool(nil, w.isDelete)
+	for _, field := range w.fields {
+		shape = binary.BigEndian.AppendUint16(shape, field.Number)
+	}
+	return string(shape)
+}
+
 // WriteStatements apply one write. They run with the role's search_path, which
 // triggers may need, so they qualify each function and operator.
 type WriteStatements struct {
-	// Existence is an expression that is true if the key has a value.
+	// Existence is an expression that is true if the key has a value. It takes the arguments of the key columns.
 	Existence Statement
-	// Change returns or affects a row only if it wrote one.
+	// Change takes all arguments, and returns or affects a row only if it wrote one.
 	Change Statement
 }
 
-// BuildWriteStatements returns an error if the mapping forbids write, or if its key or value fits no row.
-func (f *Family) BuildWriteStatements(write *origin.Write) (*WriteStatements, error) {
+// ParseWrite returns an error if the mapping forbids write, or if its key or value fits no row.
+func (f *Family) ParseWrite(write *origin.Write) (*RowWrite, error) {
 	switch writes := f.Settings.GetWrites(); {
 	case write.IsDelete && writes != config.WritesAll:
 		return nil, fmt.Errorf(`DEL is not allowed for family %q: it would change %s, and needs the line writes = "all" in its [[origin.postgres.tables]]; `+
@@ -93,23 +110,33 @@ func (f *Family) BuildWriteStatements(write *origin.Write) (*WriteStatements, er
 	if err != nil {
 		return nil, err
 	}
-	s := new(WriteStatements)
-	s.Existence.Text = fmt.Sprintf("EXISTS (SELECT FROM %s AS target WHERE %s)", f.TableName, f.buildValueCondition(f.addKey(&s.Existence, keyTexts)))
-	key := f.addKey(&s.Change, keyTexts)
+	parsed := &RowWrite{isDelete: write.IsDelete}
+	for _, text := range keyTexts {
+		parsed.Arguments = append(parsed.Arguments, append([]byte{}, text...))
+	}
 	if write.IsDelete {
-		s.Change.Text = f.buildDelete(key)
-		return s, nil
+		return parsed, nil
 	}
 	fields, texts, err := f.parseValue(keyTexts, write.Value)
-	if err != nil {
-		return nil, err
+	parsed.fields, parsed.Arguments = fields, append(parsed.Arguments, texts...)
+	return parsed, err
+}
+
+// BuildWriteStatements returns the statements for any write with the shape of write. Their Arguments are meaningless.
+func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
+	s, keyTexts := new(WriteStatements), make([]string, len(f.GetKeyFields()))
+	s.Existence.Text = fmt.Sprintf("EXISTS (SELECT FROM %s AS target WHERE %s)", f.TableName, f.buildValueCondition(f.addKey(&s.Existence, keyTexts)))
+	key := f.addKey(&s.Change, keyTexts)
+	if write.isDelete {
+		s.Change.Text = f.buildDelete(key)
+		return s
 	}
-	values := make([]string, len(fields))
-	for index, field := range fields {
-		values[index] = s.Change.addArgument(texts[index], field.baseType.ID)
+	values := make([]string, len(write.fields))
+	for index, field := range write.fields {
+		values[index] = s.Change.addArgument(nil, field.baseType.ID)
 	}
-	s.Change.Text = f.buildSet(key, fields, values)
-	return s, nil
+	s.Change.Text = f.buildSet(key, write.fields, values)
+	return s
 }
 
 // ExplainUnwrittenKey says why a SET of a key without a value wrote no row.
