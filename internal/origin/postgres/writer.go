@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
 	"sync"
 	"time"
 
@@ -41,8 +40,6 @@ type writer struct {
 	templates   map[templateKey]*writeTemplate
 	lastID      uint64
 	lockedUntil map[string]time.Time
-	// lockTimeout is the connection's lock_timeout.
-	lockTimeout time.Duration
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
 	standbyCommitMode string
 	// warningCount counts the server's notices.
@@ -52,7 +49,7 @@ type writer struct {
 func newWriter(s *session) *writer {
 	return &writer{
 		session: s, prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{},
-		lockedUntil: map[string]time.Time{}, lockTimeout: lockTimeout,
+		lockedUntil: map[string]time.Time{},
 	}
 }
 
@@ -101,9 +98,6 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	defer cancel()
 	processID := w.conn.PID()
 	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
-	if err := w.setLockTimeout(ctx, len(writes)); err != nil {
-		return err
-	}
 	defer w.recordLockedKeys(writes)
 	var accepted []*pendingWrite
 	probedFamilies := map[*familyView]bool{}
@@ -116,15 +110,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 			w.pending.Store(write.id, write)
 		}
 	}
-	pipeline := w.conn.StartPipeline(ctx)
-	for _, write := range accepted {
-		write.sendStatements(pipeline, []byte(w.session.token))
-	}
-	err := pipeline.Flush()
-	for index := 0; index < len(accepted) && err == nil; index++ {
-		err = accepted[index].readResults(pipeline, &w.warningCount)
-	}
-	return errors.Join(err, pipeline.Close())
+	return w.runPipeline(ctx, accepted)
 }
 
 // cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
@@ -180,14 +166,33 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 	return nil
 }
 
-func (w *writer) setLockTimeout(ctx context.Context, writeCount int) error {
-	timeout := min(max(groupLockTimeout/time.Duration(writeCount), time.Millisecond), lockTimeout)
-	if timeout == w.lockTimeout {
-		return nil
+// runPipeline sets lock_timeout and applies writes, in one round trip.
+func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
+	timeout := min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), time.Millisecond), lockTimeout)
+	pipeline, token := w.conn.StartPipeline(ctx), []byte(w.session.token)
+	sendLockTimeout(pipeline, timeout)
+	for _, write := range writes {
+		write.sendStatements(pipeline, token)
 	}
-	w.lockTimeout = timeout
-	_, err := queryText(ctx, w.conn, "SELECT pg_catalog.set_config('lock_timeout', $1, false)", strconv.FormatInt(timeout.Milliseconds(), 10))
-	return err
+	sendLockTimeout(pipeline, lockTimeout)
+	err := pipeline.Flush()
+	for isSynced := false; !isSynced && err == nil; {
+		var result any
+		result, err = pipeline.GetResults()
+		if rows, isRows := result.(*pgconn.ResultReader); isRows {
+			_, err = rows.Close()
+		}
+		_, isSynced = result.(*pgconn.PipelineSync)
+	}
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = writes[index].readResults(pipeline, &w.warningCount)
+	}
+	return errors.Join(err, pipeline.Close())
+}
+
+func sendLockTimeout(pipeline *pgconn.Pipeline, timeout time.Duration) {
+	pipeline.SendQueryParams(fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds()), nil, nil, nil, nil)
+	pipeline.SendPipelineSync()
 }
 
 func (w *writer) recordLockedKeys(writes []*pendingWrite) {
