@@ -26,7 +26,8 @@ func BenchmarkDiscardFamily(b *testing.B) {
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds(), "s/"+family)
 		stepCount := 1
-		for ; n.store.SweepDiscarded(); stepCount++ {
+		for n.store.SweepDiscarded() {
+			stepCount++
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds()*1000/float64(stepCount), "ms/"+family+"-sweep-step")
 	}

@@ -45,7 +45,7 @@ func (s *Store) DiscardFamily(family []byte, version keyspace.Version) (startsSw
 func (s *Store) SweepDiscarded() (hasMore bool) {
 	sweep := &s.discardSweep
 	for visitedCount := 0; visitedCount < maxSweptEntries && sweep.partitionCount > 0; visitedCount++ {
-		end := uint64(positionCount)
+		end := positionCount
 		if root := &s.partitions[sweep.partitionCount-1]; root.live != nil {
 			l := s.getLeaf(root.live.getLeafID(sweep.next))
 			end, visitedCount = l.getEnd(), visitedCount+int(l.entryCount)
@@ -62,7 +62,7 @@ func (s *Store) SweepDiscarded() (hasMore bool) {
 func (s *Store) removeDiscarded(root *partitionRoot, l *leaf) {
 	var view entryView
 	// A removal can merge leaves, which reuses the list.
-	for _, entry := range slices.Clone(s.collectEntries(l, frequencyTombstone)) {
+	for _, entry := range slices.Clone(s.hashEntries(s.listSlots(l, frequencyTombstone))) {
 		if s.decodeEntry(entry.cell, &view); s.getFamilyFloors().isDiscarded(view.getKey(), view.version) {
 			current := s.findLeaf(root, entry.hash)
 			s.removeEntry(current, entry.hash, s.findKey(current, entry.hash, view.getKey(), &view), &view)
