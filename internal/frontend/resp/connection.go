@@ -127,6 +127,9 @@ func (c *connection) finishTurn(status executionStatus) {
 	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.TakeShedRequest():
 		c.phase = phaseClosing
 	}
+	if c.pipeline.overdueUntil != 0 && c.pipeline.isEmpty() && c.input.isEmpty() {
+		c.pipeline.overdueUntil = 0
+	}
 	c.checkStall()
 	switch {
 	case status == statusStarved:

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 )
@@ -100,7 +101,18 @@ func (p *pipeline) collectResults() {
 		o := completed
 		completed, o.nextCompleted = o.nextCompleted, nil
 		p.inFlightCount--
+		if p.backpressureCount > 0 && o.result.Status != frontend.StatusOK {
+			p.recordBlockingFailure(o)
+		}
 		p.finishOperation(o)
+	}
+}
+
+// recordBlockingFailure lets the commands that have waited long for the memory of o get only hits.
+// With a timeout of its own for each part of a long pipeline, the last reply would take many.
+func (p *pipeline) recordBlockingFailure(o *operation) {
+	if now := p.loop.readClock(); now.Sub(o.request.ReceivedAt) > flow.LatencyTarget {
+		p.overdueUntil = now.Add(flow.MaxQueueDelay)
 	}
 }
 

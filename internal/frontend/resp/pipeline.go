@@ -25,6 +25,8 @@ type pipeline struct {
 	backpressureCount int
 	// reloadedAt is when dropped values were last read again. The operations behind those waited for the client.
 	reloadedAt clock.Instant
+	// Until overdueUntil, commands count as having waited for a whole timeout behind one that failed.
+	overdueUntil clock.Instant
 }
 
 func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
@@ -52,6 +54,9 @@ func (p *pipeline) startReply(r, group *reply, lookup *localLookup) {
 	for index := range r.operations {
 		o := &r.operations[index]
 		o.request.ReceivedAt, o.request.Session = lookup.receivedAt, &p.session
+		if lookup.receivedAt < p.overdueUntil {
+			o.request.Deadline = lookup.receivedAt
+		}
 		o.request.IsFailover = p.isFailover
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():
