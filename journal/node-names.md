@@ -56,3 +56,22 @@ A local fleet of 3 x 2 nodes, 60 ms apart, on three cores of a busy machine; 56e
 
 The first version sent a heartbeat at each change of replica, to renew the lease sooner. A replica sends maps to every connection that has ever carried one, so nodes got
 each map twice, which the simulated message budget caught.
+
+## A node that returns on another machine
+
+The directory's lock covers only a restart on one machine without a reboot. Any other crash and move refused the `max_stale` families for 11 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| A marker on the disk, written before the holder uses the long lease | A copy of the disk lacks it, while the original runs on, cut off. |
+| The same, with the inode's or the volume's identity | A block-level clone has the same inode, and device serials can be equal too. |
+| Answer only the keys that have not changed since the former holder's last head | Entries do not keep their exact `written_at`, and every read would have to be strict. |
+| The long lease needs a majority of the region | A region of two that loses a node during a log outage would stop its marked-stale replies. |
+| The long lease needs any one other node, and the successor waits for all of them | Chosen. Only this one was built. |
+
+From 3 s without a head, a node asks a random *witness* four times a second whether its name is still its own. Witnesses are the live nodes of the last map that
+listed the node as alive. Its latest map would not do: after a one-way cut, that lists the whole region as dead. Heartbeats carry that map's epoch, so the controller knows
+a superset of the witnesses. When each has reported the map that moves the name, none will confirm again, and 9 s remain of the lease. The disk plays no part, so a copy cannot deceive it.
+
+The cost: a node that reaches no other process at all now stops marked-stale replies after 9 s. It has failed `/readyz` by then, and has no slots.
+A region's only live node is exempt. Nodes that are lost together could be confirming each other, so a whole region that moves still waits, or needs `release-name`.

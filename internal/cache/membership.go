@@ -59,6 +59,7 @@ func (n *Node) getOwner(region *placement.Region, id keyspace.Partition) *fill.P
 func (n *Node) sendHeartbeat() {
 	m := &n.membership
 	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
+	heartbeat.AliveEpoch = n.lease.GetAliveEpoch(n.log.GetID())
 	hasMap := m.region != nil && m.mapLogID == n.log.GetID()
 	if hasMap {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
@@ -78,6 +79,18 @@ func (n *Node) sendHeartbeat() {
 	isUnassigned := m.unansweredHeartbeatCount > unassignedHeartbeatCount
 	if m.onLeft != nil && (isUnassigned || hasMap && (m.self == placement.NoNode || !slices.Contains(m.region.Owners, m.self))) {
 		m.onLeft()
+	}
+}
+
+// confirmName asks a random witness while the log does not renew the lease.
+func (n *Node) confirmName() {
+	if !n.isStarted || !n.lease.NeedsConfirmation() {
+		return
+	}
+	for _, index := range n.env.Random().Perm(len(n.membership.peers)) {
+		if peer := n.membership.peers[index]; peer != nil && n.lease.QueryWitness(peer.Link) {
+			return
+		}
 	}
 }
 
@@ -249,6 +262,8 @@ func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
 			switch message := message.(type) {
 			case *wire.FetchReply:
 				n.fills.HandleReply(message)
+			case *wire.NameConfirmation:
+				n.lease.HandleConfirmation(message)
 			case *wire.TransferChunk:
 				n.recipient.HandleChunk(message)
 			}

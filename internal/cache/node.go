@@ -116,6 +116,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	n.log.Start(env, logHost{n}, logconsumer.Options{Replicas: options.Logs, Region: options.Member.Region, Logger: options.Logger})
 	env.After(maxAcceptDelay, n.acceptClients)
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
+	rpc.Repeat(env, heartbeatInterval, n.confirmName)
 	rpc.Repeat(env, hotDecayInterval, func() {
 		n.hotCopies.Decay(env.Now().Add(-freshness.Bound))
 		n.sampleWarmUp()

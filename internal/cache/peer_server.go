@@ -34,6 +34,8 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 		n.server.fetchCount++
 		n.scheduleTick()
 		n.handleFetch(conn, message)
+	case *wire.NameQuery:
+		n.lease.HandleQuery(conn, message)
 	case *wire.TransferRequest:
 		n.donor.HandleRequest(conn, message)
 		n.scheduleTick()

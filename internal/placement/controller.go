@@ -57,6 +57,8 @@ type Controller struct {
 	regions []*regionState // sorted by name
 
 	formerHolders []*formerHolder
+	// departedAliveEpoch is at or past the last map that listed as alive an address which no member has any more.
+	departedAliveEpoch uint64
 
 	epoch       uint64
 	hasChanges  bool
@@ -87,6 +89,8 @@ type member struct {
 	ownedCount int
 	// aliveEpoch is at or past the last map that listed the node as alive.
 	aliveEpoch uint64
+	// reportedAliveEpoch is that of its latest heartbeat. unwitnessedEpoch is at or past the last map in which it needed no witness.
+	reportedAliveEpoch, unwitnessedEpoch uint64
 	// hasStopped means that the process at this address has only NameLease.
 	hasStopped bool
 
@@ -108,6 +112,8 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 	for index, node := range committed.Nodes {
 		members[index] = c.addMember(node, now)
 	}
+	c.departedAliveEpoch = committed.Epoch - 1
+	c.recordUnwitnessedNodes(committed)
 	for _, holder := range committed.FormerHolders {
 		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now, lease: c.getLongestLease()})
 	}
@@ -121,6 +127,7 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbeat) {
 	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
+	c.recordWitness(now, heartbeat)
 	if heartbeat.IsStopping {
 		c.recordStop(heartbeat)
 	}
@@ -144,9 +151,11 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 			c.addFormerHolder(m)
 		}
 		c.removeFormerHolder(node.Member)
+		c.departedAliveEpoch = max(c.departedAliveEpoch, m.aliveEpoch)
 		m.hasStopped, m.aliveEpoch = false, c.epoch
 	}
 	m.recordLock(now, heartbeat.Lock)
+	m.reportedAliveEpoch = heartbeat.AliveEpoch
 	if node.IsAlive {
 		m.aliveAt = now
 	}
@@ -263,6 +272,7 @@ func (c *Controller) addMember(node Node, now clock.Instant) *member {
 func (c *Controller) removeMember(m *member) {
 	delete(c.members, m.Name)
 	c.addFormerHolder(m)
+	c.departedAliveEpoch = max(c.departedAliveEpoch, m.aliveEpoch)
 	m.region.removeMember(m)
 	c.hasChanges = true
 }
@@ -284,6 +294,7 @@ func (c *Controller) buildMap() *Map {
 	for _, holder := range c.formerHolders {
 		built.FormerHolders = append(built.FormerHolders, holder.FormerHolder)
 	}
+	c.recordUnwitnessedNodes(built)
 	return built
 }
 

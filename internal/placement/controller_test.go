@@ -22,6 +22,7 @@ const (
 type testNode struct {
 	wire.Member
 	isStopped, isLeaving, isCold bool
+	reportsAliveEpoch            bool
 	lock                         wire.DirectoryLock
 }
 
@@ -76,6 +77,9 @@ func (f *testFleet) run(duration time.Duration) {
 func (f *testFleet) sendHeartbeats() {
 	for _, node := range f.nodes {
 		heartbeat := &wire.Heartbeat{Member: node.Member, IsLeaving: node.isLeaving, Lock: node.lock}
+		if node.reportsAliveEpoch && f.current != nil && f.current.IsAliveAt(node.RPCAddr) {
+			heartbeat.AliveEpoch = f.current.Epoch
+		}
 		if !node.isCold {
 			heartbeat.WarmPartitions = f.listIncoming(node)
 		}

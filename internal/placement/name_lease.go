@@ -12,7 +12,7 @@ import (
 const (
 	// NameLease is how long a process may answer under a name after the log last
 	// showed that it held the name. For a family that allows marked-stale replies,
-	// a process that was listed as alive and is not stopping has max_stale, if longer.
+	// a process that was listed as alive and is not stopping has max_stale, if longer (witness.go).
 	NameLease = 9 * time.Second
 	// FormerHolderMargin is the least time between a former holder's last answer
 	// and the first map without it. It exceeds the age of any fresh answer.
@@ -54,6 +54,8 @@ type formerHolder struct {
 	committedAt clock.Instant
 	// lease is how long the process may answer from committedAt.
 	lease time.Duration
+	// witnesses holds the RPC addresses that may still confirm its name.
+	witnesses map[string]bool
 }
 
 // HandleCommit records that the map of epoch is committed, from which moment no
@@ -79,6 +81,7 @@ func (c *Controller) addFormerHolder(m *member) {
 	}
 	c.formerHolders = append(c.formerHolders, &formerHolder{
 		FormerHolder: FormerHolder{Name: m.Name, RPCAddr: m.RPCAddr, Epoch: c.epoch + 1}, committedAt: clock.Never, lease: lease,
+		witnesses: c.listWitnesses(m),
 	})
 }
 

@@ -46,12 +46,13 @@ type Lease struct {
 
 	// The latest map, which may not assign this node's region, and what it says of this node.
 	mapLogID          keyspace.LogID
-	mapEpoch          uint64
+	latestMap         *placement.Map
 	isListed, isAlive bool
 	handoverEpoch     uint64
 
 	// listedAt and aliveAt are the latest instants as of which the map listed this node, and as alive.
 	listedAt, aliveAt clock.Instant
+	witnesses         witnesses
 
 	// The remaining fields are clock.Instant values that the hit path reads. hitsEndAt
 	// is the end of the lease, or clock.Never once the node has learned anything later.
@@ -63,7 +64,7 @@ type Lease struct {
 
 // New returns a lease that is not yet held. Its methods run in the turns of env, unless they say otherwise.
 func New(env rpc.Env, options Options) *Lease {
-	l := &Lease{env: env, options: options, listedAt: clock.Never, aliveAt: clock.Never}
+	l := &Lease{env: env, options: options, listedAt: clock.Never, aliveAt: clock.Never, latestMap: new(placement.Map), witnesses: witnesses{confirmedAt: clock.Never}}
 	l.hitsEndAt.Store(int64(clock.Never))
 	return l
 }
@@ -74,14 +75,18 @@ func (l *Lease) BeginDrain() { l.isDraining = true }
 // ObserveMap records what next says of this node's name, unless a later map is known.
 func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 	own, now := l.options.Member, l.env.Now()
-	if logID == l.mapLogID && next.Epoch <= l.mapEpoch {
+	if logID == l.mapLogID && next.Epoch <= l.latestMap.Epoch {
 		return
 	}
-	hasKeptName := l.isListed && logID == l.mapLogID && next.Epoch == l.mapEpoch+1
+	hasKeptName := l.isListed && logID == l.mapLogID && next.Epoch == l.latestMap.Epoch+1
 	index := next.FindNode(own.Name)
-	l.mapLogID, l.mapEpoch = logID, next.Epoch
+	l.mapLogID, l.latestMap = logID, next
 	l.isListed = index != placement.NoNode && next.Nodes[index].RPCAddr == own.RPCAddr
-	if l.isAlive = l.isListed && next.Nodes[index].IsAlive; !l.isListed {
+	l.isAlive = l.isListed && next.Nodes[index].IsAlive
+	if l.isAlive {
+		l.witnesses.aliveMap, l.witnesses.logID, l.witnesses.areNeeded = next, logID, next.NeedsWitness(own)
+	}
+	if !l.isListed {
 		return
 	}
 	switch epoch := next.FindHandover(own); {
@@ -119,14 +124,14 @@ func (l *Lease) IsHeld() bool { return l.env.Now().Sub(l.listedAt) < placement.N
 
 // CanAnswerKey reports whether the lease allows a reply that carries a version of key.
 func (l *Lease) CanAnswerKey(key []byte) bool {
-	return l.IsHeld() || !l.isDraining && l.env.Now().Sub(l.aliveAt) < l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))]
+	return l.IsHeld() || !l.isDraining && l.isWitnessedWithin(placement.NameLease) && l.env.Now().Sub(l.aliveAt) < l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))]
 }
 
 // CanAnswerAnyFamilyStale reports whether the lease of a family with marked-stale replies continues.
 func (l *Lease) CanAnswerAnyFamilyStale() bool {
 	for _, maxStale := range l.options.MaxStaleByFamily {
 		if l.env.Now().Sub(l.aliveAt) < maxStale {
-			return true
+			return l.isWitnessedWithin(placement.NameLease)
 		}
 	}
 	return false

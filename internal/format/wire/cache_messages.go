@@ -11,6 +11,8 @@ const (
 	typeFetchReply
 	typeTransferRequest
 	typeTransferChunk
+	typeNameQuery
+	typeNameConfirmation
 )
 
 func newCacheMessage(messageType Type) Message {
@@ -23,6 +25,10 @@ func newCacheMessage(messageType Type) Message {
 		return new(TransferRequest)
 	case typeTransferChunk:
 		return new(TransferChunk)
+	case typeNameQuery:
+		return new(NameQuery)
+	case typeNameConfirmation:
+		return new(NameConfirmation)
 	default:
 		return nil
 	}

@@ -196,6 +196,8 @@ type Heartbeat struct {
 	IsStopping bool
 	// Lock is sent from Version2.
 	Lock DirectoryLock
+	// AliveEpoch, also from Version2, is that of the node's last map that listed it as alive, or 0.
+	AliveEpoch uint64
 }
 
 // Type implements Message.
@@ -211,6 +213,7 @@ func (m *Heartbeat) Code(c *Codec) {
 	if c.HasFieldsOf(Version2) {
 		Int(c, &m.Lock.ID)
 		Int(c, &m.Lock.AcquiredAt)
+		Int(c, &m.AliveEpoch)
 	}
 }
 
