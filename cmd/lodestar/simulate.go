@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/sim"
 )
 
@@ -18,19 +19,22 @@ const maxListedSeeds = 20
 const heapBytesPerWorker = 256 << 20
 
 type simulateCommand struct {
-	Seed  uint64 `default:"1" help:"First seed."`
-	Count uint64 `default:"1000" help:"Number of consecutive seeds. They run on GOMAXPROCS cores."`
-	Trace bool   `xor:"mode" help:"Run only --seed, and print every message, operation, log line and fault."`
-	Nodes int    `xor:"mode" help:"Run one fleet of this many cache nodes, and report its control traffic."`
+	Seed   uint64              `default:"1" help:"First seed."`
+	Count  uint64              `default:"1000" help:"Number of consecutive seeds. They run on GOMAXPROCS cores."`
+	Shards keyspace.ShardCount `default:"1" help:"Number of shards, each with the servers and cache nodes that the seed draws."`
+	Trace  bool                `xor:"mode" help:"Run only --seed, and print every message, operation, log line and fault."`
+	Nodes  int                 `xor:"mode" help:"Run one fleet of this many cache nodes, and report its control traffic."`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
 	switch {
 	case c.Trace:
 		output := bufio.NewWriter(os.Stdout)
-		result := sim.Run(c.Seed, output)
+		result := sim.Run(c.Seed, c.Shards, output)
 		_, _ = fmt.Fprint(output, result) // Flush reports the error
 		return errors.Join(output.Flush(), checkResult(result))
+	case c.Nodes != 0 && c.Shards > 1:
+		return errors.New("--nodes reports the traffic within one shard: omit --shards, and give the size of a shard")
 	case c.Nodes != 0:
 		report, err := sim.RunScale(c.Seed, c.Nodes)
 		if err != nil {
@@ -52,12 +56,12 @@ func (c *simulateCommand) runBatch(ctx context.Context) error {
 	// so without a limit each collection would raise the target of the next.
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapBytesPerWorker)
 	summary := sim.RunBatch(ctx, sim.BatchOptions{
-		FirstSeed: c.Seed, SeedCount: c.Count, WorkerCount: runtime.GOMAXPROCS(0),
+		FirstSeed: c.Seed, SeedCount: c.Count, ShardCount: c.Shards, WorkerCount: runtime.GOMAXPROCS(0),
 		OnFailure: func(result *sim.Result) { fmt.Print(result) },
 	})
 	fmt.Print(summary)
 	if failed := summary.FailedSeeds; len(failed) > 0 {
-		return fmt.Errorf("%d seeds failed, first %v; replay one with --seed N --trace", len(failed), failed[:min(len(failed), maxListedSeeds)])
+		return fmt.Errorf("%d seeds failed, first %v; replay one with --shards %d --seed N --trace", len(failed), failed[:min(len(failed), maxListedSeeds)], c.Shards)
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("interrupted after %d of %d seeds", summary.SeedCount, c.Count)

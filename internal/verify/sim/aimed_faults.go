@@ -65,7 +65,7 @@ func (i *faultInjector) injectRestartAmongLaggingPeers(f fault) string {
 
 // injectSlowHandover gives the target new partitions while its fills are in flight (epochs).
 func (i *faultInjector) injectSlowHandover(f fault) string {
-	neighbors := filter(i.fleet.caches, func(m *machine) bool {
+	neighbors := filter(f.target.shard.caches, func(m *machine) bool {
 		return m != f.target && m.address.Region == f.target.address.Region && !m.isSpare
 	})
 	if len(neighbors) == 0 {
@@ -90,7 +90,7 @@ func (i *faultInjector) injectFailoverToLaggingNodes(f fault) string {
 
 // injectOriginCut makes a gateway relay its writes through nodes, while earlier direct ones are delayed.
 func (i *faultInjector) injectOriginCut(f fault) string {
-	i.network.impairNetwork(&impairment{senders: []*machine{f.target}, receivers: []*machine{i.fleet.origin}}, f.duration)
+	i.network.impairNetwork(&impairment{senders: []*machine{f.target}, receivers: i.fleet.origins[:1]}, f.duration)
 	return f.target.String()
 }
 

@@ -9,11 +9,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 // BatchOptions selects the seeds of RunBatch.
 type BatchOptions struct {
 	FirstSeed, SeedCount uint64
+	// ShardCount is 1 if it is omitted.
+	ShardCount keyspace.ShardCount
 	// WorkerCount is the number of seeds that run at once.
 	WorkerCount int
 	// OnFailure receives each result that has a violation. Its calls do not overlap.
@@ -43,7 +47,7 @@ func RunBatch(ctx context.Context, options BatchOptions) *Summary {
 	for range options.WorkerCount {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < options.SeedCount && ctx.Err() == nil; index = startedCount.Add(1) - 1 {
-				result := Run(options.FirstSeed+index, nil)
+				result := Run(options.FirstSeed+index, max(options.ShardCount, 1), nil)
 				mutex.Lock()
 				summary.addResult(result)
 				if len(result.Violations) > 0 {

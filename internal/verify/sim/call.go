@@ -56,6 +56,7 @@ func (n *caller) finishCall(c *call, result *frontend.Result) {
 func (n *caller) receiveReply(c *call) {
 	delete(n.process.calls, c.Sent)
 	c.Received = n.recorder.takeTimestamp()
+	n.checkShard(&c.Operation)
 	n.recorder.recordOperation(&c.Operation)
 	if c.onFinish != nil {
 		c.onFinish(&c.Operation)

@@ -125,7 +125,7 @@ func (l *clients) drawWrite(key history.Key) *call {
 // sendWithFollowUp sends c to n, unless n is nil. Some replies are followed at
 // once by a read of the same key, which the reply then constrains.
 func (l *clients) sendWithFollowUp(n *server, c *call) {
-	if n == nil {
+	if n = l.directToShard(n, c.Key); n == nil {
 		return
 	}
 	c.onFinish = func(o *history.Operation) {
@@ -152,7 +152,7 @@ func (l *clients) sendWithFollowUp(n *server, c *call) {
 
 // sendBurst makes the focus key hot on one node.
 func (l *clients) sendBurst(n *server) {
-	if n != nil {
+	if n = l.directToShard(n, l.keys.focusKey); n != nil {
 		for range burstReadCount {
 			c := newRead(l.keys.focusKey)
 			c.Class = history.ClassBurst

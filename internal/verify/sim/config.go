@@ -28,6 +28,8 @@ var staleFamilies = []string{"catalog"}
 // its own (swarm testing), because a mix of everything hides the rare paths. The
 // fields are exported so that fmt uses their String methods.
 type config struct {
+	// Shards is 1 if it is omitted. The counts of nodes and servers, and Budget, are those of each shard.
+	Shards keyspace.ShardCount
 	// Each region has NodesPerRegion cache nodes at the start, and SpareNodes that may join.
 	Regions, NodesPerRegion, SpareNodes int
 	Gateways, RoutedClients             int

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -309,16 +310,17 @@ func (i *faultInjector) injectExportRestart(f fault) string {
 		i.fleet.restartMachine(m, drawUniform(i.random, f.duration))
 	}
 	preload := choose(i.random, 0, 0.5, 1)
-	i.fleet.installExport(preload, nodes)
+	i.fleet.installExports(preload, nodes)
 	return fmt.Sprintf("%v with preload %v", nodes, preload)
 }
 
 func (i *faultInjector) injectLogReplacement(f fault) string {
-	for _, m := range append([]*machine{i.fleet.origin}, i.fleet.replicas...) {
+	s := cmp.Or(f.target.shard, i.fleet.shards[0])
+	for _, m := range append([]*machine{s.origin}, s.replicas...) {
 		i.fleet.restartMachine(m, drawUniform(i.random, f.duration/4))
 	}
-	i.fleet.createLog()
-	return "all replicas"
+	i.fleet.createLog(s)
+	return fmt.Sprint(s.replicas)
 }
 
 func (i *faultInjector) injectJoin(fault) string {
@@ -332,9 +334,9 @@ func (i *faultInjector) injectJoin(fault) string {
 	return m.String()
 }
 
-// retireMachine makes m spare, unless it is the fleet's last cache node.
+// retireMachine makes m spare, unless it is its shard's last cache node.
 func (i *faultInjector) retireMachine(m *machine) bool {
-	if m.isSpare || len(filter(i.fleet.caches, func(other *machine) bool { return !other.isSpare })) == 1 {
+	if m.isSpare || len(filter(m.shard.caches, func(other *machine) bool { return !other.isSpare })) == 1 {
 		return false
 	}
 	m.isSpare = true

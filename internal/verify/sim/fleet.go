@@ -45,18 +45,20 @@ type fleet struct {
 	keys     *keyChooser
 	recorder *recorder
 
-	machines                     []*machine
-	origin                       *machine
-	replicas, admissions, caches []*machine
-	gateways, routedClients      []*machine
-	machinesByName               map[string]*machine
+	machines                              []*machine
+	shards                                []*shard
+	origins, replicas, admissions, caches []*machine
+	gateways, routedClients               []*machine
+	machinesByName                        map[string]*machine
 }
 
 // machine is what outlives a process: its address, clocks and disk.
 type machine struct {
 	role    role
 	address rpc.Address
-	// rank is the machine's index among those of its role.
+	// shard is nil for a gateway and a client.
+	shard *shard
+	// rank is the machine's index among those of its role and shard.
 	rank int
 	// historyID is history.NoNode unless the machine is a server.
 	historyID  history.NodeID
@@ -117,34 +119,47 @@ type process struct {
 // createFleet creates the machines and their disks, as lodestar up does.
 func (f *fleet) createFleet() {
 	f.machinesByName = map[string]*machine{}
-	f.origin = f.addMachine(roleOrigin, 0, 0)
-	for rank := range f.Replicas {
-		f.replicas = append(f.replicas, f.addMachine(roleLog, rank, rank%f.Regions))
-	}
-	for rank := range f.Admissions {
-		f.admissions = append(f.admissions, f.addMachine(roleAdmission, rank, 0))
-	}
-	for rank := range f.Regions * (f.NodesPerRegion + f.SpareNodes) {
-		m := f.addMachine(roleCache, rank, rank%f.Regions)
-		m.isSpare, m.invalidations = rank >= f.Regions*f.NodesPerRegion, map[history.Key]appliedRecord{}
-		f.caches = append(f.caches, m)
+	for _, s := range f.shards {
+		f.addShardMachines(s)
 	}
 	for rank := range f.Gateways {
-		f.gateways = append(f.gateways, f.addMachine(roleGateway, rank, rank%f.Regions))
+		f.gateways = append(f.gateways, f.addMachine(roleGateway, nil, rank, rank%f.Regions))
 	}
 	for rank := range f.RoutedClients {
-		f.routedClients = append(f.routedClients, f.addMachine(roleClient, rank, rank%f.Regions))
+		f.routedClients = append(f.routedClients, f.addMachine(roleClient, nil, rank, rank%f.Regions))
 	}
-	requireNoError(simulated.Create(f.origin.disk, dataDirectory, f.Dataset))
-	f.createLog()
+	for _, s := range f.shards {
+		requireNoError(simulated.Create(s.origin.disk, dataDirectory, f.Dataset))
+		f.createLog(s)
+	}
 	if f.Preload >= 0 {
-		f.installExport(f.Preload, f.caches[:f.Regions*f.NodesPerRegion])
+		f.installExports(f.Preload, filter(f.caches, func(m *machine) bool { return !m.isSpare }))
 	}
 }
 
-func (f *fleet) addMachine(r role, rank, regionIndex int) *machine {
+func (f *fleet) addShardMachines(s *shard) {
+	s.origin = f.addMachine(roleOrigin, s, 0, 0)
+	for rank := range f.Replicas {
+		s.replicas = append(s.replicas, f.addMachine(roleLog, s, rank, rank%f.Regions))
+	}
+	for rank := range f.Admissions {
+		s.admissions = append(s.admissions, f.addMachine(roleAdmission, s, rank, 0))
+	}
+	for rank := range f.Regions * (f.NodesPerRegion + f.SpareNodes) {
+		m := f.addMachine(roleCache, s, rank, rank%f.Regions)
+		m.isSpare, m.invalidations = rank >= f.Regions*f.NodesPerRegion, map[history.Key]appliedRecord{}
+		s.caches = append(s.caches, m)
+	}
+	f.origins = append(f.origins, s.origin)
+	f.replicas, f.admissions, f.caches = append(f.replicas, s.replicas...), append(f.admissions, s.admissions...), append(f.caches, s.caches...)
+}
+
+func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 	address := rpc.Address{Region: fmt.Sprintf("r%d", regionIndex), HostPort: fmt.Sprintf("%s%d-r%d", r, rank, regionIndex)}
-	m := &machine{role: r, rank: rank, address: address, disk: vfs.NewCrashableMem()}
+	if s != nil && !s.IsWhole() {
+		address.HostPort += fmt.Sprint("-s", s.GetIndex())
+	}
+	m := &machine{role: r, shard: s, rank: rank, address: address, disk: vfs.NewCrashableMem()}
 	if f.HasDrift {
 		m.clockDrift = choose(f.random, -1., 0, 1) * maxServerDrift
 		if r == roleCache || r == roleGateway {
@@ -156,11 +171,11 @@ func (f *fleet) addMachine(r role, rank, regionIndex int) *machine {
 }
 
 // createLog binds the stopped origin to a new log on the stopped replicas.
-func (f *fleet) createLog() {
-	logID := keyspace.NewLogID(f.random.Uint64(), false)
-	start, err := rowstore.BindLog(f.origin.disk, dataDirectory, logID)
+func (f *fleet) createLog(s *shard) {
+	logID := keyspace.NewLogID(f.random.Uint64(), false).WithShard(s.Shard)
+	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
 	requireNoError(err)
-	for _, m := range f.replicas {
+	for _, m := range s.replicas {
 		m.disk = vfs.NewCrashableMem()
 		requireNoError(changelog.Create(m.disk, dataDirectory, changelog.CreateOptions{
 			LogID: logID, Start: start, PartitionCount: f.Partitions, ReplicaIndex: m.rank, ReplicaCount: f.Replicas,
@@ -168,12 +183,18 @@ func (f *fleet) createLog() {
 	}
 }
 
-// installExport replaces the disks of stopped cache nodes with an offline export
-// of a copy of the origin's disk.
-func (f *fleet) installExport(preload float64, nodes []*machine) {
-	source := cloneSyncedData(f.origin.disk)
+// installExports replaces the disks of stopped cache nodes with an offline export
+// of a copy of their origin's disk.
+func (f *fleet) installExports(preload float64, nodes []*machine) {
+	for _, s := range f.shards {
+		f.installExport(s, preload, filter(nodes, func(m *machine) bool { return m.shard == s }))
+	}
+}
+
+func (f *fleet) installExport(s *shard, preload float64, nodes []*machine) {
+	source := cloneSyncedData(s.origin.disk)
 	requireNoError(simulated.Export(context.Background(), source, dataDirectory,
-		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: f.Partitions, Preload: preload}))
+		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: f.Partitions, Preload: preload, Shard: s.Shard}))
 	requireNoError(snapshot.Link(source, exportDirectory, dataDirectory))
 	for _, m := range nodes {
 		m.disk = vfs.NewCrashableMem()

@@ -10,10 +10,14 @@ import (
 func (f *fleet) startGateway(p *process) {
 	m, shedder := p.machine, new(flow.Shedder)
 	driver := f.startRouter(p, router.Config{Region: m.address.Region, NeedsEvidence: true, Timeout: f.RequestTimeout})
+	var shards []gateway.ShardAddresses
+	for _, s := range f.shards {
+		shards = append(shards, gateway.ShardAddresses{Origin: s.origin.address, Logs: listAddresses(s.replicas)})
+	}
 	var g *gateway.Gateway
 	p.Do(func() {
 		g = gateway.New(p, gateway.Options{
-			Member: m.getMember(), Shards: []gateway.ShardAddresses{{Origin: f.origin.address, Logs: listAddresses(f.replicas)}},
+			Member: m.getMember(), Shards: shards,
 			Router: driver.Router, RunRouterTurn: driver.runTurn,
 			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory), RequestTimeout: f.RequestTimeout, Shedder: shedder,
 			Logger: f.newLogger(m), Registerer: p.registry,

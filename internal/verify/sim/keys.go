@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -8,7 +10,7 @@ import (
 // keyChooser draws the keys of the load.
 type keyChooser struct {
 	*environment
-	// hotKeys are the keys of the hot items, and two keys outside the data set.
+	// hotKeys are the keys of the hot items, two keys outside the data set, and one for each shard that has none of those.
 	hotKeys []history.Key
 	// focusKey gets half of the load, until the next one is drawn.
 	focusKey history.Key
@@ -21,7 +23,20 @@ func newKeyChooser(e *environment) *keyChooser {
 			hotKeys = append(hotKeys, history.NewKey(familyIndex, item))
 		}
 	}
+	for index := range int(e.Shards) {
+		isInShard := func(key history.Key) bool { return key.LocateShard(e.Shards) == index }
+		for item := uint64(0); !slices.ContainsFunc(hotKeys, isInShard); item++ {
+			if key := history.NewKey(0, item); isInShard(key) {
+				hotKeys = append(hotKeys, key)
+			}
+		}
+	}
 	return &keyChooser{environment: e, hotKeys: hotKeys}
+}
+
+// listServedKeys returns the hot keys that m answers.
+func (k *keyChooser) listServedKeys(m *machine) []history.Key {
+	return slices.DeleteFunc(slices.Clone(k.hotKeys), m.isForeignTo)
 }
 
 func (k *keyChooser) chooseHotKey() history.Key {

@@ -161,7 +161,7 @@ func (n *cacheNode) observeSubscribe(request *wire.Subscribe) {
 	for _, partition := range request.Partitions {
 		index, wasSubscribed := n.subscribedAt[partition]
 		if !wasSubscribed || !isContinuous {
-			index = n.recorder.log.published
+			index = n.recorder.logs[n.process.machine.shard.GetIndex()].published
 		}
 		subscribedAt[partition] = index
 	}

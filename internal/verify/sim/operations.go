@@ -47,24 +47,34 @@ func (i *faultInjector) injectCleanRestart(f fault) string {
 // never goes below the configured one, from which recovery's timeout follows.
 func (i *faultInjector) injectBudgetChange(f fault) string {
 	raised := i.Budget * choose(i.random, 2, 3, 20)
-	i.requestBudget(raised)
-	i.world.Schedule(f.duration, func() { i.requestBudget(i.Budget) })
+	i.fleet.recorder.highestBudget = max(i.fleet.recorder.highestBudget, raised)
+	for _, s := range i.fleet.shards {
+		i.requestBudget(s, raised)
+		i.world.Schedule(f.duration, func() { i.requestBudget(s, i.Budget) })
+	}
 	return fmt.Sprintf("to %d and back", raised)
 }
 
-func (i *faultInjector) requestBudget(budget int) {
-	p := i.fleet.origin.process
+// budgetRequests holds the budgets that one shard was given.
+type budgetRequests struct {
+	// acknowledged is 0 until a change succeeds.
+	acknowledged   int
+	unacknowledged []int
+}
+
+func (i *faultInjector) requestBudget(s *shard, budget int) {
+	p, requests := s.origin.process, &i.budgets[s.GetIndex()]
 	if p == nil {
 		return
 	}
 	p.Schedule(0, func() {
 		// A crash may follow the save and precede the reply.
-		i.unacknowledgedBudgets = append(i.unacknowledgedBudgets, budget)
-		p.originServer.SetBudget(budget, func(err error) {
+		requests.unacknowledged = append(requests.unacknowledged, budget)
+		p.originServer.SetBudget(i.getFleetBudget(budget), func(err error) {
 			if err == nil {
 				i.count("origin: budget changed")
-				index := slices.Index(i.unacknowledgedBudgets, budget)
-				i.acknowledgedBudget, i.unacknowledgedBudgets = budget, slices.Delete(i.unacknowledgedBudgets, index, index+1)
+				index := slices.Index(requests.unacknowledged, budget)
+				requests.acknowledged, requests.unacknowledged = budget, slices.Delete(requests.unacknowledged, index, index+1)
 			}
 		})
 	})
@@ -72,12 +82,14 @@ func (i *faultInjector) requestBudget(budget int) {
 
 // listWrongBudget reports a budget in force other than the last one that was
 // acknowledged, or one whose result is unknown.
-func (i *faultInjector) listWrongBudget() []string {
-	expected := append([]int{cmp.Or(i.acknowledgedBudget, i.Budget)}, i.unacknowledgedBudgets...)
-	if budget := i.fleet.origin.process.originServer.Audit.GetReport(0).Budget; !slices.Contains(expected, budget) {
-		return []string{fmt.Sprintf("budget in force is %d, expected one of %v", budget, expected)}
+func (i *faultInjector) listWrongBudget() (problems []string) {
+	for index, m := range i.fleet.origins {
+		expected := append([]int{cmp.Or(i.budgets[index].acknowledged, i.Budget)}, i.budgets[index].unacknowledged...)
+		if budget := m.process.originServer.Audit.GetReport(0).Budget; !slices.Contains(expected, budget) {
+			problems = append(problems, fmt.Sprintf("budget in force is %d at %v, expected one of %v", budget, m, expected))
+		}
 	}
-	return nil
+	return problems
 }
 
 // injectRemoval cuts nodes off from the log, and removes them as an operator who takes them for dead would.

@@ -13,7 +13,10 @@ type recorder struct {
 	*environment
 	history  *history.History
 	finished []history.Operation
-	log      referenceLog
+	// logs is indexed by shard.
+	logs []referenceLog
+	// highestBudget is the highest that a shard was asked to take.
+	highestBudget int
 	// audits holds the audit of each origin process that has ended.
 	audits          []checker.Audit
 	newestVersions  map[history.Key]keyspace.Version
@@ -22,8 +25,14 @@ type recorder struct {
 }
 
 func newRecorder(e *environment) *recorder {
-	return &recorder{environment: e, log: referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}}, newestVersions: map[history.Key]keyspace.Version{}}
+	r := &recorder{environment: e, highestBudget: e.Budget, newestVersions: map[history.Key]keyspace.Version{}}
+	for range e.Shards {
+		r.logs = append(r.logs, referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}})
+	}
+	return r
 }
+
+func (r *recorder) getLog(key history.Key) *referenceLog { return &r.logs[key.LocateShard(r.Shards)] }
 
 // startHistory numbers servers, the machines that answer clients.
 func (r *recorder) startHistory(servers []*machine) {
@@ -57,7 +66,10 @@ func (r *recorder) recordOperation(o *history.Operation) {
 
 func (r *recorder) checkHistory() {
 	r.history.Append(r.finished...)
-	report := checker.Check(r.history, checker.Options{Dataset: r.Dataset, StaleFamilies: staleFamilies, Audits: r.audits})
+	report := checker.Check(r.history, checker.Options{
+		Dataset: r.Dataset, StaleFamilies: staleFamilies, Audits: r.audits,
+		ShardCount: r.Shards, FleetBudget: r.getFleetBudget(r.highestBudget),
+	})
 	for _, verdict := range report.Verdicts {
 		r.result.Counters["checked: "+verdict.Promise.String()] += verdict.CheckedCount
 		for _, example := range verdict.Examples {
@@ -65,7 +77,7 @@ func (r *recorder) checkHistory() {
 				checker.Violation{Description: verdict.Promise.String() + ": " + example.Description, Operations: example.Operations})
 		}
 	}
-	if report.PeakOriginReads == int64(r.Budget) {
+	if report.PeakOriginReads == int64(r.getFleetBudget(r.Budget)) {
 		r.count("origin: budget used fully in one second")
 	}
 }

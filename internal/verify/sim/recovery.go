@@ -26,7 +26,7 @@ type recoveryChecker struct {
 	keys     *keyChooser
 	recorder *recorder
 	faults   *faultInjector
-	scans    *scanOperator
+	scans    []*scanOperator
 }
 
 // checkRecovery checks that, without further faults, every role becomes ready,
@@ -46,26 +46,31 @@ func (r *recoveryChecker) checkRecovery() {
 	listFailures := func() []string { return r.listFailedProbes(probes) }
 	nodes := filter(slices.Concat(r.fleet.listServers(), r.fleet.routedClients), (*machine).isRunning)
 	for _, m := range nodes {
-		key := choose(r.random, r.keys.hotKeys...)
+		key := choose(r.random, r.keys.listServedKeys(m)...)
 		probes = append(probes, r.startProbe(m, func() *call { return r.clients.drawWrite(key) }))
 	}
 	if !r.awaitStage("writes are not acknowledged", 0, listFailures) {
 		return
 	}
 	for _, m := range nodes {
-		for _, key := range r.keys.hotKeys {
+		for _, key := range r.keys.listServedKeys(m) {
 			probes = append(probes, r.startProbe(m, func() *call { return newRead(key) }), r.startProbe(m, func() *call { return newReadBack(key) }))
 		}
 	}
-	// At worst each probe needs its own origin read, and slow replies hold permits.
-	originTime := time.Duration(len(probes)) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
-	if r.awaitStage("reads are not fresh", originTime, listFailures) {
+	if r.awaitStage("reads are not fresh", r.estimateOriginTime(probes), listFailures) {
 		r.result.RecoveryDuration = r.world.GetElapsed() - startedAt
 		r.awaitStage("requests are unanswered", 0, r.listUnansweredCalls)
-		r.awaitStage("the scan is not complete", r.scans.estimateScanDuration(), r.scans.listUnfinishedNodes)
+		for _, scan := range r.scans {
+			r.awaitStage("the scan is not complete", scan.estimateScanDuration(), scan.listUnfinishedNodes)
+		}
 		r.awaitStage("partitions are not warm", 0, r.listColdNodes)
 		r.awaitStage("the last budget is not in force", 0, r.faults.listWrongBudget)
 	}
+}
+
+// estimateOriginTime allows each probe its own origin read, whose slow reply holds a permit.
+func (r *recoveryChecker) estimateOriginTime(probes []*recoveryProbe) time.Duration {
+	return time.Duration(len(probes)) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
 }
 
 // recoveryProbe repeats an operation on one node until it succeeds.

@@ -13,7 +13,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-// referenceLog is what the delivered messages show of the log. It knows of a write
+// referenceLog is what the delivered messages show of one shard's log. It knows of a write
 // before any client does, so its checks are stricter than those of the history,
 // and it finds wrong evidence (I2) before that causes a wrong answer.
 //
@@ -101,10 +101,11 @@ func (l *referenceLog) getStaleness(replacedAt keyspace.Index, at time.Duration)
 
 // checkAgainstLog judges a reply that carries a version.
 func (r *recorder) checkAgainstLog(o *history.Operation) {
-	writtenAt, replacedAt := r.log.locateVersion(o.Key, o.Version)
+	log := r.getLog(o.Key)
+	writtenAt, replacedAt := log.locateVersion(o.Key, o.Version)
 	var problem string
-	switch staleness := r.log.getStaleness(replacedAt, o.Sent); {
-	case writtenAt > r.log.getCommitted():
+	switch staleness := log.getStaleness(replacedAt, o.Sent); {
+	case writtenAt > log.getCommitted():
 		problem = fmt.Sprintf("I1: a version was returned before its record %d was committed", writtenAt)
 	case o.Kind.IsWrite():
 	case o.Outcome == history.OutcomeStale && convertToSlowestClock(staleness) > r.MaxStale:
@@ -123,11 +124,12 @@ func (r *recorder) checkAgainstLog(o *history.Operation) {
 // that n sent at requestedAt. A chunk's evidence has no age, and its requestedAt is 0.
 func (n *cacheNode) checkEvidence(key history.Key, version keyspace.Version, evidence *wire.Evidence, requestedAt time.Duration) {
 	n.count("checked: evidence")
-	writtenAt, replacedAt := n.recorder.log.locateVersion(key, version)
+	log := n.recorder.getLog(key)
+	writtenAt, replacedAt := log.locateVersion(key, version)
 	var problem string
-	switch staleness := n.recorder.log.getStaleness(replacedAt, requestedAt); {
-	case writtenAt > min(evidence.WrittenAt, n.recorder.log.getCommitted()):
-		problem = fmt.Sprintf("its record is %d, and the log is committed through %d", writtenAt, n.recorder.log.getCommitted())
+	switch staleness := log.getStaleness(replacedAt, requestedAt); {
+	case writtenAt > min(evidence.WrittenAt, log.getCommitted()):
+		problem = fmt.Sprintf("its record is %d, and the log is committed through %d", writtenAt, log.getCommitted())
 	case replacedAt != 0 && replacedAt <= evidence.AsOf:
 		problem = fmt.Sprintf("record %d replaced it", replacedAt)
 	case convertToSlowestClock(staleness) > evidence.Age:

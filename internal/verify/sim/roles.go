@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
+	"example.com/lodestar/internal/placement/follower"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/checker"
 )
@@ -52,7 +53,8 @@ func (f *fleet) startOrigin(p *process) {
 	m := p.machine
 	server, err := simulated.Start(originEnv{Env: p, environment: f.environment}, host.Options{
 		Options: origin.Options{
-			Logs: listAddresses(f.replicas), Budget: f.Budget, Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
+			Shard: m.shard.Shard, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
+			Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
 			OnFatal: func(cause error) { f.exitProcess(p, cause) }, Logger: f.newLogger(m), Registerer: p.registry,
 		},
 		FS: m.disk, Directory: dataDirectory, InlineLimit: f.InlineLimit, StartedAt: f.getWallTime(m),
@@ -65,7 +67,7 @@ func (f *fleet) startOrigin(p *process) {
 		m.disk = cloneSyncedData(m.disk)
 		report := server.Audit.GetReport(0)
 		f.recorder.audits = append(f.recorder.audits, checker.Audit{
-			StartedUnixMillis: report.StartedUnixMS, Budget: int64(report.Budget), ReadsTotal: report.ReadsTotal,
+			Shard: m.shard.GetIndex(), StartedUnixMillis: report.StartedUnixMS, Budget: int64(report.Budget), ReadsTotal: report.ReadsTotal,
 			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS, BudgetChanges: report.BudgetChanges,
 		})
 	})
@@ -76,7 +78,7 @@ func (f *fleet) startReplica(p *process) {
 	m := p.machine
 	p.Do(func() {
 		replica, err := changelog.NewReplica(p, changelog.Options{
-			FS: p.openDisk(), Directory: dataDirectory, Replicas: listAddresses(f.replicas), ReplicaIndex: m.rank,
+			FS: p.openDisk(), Directory: dataDirectory, Shard: m.shard.Shard, Replicas: listAddresses(m.shard.replicas), ReplicaIndex: m.rank,
 			GetWallTime: func() time.Time { return f.getWallTime(m) }, OnFailure: func(cause error) { f.exitProcess(p, cause) },
 			Retention: f.Retention, RetentionBytes: f.RetentionBytes, TailBytes: f.TailBytes,
 			InitialNodes: f.NodesPerRegion, FailureGrace: f.FailureGrace, MaxStale: f.MaxStale, Logger: f.newLogger(m), Registerer: p.registry,
@@ -90,7 +92,7 @@ func (f *fleet) startReplica(p *process) {
 func (f *fleet) startAdmission(p *process) {
 	p.Do(func() {
 		server, err := admission.NewServer(p, admission.Options{
-			Origin: f.origin.address, ServerIndex: p.machine.rank, ServerCount: f.Admissions,
+			Shard: p.machine.shard.Shard, Origin: p.machine.shard.origin.address, ServerIndex: p.machine.rank, ServerCount: f.Admissions,
 			FamilyWeights: map[string]int{"price": 4, "stock": 4}, Logger: f.newLogger(p.machine), Registerer: p.registry,
 		})
 		requireNoError(err)
@@ -105,8 +107,8 @@ func (f *fleet) startCacheNode(p *process) {
 	p.Do(func() {
 		var err error
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
-			Member:         m.getMember(),
-			PartitionCount: f.Partitions, Origin: f.origin.address, Logs: listAddresses(f.replicas), Admissions: listAddresses(f.admissions),
+			Member: m.getMember(), PartitionCount: f.Partitions, Shard: m.shard.Shard,
+			Origin: m.shard.origin.address, Logs: listAddresses(m.shard.replicas), Admissions: listAddresses(m.shard.admissions),
 			Memory: f.Memory, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: f.MaxStale},
 			RequestTimeout: f.RequestTimeout, TransferRate: f.TransferRate,
 			FS: p.openDisk(), DataDirectory: dataDirectory, Logger: f.newLogger(m), Registerer: p.registry,
@@ -114,7 +116,13 @@ func (f *fleet) startCacheNode(p *process) {
 		})
 		requireNoError(err)
 	})
-	n.serve(n.Node, n.GetShedder()).CanAnnounce = func(net.Conn, *auth.Grant) bool { return true }
+	protocol := n.serve(n.Node, n.GetShedder())
+	var logs [][]rpc.Address
+	for _, s := range f.shards {
+		logs = append(logs, listAddresses(s.replicas))
+	}
+	p.Do(func() { protocol.GetShardPlacement = follower.New(p, logs, f.newLogger(m)).GetPlacement })
+	protocol.CanAnnounce = func(net.Conn, *auth.Grant) bool { return true }
 	p.Listen(n.Node)
 	p.node, p.checkReady, p.drainer = n, n.CheckReady, n.Node
 	f.releases = append(f.releases, n.Close)

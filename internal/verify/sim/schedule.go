@@ -31,9 +31,8 @@ type faultInjector struct {
 	// isLogRepairing is true from the loss of a replica's data until all replicas
 	// have recovered. The log tolerates one such loss at a time.
 	isLogRepairing bool
-	// acknowledgedBudget is 0 until a change of the budget succeeds.
-	acknowledgedBudget    int
-	unacknowledgedBudgets []int
+	// budgets is indexed by shard.
+	budgets []budgetRequests
 }
 
 // trigger waits for one message, and runs before its receiver handles it.
@@ -51,9 +50,13 @@ func (i *faultInjector) runFaultSchedule() {
 	} else {
 		i.world.Run(pollInterval)
 	}
+	kinds := faultKinds
+	if i.Shards > 1 {
+		kinds = slices.Concat(faultKinds, shardFaultKinds)
+	}
 	for len(i.enabled) == 0 {
 		share := choose(i.random, 0.15, 0.3, 0.6)
-		i.enabled = filter(faultKinds, func(kind faultKind) bool { return len(i.listTargets(kind)) > 0 && drawBool(i.random, share) })
+		i.enabled = filter(kinds, func(kind faultKind) bool { return len(i.listTargets(kind)) > 0 && drawBool(i.random, share) })
 	}
 	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
 	i.clients.startLoad()
@@ -78,7 +81,7 @@ func (i *faultInjector) drawFault() {
 			i.world.Schedule(choose(i.random, 0, drawUniform(i.random, i.RegionDelay)), func() { i.injectFault(kind, target, other) })
 		}})
 	default:
-		group := choose(i.random, i.fleet.caches, i.fleet.caches, i.fleet.caches, i.fleet.replicas, i.fleet.replicas, i.fleet.admissions, []*machine{i.fleet.origin})
+		group := choose(i.random, i.fleet.caches, i.fleet.caches, i.fleet.caches, i.fleet.replicas, i.fleet.replicas, i.fleet.admissions, i.fleet.origins)
 		if i.Gateways > 0 && drawBool(i.random, 0.25) {
 			group = i.fleet.gateways
 		}

@@ -7,6 +7,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/verify/checker"
@@ -64,24 +66,27 @@ type simulation struct {
 	network  *network
 	clients  *clients
 	faults   *faultInjector
-	scans    *scanOperator
+	scans    []*scanOperator
 	recovery *recoveryChecker
 }
 
 // Run simulates one seed. If trace is not nil, it receives every log line,
 // message, operation and fault.
-func Run(seed uint64, trace io.Writer) *Result {
-	return newSimulation(seed, drawConfig(seed), trace).execute((*simulation).runFaultsAndScans)
+func Run(seed uint64, shardCount keyspace.ShardCount, trace io.Writer) *Result {
+	return newSimulation(seed, drawConfig(seed).withShards(shardCount), trace).execute((*simulation).runFaultsAndScans)
 }
 
 func (s *simulation) runFaultsAndScans() {
 	if s.HasScans {
-		s.world.Schedule(time.Second, s.scans.startScan)
+		for _, scan := range s.scans {
+			s.world.Schedule(time.Second, scan.startScan)
+		}
 	}
 	s.faults.runFaultSchedule()
 }
 
 func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
+	c.Shards = max(c.Shards, 1)
 	world := rpctest.NewWorld(seed)
 	e := &environment{
 		config: c, world: world, random: world.Random(), trace: trace,
@@ -91,8 +96,12 @@ func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 	s.fleet = &fleet{environment: e, keys: s.keys, recorder: s.recorder}
 	s.network = &network{environment: e, fleet: s.fleet}
 	s.clients = &clients{environment: e, fleet: s.fleet, keys: s.keys, recorder: s.recorder}
-	s.faults = &faultInjector{environment: e, fleet: s.fleet, network: s.network, clients: s.clients, keys: s.keys}
-	s.scans = &scanOperator{environment: e, fleet: s.fleet}
+	s.faults = &faultInjector{environment: e, fleet: s.fleet, network: s.network, clients: s.clients, keys: s.keys, budgets: make([]budgetRequests, c.Shards)}
+	for index := range int(c.Shards) {
+		added := &shard{Shard: c.Shards.GetShard(index)}
+		s.fleet.shards = append(s.fleet.shards, added)
+		s.scans = append(s.scans, &scanOperator{environment: e, fleet: s.fleet, shard: added})
+	}
 	s.recovery = &recoveryChecker{environment: e, fleet: s.fleet, clients: s.clients, keys: s.keys, recorder: s.recorder, faults: s.faults, scans: s.scans}
 	world.OnDeliver = s.observeDelivery
 	return s
@@ -100,7 +109,9 @@ func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 
 func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message wire.Message) {
 	s.network.recordDelivery(from, to, frame, message)
-	s.recorder.log.observeMessage(s.world.GetElapsed(), message)
+	if owner := cmp.Or(s.fleet.machinesByName[from.HostPort].shard, s.fleet.machinesByName[to.HostPort].shard); owner != nil {
+		s.recorder.logs[owner.GetIndex()].observeMessage(s.world.GetElapsed(), message)
+	}
 	s.faults.fireTrigger(message, from, to)
 }
 
@@ -122,6 +133,9 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 	s.fleet.startFleet()
 	schedule(s)
 	s.recovery.checkRecovery()
+	if s.Shards > 1 && len(s.result.Violations) == 0 {
+		s.recovery.checkIsolation()
+	}
 	for _, m := range s.fleet.machines {
 		s.fleet.stopMachine(m)
 	}

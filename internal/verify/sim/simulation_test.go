@@ -57,7 +57,7 @@ func TestSeedReplaysItsTrace(t *testing.T) {
 	t.Parallel()
 	seedsByHash := map[uint64]uint64{}
 	for seed := uint64(1001); seed <= 1012; seed++ {
-		first, second := Run(seed, nil), Run(seed, io.Discard)
+		first, second := Run(seed, 1, nil), Run(seed, 1, io.Discard)
 		if first.TraceHash != second.TraceHash {
 			t.Errorf("seed %d has the trace hashes %016x and %016x, expected equal ones", seed, first.TraceHash, second.TraceHash)
 		}
@@ -70,6 +70,6 @@ func TestSeedReplaysItsTrace(t *testing.T) {
 
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
-		Run(seed, nil)
+		Run(seed, 1, nil)
 	}
 }

@@ -17,10 +17,11 @@ const (
 	commandFailureShare = 0.03
 )
 
-// scanOperator runs one scan after another during the faults, as lodestar warm does, and finishes the last.
+// scanOperator runs one scan of a shard after another during the faults, as lodestar warm does, and finishes the last.
 type scanOperator struct {
 	*environment
 	fleet   *fleet
+	shard   *shard
 	request status.WarmRequest
 	// unfinishedNodes is the result of the last renewal.
 	unfinishedNodes []string
@@ -32,7 +33,7 @@ func (o *scanOperator) startScan() {
 }
 
 func (o *scanOperator) renewScan() {
-	o.callProcess(o.fleet.origin, func(p *process) {
+	o.callProcess(o.shard.origin, func(p *process) {
 		progress, err := p.originServer.GetScanner().RenewScan(o.request)
 		if err == nil { // The lease of the previous scan may not have ended.
 			o.request.ScanID = progress.ScanID
@@ -42,7 +43,7 @@ func (o *scanOperator) renewScan() {
 		}
 	})
 	o.unfinishedNodes = nil
-	for _, m := range filter(o.fleet.caches, (*machine).isRunning) {
+	for _, m := range filter(o.shard.caches, (*machine).isRunning) {
 		if state := o.renewAtNode(m); state != status.NodeScanComplete {
 			o.unfinishedNodes = append(o.unfinishedNodes, fmt.Sprintf("%v has the state %q", m, state))
 		}
@@ -59,7 +60,7 @@ func (o *scanOperator) renewScan() {
 }
 
 func (o *scanOperator) finishScan() {
-	o.callProcess(o.fleet.origin, func(p *process) { p.originServer.GetScanner().PauseScan(o.request.ScanID) })
+	o.callProcess(o.shard.origin, func(p *process) { p.originServer.GetScanner().PauseScan(o.request.ScanID) })
 	if o.isInjectingFaults() {
 		o.world.Schedule(renewalInterval, o.startScan)
 	}
@@ -93,7 +94,7 @@ func (o *scanOperator) checkResidentKeys(p *process) {
 	for keyIndex := range o.Dataset.CountKeys() {
 		key := dataset.AppendKeyAt(nil, keyIndex)
 		isScanned := slices.Contains([]string{"", string(keyspace.GetFamily(key))}, o.request.Family)
-		if !isScanned || o.fleet.recorder.log.mayBeWritten[parseKey(key)] {
+		if !isScanned || o.fleet.recorder.getLog(parseKey(key)).mayBeWritten[parseKey(key)] {
 			continue
 		}
 		if view := p.node.ExplainKey(&status.ExplainRequest{Key: key}); view.PartitionState != "unfollowed" && view.Entry == nil {
