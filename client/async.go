@@ -16,7 +16,7 @@ var resultsPool = sync.Pool{New: func() any { return new([]KeyResult) }}
 func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(results []KeyResult), options ...ReadOption) {
 	call, err := c.prepareCall(ctx, &request{readOptions: mergeReadOptions(options)}, keys)
 	if err != nil {
-		go handle(appendFailures(nil, len(keys), err))
+		go reportFailure(handle, len(keys), err)
 		return
 	}
 	call.handle = handle
@@ -32,6 +32,13 @@ func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(resul
 	})
 	c.driver.Post(&call.start)
 	posted.Done()
+}
+
+func reportFailure(handle func([]KeyResult), keyCount int, err error) {
+	results := resultsPool.Get().(*[]KeyResult)
+	*results = appendFailures((*results)[:0], keyCount, err)
+	handle(*results)
+	resultsPool.Put(results)
 }
 
 func (c *call) runHandler() {

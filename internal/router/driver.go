@@ -43,8 +43,6 @@ type Driver struct {
 	timerAt clock.Instant
 	// deferred is a stack of the tasks that follow the turn, and spawned of those that get another goroutine.
 	deferred, spawned *Task
-	// roundFlushes is a stack of the socket writes that get a goroutine of their own.
-	roundFlushes *Task
 }
 
 // NewDriver returns a driver that has started to connect.
@@ -68,12 +66,12 @@ func NewDriver(config Config, options DriverOptions) *Driver {
 }
 
 // Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
-func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(callback) }
+func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(&d.tasks, callback) }
 
-// runTurn returns when the router needs the next one.
-func (d *Driver) runTurn(callback func(now clock.Instant)) (wakeAt clock.Instant) {
+// runTurn runs posted and callback, and returns when the router needs the next turn.
+func (d *Driver) runTurn(posted *taskStack, callback func(now clock.Instant)) (wakeAt clock.Instant) {
 	d.mutex.Lock()
-	inputs, tasks := d.inputs.takeAll(), d.tasks.takeAll()
+	inputs, tasks := d.inputs.takeAll(), posted.takeAll()
 	now := d.options.Now()
 	runTasks(inputs, now)
 	runTasks(tasks, now)
@@ -83,15 +81,18 @@ func (d *Driver) runTurn(callback func(now clock.Instant)) (wakeAt clock.Instant
 		d.timerAt = wakeAt
 		d.timer.Reset(wakeAt.Sub(now))
 	}
-	deferred, concurrent := d.deferred, [...]*Task{d.spawned, d.roundFlushes}
-	d.deferred, d.spawned, d.roundFlushes = nil, nil, nil
+	deferred, spawned := d.deferred, d.spawned
+	d.deferred, d.spawned = nil, nil
 	d.mutex.Unlock()
-	for _, first := range concurrent {
-		if first != nil {
-			go runTasks(first, now)
-		}
+	if spawned != nil {
+		go runTasks(spawned, now)
 	}
-	runTasks(deferred, now)
+	// The writes of a long round take milliseconds, for which this goroutine would serve no input.
+	if deferred != nil && d.isPolled.Load() {
+		go runTasks(deferred, now)
+	} else {
+		runTasks(deferred, now)
+	}
 	return wakeAt
 }
 
@@ -133,15 +134,6 @@ func (d *Driver) Defer(task *Task) { task.next, d.deferred = d.deferred, task }
 
 // Spawn is Defer for a task that may take long. The tasks of one turn share a new goroutine.
 func (d *Driver) Spawn(task *Task) { task.next, d.spawned = d.spawned, task }
-
-// deferFlush is Defer for a socket write. Those of a long round take milliseconds, for which the turn's goroutine would serve no input.
-func (d *Driver) deferFlush(task *Task) {
-	if d.isPolled.Load() {
-		task.next, d.roundFlushes = d.roundFlushes, task
-	} else {
-		d.Defer(task)
-	}
-}
 
 // Close fails the pending operations, and waits until the connections have closed.
 func (d *Driver) Close() {

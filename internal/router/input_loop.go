@@ -27,9 +27,8 @@ type inputLoop struct {
 	// Only the loop's goroutine uses the fields below.
 	buffer []byte
 	inputs []input
-	// pollInterval is 0 unless the loop polls. wakeAt is when the router next needs a turn.
+	// pollInterval is 0 unless the loop polls.
 	pollInterval time.Duration
-	wakeAt       clock.Instant
 }
 
 // input is the result of one read. data is part of inputLoop.buffer.
@@ -68,12 +67,15 @@ func (l *inputLoop) IsPolling() bool { return l.pollInterval > 0 }
 
 // SleepUntilPoll implements multiplex.Pacer.
 func (l *inputLoop) SleepUntilPoll() {
-	time.Sleep(min(l.pollInterval, l.wakeAt.Sub(l.driver.options.Now())))
+	startedAt := l.driver.options.Now()
+	// New operations start only when no reply waits. An overload then queues here, where callers can see it (I9).
+	wakeAt := l.driver.runTurn(&l.driver.tasks, func(clock.Instant) {})
+	time.Sleep(min(startedAt.Add(l.pollInterval), wakeAt).Sub(l.driver.options.Now()))
 }
 
 func (l *inputLoop) runTurn() {
 	wasPolling := l.IsPolling()
-	l.wakeAt = l.driver.runTurn(l.deliverInputs)
+	l.driver.runTurn(new(taskStack), l.deliverInputs)
 	// A task that was posted during that turn has no other goroutine to run it.
 	if wasPolling && !l.IsPolling() {
 		l.driver.Do(func(clock.Instant) {})

@@ -60,7 +60,7 @@ func (s *socket) Write(data []byte) {
 	s.queued = append(s.queued, data...)
 	if !s.isFlushDue {
 		s.isFlushDue, s.flushDueAt = true, s.driver.Router.now
-		s.driver.deferFlush(&s.flushTask)
+		s.driver.Defer(&s.flushTask)
 	}
 }
 
