@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
+	"example.com/lodestar/internal/router"
+)
+
+const (
+	// Values of up to maxSlabValueBytes share allocations of up to slabBytes, which is
+	// therefore the most that one retained small value keeps from the collector.
+	slabBytes         = 4 << 10
+	maxSlabValueBytes = 512
+)
+
+// operation is the part of a call that concerns one key. Only turns use it, so it stays in their processor's cache.
+type operation struct {
+	router.Operation
+	call   *call
+	answer *answer
+}
+
+// operationSet holds the operations of one call.
+type operationSet struct {
+	operations []operation
+	submitted  []*router.Operation
+}
+
+var operationSetPool = sync.Pool{New: func() any { return new(operationSet) }}
+
+// answer is what a turn passes to the caller for one key. It fills one cache line.
+type answer struct {
+	value      []byte
+	version    keyspace.Version
+	node       *wire.Member
+	receivedAt clock.Instant
+	// err is nil if the key was answered.
+	err             *error
+	exists, isStale bool
+	source          frontend.Source
+}
+
+func (c *call) submitOperations(now clock.Instant) {
+	set := operationSetPool.Get().(*operationSet)
+	set.operations, set.submitted = slices.Grow(set.operations[:0], len(c.keySizes))[:len(c.keySizes)], set.submitted[:0]
+	prefetch.Slice(c.keys)
+	prefetch.Slice(set.operations)
+	keys := c.keys
+	for index, size := range c.keySizes {
+		if size > keyspace.MaxKeyBytes {
+			c.answers[index] = answer{err: new(keyspace.CheckKeySize(size))}
+			continue
+		}
+		o := &set.operations[index]
+		o.call, o.answer, o.Handler, o.Key, o.Deadline = c, &c.answers[index], o, keys[:size], c.deadline
+		o.Kind, o.ReadOptions, o.Value = c.request.kind, c.request.readOptions, c.request.value
+		keys = keys[size:]
+		set.submitted = append(set.submitted, &o.Operation)
+	}
+	c.pending, c.remainingCount = set, len(set.submitted)+1
+	c.client.driver.Router.Submit(now, set.submitted...)
+	c.countDown()
+}
+
+// countDown follows each operation's outcome, and the return of Submit.
+func (c *call) countDown() {
+	c.remainingCount--
+	if c.remainingCount > 0 {
+		return
+	}
+	if cap(c.pending.operations) <= maxPooledOperations {
+		operationSetPool.Put(c.pending)
+	}
+	c.pending = nil
+	c.scheduleFinish()
+}
+
+// HandleOutcome implements router.Handler.
+func (o *operation) HandleOutcome(outcome *router.Outcome) {
+	a := o.answer
+	a.value, a.err, o.Value = nil, nil, nil
+	a.version, a.node, a.receivedAt = outcome.Version, outcome.Node, outcome.ReceivedAt
+	a.exists, a.isStale, a.source = outcome.Exists, outcome.IsStale, outcome.Source
+	if outcome.Status != frontend.StatusOK {
+		a.err = new(o.newError(outcome))
+	} else if outcome.Exists {
+		a.value = o.call.copyValue(outcome.Value)
+	}
+	o.call.countDown()
+}
+
+func (c *call) copyValue(value []byte) []byte {
+	if c.handle == nil || len(value) == 0 || len(value) > maxPooledValueBytes/4 {
+		return c.client.allocateValue(value)
+	}
+	start := len(c.values)
+	c.values = append(c.values, value...)
+	return slices.Clip(c.values[start:])
+}
+
+// allocateValue returns a copy that the caller can keep. It is called in a turn.
+func (c *Client) allocateValue(value []byte) []byte {
+	if len(value) == 0 || len(value) > maxSlabValueBytes {
+		return append([]byte{}, value...)
+	}
+	if len(value) > len(c.slab) {
+		c.slab = make([]byte, slabBytes)
+	}
+	size := copy(c.slab, value)
+	copied := c.slab[:size:size]
+	c.slab = c.slab[size:]
+	return copied
+}
+
+func (o *operation) newError(outcome *router.Outcome) error {
+	node, cause := "", outcome.Cause
+	if outcome.Node != nil {
+		node = outcome.Node.Name
+	}
+	// The node gets the deadline too, and its refusal can arrive before the router's tick.
+	isLate := outcome.Code == frontend.RefusalTimeout && outcome.ReceivedAt.Sub(outcome.SentAt) >= o.call.client.options.Timeout
+	if errors.Is(cause, router.ErrTimeout) || isLate {
+		cause = o.call.client.timeoutError
+	}
+	switch rejection, isRejected := errors.AsType[*router.RejectionError](cause); {
+	case outcome.Status == frontend.StatusUnknown:
+		return &UnknownWriteError{Node: node, Reason: outcome.Reason, Cause: cause}
+	case isRejected:
+		return &AuthError{Node: rejection.Node, Reason: rejection.Reason}
+	case cause != nil:
+		return cause
+	case outcome.Status == frontend.StatusRefused:
+		return &RefusedError{Node: node, Code: outcome.Code, RetryAfter: outcome.RetryAfter, Reason: outcome.Reason}
+	case outcome.Reason == native.ReasonReadOnly:
+		return &AuthError{Node: node, Reason: outcome.Reason}
+	default:
+		return &InvalidError{Node: node, Reason: outcome.Reason}
+	}
+}
+
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("lodestar: no reply within Options.Timeout (%v): %w", timeout, context.DeadlineExceeded)
+}
