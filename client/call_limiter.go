@@ -11,7 +11,7 @@ import (
 const (
 	// probeSpacing is the number of calls per probe.
 	probeSpacing = 64
-	// minLateProbeCount is the number of late probes in a row that show an overload. A burst
+	// minLateProbeCount is the number of late probes that show an overload. A burst
 	// of any size, or a pause, delays only the one or two that wait behind it.
 	minLateProbeCount = 4
 	// minKeyLimit keeps a process that is busy with other work from refusing a light load.
@@ -36,8 +36,8 @@ type callLimiter struct {
 	lateProbeCount atomic.Int64
 
 	// These fields belong to the running probe.
-	lateDuration          time.Duration
-	adjustedAt, refusedAt time.Time
+	lateDuration                            time.Duration
+	adjustedAt, refusedAt, probedAt, lateAt time.Time
 }
 
 // startCall returns a refusal, or nil if the caller must call finishCall.
@@ -56,7 +56,7 @@ func (l *callLimiter) startCall(keyCount int) error {
 
 func (l *callLimiter) finishCall(keyCount int) { l.activeKeyCount.Add(-int64(keyCount)) }
 
-// isLate reports whether the previous probe was late, or the running one already is.
+// isLate reports whether recent probes were late, or the running one already is.
 func (l *callLimiter) isLate() bool {
 	startedAt := l.probeStartedAt.Load()
 	return l.lateProbeCount.Load() > 0 || startedAt != nil && time.Since(*startedAt) > flow.TargetQueueDelay
@@ -70,23 +70,32 @@ func (l *callLimiter) runProbe() {
 	l.probeStartedAt.Store(nil)
 }
 
-func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
-	l.lateProbeCount.Add(1)
-	l.lateDuration += queueDelay
-	if queueDelay <= flow.TargetQueueDelay {
-		l.lateProbeCount.Store(0)
-		l.lateDuration = 0
+// recordLateness weighs probes by time. An overloaded process works in long batches, and one probe between two of them is punctual.
+func (l *callLimiter) recordLateness(now time.Time, queueDelay time.Duration) {
+	if queueDelay > flow.TargetQueueDelay {
+		l.lateProbeCount.Add(1)
+		l.lateDuration, l.lateAt = min(l.lateDuration+queueDelay, flow.LatencyTarget), now
+	} else {
+		l.lateDuration = max(l.lateDuration-now.Sub(l.probedAt), 0)
 	}
+	if l.lateDuration == 0 {
+		l.lateProbeCount.Store(0)
+	}
+	l.probedAt = now
+}
+
+func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
+	l.recordLateness(now, queueDelay)
 	if l.hasRefused.Swap(false) {
 		l.refusedAt = now
 	}
 	limit := l.limit.Load()
 	switch {
 	case limit == 0 && l.lateProbeCount.Load() >= minLateProbeCount && l.lateDuration > flow.LatencyTarget/2:
-		limit, l.refusedAt = minKeyLimit, now
+		limit, l.refusedAt = max(min(l.activeKeyCount.Load(), maxBurstKeys)/2, minKeyLimit), now
 	case limit == 0 || now.Sub(l.adjustedAt) < flow.TargetQueueDelay:
 		return
-	case l.lateProbeCount.Load() > 0:
+	case l.lateAt.After(l.adjustedAt):
 		limit = max(limit*3/4, minKeyLimit)
 	case now.Sub(l.refusedAt) >= limitLinger:
 		limit = 0

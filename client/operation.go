@@ -86,6 +86,15 @@ func (c *call) countDown() {
 	c.scheduleFinish()
 }
 
+// Prefetch implements router.Prefetcher.
+func (*operation) Prefetch(operations []*router.Operation) {
+	for _, submitted := range operations {
+		o := submitted.Handler.(*operation)
+		prefetch.Object(&o.call.values)
+		prefetch.Object(o.answer)
+	}
+}
+
 // HandleOutcome implements router.Handler.
 func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	a := o.answer

@@ -56,11 +56,14 @@ type attemptTable struct {
 }
 
 // add returns the new attempt's ID.
-func (t *attemptTable) add(added attempt) uint64 {
+func (t *attemptTable) add(operation *Operation, now clock.Instant) uint64 {
 	if t.nextID-t.firstID == uint64(len(t.ring)) {
 		t.resize(max(2*len(t.ring), minAttemptCapacity))
 	}
-	*t.getSlot(t.nextID) = added
+	// A literal would be built on the stack and copied, which stalls until earlier stores have reached the cache.
+	added := t.getSlot(t.nextID)
+	*added = attempt{}
+	added.operation, added.addedAt, added.isOpen = operation, now, true
 	t.nextID++
 	t.openCount++
 	return t.nextID - 1
@@ -97,10 +100,10 @@ func (t *attemptTable) prefetchAhead(id uint64) {
 	}
 }
 
-// end removes an open attempt and returns a copy.
-func (t *attemptTable) end(id uint64) attempt {
+// end removes an open attempt and returns its operation, or nil.
+func (t *attemptTable) end(id uint64) *Operation {
 	slot := t.getSlot(id)
-	ended := *slot
+	ended := slot.operation
 	slot.operation, slot.isOpen = nil, false
 	t.openCount--
 	for t.firstID < t.nextID && !t.getSlot(t.firstID).isOpen {

@@ -64,7 +64,7 @@ func (r *Router) routeTo(operation *Operation, target *link) {
 		r.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
 	case r.getOutage(s).expectsLink:
 		r.timers.watch(operation)
-		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})}
+		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(operation, r.now)}
 	default:
 		r.fail(operation, frontend.RefusalNoRoute, s.outage.reason, s.outage.cause)
 	}
@@ -110,7 +110,7 @@ func (r *Router) assign(operation *Operation, l *link) {
 }
 
 func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
-	id := l.attempts.add(attempt{operation: operation, addedAt: r.now, isOpen: true})
+	id := l.attempts.add(operation, r.now)
 	r.batches.recordOperation(r.now, l)
 	return attemptRef{l, id}
 }
@@ -126,7 +126,7 @@ func (r *Router) takeResend(operation *Operation) bool {
 
 // endAttempt returns the attempt's operation, or nil, and whether it was the primary attempt.
 func (l *link) endAttempt(id uint64) (operation *Operation, isPrimary bool) {
-	operation = l.attempts.end(id).operation
+	operation = l.attempts.end(id)
 	switch {
 	case operation == nil:
 	case operation.primary == attemptRef{l, id}:

@@ -150,10 +150,9 @@ func (r *Router) newPage(operationCount int) *page {
 }
 
 func (r *Router) initialize(operation *Operation, current *page) {
-	operation.progress = progress{
-		page: current, deadline: r.now.Add(r.config.Timeout), stage: stageUnsent,
-		hash: crc32.Checksum(operation.Key, keyHashTable), slot: keyspace.GetSlot(operation.Key),
-	}
+	operation.progress = progress{}
+	operation.page, operation.deadline, operation.stage = current, r.now.Add(r.config.Timeout), stageUnsent
+	operation.hash, operation.slot = crc32.Checksum(operation.Key, keyHashTable), keyspace.GetSlot(operation.Key)
 	operation.shardIndex = uint8(r.shardCount.LocateSlot(operation.slot))
 	s := r.shards[operation.shardIndex]
 	r.pending.add(operation, 1)

@@ -112,7 +112,8 @@ func (d *ResultsDecoder) DecodeResult(result *frontend.Result) (id uint64, isDec
 	}
 	d.previousID += uint64(d.takeVarint())
 	flags := d.takeByte()
-	*result = frontend.Result{Status: frontend.StatusOK + frontend.Status(flags&3)}
+	*result = frontend.Result{}
+	result.Status = frontend.StatusOK + frontend.Status(flags&3)
 	if result.Status == frontend.StatusOK {
 		d.decodeAnswer(result, flags)
 	} else {
