@@ -76,10 +76,19 @@ func checkURL(setting, text string, report func(setting, problem string)) {
 	}
 }
 
+// postgresURLPattern isolates the hosts. net/url rejects many of libpq's, such as "a:5432,b" and "%2Frun%2Fpostgresql".
+var postgresURLPattern = regexp.MustCompile(`^(postgres(?:ql)?://(?:[^/?]*@)?)((?:(?:\[[^\]]+\]|[^/?:,]*)(?::[0-9]*)?,?)*)([/?].*)?$`)
+
+const hostsPlaceholder = "[::]"
+
 // SplitPassword returns a PostgreSQL URL without its password, and the password.
 func SplitPassword(text string) (withoutPassword, password string, err error) {
-	parsed, err := url.Parse(text)
-	if err != nil || parsed.Scheme != "postgres" && parsed.Scheme != "postgresql" {
+	parts := postgresURLPattern.FindStringSubmatch(text)
+	if parts == nil {
+		return "", "", ErrInvalidURL
+	}
+	parsed, err := url.Parse(parts[1] + hostsPlaceholder + parts[3])
+	if err != nil {
 		return "", "", ErrInvalidURL
 	}
 	password, hasPassword := parsed.User.Password()
@@ -94,5 +103,5 @@ func SplitPassword(text string) (withoutPassword, password string, err error) {
 	if password == "" {
 		return text, "", nil
 	}
-	return parsed.String(), password, nil
+	return strings.Replace(parsed.String(), hostsPlaceholder, parts[2], 1), password, nil
 }

@@ -152,3 +152,11 @@ func TestEvidenceForAScanWaitsForTheBacklog(t *testing.T) {
 		t.Fatalf("record count is %d, expected %d", count, pageCount)
 	}
 }
+
+func TestAnchorInTheBacklogIsRepeated(t *testing.T) {
+	anchor := position{commitLSN: 7}
+	a := &applier{state: state{cursor: cursor{anchor: anchor}}, backlog: []*largeTransaction{{transaction: &transaction{position: anchor}, firstIndex: 3}}}
+	if a.listUnapplied(); a.state.cursor.includes(anchor) || a.state.cursor.getFirstIndex(anchor) != 3 {
+		t.Fatalf("cursor is %+v, expected its anchor to be unapplied from index 3", a.state.cursor)
+	}
+}

@@ -167,3 +167,16 @@ func TestNewTableWaitsUntilAStreamWouldRereadLittleWAL(t *testing.T) {
 	})
 	f.expectValue("item:1", "first")
 }
+
+func TestMigrationsBesideAnOpenTransactionKeepOtherFamilies(t *testing.T) {
+	f := startFleet(t, productsSchema+"; CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)",
+		priceTable, config.PostgresTable{Keys: "item:<id>", Table: "items", Columns: allColumns})
+	f.expectValue("price:{1}", "1.00")
+	f.expectValue("item:1", `{"id":1}`)
+	f.executeOn(f.connect(), "BEGIN; UPDATE products SET price = 5 WHERE id = 2")
+	for _, step := range [][2]string{{"VACUUM FULL items", `{"id":1}`}, {"ALTER TABLE items ADD size int", `{"id":1,"size":null}`}, {"TRUNCATE items", absent}} {
+		f.execute(step[0])
+		f.expectValue("item:1", step[1])
+		f.expectCached("price:{1}")
+	}
+}
