@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/lodestar/internal/frontend"
 )
 
@@ -32,4 +34,23 @@ func TestReadAboveTheAppliedOffsetWaitsForTheLog(t *testing.T) {
 	f.stopRecords()
 	waiting.expectValue(2, false)
 	f.expectOriginReads(0)
+}
+
+// Replay starts after the changes, so it does not bring their records again.
+func TestEvidenceOfAnEntryFromAChangeFileCoversItsRecord(t *testing.T) {
+	f, disk := startFleet(t, 1), vfs.NewMem()
+	node := f.startNode("r0-0", disk)
+	f.waitUntil(time.Second, "warm", node.isWarm)
+	f.backend.commit(catalogKey, make([]byte, 4000))
+	f.run(2 * node.snapshots.GetRoundInterval())
+	record := f.backend.commit(priceKey, []byte("12.50"))
+	f.run(2 * node.snapshots.GetRoundInterval())
+	node = f.startNode("r0-0", disk)
+	f.waitUntil(time.Second, "warm", node.isWarm)
+	f.run(300 * time.Millisecond)
+	var results [1]frontend.Result
+	node.NewLocalReader().(frontend.EvidenceReader).ReadLocalWithEvidence(node.process.Now(), [][]byte{record.Key}, results[:])
+	if result := results[0]; result.Version != record.Version || result.Evidence.WrittenAt < record.Index {
+		t.Fatalf("version %d has the evidence %+v, expected version %d and WrittenAt of at least %d", result.Version, result.Evidence, record.Version, record.Index)
+	}
 }

@@ -67,7 +67,7 @@ func (n *Node) newHidingFences(p *coverage.Partition) *fence.Set {
 
 func (n diskHost) LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index) error {
 	p := &n.partitions[id]
-	template := fill.Observation{WrittenAt: p.Start, AsOf: p.Start, ValidAt: clock.Never, IsReplayed: true}
+	template := fill.Observation{WrittenAt: through, AsOf: p.Start, ValidAt: clock.Never, IsReplayed: true}
 	if err := n.installEntries(p, entries, template, n.newHidingFences(p)); err != nil {
 		return err
 	}
