@@ -16,18 +16,19 @@ import (
 const regionRoundTrip = 30 * time.Millisecond
 
 var flags struct {
-	Rate int `default:"200000" help:"Key reads per second that are offered to the node."`
+	Cores int `default:"1" help:"Cores of the asking node, and of the answering one."`
+	Rate  int `default:"200000" help:"Key reads per second that are offered to the node."`
 }
 
 func init() {
-	harness.Register(harness.Benchmark{Name: "forward", Summary: "forwarded and peer reads on one-core nodes", Flags: &flags, Run: runBenchmark})
+	harness.Register(harness.Benchmark{Name: "forward", Summary: "forwarded and peer reads", Flags: &flags, Run: runBenchmark})
 }
 
 func runBenchmark(ctx context.Context, env *harness.Env) error {
 	if _, err := env.GetLodestarPath(ctx); err != nil {
 		return err
 	}
-	cores, _, err := env.ReserveCores(ctx, 2)
+	cores, _, err := env.ReserveCores(ctx, 2*flags.Cores)
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 func measureForwardedReads(ctx context.Context, env *harness.Env, cores harness.Cores) error {
 	config := env.NewFleetConfig()
 	config.NodesPerRegion = 2
-	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": cores[:1], "cache-r0-1": cores[1:]})
+	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": cores[:flags.Cores], "cache-r0-1": cores[flags.Cores:]})
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func measureForwardedReads(ctx context.Context, env *harness.Env, cores harness.
 func measurePeerReads(ctx context.Context, env *harness.Env, cores harness.Cores) error {
 	config := env.NewFleetConfig()
 	config.Regions, config.RegionRTT.Duration, config.TransferRate = 2, regionRoundTrip, 64<<10
-	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r1-0": cores[:1], "cache-r0-0": cores[1:]})
+	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r1-0": cores[:flags.Cores], "cache-r0-0": cores[flags.Cores:]})
 	if err != nil {
 		return err
 	}

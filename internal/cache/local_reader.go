@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
@@ -18,6 +20,7 @@ const (
 // localReader is the hit path. It runs concurrently with the node's turns.
 type localReader struct {
 	node     *Node
+	hits     prometheus.Counter
 	lookups  [localBatchSize]store.Lookup
 	isProved [localBatchSize]bool
 	// evidence is that of each lookup during ReadLocalWithEvidence.
@@ -34,7 +37,11 @@ type localReader struct {
 
 // NewLocalReader implements frontend.Node.
 func (n *Node) NewLocalReader() frontend.LocalReader {
-	return &localReader{node: n, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
+	return n.newLocalReader(n.metrics.readsBySource[frontend.SourceLocal])
+}
+
+func (n *Node) newLocalReader(hits prometheus.Counter) *localReader {
+	return &localReader{node: n, hits: hits, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
 }
 
 // ReadLocal implements frontend.LocalReader. A turn may run between its stages.
@@ -79,7 +86,7 @@ func (r *localReader) answerLookups(receivedAt clock.Instant, keys [][]byte, loo
 	lookups = r.readEntries(lookups)
 	hitCount := r.buildResults(receivedAt, lookups, results)
 	hitCount -= r.node.lease.DiscardUnleasedHits(receivedAt, keys, results[:len(lookups)])
-	r.node.metrics.readsBySource[frontend.SourceLocal].Add(float64(hitCount))
+	r.hits.Add(float64(hitCount))
 	return len(lookups)
 }
 

@@ -61,7 +61,7 @@ type Node struct {
 	earlyRequests   flow.DeadlineQueue[*frontend.Request]
 	isDraining      bool
 	drainStartedAt  clock.Instant
-	isTickScheduled bool
+	isTickScheduled atomic.Bool
 	// batch is scratch space of installEntries.
 	batch         transfer.Batch
 	lookupBuffer  []byte
@@ -218,8 +218,8 @@ func (n *Node) startEarlyRequests() {
 }
 
 func (n *Node) scheduleTick() {
-	if !n.isTickScheduled {
-		n.isTickScheduled = true
+	if !n.isTickScheduled.Load() {
+		n.isTickScheduled.Store(true)
 		dueAt := n.env.Now().Add(tickInterval)
 		n.env.After(tickInterval, func() { n.tick(dueAt) })
 	}
@@ -227,7 +227,7 @@ func (n *Node) scheduleTick() {
 
 func (n *Node) tick(dueAt clock.Instant) {
 	now := n.env.Now()
-	n.isTickScheduled = false
+	n.isTickScheduled.Store(false)
 	// A late timer shows a queue that the servers do not see, such as that of other nodes' fetches.
 	n.shedder.ShouldShed(now, now.Sub(dueAt), false)
 	if !n.isStarted {

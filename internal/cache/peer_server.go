@@ -2,6 +2,9 @@ package cache
 
 import (
 	"bytes"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
@@ -14,7 +17,9 @@ import (
 
 // peerServer is the state of the requests that other cache nodes send.
 type peerServer struct {
-	fetchCount    float64
+	fetchCount prometheus.Counter
+	// readers holds *peerReader.
+	readers       sync.Pool
 	parkedLookups flow.DeadlineQueue[parkedLookup]
 	backlog       replyBacklog
 	// reply is the encoding source. As a field, it is not allocated per message.
@@ -31,7 +36,7 @@ type parkedLookup struct {
 func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Fetch:
-		n.server.fetchCount++
+		n.server.fetchCount.Inc()
 		n.scheduleTick()
 		n.handleFetch(conn, message)
 	case *wire.NameQuery:

@@ -3,6 +3,8 @@ package cache
 import (
 	"iter"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
@@ -22,6 +24,7 @@ type transferHost struct{ *Node }
 // connect creates the node's filters, donor and recipient.
 func (h transferHost) connect() {
 	memory := h.options.Memory
+	h.server.fetchCount = prometheus.NewCounter(prometheus.CounterOpts{}) // only for the pacing
 	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: h.releaseStoreMemory})
 	h.pacing = transfer.NewPacing(h.env, transfer.PacingOptions{
 		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks,
@@ -52,7 +55,7 @@ func (h transferHost) countRequests() (clientCount, peerCount float64) {
 			clientCount += status.ReadMetric(counter)
 		}
 	}
-	return clientCount, h.server.fetchCount
+	return clientCount, status.ReadMetric(h.server.fetchCount)
 }
 
 // listPeerLinks yields the node's own region first. Each node starts at its own index, which spreads the pings.

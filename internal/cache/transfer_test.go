@@ -157,3 +157,33 @@ func makeIncompressibleValue(item, size int) []byte {
 	_, _ = rand.NewChaCha8([32]byte{byte(item), byte(item >> 8)}).Read(value) // never fails
 	return value
 }
+
+// startNodeThatDecodesSlowly returns r0-0 while it decodes the chunk that holds priceKey.
+func startNodeThatDecodesSlowly(t *testing.T) (*testFleet, *testNode) {
+	f := startFleet(t, 2)
+	f.write(priceKey)
+	node, hasArrived := f.startNode("r0-0", vfs.NewMem()), false
+	editMessages(f, func(chunk *wire.TransferChunk) {
+		if len(chunk.Entries) > 0 {
+			hasArrived, node.process.GetWorkDuration = true, func() time.Duration { return 500 * time.Millisecond }
+		}
+	})
+	f.waitUntil(time.Second, "the chunk", func() bool { return hasArrived })
+	return f, node
+}
+
+func TestChunkIsFencedWhileItIsDecoded(t *testing.T) {
+	f, node := startNodeThatDecodesSlowly(t)
+	f.writeUnseen(priceKey)
+	f.waitUntil(2*time.Second, "warm", node.isWarm)
+	node.get(priceKey).expectValue(f.backend.rows[priceKey].Version, false)
+}
+
+// The fences of an abandoned request no longer see records.
+func TestChunkIsDiscardedIfItsRequestEndsWhileItIsDecoded(t *testing.T) {
+	f, node := startNodeThatDecodesSlowly(t)
+	node.process.Do(func() { node.recipient.StopTransfer(pricePartition) })
+	f.writeUnseen(priceKey)
+	f.run(time.Second)
+	node.get(priceKey).expectValue(f.backend.rows[priceKey].Version, false)
+}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/transport"
@@ -66,6 +67,14 @@ func (h *authorizingHandler) HandleMessage(conn rpc.Conn, message wire.Message) 
 	h.logger.Warn("closed an RPC connection", "error", errUnauthorized, "role", h.sender, "message", fmt.Sprintf("%T", message))
 	conn.Close()
 	h.HandleClose(conn, errUnauthorized)
+}
+
+// AnswerFetches implements rpc.FetchServer.
+func (h *authorizingHandler) AnswerFetches(receivedAt clock.Instant, messages []wire.Message, output rpc.Output) []wire.Message {
+	if !maySend(h.sender, h.receiver, (*wire.Fetch)(nil)) {
+		return messages
+	}
+	return rpc.AnswerFetches(h.Handler, receivedAt, messages, output)
 }
 
 // serveRPC passes each connection to handler, restricted to the messages of the

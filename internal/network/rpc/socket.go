@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 )
 
@@ -53,6 +54,19 @@ func (s *socket) Send(message wire.Message) {
 	if s.isClosed {
 		return
 	}
+	s.appendOutput(message)
+	if !s.isUnflushed {
+		s.isUnflushed = true
+		s.loop.unflushed = append(s.loop.unflushed, s)
+	}
+}
+
+// readerOutput is the Output of the reading goroutine, which alone changes the version.
+type readerOutput struct{ *socket }
+
+func (o readerOutput) Send(message wire.Message) { o.appendOutput(message) }
+
+func (s *socket) appendOutput(message wire.Message) {
 	if bufferedBytes := s.GetBufferedBytes(); bufferedBytes > s.loop.MaxBufferedBytes {
 		// Every later message is dropped too, so the stream has no hole.
 		s.cancel(fmt.Errorf("%d bytes are unsent, which exceeds the limit of %d", bufferedBytes, s.loop.MaxBufferedBytes))
@@ -68,10 +82,6 @@ func (s *socket) Send(message wire.Message) {
 	s.output = wire.AppendFrameOfVersion(s.output, message, s.GetVersion())
 	s.bufferedBytes.Add(int64(len(s.output) - previousSize))
 	s.mutex.Unlock()
-	if !s.isUnflushed {
-		s.isUnflushed = true
-		s.loop.unflushed = append(s.loop.unflushed, s)
-	}
 }
 
 func (s *socket) GetBufferedBytes() int { return int(s.bufferedBytes.Load()) }
@@ -83,6 +93,10 @@ func (s *socket) Close() {
 
 func (s *socket) flush() {
 	s.isUnflushed = false
+	s.signalWriter()
+}
+
+func (s *socket) signalWriter() {
 	select {
 	case s.wakeWriter <- struct{}{}:
 	default:
@@ -154,10 +168,16 @@ func (s *socket) readFrames(stream net.Conn) error {
 		}
 	}
 	runTurn := func() {
-		if _, isRequest := messages[0].(*wire.Fetch); isRequest {
-			s.loop.DoRequest(deliverMessages)
-		} else {
-			s.loop.Do(deliverMessages)
+		receivedCount := len(messages)
+		if messages = AnswerFetches(s.handler, clock.Now(), messages, readerOutput{s}); len(messages) > 0 {
+			if _, isRequest := messages[0].(*wire.Fetch); isRequest {
+				s.loop.DoRequest(deliverMessages)
+			} else {
+				s.loop.Do(deliverMessages)
+			}
+		}
+		if len(messages) < receivedCount {
+			s.signalWriter()
 		}
 		clear(messages)
 		messages = messages[:0]

@@ -117,7 +117,9 @@ func (c *conn) deliverFrames() {
 		if world.OnDeliver != nil {
 			world.OnDeliver(c.peer.process.address, c.process.address, data, message)
 		}
-		c.Deliver(c, message, c.handler)
+		if len(rpc.AnswerFetches(c.handler, c.process.Now(), []wire.Message{message}, c)) > 0 {
+			c.Deliver(c, message, c.handler)
+		}
 		clear(data) // exposes a handler that retains the message's bytes
 	}
 	c.isDeliveryScheduled = false
