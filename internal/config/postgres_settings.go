@@ -77,9 +77,12 @@ func checkURL(setting, text string, report func(setting, problem string)) {
 }
 
 // postgresURLPattern isolates the hosts. net/url rejects many of libpq's, such as "a:5432,b" and "%2Frun%2Fpostgresql".
-var postgresURLPattern = regexp.MustCompile(`^(postgres(?:ql)?://(?:[^/?]*@)?)((?:(?:\[[^\]]+\]|[^/?:,]*)(?::[0-9]*)?,?)*)([/?].*)?$`)
+var postgresURLPattern = regexp.MustCompile(`^(postgres(?:ql)?://(?:[^/?]*@)?)(` + hostPattern + `(?:,` + hostPattern + `)*)([/?].*)?$`)
 
-const hostsPlaceholder = "[::]"
+const (
+	hostPattern      = `(?:\[[^\]]+\]|[^/?:,]*)(?::[0-9]*)?`
+	hostsPlaceholder = "[::]"
+)
 
 // SplitPassword returns a PostgreSQL URL without its password, and the password.
 func SplitPassword(text string) (withoutPassword, password string, err error) {

@@ -154,6 +154,7 @@ func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
 		"standby_url has a password":   func(c *config.Postgres) { c.StandbyURL = "postgres://host/shop?password=secret" },
 		"url is not a URL":             func(c *config.Postgres) { c.URL = "host=db password=secret" },
 		`slot is "a'b"`:                func(c *config.Postgres) { c.Slot = "a'b" },
+		"standby_url is not a URL":     func(c *config.Postgres) { c.StandbyURL = "postgres://user:a/secret@host/shop" },
 		"tables is empty":              func(c *config.Postgres) { c.Tables = nil },
 		`tables[0].keys is "*:1"`:      func(c *config.Postgres) { c.Tables[0].Keys = "*:1" },
 		`add the line columns = ["*"]`: func(c *config.Postgres) { c.Tables[0].ValueColumn = "" },
