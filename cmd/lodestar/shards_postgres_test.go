@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -25,6 +26,15 @@ func (f *operatedFleet) waitForState(key, expected string) (state storedKey) {
 		return string(state.Value) == expected
 	})
 	return state
+}
+
+func (f *operatedFleet) expectLaterVersion(key, expected string, earlier uint64) uint64 {
+	f.Helper()
+	state, _ := exchangeKey(f.T, f.processes["gateway-r0-0"], http.MethodGet, key, "")
+	if string(state.Value) != expected || state.Version <= earlier {
+		f.Errorf("%s = %v, expected %q at a version above %d", key, state, expected, earlier)
+	}
+	return state.Version
 }
 
 func TestShardsShareADatabase(t *testing.T) {
@@ -63,11 +73,20 @@ func TestShardsShareADatabase(t *testing.T) {
 	}
 	executeSQL(t, server, "UPDATE products SET price = 'fourth'")
 	runLodestar(t, "create-log", "--dir", f.directory, "--shard=1")
-	_, f.processes = startUp(t, f.directory, flags...)
+	up, f.processes = startUp(t, f.directory, flags...)
 	f.waitForState("price:{3}", "fourth")
-	if laterVersion := f.waitForState(secondShardKey, "fourth").Version; laterVersion <= version {
-		t.Errorf("version is %d after the loss of a shard's disks, expected above %d", laterVersion, version)
-	}
+	version = f.expectLaterVersion(secondShardKey, "fourth", version)
+	up.stopWithSignal(syscall.SIGTERM, "")
+
+	// docs/shards.md changes the shard count in this way.
+	f.editConfig(func(fleet *config.Fleet) { fleet.Shards = fleet.Shards[:1] })
+	runLodestar(t, "postgres-setup", "--config", filepath.Join(f.directory, config.FileName), "--apply", "--admin-url", server.GetURL())
+	runLodestar(t, "create-log", "--dir", f.directory, "--shard=0")
+	layoutPath := filepath.Join(f.directory, "data", "layout.json")
+	writeTextFile(t, layoutPath, strings.Replace(readTextFile(t, layoutPath), `"shards": 2`, `"shards": 1`, 1))
+	executeSQL(t, server, "UPDATE products SET price = 'fifth'")
+	_, f.processes = startUp(t, f.directory, flags...)
+	f.expectLaterVersion(secondShardKey, "fifth", version)
 }
 
 func TestShardsHaveADatabaseEach(t *testing.T) {

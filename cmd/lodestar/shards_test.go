@@ -97,6 +97,11 @@ func TestOperatorCommandsOnShards(t *testing.T) {
 	f.expectResult(false, "has 4 files, expected none", "export", "--output", output, "--shard=1")
 	f.expectResult(false, "partition is 0, expected 4 to 7", "export", "--output", t.TempDir(), "--shard=1", "--only=0")
 
+	output = t.TempDir()
+	f.waitForOutput("", "export", "--output", output, "--shard=1")
+	startLodestar(t, "install-export", "--export", output, "--data-dir", t.TempDir(), "--shard=0").expectExit("only the shards [1] of 2")
+	runLodestar(t, "install-export", "--export", output, "--data-dir", t.TempDir(), "--shard=1")
+
 	f.stopProcess("log-s1-1")
 	f.editConfig(func(fleet *config.Fleet) { fleet.Shards[1].LogReplicas[1].Host = "127.0.0.2" })
 	f.startProcess("log-s1-1", "--data-dir", t.TempDir())
