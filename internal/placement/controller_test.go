@@ -101,7 +101,7 @@ func (f *testFleet) commitMap(next *Map) {
 		for _, previous := range f.current.Regions {
 			region := next.FindRegion(previous.Name)
 			for partition, owner := range previous.Owners {
-				if region != nil && f.current.Nodes[owner].Name != next.Nodes[region.Owners[partition]].Name {
+				if region != nil && owner != NoNode && f.current.Nodes[owner].Name != next.Nodes[region.Owners[partition]].Name {
 					f.moveCount++
 				}
 			}
