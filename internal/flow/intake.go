@@ -16,13 +16,24 @@ const (
 	minIntakeRate = 64 << 10
 )
 
+// senderClass separates clients that send less when they are refused from those that
+// do not. With common tokens, the latter would displace the former.
+type senderClass uint8
+
+const (
+	sendersUnthrottled senderClass = iota
+	sendersThrottled
+	senderClassCount
+)
+
 // intake paces the client input that an overloaded process accepts, so that its mean
 // queue delay is the allowed one. A threshold alone oscillates: accepting a request is cheap and its
 // work comes later, so one pass over the sockets accepts the work of many.
 type intake struct {
 	// rate is in bytes per second. Without an overload it follows the accepted input.
-	rate, tokens float64
-	refilledAt   clock.Instant
+	rate       float64
+	tokens     [senderClassCount]float64
+	refilledAt clock.Instant
 
 	// The remaining fields describe the period since periodStart.
 	periodStart       clock.Instant
@@ -36,15 +47,21 @@ func (i *intake) recordDelay(queueDelay time.Duration, size int) {
 	i.waitedBytes += size
 }
 
-func (i *intake) takeTokens(now clock.Instant, size int, maxBurst time.Duration) bool {
-	i.tokens = min(i.tokens+i.rate*max(now.Sub(i.refilledAt), 0).Seconds(), i.rate*maxBurst.Seconds())
+func (i *intake) takeTokens(now clock.Instant, class senderClass, size int, maxBurst time.Duration) bool {
+	i.addTokens(i.rate*max(now.Sub(i.refilledAt), 0).Seconds(), i.rate*maxBurst.Seconds())
 	i.refilledAt = max(i.refilledAt, now)
-	if i.tokens < 0 {
+	if i.tokens[class] < 0 {
 		i.hasRefused = true
 		return false
 	}
-	i.tokens -= float64(size)
+	i.tokens[class] -= float64(size)
 	return true
+}
+
+// addTokens gives each class half of count, and what the other has no room for.
+func (i *intake) addTokens(count, limit float64) {
+	first, second := min(i.tokens[0], limit)+count/2, min(i.tokens[1], limit)+count/2
+	i.tokens = [...]float64{min(first+max(second-limit, 0), limit), min(second+max(first-limit, 0), limit)}
 }
 
 func (i *intake) endPeriod(now clock.Instant, isPacing bool, acceptedBytes int64, allowedDelay time.Duration) {

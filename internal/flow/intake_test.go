@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -114,5 +115,32 @@ func TestOneStallCostsOnlyOverdueRequests(t *testing.T) {
 	}
 	if shedCount == 0 {
 		t.Error("shedCount = 0, expected that the overdue requests are shed")
+	}
+}
+
+func TestThrottledClientsKeepTheirShareOfAnOverload(t *testing.T) {
+	const work, requestBytes = 100 * time.Microsecond, 600
+	var shedder Shedder
+	var throttle Throttle
+	var now clock.Instant
+	var acceptedCounts [senderClassCount]int
+	random := rand.New(rand.NewPCG(1, 1))
+	for arrivedAt := clock.Instant(0); arrivedAt < clock.Instant(10*time.Second); arrivedAt = arrivedAt.Add(work / 8) {
+		now = max(now, arrivedAt)
+		throttle.Update(now)
+		class := senderClass(random.IntN(2))
+		isShed := class == sendersThrottled && throttle.IsRefused(random.Float64()) || shedder.shouldShedInput(now, now.Sub(arrivedAt), requestBytes, class)
+		if !isShed {
+			acceptedCounts[class]++
+			now = now.Add(work)
+		}
+		if class == sendersThrottled && isShed {
+			throttle.RecordRefused()
+		} else if class == sendersThrottled {
+			throttle.RecordAccepted()
+		}
+	}
+	if least := slices.Min(acceptedCounts[:]); least < 40_000 {
+		t.Errorf("acceptedCounts = %v, expected at least 40000 of the 100000 for each class", acceptedCounts)
 	}
 }

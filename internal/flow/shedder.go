@@ -99,6 +99,15 @@ func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration, isFail
 
 // ShouldShedInput is ShouldShed for size bytes of a home client's requests. In a lasting overload it also paces them.
 func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
+	return s.shouldShedInput(now, queueDelay, size, sendersUnthrottled)
+}
+
+// ShouldShedThrottledInput is ShouldShedInput for a client that has a Throttle.
+func (s *Shedder) ShouldShedThrottledInput(now clock.Instant, queueDelay time.Duration, size int) bool {
+	return s.shouldShedInput(now, queueDelay, size, sendersThrottled)
+}
+
+func (s *Shedder) shouldShedInput(now clock.Instant, queueDelay time.Duration, size int, class senderClass) bool {
 	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
 		s.acceptedBytes.Add(int64(size))
 		return false
@@ -110,7 +119,7 @@ func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, s
 	if now.Sub(s.intake.periodStart) >= intakePeriod {
 		s.intake.endPeriod(now, s.isPacing(), s.acceptedBytes.Swap(0), s.getAllowedDelay())
 	}
-	isExcess := s.isOverdue(queueDelay) || s.isPacing() && !s.intake.takeTokens(now, size, s.getAllowedDelay())
+	isExcess := s.isOverdue(queueDelay) || s.isPacing() && !s.intake.takeTokens(now, class, size, s.getAllowedDelay())
 	s.recordVerdict(size, isExcess)
 	if !isExcess {
 		s.acceptedBytes.Add(int64(size))

@@ -135,7 +135,7 @@ func (in *input) selectShedding(queueDelay time.Duration, size int) shedding {
 	switch shedder := in.server.Shedder; {
 	case in.wasFailover && shedder.ShouldShed(in.receivedAt, queueDelay, true):
 		return shedFailover
-	case !in.wasFailover && shedder.ShouldShedInput(in.receivedAt, queueDelay, size):
+	case !in.wasFailover && shedder.ShouldShedThrottledInput(in.receivedAt, queueDelay, size):
 		return shedAll
 	case !shedder.HasSpareCapacity(in.receivedAt):
 		return shedFailover
