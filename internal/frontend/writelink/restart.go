@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
@@ -62,8 +63,8 @@ func (l *Link) sendTrial() {
 	if l.state != stateAwaitingStart || l.GetState() != rpc.LinkUp {
 		return
 	}
-	for id := range l.pending.ListValues() {
-		if l.sendHeldWrite(id) {
+	for _, pending := range l.pending.ListValues() {
+		if l.sendHeldWrite(pending) {
 			l.state = stateTrial
 			return
 		}
@@ -78,9 +79,18 @@ func (l *Link) endExpiredHold() {
 
 func (l *Link) endHold() {
 	l.state, l.holdEndsAt = stateSending, clock.Never
-	for id, pending := range l.pending.ListValues() {
+	for _, pending := range l.pending.ListValues() {
 		if pending.isHeld() {
-			l.sendHeldWrite(id)
+			l.sendHeldWrite(pending)
 		}
 	}
+}
+
+// sendHeldWrite refuses a write that would follow a later one, or whose acknowledgement would probably be late.
+func (l *Link) sendHeldWrite(held Write) bool {
+	if held.id < l.minSendableID || held.deadline.Sub(l.env.Now()) < l.GetRoundTrip()+flow.LatencyTarget {
+		l.failWrite(held.id, noOriginRefusal)
+		return false
+	}
+	return l.sendWrite(held.id)
 }

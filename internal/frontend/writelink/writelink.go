@@ -28,8 +28,9 @@ var noOriginRefusal = frontend.Result{Status: frontend.StatusRefused, Code: fron
 type Write struct {
 	Request *frontend.Request
 	// SentAt is clock.Never while the write is held.
-	SentAt clock.Instant
-	id     uint64
+	SentAt   clock.Instant
+	id       uint64
+	deadline clock.Instant
 }
 
 func (w Write) isHeld() bool { return w.SentAt == clock.Never }
@@ -84,10 +85,10 @@ func (l *Link) GetUnsentBytes() int {
 func (l *Link) StartWrite(request *frontend.Request, deadline clock.Instant) {
 	l.endExpiredHold()
 	id := l.pending.GetNextID()
-	l.pending.Push(Write{Request: request, SentAt: clock.Never, id: id}, deadline)
+	l.pending.Push(Write{Request: request, SentAt: clock.Never, id: id, deadline: deadline}, deadline)
 	l.pendingBytes += len(request.Value)
 	if l.state == stateSending {
-		l.sendHeldWrite(id)
+		l.sendWrite(id)
 	}
 }
 
@@ -104,12 +105,12 @@ func (l *Link) isOriginSilent() bool {
 	return l.GetState() == rpc.LinkStalled && !l.IsBrieflyStalled()
 }
 
-// sendHeldWrite sends a write or refuses it, and reports whether it sent it.
-func (l *Link) sendHeldWrite(id uint64) bool {
+// sendWrite sends a write or refuses it, and reports whether it sent it.
+func (l *Link) sendWrite(id uint64) bool {
 	write := l.pending.Find(id)
 	request := write.Request
 	message := &wire.Write{ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete}
-	if id < l.minSendableID || l.isOriginSilent() || !l.SendBatched(message) {
+	if l.isOriginSilent() || !l.SendBatched(message) {
 		l.failWrite(id, noOriginRefusal)
 		return false
 	}
