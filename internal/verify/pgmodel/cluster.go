@@ -70,14 +70,19 @@ func runQuery(ctx context.Context, server *postgrestest.Server, queries ...strin
 	return text, nil
 }
 
-func waitUntilTrue(ctx context.Context, server *postgrestest.Server, query string) error {
-	return retryUntilTimeout(ctx, recoveryTimeout, func() error {
-		if text, err := runQuery(ctx, server, query); err != nil || text == "t" {
-			return err
-		}
-		return fmt.Errorf("%s is false, expected true", query)
-	})
+func checkTrue(ctx context.Context, server *postgrestest.Server, query string) error {
+	if text, err := runQuery(ctx, server, query); err != nil || text == "t" {
+		return err
+	}
+	return fmt.Errorf("%s is false, expected true", query)
 }
+
+func waitUntilTrue(ctx context.Context, server *postgrestest.Server, query string) error {
+	return retryUntilTimeout(ctx, recoveryTimeout, func() error { return checkTrue(ctx, server, query) })
+}
+
+// minSlotCopyVersion is the first major version whose standbys can copy a logical slot.
+const minSlotCopyVersion = 17
 
 // topology is how the servers are set up.
 type topology struct {
@@ -89,10 +94,10 @@ type topology struct {
 	copiesSlot, decodesAfterStandby bool
 }
 
-func drawTopology(random *rand.Rand) topology {
+func drawTopology(random *rand.Rand, version int) topology {
 	return topology{
 		isSynchronous: random.IntN(2) == 0, sessionAttributes: pickOne(random, "", "", "primary", "read-write"),
-		copiesSlot: random.IntN(3) > 0, decodesAfterStandby: random.IntN(3) == 0,
+		copiesSlot: random.IntN(3) > 0 && version >= minSlotCopyVersion, decodesAfterStandby: random.IntN(3) == 0 && version >= minSlotCopyVersion,
 	}
 }
 
@@ -128,10 +133,10 @@ func (c *cluster) start(ctx context.Context, template *postgrestest.Server) (err
 	if c.isSynchronous {
 		settings = append(settings, "synchronous_standby_names = 'walreceiver'")
 	}
-	if template.Version >= 17 && c.copiesSlot {
+	if c.copiesSlot {
 		settings = append(settings, "sync_replication_slots = on")
 	}
-	if template.Version >= 17 && c.decodesAfterStandby {
+	if c.decodesAfterStandby {
 		settings = append(settings, "synchronized_standby_slots = 'standby'")
 	}
 	primary, err := template.StartCopy(settings...)

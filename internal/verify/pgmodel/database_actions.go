@@ -2,6 +2,8 @@ package pgmodel
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,23 +13,24 @@ import (
 )
 
 func newOperatorAction(name string, weight int, run func(*stepRun) error, related ...string) action {
-	return action{name: name, scope: scopeFleet, weight: weight, isNesting: len(related) > 0, related: related, run: run}
+	return action{name: name, scope: scopeOutage, weight: weight, isNesting: len(related) > 0, related: related, run: run}
 }
 
 var databaseActions = []action{
 	newOperatorAction("switch-over", 5, switchOver, "change", "restart-origin", "export"),
+	newOperatorAction("switch-over-cleanly", 4, switchOverCleanly),
 	newOperatorAction("fail-over", 3, failOver),
 	newOperatorAction("restart-database", 3, restartDatabase),
-	newOperatorAction("restore", 2, restoreAfterNested, "change", "export", "truncate"),
-	newOperatorAction("restore-before", 3, restoreBeforeNested, "export-standby", "export-standby", "stream"),
+	newOperatorAction("restore", 2, restoreAfterNested, "change", "export", "truncate").withScope(scopeFleet),
+	newOperatorAction("restore-before", 3, restoreBeforeNested, "export-standby", "export-standby", "stream").withScope(scopeFleet),
 	newOperatorAction("stop-standby", 6, stopStandby, "fail-over", "fail-over", "cancel-waits", "change", "restart-database", "restart-origin", "export"),
-	newOperatorAction("overtake-commit", 4, overtakeCommit),
+	newOperatorAction("overtake-commit", 4, overtakeCommit).withScope(scopeFleet),
 	newOperatorAction("pause-replay", 2, pauseReplay, "export-standby", "change", "fail-over", "truncate"),
 	newOperatorAction("cancel-waits", 1, cancelWaits, "fail-over", "stop-standby"),
 	newOperatorAction("signal-backends", 3, signalBackends, "change", "stream", "export"),
 	newOperatorAction("stall-connections", 5, stallConnections, "change", "commit-asynchronously", "restart-database", "switch-over", "fail-over", "swap-columns"),
 	newOperatorAction("drop-connections", 1, dropConnections),
-	newOperatorAction("drop-slot", 2, dropSlot),
+	newOperatorAction("drop-slot", 2, dropSlot).withScope(scopeFleet),
 	newOperatorAction("change-defaults", 2, changeDefaults, "restart-origin", "drop-connections", "wipe-cache", "restart-database"),
 }
 
@@ -48,7 +51,7 @@ func switchOver(r *stepRun) error {
 	if err := fence(r); err != nil {
 		return err
 	}
-	if err := c.promoteStandby(r.ctx); err != nil {
+	if err := r.promoteStandby(false); err != nil {
 		return err
 	}
 	r.logger.Info("promoted the standby", "is_unfenced", isUnfenced)
@@ -67,6 +70,51 @@ func switchOver(r *stepRun) error {
 	r.runSQL("{update}")
 	defer r.sleepPastBound()
 	return r.runSteps(r.step.nested)
+}
+
+// switchOverCleanly follows docs/postgres.md.
+func switchOverCleanly(r *stepRun) error {
+	if !r.isOnlyStep {
+		return switchOver(r) // A fast shutdown would wait for a stalled stream.
+	}
+	r.waitForSlotCopies()
+	resume := r.pauseApplication()
+	defer resume()
+	if err := r.cluster.primary.Load().Stop("fast"); err != nil {
+		return err
+	}
+	if err := r.promoteStandby(true); err != nil {
+		return err
+	}
+	return errors.Join(r.sampleNewPrimary(false), r.cluster.restoreStandby(r.ctx))
+}
+
+// buildSlotCopyQuery returns a query for whether a server has a usable copy of each shard's slot.
+func (r *stepRun) buildSlotCopyQuery() string {
+	return fmt.Sprintf("SELECT count(*) = %d FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL", r.fleet.shardCount)
+}
+
+// waitForSlotCopies gives the standby time to copy the slots, which an enclosing step can prevent.
+func (r *stepRun) waitForSlotCopies() {
+	if !r.cluster.copiesSlot || !r.isOnlyStep {
+		return
+	}
+	r.recordOutcome("wait for the slots' copies", retryUntilTimeout(r.ctx, recoveryTimeout, func() error {
+		// A slot's restart position advances only at a snapshot, and a reload wakes the standby's worker.
+		if _, err := runQuery(r.ctx, r.cluster.primary.Load(), "SELECT pg_log_standby_snapshot()"); err != nil {
+			return err
+		}
+		return checkTrue(r.ctx, r.cluster.standby, "SELECT pg_reload_conf(); "+r.buildSlotCopyQuery())
+	}))
+}
+
+// promoteStandby allows a gap, unless the standby has the slots and all of the WAL that was decoded.
+func (r *stepRun) promoteStandby(hasAllWAL bool) error {
+	c := r.cluster
+	keepsSlot := c.copiesSlot && (hasAllWAL || c.decodesAfterStandby) && checkTrue(r.ctx, c.standby, r.buildSlotCopyQuery()) == nil
+	r.logger.Info("promoting the standby", "keeps_slot", keepsSlot)
+	r.hasLostSlot = r.hasLostSlot || !keepsSlot
+	return c.promoteStandby(r.ctx)
 }
 
 func fenceByStop(r *stepRun) error {
@@ -95,12 +143,13 @@ func failOver(r *stepRun) error {
 			return err
 		}
 	}
+	r.waitForSlotCopies()
 	if r.cancellerCount == 0 {
 		c.erasedSince.Store(new(c.blockedSince))
 	}
 	err := r.replacePrimary(!c.isSynchronous, func() error {
 		c.erasedSince.Store(nil)
-		return c.promoteStandby(r.ctx)
+		return r.promoteStandby(false)
 	})
 	if err != nil {
 		return err

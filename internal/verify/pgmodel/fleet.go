@@ -32,7 +32,7 @@ func (f *fleet) listProcesses(role pki.Role) []*localcluster.Process {
 	return slices.DeleteFunc(slices.Clone(f.processes), func(process *localcluster.Process) bool { return process.Role != role })
 }
 
-// listKeyServers returns the processes that take any key.
+// listKeyServers returns the processes that take any key, gateways first.
 func (f *fleet) listKeyServers() []*localcluster.Process {
 	if f.shardCount > 1 {
 		return f.gateways

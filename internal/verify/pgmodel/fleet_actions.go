@@ -3,11 +3,13 @@ package pgmodel
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 
@@ -22,9 +24,12 @@ var fleetActions = []action{
 	newOperatorAction("restart-origin", 6, func(r *stepRun) error { return r.restartProcess(r.shard.origin) }, "change", "restore", "switch-over", "swap-columns", "set-unlogged", "drop-column"),
 	newOperatorAction("restart-log", 1, func(r *stepRun) error { return r.restartProcess(r.shard.log) }, "change", "restart-database", "truncate"),
 	newOperatorAction("restart-cache", 2, func(r *stepRun) error { return r.restartProcess(r.drawNodes()[0]) }, "change", "truncate", "alter-type"),
-	newOperatorAction("pause-origin", 2, pauseOrigin, "change", "switch-over", "swap-columns", "restart-database"),
+	newOperatorAction("pause-origin", 2, func(r *stepRun) error { return r.pauseProcess(r.shard.origin) }, "change", "switch-over", "swap-columns", "restart-database"),
 	newOperatorAction("wipe-cache", 2, wipeCache),
-	newOperatorAction("replace-log", 1, replaceLog),
+	newOperatorAction("pause-cache", 2, func(r *stepRun) error { return r.pauseProcess(r.drawNodes()[0]) }, "change", "truncate", "change-mapping", "change-many-rows"),
+	newOperatorAction("restart-gateway", 2, func(r *stepRun) error { return r.restartProcess(r.fleet.listKeyServers()[0]) }, "change", "truncate", "replace-log"),
+	newOperatorAction("wipe-region", 3, wipeRegion, "change", "truncate", "change-many-rows"),
+	newOperatorAction("replace-log", 1, replaceLog).withScope(scopeFleet),
 }
 
 // exportAndInstall exports during the nested steps. If that succeeds, some cache nodes restart from the export.
@@ -91,12 +96,39 @@ func (r *stepRun) restartProcess(process *localcluster.Process) error {
 	return r.fleet.startProcesses(process)
 }
 
-func pauseOrigin(r *stepRun) error {
-	origin := r.shard.origin
-	if err := errors.Join(r.fleet.startProcesses(origin), origin.Pause()); err != nil {
+func (r *stepRun) pauseProcess(process *localcluster.Process) error {
+	if err := errors.Join(r.fleet.startProcesses(process), process.Pause()); err != nil {
 		return err
 	}
-	return errors.Join(r.runNested(), origin.Resume())
+	return errors.Join(r.runNested(), process.Resume())
+}
+
+// wipeRegion runs the nested steps while one region has no cache node. Its gateway must use the other region.
+func wipeRegion(r *stepRun) error {
+	region := r.drawNodes()[0].Region
+	nodes := slices.DeleteFunc(r.fleet.listProcesses(pki.RoleCache), func(node *localcluster.Process) bool { return node.Region != region })
+	if err := r.wipeProcesses(nodes...); err != nil {
+		return err
+	}
+	if r.isTopLevel() && r.fleet.regionCount > 1 {
+		if err := r.checkReadableAtGateways("a region was down", r.target.listKeys(0, firstColdRow)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.runNested(), r.fleet.startProcesses(nodes...))
+}
+
+// checkReadableAtGateways reads keys of the target strictly.
+func (r *stepRun) checkReadableAtGateways(condition string, keys []string) error {
+	r.target.readMutex.Lock()
+	defer r.target.readMutex.Unlock()
+	for _, gateway := range r.client.servers[:len(r.fleet.gateways)] {
+		if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.client.readKeys(r.ctx, gateway, keys, true) }); err != nil {
+			return fmt.Errorf("not isolated: refused for %v while %s: %w", recoveryTimeout, condition, err)
+		}
+		r.options.Statistics.addCheckCount("keys read while "+condition, len(keys))
+	}
+	return nil
 }
 
 func wipeCache(r *stepRun) error {

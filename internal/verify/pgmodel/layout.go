@@ -126,6 +126,7 @@ func (b *fleetBuilder) addKeyServer(role pki.Role, name, region string, flags ..
 		"--resp-port", respPort, "--http-port", strconv.Itoa(b.takePort()), "--rpc-port", strconv.Itoa(b.takePort()),
 	}
 	process := b.addProcess(role, name, append(arguments, flags...)...)
+	process.Region = region
 	process.RESPAddr = loopbackHost + ":" + respPort
 	return process
 }

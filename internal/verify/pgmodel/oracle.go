@@ -27,6 +27,8 @@ type keyHistory struct {
 	periods []period
 	// sampledAt is the start of the latest sample.
 	sampledAt time.Time
+	// rewrittenAt follows the latest write of the key's row.
+	rewrittenAt time.Time
 	// unknownWrites holds, for each write to the key's row with an unknown outcome, the texts that show its effect.
 	unknownWrites []string
 	// unsampledWrites holds such texts for the writes that a crash followed, with the time in which they may have been visible.
@@ -209,6 +211,28 @@ func (h *keyHistory) checkVersion(r *read) error {
 	h.lastReads[r.server] = r
 	h.readsByVersion[r.version] = r
 	return nil
+}
+
+// checkVersionsKept requires that no key of earlierReads has had a new version since, unless its value has changed.
+func (o *oracle) checkVersionsKept(earlierReads []*read) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, earlier := range earlierReads {
+		h := o.getHistory(earlier.key)
+		if r := h.lastReads[earlier.server]; r.version != earlier.version && r.value == earlier.value && !h.rewrittenAt.After(earlier.sentAt) {
+			return fmt.Errorf("not isolated: an unchanged key was discarded: %v after %v", r, earlier)
+		}
+	}
+	return nil
+}
+
+// recordRewrite notes that a transaction has written the row of keys, which may give them new versions with the same values.
+func (o *oracle) recordRewrite(keys []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, key := range keys {
+		o.getHistory(key).rewrittenAt = time.Now()
+	}
 }
 
 func (o *oracle) listCurrentValues(keys []string) (values []string) {

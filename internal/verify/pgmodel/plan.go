@@ -16,16 +16,33 @@ const (
 	stepSeedCount     = 1000
 )
 
+// impact is the most that a step may do to the keys whose values it does not change.
+type impact int
+
+const (
+	impactNone impact = iota
+	impactRefusal
+	impactDiscard
+)
+
 // scope is what an action may disturb.
 type scope int
 
 const (
-	// scopeLock means that the table's reads may wait, but no key whose value is unchanged is discarded.
-	scopeLock scope = iota - 1
-	// scopeTable, the default, means that the other tables keep their entries, and stay readable.
-	scopeTable
+	// scopeTable, the default, may discard its table's entries.
+	scopeTable scope = iota
+	// scopeLock may refuse its table's reads.
+	scopeLock
+	// scopeOutage may refuse every read.
+	scopeOutage
+	// scopeFleet may discard every entry.
 	scopeFleet
 )
+
+var impactsByScope = map[scope]struct{ onTarget, onOthers impact }{
+	scopeTable: {impactDiscard, impactNone}, scopeLock: {impactRefusal, impactNone},
+	scopeOutage: {impactRefusal, impactRefusal}, scopeFleet: {impactDiscard, impactDiscard},
+}
 
 // action is a production of the grammar.
 type action struct {
@@ -139,10 +156,14 @@ func (s *step) getTableIndex() int {
 	return int(s.seed % tableCount)
 }
 
-// mayAffect reports whether a step has an effect of at least minScope on a table.
-func (p plan) mayAffect(tableIndex int, minScope scope) bool {
-	return slices.ContainsFunc(p, func(s step) bool {
-		isOnTable := s.action.scope == scopeFleet || s.getTableIndex() == tableIndex
-		return isOnTable && s.action.scope >= minScope || s.nested.mayAffect(tableIndex, minScope)
-	})
+// getImpact returns the highest impact of any step on a table.
+func (p plan) getImpact(tableIndex int) (highest impact) {
+	for _, s := range p {
+		impacts := impactsByScope[s.action.scope]
+		highest = max(highest, impacts.onOthers, s.nested.getImpact(tableIndex))
+		if s.getTableIndex() == tableIndex {
+			highest = max(highest, impacts.onTarget)
+		}
+	}
+	return highest
 }

@@ -11,23 +11,8 @@ import (
 
 // runAndCheck runs a top-level step, repairs what an operator would, and checks everything that clients have seen.
 func (s *schedule) runAndCheck(p plan) error {
-	s.undisturbed, s.repairs, s.isOnlyStep = nil, nil, len(p[0].nested) == 0
-	var keptKeys []string
-	for index, t := range s.tables {
-		if !s.options.IsFirstRelease && !p.mayAffect(index, scopeLock) {
-			s.undisturbed = append(s.undisturbed, t)
-		}
-		for familyIndex, f := range t.families {
-			minScope := scopeTable
-			if slices.Contains(f.columns, "*") { // A new column changes its mapping.
-				minScope = scopeLock
-			}
-			if !s.options.IsFirstRelease && !p.mayAffect(index, minScope) {
-				keptKeys = append(keptKeys, t.keys[familyIndex][firstQuietRow:firstColdRow]...)
-			}
-		}
-	}
-	earlierReads := s.oracle.listLastReads(keptKeys)
+	s.repairs, s.isOnlyStep, s.hasLostSlot = nil, len(p[0].nested) == 0, false
+	earlierReads := s.oracle.listLastReads(s.expectImpacts(p))
 	if err := s.runSteps(p); err != nil {
 		return err
 	}
@@ -37,12 +22,31 @@ func (s *schedule) runAndCheck(p plan) error {
 	if err := s.checkRecovery(); err != nil {
 		return err
 	}
-	for index, r := range s.oracle.listLastReads(keptKeys) {
-		if earlier := earlierReads[index]; r.value == earlier.value && r.version != earlier.version {
-			return fmt.Errorf("not isolated: an unchanged key was discarded: %v after %v", r, earlier)
+	if !s.hasLostSlot {
+		if err := s.oracle.checkVersionsKept(earlierReads); err != nil {
+			return err
 		}
+		s.options.Statistics.addCheckCount("versions kept through "+p[0].action.name, len(earlierReads))
 	}
 	return s.cluster.removeServers(s.options.Directory, s.cluster.primary.Load(), s.cluster.standby)
+}
+
+// expectImpacts marks the tables that p must leave readable, and returns the keys that it must leave cached.
+func (s *schedule) expectImpacts(p plan) (keptKeys []string) {
+	if s.options.IsFirstRelease {
+		return nil
+	}
+	for index, t := range s.tables {
+		highest := p.getImpact(index)
+		t.isUndisturbed.Store(highest == impactNone)
+		for familyIndex, f := range t.families {
+			// A new column changes a mapping of all columns.
+			if highest == impactNone || highest == impactRefusal && !slices.Contains(f.columns, "*") {
+				keptKeys = append(keptKeys, t.keys[familyIndex][firstQuietRow:firstColdRow]...)
+			}
+		}
+	}
+	return keptKeys
 }
 
 func (s *schedule) repairFaults() error {
@@ -114,7 +118,11 @@ func (s *schedule) checkReads() error {
 
 // checkUndisturbedTablesReadable runs while another table's fault lasts.
 func (s *schedule) checkUndisturbedTablesReadable() error {
-	for _, t := range s.undisturbed {
+	for _, t := range s.tables {
+		if !t.isUndisturbed.Load() {
+			continue
+		}
+		s.options.Statistics.addCheckCount("tables read during a fault of another", 1)
 		if err := retryUntilTimeout(s.ctx, recoveryTimeout, func() error { return s.client.readTable(s.ctx, t) }); err != nil {
 			return fmt.Errorf("not isolated: refused for %v during a step on another table: %w", recoveryTimeout, err)
 		}

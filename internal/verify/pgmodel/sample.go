@@ -24,6 +24,8 @@ const (
 	codeSyntaxError = "42601"
 	// generatedPrefix starts the name of each generated column, which a JSON value omits.
 	generatedPrefix = "generated_"
+	// writerColumn is the transaction that wrote a row.
+	writerColumn = generatedPrefix + "writer"
 )
 
 func getErrorCode(err error) string {
@@ -49,11 +51,12 @@ type row [][]byte
 // takeSample reads the table. It leaves the connection's transaction usable if the table is missing.
 func takeSample(ctx context.Context, conn *pgconn.PgConn, table *tableSchema) (*sample, error) {
 	s := &sample{startedAt: time.Now(), table: table}
-	exists, err := queryText(ctx, conn, "SELECT to_regclass('"+table.name+"') IS NOT NULL")
-	if err != nil || exists == "f" {
+	// A view has no xmin.
+	writer, err := queryText(ctx, conn, "SELECT CASE relkind WHEN 'v' THEN 'random()' ELSE 'xmin' END FROM pg_class WHERE oid = to_regclass('"+table.name+"')")
+	if err != nil || writer == "" {
 		return s, err
 	}
-	reader := conn.ExecParams(ctx, "SELECT * FROM "+table.name, nil, nil, nil, nil)
+	reader := conn.ExecParams(ctx, "SELECT *, "+writer+" AS "+writerColumn+" FROM "+table.name, nil, nil, nil, nil)
 	s.fields = slices.Clone(reader.FieldDescriptions())
 	result := reader.Read()
 	keyIndexes := s.findColumns(table.listKeyNames())

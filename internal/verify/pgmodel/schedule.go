@@ -61,8 +61,10 @@ type Options struct {
 	// Plan, unless empty, replaces the seed's steps. An error names the failed step in this form.
 	Plan string
 	// Without names actions that are replaced by their nested steps, so that a known fault hides no other.
-	Without    []string
-	Statistics *Statistics
+	Without []string
+	// ForbidsRefusals makes any refused read of an undisturbed table a violation. It needs a machine with idle cores.
+	ForbidsRefusals bool
+	Statistics      *Statistics
 }
 
 // schedule is one run.
@@ -80,13 +82,15 @@ type schedule struct {
 	tokenSource tokenSource
 
 	goroutines, pendingCommits sync.WaitGroup
-	// undisturbed lists the tables that the current top-level step does not concern.
-	undisturbed []*table
+	// hasLostSlot is true if the current top-level step has promoted a standby that may be unable to continue the stream.
+	hasLostSlot bool
 	// repairs revert the current top-level step's changes of the schema.
 	repairs []func()
 	// isOnlyStep is true if the current top-level step has no nested one.
 	isOnlyStep       bool
 	unmappedFamilies []string
+	// depth is the number of steps in progress.
+	depth int
 	// cancellerCount is the number of steps in progress that cancel waits for the standby.
 	cancellerCount int
 }
@@ -121,7 +125,7 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 
 func (s *schedule) start() error {
 	random := rand.New(rand.NewPCG(s.options.Seed, setupStream))
-	s.cluster = &cluster{topology: drawTopology(random)}
+	s.cluster = &cluster{topology: drawTopology(random, s.options.Template.Version)}
 	if s.options.IsFirstRelease && s.cluster.sessionAttributes != "" {
 		s.cluster.sessionAttributes = "primary"
 	}
@@ -156,6 +160,7 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	if s.options.IsFirstRelease {
 		l = minimalLayout
 	}
+	s.options.Statistics.addCheckCount(fmt.Sprintf("fleets of %+v", l), 1)
 	s.logger.Info("creating the fleet", "layout", fmt.Sprintf("%+v", l))
 	if s.fleet, err = newFleet(s.options.Executable, s.options.Directory, l); err != nil {
 		return err
@@ -173,6 +178,7 @@ func (s *schedule) createTable(random *rand.Rand, index int) error {
 	if s.options.IsFirstRelease {
 		schema.families[1].columns, schema.families[1].hasJSONFormats = []string{"*"}, false
 	}
+	s.options.Statistics.addCheckCount(fmt.Sprintf("tables with %d key columns", len(schema.keyColumns)), 1)
 	t := newTable(schema, s.cluster, &s.oracle, s.fail)
 	s.tables = append(s.tables, t)
 	e := newExpander(schema, random, &s.tokenSource, 0, rowCount)
@@ -197,15 +203,32 @@ func (s *schedule) runSetup() error {
 	return s.fleet.runCommand(s.ctx, "postgres-setup", "--apply", "--admin-url", s.cluster.primary.Load().GetURL())
 }
 
-// readContinuously alternates between the rows that change, and a window that moves over the others. Refusals are allowed.
+// readContinuously alternates between the rows that change, and a window that moves over the others.
 func (s *schedule) readContinuously(t *table, random *rand.Rand) {
 	const windowRowCount = 20
 	for firstRow := firstQuietRow; clock.Sleep(s.ctx, readInterval) == nil; firstRow += windowRowCount {
 		if firstRow >= int(t.revealedCount.Load()) {
 			firstRow = firstQuietRow
 		}
-		_ = s.client.readRows(s.ctx, s.client.drawServer(), t, 0, firstQuietRow, random.IntN(3) == 0)
-		_ = s.client.readRows(s.ctx, s.client.drawServer(), t, firstRow, firstRow+windowRowCount, random.IntN(6) == 0)
+		s.readAndCountRefusal(t, 0, firstQuietRow, random.IntN(3) == 0)
+		s.readAndCountRefusal(t, firstRow, firstRow+windowRowCount, random.IntN(6) == 0)
+	}
+}
+
+// readAndCountRefusal allows a refusal, unless the table is undisturbed and the options forbid it.
+func (s *schedule) readAndCountRefusal(t *table, firstRow, endRow int, isStrict bool) {
+	wasUndisturbed := t.isUndisturbed.Load()
+	err := s.client.readRows(s.ctx, s.client.drawServer(), t, firstRow, endRow, isStrict)
+	if !wasUndisturbed || !t.isUndisturbed.Load() || s.ctx.Err() != nil {
+		return
+	}
+	s.options.Statistics.addCheckCount("pages of undisturbed tables", 1)
+	if err == nil {
+		return
+	}
+	s.options.Statistics.addCheckCount("pages of undisturbed tables that had a refusal", 1)
+	if s.options.ForbidsRefusals {
+		s.fail(fmt.Errorf("not isolated: refused during a step on another table: %w", err))
 	}
 }
 

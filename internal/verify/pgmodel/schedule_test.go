@@ -19,13 +19,14 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("seed", 1, "first seed")
-	scheduleCount  = flag.Uint64("schedules", 12, "number of consecutive seeds")
-	versionList    = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
-	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
-	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
-	executablePath = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
-	isFirstRelease = flag.Bool("first-release", false, "use only the settings and promises of the first release")
+	firstSeed       = flag.Uint64("seed", 1, "first seed")
+	scheduleCount   = flag.Uint64("schedules", 12, "number of consecutive seeds")
+	versionList     = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
+	planText        = flag.String("plan", "", "steps to run instead of each seed's own")
+	withoutList     = flag.String("without", "", "comma-separated actions to leave out")
+	forbidsRefusals = flag.Bool("forbid-refusals", false, "fail if a step on one table refuses any read of the other; this needs idle cores")
+	executablePath  = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
+	isFirstRelease  = flag.Bool("first-release", false, "use only the settings and promises of the first release")
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -79,7 +80,7 @@ func TestSchedules(t *testing.T) {
 			requireNoError(t, err)
 			err = RunSchedule(ctx, Options{
 				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
-				Plan: *planText, Without: strings.Split(*withoutList, ","), Statistics: statistics,
+				Plan: *planText, Without: strings.Split(*withoutList, ","), ForbidsRefusals: *forbidsRefusals, Statistics: statistics,
 			})
 			if err != nil {
 				t.Fatalf("-versions %d -seed %d: %v\nlogs are in %s", template.Version, seed, err, directory)

@@ -52,7 +52,6 @@ func findPython(t *testing.T) string {
 
 // startDatabase does what a managed service would. Nothing else uses the superuser, except to promote the standby.
 func (s *shop) startDatabase() {
-	const minSlotCopyVersion = 17
 	s.primary = postgrestest.StartAtLeastForTest(s.t, minSlotCopyVersion, append([]string{"max_slot_wal_keep_size = 10GB"}, s.serverSettings...)...)
 	_, err := runQuery(s.t.Context(), s.primary, "CREATE ROLE "+ownerRole+" LOGIN CREATEROLE REPLICATION", "ALTER DATABASE postgres OWNER TO "+ownerRole)
 	requireNoError(s.t, err)

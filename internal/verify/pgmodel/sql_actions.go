@@ -1,6 +1,11 @@
 package pgmodel
 
-import "strings"
+import (
+	"strings"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
 
 // newSQLAction returns an action that runs one of variants. A line break in a variant separates transactions.
 func newSQLAction(name string, variants ...string) action {
@@ -58,6 +63,7 @@ var dataActions = []action{
 	newSQLAction("stream", "{update}; {bulk}; {change}", "{change}; SAVEPOINT large; {update}; {bulk}; ROLLBACK TO large; {change}",
 		"SAVEPOINT parent; SAVEPOINT child; {update}; RELEASE child; {bulk}; {change}; ROLLBACK TO parent; {upsert}", "{update}; {bulk}; SELECT 1 / 0",
 		"{update}; SAVEPOINT renamed; {swap_columns}; {swap_labels}; {update}; {bulk}; ROLLBACK TO renamed; {update}", "{swap_columns}; {swap_labels}; {update}; {bulk}; SELECT 1 / 0\n{update}").withWeight(3),
+	{name: "change-many-rows", weight: 6, isNesting: true, related: manyRowsRelated, run: changeManyRows},
 	{name: "hold-transaction", weight: 4, isNesting: true, run: holdTransaction},
 	{name: "prepare-transaction", weight: 2, isNesting: true, related: []string{"restart-database", "fail-over", "restart-origin", "drop-slot"}, run: prepareTransaction},
 }
@@ -156,6 +162,18 @@ func attachBriefly(r *stepRun) error {
 	r.revealRowsDuring(func() { r.runSQL(attach, detach) })
 	r.sleepPastBound()
 	return nil
+}
+
+var manyRowsRelated = []string{"change-many-rows", "change", "restart-origin", "restart-origin", "restart-database", "drop-connections", "truncate", "swap-columns", "wipe-cache", "export"}
+
+// changeManyRows starts the nested steps while the origin is still applying a large transaction.
+func changeManyRows(r *stepRun) error {
+	const updateAll = "UPDATE {name} SET a = '{token}', b = '{token}'"
+	r.runSQL(pickOne(r.random, updateAll+"; {many_rows}", "{many_rows}; "+updateAll+"; {change}", "{many_rows}; DELETE FROM {name}; {populate}",
+		updateAll+"; {many_rows}; SAVEPOINT large; "+updateAll+"; {bulk}; ROLLBACK TO large"))
+	r.revealRowsDuring(func() { r.runSQL("{update}", "{change}") })
+	_ = clock.Sleep(r.ctx, time.Duration(r.random.IntN(300))*time.Millisecond) // runSteps reports a cancellation.
+	return r.runSteps(r.step.nested)
 }
 
 // holdTransaction keeps a transaction open during the nested steps.

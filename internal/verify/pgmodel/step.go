@@ -27,7 +27,12 @@ type stepRun struct {
 	shard *shard
 }
 
+// isTopLevel reports whether no other step's fault is in effect, until the nested steps run.
+func (r *stepRun) isTopLevel() bool { return r.depth == 1 }
+
 func (s *schedule) runSteps(p plan) error {
+	s.depth++
+	defer func() { s.depth-- }()
 	for _, current := range p {
 		s.logger.Info("step", "plan", plan{current})
 		s.options.Statistics.addActionCounts(current.action.name, actionCounts{steps: 1})

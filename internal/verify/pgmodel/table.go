@@ -26,6 +26,8 @@ type table struct {
 	keys [][]string
 	// revealedCount is the number of ordinals that clients read.
 	revealedCount atomic.Int32
+	// isUndisturbed is true if the current top-level step does not concern the table.
+	isUndisturbed atomic.Bool
 	// commitsLocally makes transactions skip the wait for the standby.
 	commitsLocally atomic.Bool
 	// readMutex keeps the reads of a revealed key from overlapping.
@@ -35,6 +37,8 @@ type table struct {
 	mutex  sync.Mutex
 	conn   *pgconn.PgConn
 	server *postgrestest.Server
+	// writers holds the transaction that wrote each ordinal's row, in the latest sample.
+	writers [rowCount]string
 	// acknowledged maps an ordinal to the text that a write through Lodestar has put in its column a.
 	acknowledged map[int]string
 	// refusedTokens were sent in writes that Lodestar reported as not applied.
@@ -73,6 +77,12 @@ func (t *table) recordSampleLocked(s *sample) {
 	endedAt := time.Now()
 	for index, f := range t.families {
 		t.oracle.recordValues(t.keys[index], s.listValues(f), s.startedAt, endedAt)
+	}
+	for ordinal, writer := range s.listValues(family{valueColumn: writerColumn}) {
+		if writer != t.writers[ordinal] {
+			t.writers[ordinal] = writer
+			t.oracle.recordRewrite(t.listKeys(ordinal, ordinal+1))
+		}
 	}
 }
 

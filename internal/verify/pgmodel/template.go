@@ -96,6 +96,8 @@ func (e *expander) drawReplacement(placeholder string) string {
 		return e.buildInsert(e.random.Perm(rowCount)[:rowCount*3/4]) + " ON CONFLICT DO NOTHING"
 	case "{bulk}": // 5 MB, which the server streams before the commit.
 		return "INSERT INTO {name}_bulk SELECT repeat('x', 7000) FROM generate_series(1, 720)"
+	case "{many_rows}": // The origin applies so many changes after later commits. No sample has to read them.
+		return e.buildManyRows()
 	case "{swap_columns}":
 		return "ALTER TABLE {name} RENAME a TO swapped; ALTER TABLE {name} RENAME b TO a; ALTER TABLE {name} RENAME swapped TO b"
 	case "{swap_labels}":
@@ -106,6 +108,17 @@ func (e *expander) drawReplacement(placeholder string) string {
 	default:
 		panic("unknown placeholder " + placeholder)
 	}
+}
+
+// buildManyRows returns statements that insert rows without an ordinal, and delete them.
+func (e *expander) buildManyRows() string {
+	values := e.table.mapKeyColumns(func(column keyColumn) string { return "'" + column.formatValue(0) + "'" })
+	values[0] = "n::" + e.table.keyColumns[0].sqlType
+	if e.table.keyColumns[0].sqlType == "uuid" {
+		values[0] = "md5(n::text)::uuid"
+	}
+	return fmt.Sprintf("INSERT INTO {name} ({key}, a) SELECT %s, '1' FROM generate_series(1000, %d) n; DELETE FROM {name} WHERE a = '1'",
+		strings.Join(values, ", "), pickOne(e.random, 4000, 16000))
 }
 
 func (e *expander) buildInsert(ordinals []int) string {
