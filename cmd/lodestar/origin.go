@@ -78,9 +78,10 @@ func startOrigin(process *daemon.Process, files *config.FileFlags, options host.
 		if err != nil {
 			return nil, nil, err
 		}
-		daemon.HandleOperation(process, auth.AccessAdmin, "POST "+operate.ReloadPath, func(request *struct{}, reply func(any, error)) {
+		daemon.HandleOperation(process, auth.AccessAdmin, "POST "+operate.ReloadPath, func(_ *struct{}, reply func(any, error)) {
+			var mappings *operate.Mappings
 			var err error
-			process.Loop.Go(func() { err = reloadMappings(started, files, options.Shard.GetIndex()) }, func() { reply(request, err) })
+			process.Loop.Go(func() { mappings, err = reloadMappings(started, files, options.Shard.GetIndex()) }, func() { reply(mappings, err) })
 		})
 		return started.Host, started.Close, nil
 	}

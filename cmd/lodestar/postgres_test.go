@@ -129,7 +129,9 @@ func TestPostgresQuickStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("lodestar reload")
-	startLodestar(t, "reload", "--dir", directory).expectExit("")
+	if output := runLodestar(t, "reload", "--dir", directory); !strings.Contains(output, fleetPath) || !strings.Contains(output, "price, item") {
+		t.Errorf("reload printed %q, expected %s and its families", output, fleetPath)
+	}
 	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("")
 	_, metrics := fetchText(t.Context(), http.DefaultClient, http.MethodGet, getURL("origin", "/metrics"))
 	for _, name := range regexp.MustCompile(`lodestar_postgres_\w+`).FindAllString(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1) {

@@ -3,6 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/lodestar/internal/admin/operate"
@@ -22,20 +26,31 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := limitWait(ctx, c.Timeout)
 	defer cancel()
-	if err := operator.ReloadMappings(ctx); err != nil {
+	replies, err := operator.ReloadMappings(ctx)
+	if err != nil {
 		return err
 	}
-	fmt.Println("Every origin serves the mappings of its config file.")
+	for _, name := range slices.Sorted(maps.Keys(replies)) {
+		fmt.Printf("%s has read %s, and serves these families: %s.\n", name, replies[name].ConfigPath, strings.Join(replies[name].Families, ", "))
+	}
 	return nil
 }
 
 // reloadMappings runs in the origin's process.
-func reloadMappings(origin *postgres.Origin, files *config.FileFlags, shardIndex int) error {
+func reloadMappings(origin *postgres.Origin, files *config.FileFlags, shardIndex int) (*operate.Mappings, error) {
+	path, err := filepath.Abs(files.Config)
+	if err != nil {
+		return nil, err
+	}
 	shard, err := config.ShardFlag{Shard: &shardIndex}.LoadShard(*files)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	mappings := &operate.Mappings{ConfigPath: path}
+	for _, table := range shard.Origin.Postgres.Tables {
+		mappings.Families = append(mappings.Families, table.GetFamily())
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), operate.ReloadTimeout)
 	defer cancel()
-	return origin.Reload(ctx, shard.Origin.Postgres)
+	return mappings, origin.Reload(ctx, shard.Origin.Postgres)
 }

@@ -2,11 +2,13 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
 const (
@@ -16,16 +18,31 @@ const (
 	ReloadTimeout = 20 * time.Second
 )
 
-// ReloadMappings makes each origin adopt the mappings of its config file, and waits until all are ready.
-func (o *Operator) ReloadMappings(ctx context.Context) error {
-	return o.runAtOrigins(func(origin status.Member) error { return o.reloadOrigin(ctx, origin) })
+// Mappings is an origin's reply to a reload.
+type Mappings struct {
+	// ConfigPath is the file that it read, on its own machine.
+	ConfigPath string   `json:"config_path"`
+	Families   []string `json:"families"`
 }
 
-func (o *Operator) reloadOrigin(ctx context.Context, origin status.Member) error {
+// ReloadMappings makes each origin adopt the mappings of its config file, and waits until all are ready. It returns them by the origin's name.
+func (o *Operator) ReloadMappings(ctx context.Context) (map[string]*Mappings, error) {
+	replies := map[string]*Mappings{}
+	for _, origin := range o.listSeeds(pki.RoleOrigin) {
+		replies[origin.Name] = new(Mappings)
+	}
+	return replies, o.runAtOrigins(func(origin status.Member) error { return o.reloadOrigin(ctx, origin, replies[origin.Name]) })
+}
+
+func (o *Operator) reloadOrigin(ctx context.Context, origin status.Member, reply *Mappings) error {
 	client := *o.Client
 	client.Timeout = ReloadTimeout + saveTimeout
-	if err := client.Call(ctx, http.MethodPost, origin.HTTPAddr, ReloadPath, struct{}{}, new(struct{})); err != nil {
-		return fmt.Errorf("%s: reload origin.postgres.tables, which only a PostgreSQL origin has: %w", origin.Name, err)
+	err := client.Call(ctx, http.MethodPost, origin.HTTPAddr, ReloadPath, struct{}{}, reply)
+	if refusal, isRefusal := errors.AsType[*status.ReplyError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%s has no mappings to reload, expected a PostgreSQL origin of this version", origin.Name)
+	}
+	if err != nil {
+		return fmt.Errorf("reload %s: %w", origin.Name, err)
 	}
 	return waitUntil(ctx, func() (string, error) {
 		if process := o.Client.FetchProcess(ctx, origin, false); process.State != status.StateReady {
