@@ -61,7 +61,13 @@ func (c *client) isUnfenced() bool {
 }
 
 // readKeys records the fresh replies, and returns the first error among the others.
-func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, isStrict bool) (firstErr error) {
+func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, isStrict bool) error {
+	_, err := c.fetchReads(ctx, server, keys, isStrict)
+	return err
+}
+
+// fetchReads is readKeys, and also returns the fresh replies.
+func (c *client) fetchReads(ctx context.Context, server keyServer, keys []string, isStrict bool) (reads []read, firstErr error) {
 	pipeline := server.Pipeline()
 	commands := make([]*redis.Cmd, len(keys))
 	for index, key := range keys {
@@ -83,8 +89,9 @@ func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, 
 			continue
 		}
 		c.oracle.recordRead(r)
+		reads = append(reads, r)
 	}
-	return firstErr
+	return reads, firstErr
 }
 
 func (r *read) parseReply(command *redis.Cmd) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
 )
@@ -29,6 +30,7 @@ var fleetActions = []action{
 	newOperatorAction("pause-cache", 2, func(r *stepRun) error { return r.pauseProcess(r.drawNodes()[0]) }, "change", "truncate", "change-mapping", "change-many-rows"),
 	newOperatorAction("restart-gateway", 2, func(r *stepRun) error { return r.restartProcess(r.fleet.listKeyServers()[0]) }, "change", "truncate", "replace-log"),
 	newOperatorAction("wipe-region", 3, wipeRegion, "change", "truncate", "change-many-rows"),
+	newOperatorAction("stop-shard", 3, stopShard, "change", "truncate", "change-mapping", "switch-over"),
 	newOperatorAction("replace-log", 1, replaceLog).withScope(scopeFleet),
 }
 
@@ -36,18 +38,13 @@ var fleetActions = []action{
 func (r *stepRun) exportAndInstall(flags ...string) error {
 	directory := filepath.Join(r.fleet.directory, r.expandTemplate("export-{new}"))
 	arguments := slices.Concat([]string{"export", "--output", directory, "--rows-per-second", pickOne(r.random, "200", "1000", "20000")}, flags, r.shard.flags)
-	ctx, cancel := context.WithTimeout(r.ctx, exportTimeout)
-	defer cancel()
-	result := make(chan error, 1)
-	r.goroutines.Go(func() {
-		result <- retryUntilTimeout(ctx, exportTimeout, func() error {
-			return errors.Join(os.RemoveAll(directory), r.fleet.runCommand(ctx, arguments...))
-		})
+	awaitExport := r.startCommand(exportTimeout, func(ctx context.Context) error {
+		return errors.Join(os.RemoveAll(directory), r.fleet.runCommand(ctx, arguments...))
 	})
 	if err := r.runNested(); err != nil {
 		return err
 	}
-	exportErr := <-result
+	exportErr := awaitExport()
 	r.recordOutcome("export", exportErr)
 	if exportErr != nil {
 		return nil
@@ -63,6 +60,17 @@ func (r *stepRun) exportAndInstall(flags ...string) error {
 	}
 	defer r.sleepPastBound()
 	return r.fleet.startProcesses(nodes...)
+}
+
+// startCommand repeats attempt in the background until it succeeds or timeout has passed.
+func (r *stepRun) startCommand(timeout time.Duration, attempt func(context.Context) error) (awaitResult func() error) {
+	result := make(chan error, 1)
+	r.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, timeout)
+		defer cancel()
+		result <- retryUntilTimeout(ctx, timeout, func() error { return attempt(ctx) })
+	})
+	return func() error { return <-result }
 }
 
 // drawNodes returns at least one of the shard's cache nodes.
@@ -116,6 +124,23 @@ func wipeRegion(r *stepRun) error {
 		}
 	}
 	return errors.Join(r.runNested(), r.fleet.startProcesses(nodes...))
+}
+
+// stopShard runs the nested steps while a shard is down. The keys of the others must stay readable.
+func stopShard(r *stepRun) error {
+	processes := append([]*localcluster.Process{r.shard.origin, r.shard.log}, r.shard.nodes...)
+	if err := killProcesses(r.ctx, processes...); err != nil {
+		return err
+	}
+	otherKeys := slices.DeleteFunc(r.target.listKeys(0, firstColdRow), func(key string) bool {
+		return r.fleet.shards[keyspace.ShardCount(r.fleet.shardCount).LocateKey([]byte(key))] == r.shard
+	})
+	if r.isTopLevel() {
+		if err := r.checkReadableAtGateways("another shard was down", otherKeys); err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.runNested(), r.fleet.startProcesses(processes...))
 }
 
 // checkReadableAtGateways reads keys of the target strictly.

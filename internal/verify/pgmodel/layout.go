@@ -26,10 +26,11 @@ var minimalLayout = layout{shardCount: 1, regionCount: 1, nodeCount: 1}
 
 func drawLayout(random *rand.Rand) layout {
 	return pickOne(random, minimalLayout,
-		layout{shardCount: 1, regionCount: 1, nodeCount: 1, hasGateways: true},
 		layout{shardCount: 1, regionCount: 1, nodeCount: 2, hasGateways: true},
 		layout{shardCount: 1, regionCount: 2, nodeCount: 1, hasGateways: true},
-		layout{shardCount: 1, regionCount: 2, nodeCount: 2})
+		layout{shardCount: 1, regionCount: 2, nodeCount: 2},
+		layout{shardCount: 2, regionCount: 1, nodeCount: 1, hasGateways: true},
+		layout{shardCount: 2, regionCount: 2, nodeCount: 1, hasGateways: true})
 }
 
 // shard is the processes that serve one range of slots.

@@ -13,6 +13,9 @@ import (
 // stalenessBound is the age from which a replaced value must not be served as fresh.
 const stalenessBound = 2 * time.Second
 
+// sourceOrigin is the source of a miss in every region.
+const sourceOrigin = "origin"
+
 const timeLayout = "15:04:05.000"
 
 // period bounds the time in which a key had a value. Consecutive periods overlap,

@@ -58,7 +58,7 @@ type action struct {
 	run     func(*stepRun) error
 }
 
-var actions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions)
+var actions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions, warmActions)
 
 func findAction(name string) *action {
 	index := slices.IndexFunc(actions, func(a action) bool { return a.name == name })
@@ -103,9 +103,28 @@ func drawPlan(random *rand.Rand, stepCount, depth int, related []string) (p plan
 		if s.action.isNesting && depth < maxNestingDepth {
 			s.nested = drawPlan(random, random.IntN(4-depth), depth+1, s.action.related)
 		}
+		if depth == 0 && s.action.isConfined() && s.seed%3 > 0 {
+			s.nested = s.nested.confineToTable(s.getTableIndex())
+		}
 		p = append(p, s)
 	}
 	return p
+}
+
+// isConfined reports whether the action must leave the other table undisturbed.
+func (a *action) isConfined() bool { return impactsByScope[a.scope].onOthers == impactNone }
+
+// confineToTable moves the steps to one table, and removes those that would still disturb the other.
+// Few plans with nested steps would test the isolation of tables by chance.
+func (p plan) confineToTable(tableIndex int) (kept plan) {
+	for _, s := range p {
+		s.seed = s.seed/tableCount*tableCount + uint64(tableIndex)
+		s.nested = s.nested.confineToTable(tableIndex)
+		if s.action.isConfined() && s.getTableIndex() == tableIndex {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // removeActions replaces the steps of the named actions by their nested steps.

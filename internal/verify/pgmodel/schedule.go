@@ -51,7 +51,7 @@ type Options struct {
 	// Executable is the absolute path of lodestar.
 	Executable string
 	// IsFirstRelease limits the schedule to the settings and promises of the first release: mappings without
-	// writes and columns, keys of one column, no reload, no isolation of tables, and no detection of a silent connection.
+	// writes and columns, keys of one column, no reload or warm, one node, no isolation of tables, and no detection of a silent connection.
 	IsFirstRelease bool
 	// Template is from NewTemplate.
 	Template *postgrestest.Server
@@ -104,6 +104,9 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 		}
 	}
 	steps = steps.removeActions(options.Without)
+	if options.IsFirstRelease {
+		steps = steps.removeActions([]string{"warm", "warm-empty-fleet"})
+	}
 	trace, err := os.Create(filepath.Join(options.Directory, "steps.log"))
 	if err != nil {
 		return err
@@ -126,6 +129,7 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 func (s *schedule) start() error {
 	random := rand.New(rand.NewPCG(s.options.Seed, setupStream))
 	s.cluster = &cluster{topology: drawTopology(random, s.options.Template.Version)}
+	s.cluster.copiesSlot = s.cluster.copiesSlot && !s.options.IsFirstRelease
 	if s.options.IsFirstRelease && s.cluster.sessionAttributes != "" {
 		s.cluster.sessionAttributes = "primary"
 	}

@@ -110,7 +110,7 @@ func (h *shopHistory) checkPage(gateway string, page *shopPage) error {
 		if latency > latencyGoal {
 			counts.late++
 		}
-		if reply.Source == "origin" {
+		if reply.Source == sourceOrigin {
 			counts.fromOrigin++
 		}
 		r := &read{server: gateway, key: reply.Key, value: reply.Value, source: reply.Source, version: reply.Version, sentAt: sentAt, repliedAt: repliedAt}
@@ -142,7 +142,7 @@ func (h *shopHistory) mayHaveDiscarded(f *shopFamily, from, to time.Time) bool {
 	return slices.ContainsFunc(h.phases[h.findPhaseIndex(from):h.findPhaseIndex(to)+1], func(p *shopPhase) bool { return p.discarded == f })
 }
 
-// checkAvailability returns an error if the families that a step does not affect have lost over maxLostShare of their reads.
+// checkAvailability returns an error if the families that a step does not affect are not warm, or have lost over maxLostShare of their reads.
 func (h *shopHistory) checkAvailability(maxLostShare float64) (losses error) {
 	offeredCount, lostCount := 0, 0
 	for _, phase := range h.phases {
@@ -153,6 +153,9 @@ func (h *shopHistory) checkAvailability(maxLostShare float64) (losses error) {
 			}
 			if counts.offered == counts.lost {
 				return fmt.Errorf("%s: no read of %s was answered: %s", phase.name, f.name, counts.firstError)
+			}
+			if counts.fromOrigin > 0 {
+				return fmt.Errorf("%s: %d reads of %s needed the origin, expected a warm cache", phase.name, counts.fromOrigin, f.name)
 			}
 			offeredCount += counts.offered
 			lostCount += counts.lost

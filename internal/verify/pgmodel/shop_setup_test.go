@@ -90,6 +90,10 @@ func (s *shop) runCommand(arguments ...string) {
 	requireNoError(s.t, s.fleet.runCommand(s.t.Context(), arguments...))
 }
 
+func (s *shop) warmFleet(familyNames ...string) {
+	s.runCommand(append([]string{"warm", "--rows-per-second=200000"}, familyNames...)...)
+}
+
 // addMappings edits the config file, and prepares the database for it.
 func (s *shop) addMappings(families ...*shopFamily) {
 	for _, f := range families {

@@ -72,6 +72,7 @@ func (s *shop) addCurrency() {
 
 func (s *shop) rewriteStock() {
 	s.runSQL("ALTER TABLE stock ALTER quantity TYPE bigint")
+	s.warmFleet(stockFamily.name)
 	s.sleepPastBound()
 }
 
@@ -91,6 +92,7 @@ func (s *shop) addRatings() {
 	s.addMappings(ratingFamily)
 	s.runCommand("reload")
 	s.startSeller(ratingFamily)
+	s.warmFleet(ratingFamily.name)
 	s.sleepPastBound()
 }
 
@@ -122,6 +124,7 @@ func TestShop(t *testing.T) {
 	for _, f := range firstFamilies {
 		s.startSeller(f)
 	}
+	s.warmFleet()
 	s.startShoppers(python)
 	for _, step := range shopSteps {
 		s.history.startPhase(&step)

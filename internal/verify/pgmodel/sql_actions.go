@@ -64,6 +64,7 @@ var dataActions = []action{
 		"SAVEPOINT parent; SAVEPOINT child; {update}; RELEASE child; {bulk}; {change}; ROLLBACK TO parent; {upsert}", "{update}; {bulk}; SELECT 1 / 0",
 		"{update}; SAVEPOINT renamed; {swap_columns}; {swap_labels}; {update}; {bulk}; ROLLBACK TO renamed; {update}", "{swap_columns}; {swap_labels}; {update}; {bulk}; SELECT 1 / 0\n{update}").withWeight(3),
 	{name: "change-many-rows", weight: 6, isNesting: true, related: manyRowsRelated, run: changeManyRows},
+	action{name: "change-both-tables", weight: 3, scope: scopeOutage, run: changeBothTables}.withStandby(),
 	{name: "hold-transaction", weight: 4, isNesting: true, run: holdTransaction},
 	{name: "prepare-transaction", weight: 2, isNesting: true, related: []string{"restart-database", "fail-over", "restart-origin", "drop-slot"}, run: prepareTransaction},
 }
@@ -164,7 +165,7 @@ func attachBriefly(r *stepRun) error {
 	return nil
 }
 
-var manyRowsRelated = []string{"change-many-rows", "change", "restart-origin", "restart-origin", "restart-database", "drop-connections", "truncate", "swap-columns", "wipe-cache", "export"}
+var manyRowsRelated = []string{"change-many-rows", "change", "change-both-tables", "restart-origin", "restart-origin", "restart-database", "drop-connections", "truncate", "swap-columns", "wipe-cache", "export"}
 
 // changeManyRows starts the nested steps while the origin is still applying a large transaction.
 func changeManyRows(r *stepRun) error {
@@ -174,6 +175,17 @@ func changeManyRows(r *stepRun) error {
 	r.revealRowsDuring(func() { r.runSQL("{update}", "{change}") })
 	_ = clock.Sleep(r.ctx, time.Duration(r.random.IntN(300))*time.Millisecond) // runSteps reports a cancellation.
 	return r.runSteps(r.step.nested)
+}
+
+func changeBothTables(r *stepRun) error {
+	var statements string
+	for _, t := range r.tables {
+		statements += newExpander(t.tableSchema, r.random, r.tokens, firstQuietRow, rowCount).expandTemplate(pickOne(r.random, "{update}; {change}; ", "{update}; {many_rows}; {change}; "))
+	}
+	r.revealRowsDuring(func() {
+		r.awaitCommit(statements, func() error { return r.tables[0].runSharedTransaction(r.ctx, statements, r.tables[1:]...) })
+	})
+	return nil
 }
 
 // holdTransaction keeps a transaction open during the nested steps.

@@ -144,17 +144,24 @@ func (t *table) sampleLateWrites(ctx context.Context) error {
 
 // runTransaction commits statements as one transaction.
 func (t *table) runTransaction(ctx context.Context, statements string) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err := t.sampleCommittedLocked(ctx); err != nil {
-		return err
+	return t.runSharedTransaction(ctx, statements)
+}
+
+// runSharedTransaction is runTransaction for statements that also change others, which follow t in the schedule's tables.
+func (t *table) runSharedTransaction(ctx context.Context, statements string, others ...*table) error {
+	for _, changed := range append([]*table{t}, others...) {
+		changed.mutex.Lock()
+		defer changed.mutex.Unlock()
+		if err := changed.sampleCommittedLocked(ctx); err != nil {
+			return err
+		}
 	}
 	if t.commitsLocally.Load() {
 		statements = "SET LOCAL synchronous_commit = local; " + statements
 	}
 	_, err := queryText(ctx, t.conn, "BEGIN; "+statements)
 	if err == nil {
-		err = t.commitLocked(ctx, t.conn)
+		err = t.commitLocked(ctx, t.conn, others...)
 	}
 	if err != nil {
 		_, _ = queryText(ctx, t.conn, "ROLLBACK") // If this fails, the connection is closed.
@@ -173,10 +180,12 @@ func (t *table) commitOpenTransaction(ctx context.Context, conn *pgconn.PgConn, 
 	return t.commitLocked(ctx, conn)
 }
 
-func (t *table) commitLocked(ctx context.Context, conn *pgconn.PgConn) error {
-	s, err := takeSample(ctx, conn, t.tableSchema)
-	if err != nil {
-		return err
+func (t *table) commitLocked(ctx context.Context, conn *pgconn.PgConn, others ...*table) (err error) {
+	samples := map[*table]*sample{}
+	for _, changed := range append([]*table{t}, others...) {
+		if samples[changed], err = takeSample(ctx, conn, changed.tableSchema); err != nil {
+			return err
+		}
 	}
 	sentAt := time.Now()
 	_, err = queryText(ctx, conn, "COMMIT")
@@ -184,9 +193,11 @@ func (t *table) commitLocked(ctx context.Context, conn *pgconn.PgConn) error {
 		return err
 	}
 	// After any other error the state may have been visible, so it is allowed until the next sample.
-	t.recordSampleLocked(s)
-	values := s.listValues(t.families[0])
-	maps.DeleteFunc(t.acknowledged, func(ordinal int, expected string) bool { return !strings.Contains(values[ordinal], expected) })
+	for changed, s := range samples {
+		changed.recordSampleLocked(s)
+		values := s.listValues(changed.families[0])
+		maps.DeleteFunc(changed.acknowledged, func(ordinal int, expected string) bool { return !strings.Contains(values[ordinal], expected) })
+	}
 	return err
 }
 
