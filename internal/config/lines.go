@@ -48,14 +48,16 @@ type lineIndexer struct {
 	parser   unstable.Parser
 	lines    lineIndex
 	problems []problem
+	// elementCounts holds the length so far of each array of tables.
+	elementCounts map[string]int
 }
 
 // indexLines also reports a setting that is given twice in different letter
 // case, which the decoder accepts. It stops at a syntax error.
 func indexLines(content []byte) (lineIndex, []problem) {
-	indexer := lineIndexer{lines: lineIndex{}}
+	indexer := lineIndexer{lines: lineIndex{}, elementCounts: map[string]int{}}
 	indexer.parser.Reset(content)
-	table, elementCounts := "", map[string]int{}
+	var table string
 	for indexer.parser.NextExpression() {
 		expression := indexer.parser.Expression()
 		if expression.Kind == unstable.KeyValue {
@@ -65,12 +67,20 @@ func indexLines(content []byte) (lineIndex, []problem) {
 		var line int
 		table, line = indexer.readKey("", expression)
 		if expression.Kind == unstable.ArrayTable {
-			elementCounts[table]++
-			table = fmt.Sprintf("%s[%d]", table, elementCounts[table]-1)
+			indexer.elementCounts[table]++
+			table = indexer.selectLastElement(table)
 		}
 		indexer.lines[table] = line
 	}
 	return indexer.lines, indexer.problems
+}
+
+// selectLastElement returns path, with the index of its latest element if it is an array of tables.
+func (x *lineIndexer) selectLastElement(path string) string {
+	if count := x.elementCounts[path]; count > 0 {
+		return fmt.Sprintf("%s[%d]", path, count-1)
+	}
+	return path
 }
 
 // readKey returns the path of node's key inside table.
@@ -81,7 +91,7 @@ func (x *lineIndexer) readKey(table string, node *unstable.Node) (path string, l
 		if path != "families" { // Only the names of families are case-sensitive.
 			part = strings.ToLower(part)
 		}
-		path, line = strings.TrimPrefix(path+"."+part, "."), x.parser.Shape(parts.Node().Raw).Start.Line
+		path, line = strings.TrimPrefix(x.selectLastElement(path)+"."+part, "."), x.parser.Shape(parts.Node().Raw).Start.Line
 		if _, isPresent := x.lines[path]; !isPresent && !parts.IsLast() {
 			x.lines[path] = line
 		}
