@@ -120,15 +120,15 @@ func (s *shop) startFleet(families ...*shopFamily) {
 	s.addMappings(families...)
 	s.runCommand("init")
 	requireNoError(s.t, s.fleet.startProcesses(s.fleet.processes...))
-	s.waitUntilReadable()
+	s.waitUntilReadable(productFamily)
 }
 
-// waitUntilReadable waits until every gateway answers STRICT reads, which need the database.
-func (s *shop) waitUntilReadable() {
+// waitUntilReadable waits until every gateway answers STRICT reads of f, which need the database.
+func (s *shop) waitUntilReadable(f *shopFamily) {
 	const probedKeyCount = 64
 	var keys []string
 	for index := range probedKeyCount {
-		keys = append(keys, fmt.Sprintf(productFamily.getKeyFormat(""), index+1))
+		keys = append(keys, fmt.Sprintf(f.getKeyFormat(f.qualifiers[0]), index+1))
 	}
 	c := newClient(s.fleet, &oracle{}, nil)
 	defer c.close()

@@ -82,8 +82,8 @@ func (s *shop) repriceProducts() {
 	sentAt := time.Now()
 	s.runOnConnection(conn, "COMMIT")
 	s.history.cents.recordCommit("50", sentAt)
-	s.waitUntilReadable()
-	s.t.Logf("STRICT reads were answered %v after the repricing's COMMIT was sent", time.Since(sentAt).Round(time.Millisecond))
+	s.waitUntilReadable(priceFamily)
+	s.t.Logf("STRICT reads of prices were answered %v after the repricing's COMMIT was sent", time.Since(sentAt).Round(time.Millisecond))
 	s.sleepPastBound()
 }
 
@@ -106,7 +106,7 @@ func (s *shop) promoteStandby() {
 	requireNoError(s.t, s.primary.Stop("fast"))
 	_, err := runQuery(s.t.Context(), s.standby, "SELECT pg_promote()")
 	requireNoError(s.t, err)
-	s.waitUntilReadable()
+	s.waitUntilReadable(productFamily)
 }
 
 // TestShop takes a marketplace through the operations of docs/postgres.md, while redis-py reads through gateways and sellers write in SQL.
