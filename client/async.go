@@ -21,7 +21,7 @@ func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(resul
 	}
 	call.handle = handle
 	if ctx.Done() == nil {
-		c.driver.Post(&call.start)
+		c.driver.PostAsync(&call.start)
 		return
 	}
 	var posted sync.WaitGroup
@@ -30,7 +30,7 @@ func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(resul
 		posted.Wait()
 		call.cancelOperations(ctx.Err())
 	})
-	c.driver.Post(&call.start)
+	c.driver.PostAsync(&call.start)
 	posted.Done()
 }
 
@@ -49,7 +49,7 @@ func (c *call) runHandler() {
 	c.client.limiter.finishCall(len(c.keySizes))
 	// A cancellation that has started still refers to the operations.
 	if c.stopCancellation == nil || c.stopCancellation() {
-		c.handle, c.stopCancellation, c.values = nil, nil, c.values[:0]
+		c.handle, c.stopCancellation = nil, nil
 		c.release()
 	}
 }

@@ -31,7 +31,7 @@ type request struct {
 type call struct {
 	client         *Client
 	remainingCount int
-	// handle is nil if a caller waits for done. Otherwise values holds the bytes of all values.
+	// handle is nil if a caller waits for done.
 	handle func([]KeyResult)
 	values []byte
 
@@ -81,7 +81,7 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 }
 
 func (c *call) release() {
-	c.request.value = nil
+	c.request.value, c.values = nil, c.values[:0]
 	if cap(c.answers) <= maxPooledOperations && cap(c.values) <= maxPooledValueBytes {
 		c.client.callPool.Put(c)
 	}
@@ -96,7 +96,9 @@ func (c *Client) runCall(ctx context.Context, request *request, keys []string, r
 	defer c.limiter.finishCall(len(keys))
 	c.driver.Post(&call.start)
 	call.wait(ctx)
+	prefetch.Slice(call.values)
 	results = call.appendResults(results)
+	call.detachValues(results)
 	call.release()
 	return results
 }

@@ -40,8 +40,6 @@ type Client struct {
 	callPool     sync.Pool
 	limiter      callLimiter
 	timeoutError error
-	// slab is the unused part of the current allocation for values.
-	slab []byte
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address

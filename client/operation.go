@@ -109,27 +109,37 @@ func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	o.call.countDown()
 }
 
+// copyValue allocates nothing for a small value, because an allocation can make the turn wait for the collector.
 func (c *call) copyValue(value []byte) []byte {
-	if c.handle == nil || len(value) == 0 || len(value) > maxPooledValueBytes/4 {
-		return c.client.allocateValue(value)
+	if !c.isBuffered(len(value)) {
+		return append([]byte{}, value...)
 	}
 	start := len(c.values)
 	c.values = append(c.values, value...)
 	return slices.Clip(c.values[start:])
 }
 
-// allocateValue returns a copy that the caller can keep. It is called in a turn.
-func (c *Client) allocateValue(value []byte) []byte {
-	if len(value) == 0 || len(value) > maxSlabValueBytes {
-		return append([]byte{}, value...)
+// isBuffered reports whether a value of this size is in c.values.
+func (c *call) isBuffered(size int) bool {
+	return size > 0 && (size <= maxSlabValueBytes || c.handle != nil && size <= maxPooledValueBytes/4)
+}
+
+// detachValues moves the buffered values of results to memory that the caller can keep.
+func (c *call) detachValues(results []KeyResult) {
+	var slab []byte
+	remainingBytes := len(c.values)
+	for index := range results {
+		value := results[index].Value
+		if !c.isBuffered(len(value)) {
+			continue
+		}
+		if len(value) > len(slab) {
+			slab = make([]byte, min(remainingBytes, slabBytes))
+		}
+		size := copy(slab, value)
+		results[index].Value, slab = slab[:size:size], slab[size:]
+		remainingBytes -= size
 	}
-	if len(value) > len(c.slab) {
-		c.slab = make([]byte, slabBytes)
-	}
-	size := copy(c.slab, value)
-	copied := c.slab[:size:size]
-	c.slab = c.slab[size:]
-	return copied
 }
 
 func (o *operation) newError(outcome *router.Outcome) error {

@@ -107,6 +107,13 @@ func (d *Driver) Post(task *Task) {
 	}
 }
 
+// PostAsync is Post that never runs a turn in the caller's goroutine.
+func (d *Driver) PostAsync(task *Task) {
+	if d.tasks.push(task) && !d.isPolled.Load() {
+		go d.Do(func(clock.Instant) {})
+	}
+}
+
 func (d *Driver) postInput(task *Task) {
 	if d.inputs.push(task) {
 		d.Do(func(clock.Instant) {})

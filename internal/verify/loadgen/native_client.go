@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/keyspace"
@@ -20,7 +21,7 @@ var sources = [...]history.Source{
 // maxSeedCount bounds the addresses that a Go client is given.
 const maxSeedCount = 4
 
-// nativeClient is one Go client. Each of its calls blocks a goroutine.
+// nativeClient is one Go client.
 type nativeClient struct {
 	*region
 	client Client
@@ -45,7 +46,18 @@ func (r *region) connectNativeClient(ctx context.Context, index int) (*nativeCli
 
 func (n *nativeClient) Close() error { return n.client.Close() }
 
-func (n *nativeClient) startCall(c *call) { n.workers.Start(c) }
+func (n *nativeClient) startCall(c *call) {
+	fleet, isLodestar := n.client.(*client.Client)
+	if !isLodestar || c.operations[0].Kind.IsWrite() {
+		n.workers.Start(c)
+		return
+	}
+	keys, sent := formatKeys(c.operations), n.history.Now()
+	fleet.StartMGet(context.Background(), keys, func(results []client.KeyResult) {
+		c.failure = n.applyResults(c.operations, sent, results, nil)
+		n.finishCall(c)
+	}, selectReadOption(c.operations))
+}
 
 func (n *nativeClient) performCall(c *call) {
 	if c.operations[0].Kind.IsWrite() {
@@ -58,14 +70,20 @@ func (n *nativeClient) performCall(c *call) {
 }
 
 // performReads reads the keys of operations, which are of one Kind, in one MGet.
-func (n *nativeClient) performReads(ctx context.Context, operations []history.Operation) (failed failure) {
-	keys := formatKeys(operations)
-	option := client.AllowStale()
+func (n *nativeClient) performReads(ctx context.Context, operations []history.Operation) failure {
+	keys, sent := formatKeys(operations), n.history.Now()
+	results, callError := n.client.MGet(ctx, keys, selectReadOption(operations))
+	return n.applyResults(operations, sent, results, callError)
+}
+
+func selectReadOption(operations []history.Operation) client.ReadOption {
 	if operations[0].Kind == history.KindStrictGet {
-		option = client.Strict()
+		return client.Strict()
 	}
-	sent := n.history.Now()
-	results, callError := n.client.MGet(ctx, keys, option)
+	return client.AllowStale()
+}
+
+func (n *nativeClient) applyResults(operations []history.Operation, sent time.Duration, results []client.KeyResult, callError error) (failed failure) {
 	returned := n.history.Now()
 	var checkedCount int64
 	missing := client.KeyResult{Err: callError}
