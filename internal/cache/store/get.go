@@ -92,18 +92,20 @@ func (s *Store) readLargeBatch(lookups []Lookup, buffer []byte) (count int, grow
 }
 
 func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (count int, grown []byte) {
-	lastReadIndex := s.readCount.Add(uint64(len(lookups)))
+	firstReadIndex := s.readCount.Add(uint64(len(lookups))) - uint64(len(lookups)) + 1
 	for count < len(lookups) {
 		group := lookups[count:min(count+len(state.probes), len(lookups))]
 		s.prefetchGroup(group, &state)
 		hasLongValue := false
 		for index := range group {
-			state.probes[index].draw = getDraw(lastReadIndex - uint64(count))
+			state.probes[index].draw = getDraw(firstReadIndex + uint64(count))
 			outcome := s.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
 				outcome = s.retryRead(&group[index], state.probes[index].draw, &buffer, count == 0)
 			}
 			if outcome == readBufferTooSmall {
+				// Readers are pooled, so a simulation is repeatable only if no draw depends on the buffer's size.
+				s.readCount.Add(-uint64(len(lookups) - count))
 				return count, buffer
 			}
 			count++

@@ -46,6 +46,7 @@ type nativeStream struct {
 }
 
 func (s *nativeStream) HandleInput(data []byte) {
+	s.server.writeTrace("%v receives on a native connection: %.400q", s.server.process.machine, data)
 	s.input = append(s.input, data...)
 	if rest, isUpgrade := bytes.CutPrefix(s.input, []byte(native.FormatUpgradeCommand(native.Version2))); isUpgrade && s.handler == nil {
 		s.input = rest
