@@ -60,10 +60,10 @@ func (s *Set) EncodeFilter(partition keyspace.Partition) []byte {
 // AddKey records that the key with hash has a version.
 func (s *Set) AddKey(partition keyspace.Partition, hash keyspace.Hash) {
 	filter := s.filters[partition].Load()
-	if filter == nil {
+	if filter == nil || filter.IsComplete() && filter.MayContain(hash) {
 		return
 	}
-	if growthBytes := filter.GetGrowthBytes(); growthBytes > 0 && !filter.MayContain(hash) {
+	if growthBytes := filter.GetGrowthBytes(); growthBytes > 0 && filter.IsComplete() {
 		s.growFilter(filter, growthBytes)
 	}
 	filter.Add(hash)

@@ -129,7 +129,8 @@ func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot
 
 func (s *Store) createEntry(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
 	initial := s.getInitialUsage(hash, entry.Kind, mode)
-	request := allocation{plan: s.planEntry(entry), isSpeculative: mode == PutSpeculative}
+	request := allocation{isSpeculative: mode == PutSpeculative}
+	request.plan = s.planEntry(entry) // In the literal, it would be copied twice, which stalls store forwarding.
 	l := s.prepareLeaf(partition, hash, &request)
 	result := PutSkipped
 	if l != nil {

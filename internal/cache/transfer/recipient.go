@@ -227,8 +227,8 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	return true
 }
 
-// hasMemoryFor reports whether donor may get a further request. A connection is read one
-// chunk at a time, so this node holds one per donor. The others are in the network or at the donor.
+// hasMemoryFor reports whether donor may get a further request. A connection's buffers hold
+// one chunk, and briefly two. The others are in the network or at the donor.
 func (r *Recipient) hasMemoryFor(donor *donorState) bool {
 	if donor.requestCount == 0 {
 		return r.activeDonorCount*MaxChunkBytes < r.MaxBytes

@@ -4,21 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
-)
-
-const (
-	minReadBufferBytes = 4 << 10
-	// A reader yields after minYieldBytes of input. On one core it would otherwise drain a
-	// bulk transfer before the writers send the next requests, and then wait for them.
-	minYieldBytes = 64 << 10
 )
 
 // socket is the production Conn. Output accumulates while the previous write is
@@ -60,11 +50,6 @@ func (s *socket) Send(message wire.Message) {
 		s.loop.unflushed = append(s.loop.unflushed, s)
 	}
 }
-
-// readerOutput is the Output of the reading goroutine, which alone changes the version.
-type readerOutput struct{ *socket }
-
-func (o readerOutput) Send(message wire.Message) { o.appendOutput(message) }
 
 func (s *socket) appendOutput(message wire.Message) {
 	if bufferedBytes := s.GetBufferedBytes(); bufferedBytes > s.loop.MaxBufferedBytes {
@@ -146,87 +131,5 @@ func (s *socket) writeFrames(stream net.Conn) error {
 		case <-s.ctx.Done():
 			return nil
 		}
-	}
-}
-
-func (s *socket) readFrames(stream net.Conn) error {
-	owned := make([]byte, minReadBufferBytes)
-	buffer := owned
-	if _, err := io.ReadFull(stream, buffer[:len(wire.Preamble)]); err != nil {
-		return err
-	}
-	if preamble := buffer[:len(wire.Preamble)]; string(preamble) != wire.Preamble {
-		return fmt.Errorf("%w: %s sent preamble %q, expected %q", wire.ErrMalformed, stream.RemoteAddr(), preamble, wire.Preamble)
-	}
-	var parser wire.Parser
-	var messages []wire.Message
-	deliverMessages := func() {
-		for _, message := range messages {
-			if !s.isClosed {
-				s.Deliver(s, message, s.handler)
-			}
-		}
-	}
-	runTurn := func() {
-		receivedCount := len(messages)
-		if messages = AnswerFetches(s.handler, clock.Now(), messages, readerOutput{s}); len(messages) > 0 {
-			if _, isRequest := messages[0].(*wire.Fetch); isRequest {
-				s.loop.DoRequest(deliverMessages)
-			} else {
-				s.loop.Do(deliverMessages)
-			}
-		}
-		if len(messages) < receivedCount {
-			s.signalWriter()
-		}
-		clear(messages)
-		messages = messages[:0]
-		parser.Reset()
-	}
-	for filledBytes := 0; ; {
-		readBytes, err := stream.Read(buffer[filledBytes:])
-		if err != nil {
-			return err
-		}
-		filledBytes += readBytes
-		remainder := buffer[:filledBytes]
-		var neededBytes int
-		for {
-			var message wire.Message
-			if message, neededBytes, err = parser.ParseFrame(remainder); err != nil {
-				return err
-			}
-			if message == nil {
-				break
-			}
-			messages, remainder = append(messages, message), remainder[neededBytes:]
-			if parser.IsFull() {
-				runTurn()
-			}
-		}
-		if len(messages) > 0 {
-			runTurn()
-			if filledBytes >= minYieldBytes {
-				runtime.Gosched()
-			}
-		}
-		next := buffer
-		switch isShared := len(buffer) > maxOwnedBufferBytes; {
-		case neededBytes > max(len(buffer), maxOwnedBufferBytes):
-			next = acquireLargeBuffer(neededBytes)
-			next = next[:cap(next)]
-		case isShared && neededBytes <= len(owned):
-			next = owned
-		case !isShared && (filledBytes == len(owned) || neededBytes > len(owned)) && len(owned) < maxOwnedBufferBytes:
-			owned = make([]byte, min(max(2*len(owned), neededBytes), maxOwnedBufferBytes))
-			next = owned
-		}
-		if len(next) != len(buffer) {
-			copy(next, remainder)
-			releaseIfLarge(buffer)
-		} else if len(remainder) < filledBytes {
-			copy(buffer, remainder)
-		}
-		buffer, filledBytes = next, len(remainder)
 	}
 }
