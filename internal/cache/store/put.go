@@ -60,7 +60,8 @@ func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry
 	s.readers.waitForStarvedReads()
 	s.ageByReads()
 	root := &s.partitions[partition]
-	if l := s.findLeaf(root, hash); l != nil {
+	l := s.findLeaf(root, hash)
+	if l != nil {
 		var resident entryView
 		if found := s.findKey(l, hash, entry.Key, &resident); found.bucket != nil {
 			isUse := mode == PutDemanded || mode >= PutHot
@@ -81,7 +82,7 @@ func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry
 	if mode == PutUpdate || !isWithinLimits(entry) || s.readers.isClosed.Load() {
 		return PutSkipped, 0
 	}
-	return s.createEntry(partition, hash, entry, mode), 0
+	return s.createEntry(partition, l, hash, entry, mode), 0
 }
 
 func isWithinLimits(entry *keyspace.Entry) bool {
@@ -127,24 +128,30 @@ func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot
 	return PutStored
 }
 
-func (s *Store) createEntry(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
-	initial := s.getInitialUsage(hash, entry.Kind, mode)
-	request := allocation{isSpeculative: mode == PutSpeculative}
-	request.plan = s.planEntry(entry) // In the literal, it would be copied twice, which stalls store forwarding.
-	l := s.prepareLeaf(partition, hash, &request)
-	result := PutSkipped
-	if l != nil {
-		cell := s.allocateEntry(request.plan, getTag(hash))
-		s.encodeEntry(cell, request.plan, entry)
-		lock := &s.locks[getTag(hash)]
-		lock.beginWrite()
-		s.insertSlot(l, hash, cell, initial)
-		lock.endWrite()
-		s.addUsage(s.partitions[partition].live, 1, int64(len(entry.Key)+len(entry.Value)))
-		result = PutStored
+// createEntry requires the leaf of hash, or nil if the partition has none.
+func (s *Store) createEntry(partition keyspace.Partition, l *leaf, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
+	initial, plan := s.getInitialUsage(hash, entry.Kind, mode), s.planEntry(entry)
+	if !s.hasRoom(l, plan) {
+		defer s.updateResidentBytes()
+		l = s.prepareLeaf(partition, hash, &allocation{plan: plan, isSpeculative: mode == PutSpeculative})
+		if l == nil {
+			return PutSkipped
+		}
 	}
-	s.updateResidentBytes()
-	return result
+	cell := s.allocateEntry(plan, getTag(hash))
+	s.encodeEntry(cell, plan, entry)
+	lock := &s.locks[getTag(hash)]
+	lock.beginWrite()
+	s.insertSlot(l, hash, cell, initial)
+	lock.endWrite()
+	s.addUsage(s.partitions[partition].live, 1, int64(len(entry.Key)+len(entry.Value)))
+	return PutStored
+}
+
+// hasRoom reports whether an entry needs no new page, and nothing that prepareLeaf does.
+func (s *Store) hasRoom(l *leaf, plan entryPlan) bool {
+	return l != nil && int(l.entryCount) < s.maxLeafEntries && plan.chunkCount == 0 && s.arena.classes[plan.class].freeCount > 0 &&
+		s.arena.freePageCount >= s.reservePageCount && len(s.dropped) == 0
 }
 
 // prepareLeaf reserves memory for request and returns the leaf for hash, with a
