@@ -82,6 +82,10 @@ func TestOperatorCommandsOnShards(t *testing.T) {
 		t.Fatalf("status = %+v, expected every process, 2 shards and 300 keys", fleet)
 	}
 	f.waitForOutput(`cache-r1-1 +r1 +1 +ready +4 .*\ncache-r1-2 +r1 +0 +ready +2 `, "status", "--nodes")
+	runLodestar(t, "certs", "add-ca", "--dir", f.directory)
+	for _, step := range []string{"renew", "remove-old-ca"} {
+		runLodestar(t, "certs", step, "--dir", f.directory, "--wait", waitTimeout.String())
+	}
 	for _, key := range []string{firstShardKey, secondShardKey} {
 		f.waitForOutput("", "set", key, "new")
 		f.waitForOutput("^new$", "get", key, "--region", "r1")

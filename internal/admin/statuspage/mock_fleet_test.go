@@ -109,6 +109,9 @@ func (m *mockFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	if process.Role == pki.RoleLog {
 		process.Placement = &status.Placement{Epoch: 1, Lost: m.lostNodes, OwnedPartitions: map[string]int{}}
 		m.changeProcesses(pki.RoleCache, "", func(node *status.Process) {
+			if node.Shard != process.Shard {
+				return
+			}
 			process.Placement.Nodes = append(process.Placement.Nodes, node.Member)
 			process.Placement.OwnedPartitions[node.Name] = 30
 		})
