@@ -54,6 +54,12 @@ func (c ClientCounts) String() string {
 	return strings.Join(pairs, ",")
 }
 
+// HasRESPClients reports whether any client is not a Go client.
+func (c ClientCounts) HasRESPClients() bool {
+	c.byKind[history.ClientNative] = 0
+	return c != ClientCounts{}
+}
+
 // applyDefault replaces no client at all by one Go client.
 func (c ClientCounts) applyDefault() ClientCounts {
 	if c == (ClientCounts{}) {

@@ -188,12 +188,16 @@ func (r *routeText) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// SetShardCount divides the fleet into shards. It adds nodes and partitions until each shard has two of each per region.
+// SetShardCount divides the fleet into shards. It adds nodes and partitions until each shard has two of each per region,
+// and a gateway for RESP clients, whose pages span the shards.
 func (s *Scenario) SetShardCount(count int) {
 	s.Fleet.Shards = count
 	if count > 1 {
 		s.Fleet.NodesPerRegion = max(s.Fleet.NodesPerRegion, 2*count)
 		s.Fleet.Partitions = max(s.Fleet.Partitions, 2*int(s.Fleet.GetShardCount().GetMinPartitionCount()))
+	}
+	if count > 1 && s.Clients.HasRESPClients() {
+		s.Fleet.GatewaysPerRegion = max(s.Fleet.GatewaysPerRegion, 1)
 	}
 }
 
