@@ -54,7 +54,8 @@ func (r *stepRun) exportAndInstall(flags ...string) error {
 		return err
 	}
 	for _, node := range nodes {
-		if err := r.fleet.runCommand(r.ctx, "install-export", "--export", directory, "--data-dir", node.DataDir); err != nil {
+		install := append([]string{"install-export", "--export", directory, "--data-dir", node.DataDir}, r.shard.flags...)
+		if err := r.fleet.runCommand(r.ctx, install...); err != nil {
 			return err
 		}
 	}
