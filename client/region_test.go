@@ -54,3 +54,13 @@ func TestLargeSilentRegionWithABusyNodeFailsOverWithin130Milliseconds(t *testing
 		})
 	}
 }
+
+func TestReadThatAvoidsABusyNodeReturnsToItAfterARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 12)
+		key := fleet.putKey("price", fleet.nodes[0], "1")
+		fleet.nodes[0].reportQueue()
+		refuseAll(fleet.nodes[12], []string{key}, RefusalOverloaded)
+		requireAnswerFrom(t, fleet.connectClient(Options{}), key, "r0-0")
+	})
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,6 +143,24 @@ func TestPageDoesNotWaitForAShardThatHasBeenSilent(t *testing.T) {
 				t.Fatalf("results = %+v after %v, expected an answer and a refusal after one local round trip", results, elapsed)
 			}
 			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestPageDoesNotWaitLongForAShardThatIsStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		for _, node := range fleet.listNodes(1) {
+			node.SetReady(false)
+			node.SetHolding(true)
+			node.Evict(fleet.keys[1])
+		}
+		client := fleet.connectClient(Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), freshLimit)
+		defer cancel()
+		_, err := client.MGet(ctx, fleet.keys[:2])
+		if refusal := requireErrorType[*RefusedError](t, err); refusal.Code != RefusalNoRoute {
+			t.Errorf("refusal = %+v, expected RefusalNoRoute", refusal)
 		}
 	})
 }

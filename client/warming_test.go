@@ -60,10 +60,11 @@ func TestSlowWarmingOwnerIsSkipped(t *testing.T) {
 		key := fleet.putKeys(1)[0]
 		client := fleet.connectClient(Options{})
 		fleet.nodes[0].isPaused.Store(true)
-		time.AfterFunc(45*time.Millisecond, func() { fleet.nodes[0].isPaused.Store(false) })
-		requireAnswerFrom(t, client, key, "r1-0")
-		requireAnswerFrom(t, client, key, "r1-0")
-		time.Sleep(settleTime)
+		if counts, slowest := readPages(t, client, []string{key}, time.Millisecond, 100*time.Millisecond); counts["r1-0"] != 100 || slowest > regionRoundTrip+50*time.Millisecond {
+			t.Errorf("page counts = %v and the slowest took %v, expected r1-0 to answer all after at most 50 ms more than its round trip", counts, slowest)
+		}
+		fleet.nodes[0].isPaused.Store(false)
+		time.Sleep(20 * time.Millisecond)
 		requireAnswerFrom(t, client, key, "r0-0")
 	})
 }

@@ -92,6 +92,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	}
 	otherShards := followLogs(process, node)
 	server.attachNode(node, resp.Options{Shedder: node.GetShedder(), Shard: fleet.GetShard(), OtherShards: otherShards})
+	server.native.CoreCount = runtime.GOMAXPROCS(0)
 	server.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
 		// A fleet that needs no credentials cannot tell a gateway from an application.
 		return grant.GetUser() == secrets.GatewayUser || grant == process.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite

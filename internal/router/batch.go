@@ -20,7 +20,8 @@ const (
 type linkBatch struct {
 	routing.Batch
 	needsPing bool
-	sentAt    clock.Instant
+	// requestedAt is when the link last sent operations.
+	requestedAt clock.Instant
 	// control holds the frames that precede the next operations.
 	control []byte
 }
@@ -70,7 +71,7 @@ func (s *linkSender) GetOutput() routing.Output {
 func (s *linkSender) SendOutput(isRound bool) {
 	r, l := s.router, s.link
 	if isRound {
-		if !l.hasOutput() || l.status.Warming != "" && r.now.Sub(l.batch.sentAt) < warmingMessageSpacing {
+		if !l.hasOutput() || l.status.Warming != "" && r.now.Sub(l.batch.requestedAt) < warmingMessageSpacing {
 			return
 		}
 		l.addRoundPing(r.now)
@@ -99,13 +100,13 @@ func (r *Router) sendQueued(l *link) {
 			l.RecordPing(r.now)
 		}
 		l.batch.control, l.batch.needsPing = nil, false
-		if !isBlocked {
+		if !isBlocked && l.attempts.countUnsent() > 0 {
+			l.batch.requestedAt = r.now
 			frames = r.appendOperations(frames, l)
 		}
 		r.batches.frames = frames
 		if len(frames) > 0 {
 			r.statistics.MessageCount++
-			l.batch.sentAt = r.now
 			l.connection.socket.Write(frames)
 		}
 	}

@@ -25,7 +25,9 @@ const (
 	// hedgeDelay is longer than a miss that crosses regions twice, and leaves one
 	// more round trip within flow.LatencyTarget.
 	hedgeDelay = 150 * time.Millisecond
-	hedgeShare = 0.05
+	// remoteHedgeMargin follows the round trip to another region. Such a read has less time left, and its hedge goes farther.
+	remoteHedgeMargin = 70 * time.Millisecond
+	hedgeShare        = 0.05
 	// HedgePause follows a node's refusal for the origin's budget. Its slow reads then
 	// wait for admission, as a hedge on another node would.
 	HedgePause = time.Second
@@ -43,9 +45,29 @@ func (r *Router) route(operation *Operation) { r.routeTo(operation, r.selectTarg
 
 func (r *Router) selectTarget(operation *Operation) *link {
 	if target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation)); target != nil {
+		if target.throttle.IsRefused(operation.page.rank) {
+			return cmp.Or(r.selectRelief(operation, target), target)
+		}
 		return target
 	}
+	r.limitWaitForShard(operation)
 	return r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
+}
+
+// selectRelief returns an owner that can take an operation for which the node of overloaded has no capacity, or nil.
+func (r *Router) selectRelief(operation *Operation, overloaded *link) *link {
+	// A region's own overload stays there (I9).
+	if overloaded.role != roleNode || overloaded.region.isLocal && !overloaded.isOutlier {
+		return nil
+	}
+	s, rank := r.locateShard(operation), operation.page.rank
+	if remote := s.findRemoteOwner(operation.slot, healthReady, overloaded); remote != nil && remote.status.Load == flow.LoadNormal && !remote.throttle.IsRefused(rank) && remote.status.Warming == "" {
+		return remote
+	}
+	if local := s.findLocalOwner(operation.slot, healthReady, overloaded); local != nil && !local.throttle.IsRefused(rank) && !s.isWarming(local, operation.slot) {
+		return local
+	}
+	return nil
 }
 
 func (r *Router) routeTo(operation *Operation, target *link) {
@@ -201,17 +223,24 @@ func (r *Router) rerouteSent(l *link) {
 	}
 }
 
-// handleSlowAttempts visits each attempt that reaches hedgeDelay, once. It watches its
+func (l *link) getHedgeDelay() time.Duration {
+	if l.region == nil || l.region.isLocal {
+		return hedgeDelay
+	}
+	return min(l.region.roundTrip+remoteHedgeMargin, hedgeDelay)
+}
+
+// handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its
 // deadline, and hedges it to an owner with spare capacity while the budget lasts.
 func (r *Router) handleSlowAttempts(l *link) {
 	// An overloaded region is slow for every read, and a gateway hedges by itself.
 	canHedge := l.role == roleNode && (l.status.Load == flow.LoadNormal || l.isOutlier) && r.now >= l.hedgesResumeAt
-	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-hedgeDelay)) {
+	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-l.getHedgeDelay())) {
 		if operation == nil {
 			continue
 		}
 		r.timers.watch(operation)
-		if !canHedge || !operation.isRead() || operation.primary.link != l || operation.secondary.link != nil {
+		if !canHedge || !operation.isRead() || operation.primary.link != l || operation.secondary.link != nil && !operation.secondary.isResidentOnly() {
 			continue
 		}
 		s := r.locateShard(operation)
@@ -223,6 +252,7 @@ func (r *Router) handleSlowAttempts(l *link) {
 		target = cmp.Or(target, s.findRemoteOwner(operation.slot, healthReady, l))
 		if target != nil && target.status.Load == flow.LoadNormal && s.hedges.TakeRetry(r.now) {
 			r.statistics.HedgeCount++
+			operation.secondary.detach()
 			operation.secondary = r.addAttempt(operation, target)
 			r.batches.Expedite(&target.batch.Batch)
 		}

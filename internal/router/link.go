@@ -100,7 +100,8 @@ type link struct {
 	hedgesResumeAt clock.Instant
 	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
 	residentCursor, residentEndID uint64
-	residentResumesAt             clock.Instant
+	// No further one is sent until input follows residentExpiredAt.
+	residentExpiredAt clock.Instant
 }
 
 // isStarting reports whether the link's first connection attempt has yet to end.
@@ -120,7 +121,7 @@ func (l *link) computeHealth() health {
 }
 
 func (r *Router) addLink(linkRole role, member wire.Member) *link {
-	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never, residentResumesAt: clock.Never}
+	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never, residentExpiredAt: clock.Never}
 	l.batch.Sender = &linkSender{r, l}
 	r.links = append(r.links, l)
 	r.dial(l)

@@ -80,6 +80,8 @@ type progress struct {
 	stage               stage
 	routeCount          uint8
 	isHot, isRedirected bool
+	// hasShortDeadline is true if deadline is that of a shard without a ready node.
+	hasShortDeadline bool
 }
 
 // page holds what the operations of one Submit share.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/network/routing"
 )
 
@@ -11,8 +12,6 @@ const (
 	// failoverMessageSpacing applies to the links that a failover makes busy, because
 	// reads that cross regions have less time to spare.
 	failoverMessageSpacing = 60 * time.Microsecond
-	// maxRoundInterval leaves time for two rounds and a miss in another region within flow.LatencyTarget.
-	maxRoundInterval = 40 * time.Millisecond
 	// maxWidePoolSize is the number of callers from which their pages fill the batches of a round.
 	maxWidePoolSize = 128
 
@@ -44,12 +43,12 @@ func (e Economy) scaleLinkCount(count int) int {
 // SetEconomy takes effect at the next tick.
 func (r *Router) SetEconomy(economy Economy) { r.economy = economy }
 
-// updatePace takes the number of links that have operations.
-func (r *Router) updatePace(busyLinkCount int) {
+func (r *Router) updatePace() {
 	pace := routing.ComputeNearPace(r.economy.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
+	busyLinkCount, requestedSpacing := r.describeBusyLinks()
 	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.economy.scaleLinkCount(busyLinkCount)))
-	pace.RoundInterval = min(pace.RoundInterval, maxRoundInterval)
 	r.batches.Pace = pace
+	r.batches.Pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxBatchSpacing)
 	// A growing backlog looks like a fixed pool of callers, and must not end the rounds to many nodes.
 	switch {
 	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:
@@ -59,6 +58,18 @@ func (r *Router) updatePace(busyLinkCount int) {
 	default:
 		r.batches.MaxPoolSize = 1
 	}
+}
+
+// describeBusyLinks counts the links that have operations, and returns the mean spacing that their nodes ask for.
+func (r *Router) describeBusyLinks() (count int, meanSpacing time.Duration) {
+	var totalSpacing time.Duration
+	for _, l := range r.links {
+		if l.attempts.openCount > 0 || r.now.Sub(l.batch.requestedAt) < r.batches.Pace.RoundInterval {
+			count++
+			totalSpacing += l.status.BatchSpacing
+		}
+	}
+	return count, totalSpacing / time.Duration(max(count, 1))
 }
 
 // roundDetector recognizes the periods in which nearly all messages leave in rounds.

@@ -13,8 +13,8 @@ import (
 const (
 	// warmingMessageSpacing is the least time between rounds to a warming node, because its messages slow its transfer.
 	warmingMessageSpacing = 12 * time.Millisecond
-	// residentPause follows a resident read that the node did not answer in time.
-	residentPause = time.Second
+	// residentTimeout is how long a resident read waits after its round.
+	residentTimeout = 25 * time.Millisecond
 )
 
 // tryResidentRead gives a new read to its local owner, if only the owner's warming made the router select target.
@@ -24,7 +24,7 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 	}
 	s := target.shard
 	owner := s.findLocalOwner(operation.slot, healthReady, nil)
-	if owner == nil || owner.isOutlier || owner.status.Load != flow.LoadNormal || r.now < owner.residentResumesAt || owner.connection.handshake.Version < native.Version2 {
+	if owner == nil || owner.isOutlier || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentExpiredAt || owner.connection.handshake.Version < native.Version2 {
 		return false
 	}
 	operation.primary = r.addAttempt(operation, owner)
@@ -33,16 +33,21 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 	return true
 }
 
-// expireResidentReads takes the resident reads that have missed a round to another region.
+// isResidentOnly reports whether a refers to a resident read.
+func (a attemptRef) isResidentOnly() bool {
+	return a.link != nil && a.link.attempts.getSlot(a.id).isResidentOnly
+}
+
+// expireResidentReads takes the late resident reads to another region. l may still answer them first.
 func (r *Router) expireResidentReads(l *link) {
 	if l.residentEndID <= max(l.residentCursor, l.attempts.firstID) {
 		return
 	}
-	timeout := warmingMessageSpacing + r.batches.Pace.RoundInterval + flow.TargetQueueDelay
+	timeout := max(warmingMessageSpacing, r.batches.Pace.RoundInterval) + residentTimeout
 	for id, operation := range l.attempts.listAddedBefore(&l.residentCursor, r.now.Add(-timeout)) {
 		if operation != nil && l.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{l, id}) {
-			l.residentResumesAt = r.now.Add(residentPause)
-			operation.primary.detach()
+			l.residentExpiredAt = r.now
+			operation.primary, operation.secondary = attemptRef{}, operation.primary
 			r.route(operation)
 		}
 	}

@@ -84,7 +84,7 @@ func (t *routeTable) selectLink(operation *Operation, level health, excluded *li
 		}
 	}
 	if owner != nil {
-		return t.avoidOutlier(t.avoidWarmingOwner(owner, operation.slot, excluded), operation.slot, excluded)
+		return t.avoidOutlier(t.avoidWarmingOwner(owner, operation.slot, excluded), operation, excluded)
 	}
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
 	index := uint(operation.slot)
@@ -135,11 +135,11 @@ func (t *routeTable) avoidWarmingOwner(owner *link, slot keyspace.Slot, excluded
 }
 
 // avoidOutlier selects an owner with spare capacity in another region while owner is an outlier.
-func (t *routeTable) avoidOutlier(owner *link, slot keyspace.Slot, excluded *link) *link {
-	if !owner.isOutlier {
+func (t *routeTable) avoidOutlier(owner *link, operation *Operation, excluded *link) *link {
+	if !owner.isOutlier || !operation.isRead() {
 		return owner
 	}
-	if remote := t.findRemoteOwner(slot, healthReady, excluded); remote != nil && remote.hasSpareCapacity() {
+	if remote := t.findRemoteOwner(operation.slot, healthReady, excluded); remote != nil && remote.hasSpareCapacity() {
 		return remote
 	}
 	return owner

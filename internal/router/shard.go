@@ -3,13 +3,18 @@ package router
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 )
+
+// unreadyShardTimeout bounds a read of a shard without a ready node. It covers a marked-stale reply from another region.
+const unreadyShardTimeout = 150 * time.Millisecond
 
 // shard is the state for one shard's keys. No failure of its nodes uses another shard's budgets.
 type shard struct {
@@ -146,5 +151,21 @@ func (r *Router) describeExcess(operation *Operation) string {
 		return "the pending write bytes of the key's shard exceed its part of MaxPendingWriteBytes"
 	default:
 		return ""
+	}
+}
+
+// limitWaitForShard keeps a read whose shard has no ready node from delaying the other shards' keys of its page or pipeline.
+func (r *Router) limitWaitForShard(operation *Operation) {
+	if deadline := r.now.Add(unreadyShardTimeout); r.shardCount > 1 && r.gateways.mode == modeNodes && operation.isRead() && deadline < operation.deadline {
+		operation.deadline, operation.hasShortDeadline = deadline, true
+		r.timers.watch(operation)
+	}
+}
+
+func (r *Router) expireOperation(operation *Operation) {
+	if operation.hasShortDeadline {
+		r.fail(operation, frontend.RefusalNoRoute, "no cache node of the key's shard is ready", nil)
+	} else {
+		r.Cancel(operation, ErrTimeout)
 	}
 }

@@ -33,15 +33,13 @@ func (r *Router) tick() {
 	pause := max(r.now.Sub(r.tickAt)-TickInterval, 0)
 	r.tickAt = r.now.Add(idleGatewayProbeInterval)
 	for len(r.timers) > 0 && r.timers[0].deadline <= r.now {
-		r.Cancel(r.timers[0], ErrTimeout)
+		r.expireOperation(r.timers[0])
 	}
 	r.rotateCredentials()
 	silentAt := r.detectStalls(pause)
 	// Every stall is known before any operation moves, so that none moves to a node that stalled at the same time.
 	r.updateHealth(r.links...)
-	busyLinkCount := 0
 	for _, l := range r.links {
-		busyLinkCount += min(l.attempts.openCount, 1)
 		dueAt := r.maintainLink(l)
 		r.tickAt = min(r.tickAt, dueAt)
 	}
@@ -53,7 +51,7 @@ func (r *Router) tick() {
 	r.updateGateways()
 	r.releaseParked()
 	r.discover()
-	r.updatePace(busyLinkCount)
+	r.updatePace()
 	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())
 	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
 		r.resumeTicks()

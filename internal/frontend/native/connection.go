@@ -54,6 +54,8 @@ type connection struct {
 	phase      phase
 	sentStatus Status
 	receivedAt clock.Instant
+	// countedPeriod is the latest period in which Server.senders has counted the connection.
+	countedPeriod int64
 	// progressAt is the time of the latest complete frame, or of the first bytes after a pause.
 	progressAt time.Time
 	// writtenAt is the time of the write that left bytes unsent, for which unsentBytes are reserved.
@@ -181,6 +183,7 @@ func (c *connection) getStatus(now time.Time) Status {
 	}
 	if c.output.version >= Version2 {
 		status.Capacity = c.server.getListing(now).capacity
+		status.BatchSpacing = c.server.senders.getSpacing()
 		status.Load = c.server.Shedder.GetLoad(c.receivedAt)
 	}
 	return status

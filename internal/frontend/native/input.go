@@ -216,6 +216,9 @@ func (in *input) handleFrame(frame Frame) (err error) {
 	}
 	switch frame.Type {
 	case TypeReads:
+		if coreCount := in.server.CoreCount; coreCount > 0 {
+			in.server.senders.recordBatch(in.receivedAt, &in.countedPeriod, coreCount)
+		}
 		in.decoder = newReadsDecoder(frame.Body)
 		if in.decoder.isPage {
 			in.page = newPage(in.now, in.decoder.timeout)

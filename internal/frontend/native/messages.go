@@ -109,6 +109,8 @@ type Capacity struct {
 	Weight uint16
 	// DirectoryDigest changes when a gateway enters or leaves the server's Directory. It is 0 without gateways.
 	DirectoryDigest uint32
+	// BatchSpacing is the least interval that a node asks of each sender that batches in rounds.
+	BatchSpacing time.Duration
 }
 
 // Code implements wire.Coder.
@@ -125,6 +127,7 @@ func (s *Status) Code(c *wire.Codec) {
 		wire.Int(c, &s.Load)
 		wire.Int(c, &s.Weight)
 		wire.Int(c, &s.DirectoryDigest)
+		wire.Int(c, &s.BatchSpacing)
 	})
 }
 

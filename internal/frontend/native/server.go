@@ -35,6 +35,8 @@ type Server struct {
 	GetGateways func() []Gateway
 	// GetShardPlacement returns the map of the shard with any index, or nil. By default it has none.
 	GetShardPlacement func(shardIndex int) *placement.Map
+	// CoreCount, unless 0, makes the server ask for a Capacity.BatchSpacing that suits so many cores.
+	CoreCount int
 	// ReadClock dates requests (I4), and GetTime drives the connections' timers.
 	ReadClock func() clock.Instant
 	GetTime   func() time.Time
@@ -43,6 +45,7 @@ type Server struct {
 	budget   *frontend.BufferBudget
 	logger   *slog.Logger
 	registry registry
+	senders  senderCounter
 	// lookups pools *lookup.
 	lookups sync.Pool
 

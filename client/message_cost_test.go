@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,4 +93,24 @@ func TestIndependentCallsStayInRoundsAtFullWidth(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRoundsFollowANodesNumberOfSenders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 1)
+		keys, node, startedAt := fleet.putKeys(1), fleet.nodes[0], time.Now()
+		node.server.CoreCount = 1
+		node.server.ReadClock = func() clock.Instant { return clock.Instant(time.Since(startedAt)) }
+		var senders sync.WaitGroup
+		for range 12 {
+			client := fleet.connectClient(Options{})
+			senders.Go(func() { readPages(t, client, keys, 700*time.Microsecond, 2*time.Second) })
+		}
+		time.Sleep(time.Second)
+		before := node.segmentCount.Load()
+		senders.Wait()
+		if count := node.segmentCount.Load() - before; count > 1200 {
+			t.Errorf("the node received %d batches in a second, expected about 800", count)
+		}
+	})
 }
