@@ -164,3 +164,17 @@ func TestPageDoesNotWaitLongForAShardThatIsStarting(t *testing.T) {
 		}
 	})
 }
+
+func TestReadInFlightEndsSoonAfterItsShardGoesSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		client := fleet.connectClient(Options{})
+		for _, node := range fleet.listNodes(1) {
+			node.isPaused.Store(true)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), freshLimit)
+		defer cancel()
+		_, err := client.Get(ctx, fleet.keys[1])
+		_ = requireErrorType[*RefusedError](t, err)
+	})
+}

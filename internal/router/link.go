@@ -94,8 +94,8 @@ type link struct {
 	// replyDelay is the smoothed time that a gateway takes to answer a read.
 	replyDelay time.Duration
 
-	// The attempts before these IDs have been considered for a hedge, and for another route.
-	hedgeCursor, rerouteCursor uint64
+	// The attempts before these IDs have been considered for a hedge, for another route, and for a shorter deadline.
+	hedgeCursor, rerouteCursor, limitCursor uint64
 	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
 	hedgesResumeAt clock.Instant
 	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.

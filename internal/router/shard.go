@@ -13,8 +13,8 @@ import (
 	"example.com/lodestar/internal/placement"
 )
 
-// unreadyShardTimeout bounds a read of a shard without a ready node. It covers a marked-stale reply from another region.
-const unreadyShardTimeout = 150 * time.Millisecond
+// unreadyShardTimeout bounds a read of a shard without a ready node. It counts from the start of the read.
+const unreadyShardTimeout = 200 * time.Millisecond
 
 // shard is the state for one shard's keys. No failure of its nodes uses another shard's budgets.
 type shard struct {
@@ -156,9 +156,21 @@ func (r *Router) describeExcess(operation *Operation) string {
 
 // limitWaitForShard keeps a read whose shard has no ready node from delaying the other shards' keys of its page or pipeline.
 func (r *Router) limitWaitForShard(operation *Operation) {
-	if deadline := r.now.Add(unreadyShardTimeout); r.shardCount > 1 && r.gateways.mode == modeNodes && operation.isRead() && deadline < operation.deadline {
+	if deadline := operation.page.startedAt.Add(unreadyShardTimeout); r.shardCount > 1 && r.gateways.mode == modeNodes && operation.isRead() && deadline < operation.deadline {
 		operation.deadline, operation.hasShortDeadline = deadline, true
 		r.timers.watch(operation)
+	}
+}
+
+// limitSentWaits applies limitWaitForShard to the operations in flight on l, each once.
+func (r *Router) limitSentWaits(l *link) {
+	if r.shardCount == 1 || l.shard == nil || l.shard.hasLink(healthReady) {
+		return
+	}
+	for _, operation := range l.attempts.listAddedBefore(&l.limitCursor, forever) {
+		if operation != nil {
+			r.limitWaitForShard(operation)
+		}
 	}
 }
 

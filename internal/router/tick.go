@@ -83,6 +83,7 @@ func (r *Router) maintainLink(l *link) clock.Instant {
 	default:
 		r.expireResidentReads(l)
 		r.rerouteSent(l)
+		r.limitSentWaits(l)
 		r.handleSlowAttempts(l)
 		r.expireAttempts(l)
 		return r.probe(l)
