@@ -9,11 +9,9 @@ import (
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 )
-
-// latencyBuckets has a bound at 250 ms, the latency target of a fresh read.
-var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1}
 
 type metrics struct {
 	readsBySource            [frontend.SourceOrigin + 1]prometheus.Counter
@@ -48,7 +46,7 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		return factory.NewGauge(prometheus.GaugeOpts{Namespace: "lodestar", Name: name, Help: help})
 	}
 	newLatencyHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Namespace: "lodestar", Name: name, Help: help, Buckets: latencyBuckets})
+		return factory.NewHistogram(prometheus.HistogramOpts{Namespace: "lodestar", Name: name, Help: help, Buckets: flow.LatencyBuckets})
 	}
 	reads := newCounters("reads_total", "outcome", "Client key reads, by the source of a fresh answer, or stale or refused.")
 	writes := newCounters("writes_total", "outcome", "Client writes.")

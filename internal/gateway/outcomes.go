@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/router"
 )
@@ -40,6 +41,7 @@ type outcomes struct {
 	writesByStatus           [frontend.StatusInvalid + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
 	copyHits                 prometheus.Counter
+	readWait, writeDuration  prometheus.Histogram
 }
 
 func newOutcomes(options *Options) *outcomes {
@@ -49,8 +51,13 @@ func newOutcomes(options *Options) *outcomes {
 	}
 	reads := newCounters("lodestar_gateway_reads_total", "Client key reads, by the source of a fresh answer, or stale or refused.")
 	writes := newCounters("lodestar_gateway_writes_total", "Client writes.")
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: flow.LatencyBuckets})
+	}
 	o := &outcomes{
-		region: options.Member.Region, timeout: options.RequestTimeout - deadlineMargin, staleReads: reads("stale"), refusedReads: reads("refused"),
+		readWait:      newHistogram("lodestar_gateway_read_wait_seconds", "Time from arrival to any outcome, of a sample of the reads that no copy answered."),
+		writeDuration: newHistogram("lodestar_gateway_write_seconds", "Time from the arrival of a write to its acknowledgement."),
+		region:        options.Member.Region, timeout: options.RequestTimeout - deadlineMargin, staleReads: reads("stale"), refusedReads: reads("refused"),
 		copyHits: factory.NewCounter(prometheus.CounterOpts{Name: "lodestar_gateway_copy_hits_total", Help: "Reads that the hit path answered from a hot copy."}),
 		writesByStatus: [...]prometheus.Counter{
 			frontend.StatusOK: writes("acknowledged"), frontend.StatusRefused: writes("refused"),

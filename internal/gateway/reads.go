@@ -15,6 +15,8 @@ const (
 	fillSlotCount = 1 << 15
 	// maxKeptWaiters bounds the waiter list that a free fill keeps.
 	maxKeptWaiters = 8
+	// One wait in waitSampleSpacing is observed. It is prime, so that it selects no position in a page.
+	waitSampleSpacing = 17
 )
 
 // reader answers the reads that the hit path could not. Its methods run in the router's turns.
@@ -30,6 +32,8 @@ type reader struct {
 	// These count the reads that wait for a fill.
 	waiterCounts                  [keyspace.MaxShardCount]int
 	totalWaiterCount, waiterLimit int
+
+	endedWaitCount uint
 }
 
 // fill is one read of a node, on behalf of any number of clients' reads.
@@ -143,6 +147,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 		if result.Status == frontend.StatusOK && result.Source == frontend.SourceOrigin {
 			request.Session.RecordOriginRead(result.Version != 0)
 		}
+		r.sampleWait(now, request)
 		r.outcomes.complete(request, &result)
 	}
 	clear(f.waiters)
@@ -152,6 +157,13 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	}
 	r.free = append(r.free, f)
 	r.submitPage(now)
+}
+
+func (r *reader) sampleWait(now clock.Instant, request *frontend.Request) {
+	if r.endedWaitCount%waitSampleSpacing == 0 {
+		r.outcomes.readWait.Observe(now.Sub(request.ReceivedAt).Seconds())
+	}
+	r.endedWaitCount++
 }
 
 // acceptAnswer records result in the history, or turns it into a refusal if it could be older than an earlier answer.

@@ -64,6 +64,7 @@ func acknowledgeWrite(now clock.Instant, h *history, o *outcomes, a *acknowledge
 	}
 	h.updateCopy(now, a.SentAt, id, a.Request.Key, &state, a.hasValue)
 	h.floors.recordWrite(id, a.result.Evidence.WrittenAt)
+	o.writeDuration.Observe(now.Sub(a.Request.ReceivedAt).Seconds())
 	o.complete(a.Request, &a.result)
 }
 
