@@ -48,7 +48,7 @@ is about 300 bytes, against 40 before, and is touched three times at 13 ms apart
 | One copy into a shared slab, CRC-32C in place of xxh3, whose frame grew each caller's stack, and no `select` without a context (kept) | 2.10, 2.12, 2.79 |
 | The same, with callers' turns on one goroutine (dropped: a further wake-up for a gain within the noise) | 2.00, 2.06, 2.07 |
 
-The next step would be an API with one record per page and about 32 bytes per key.
+[Client CPU](client-cpu.md) and [a silent region](silent-region.md) continue from here.
 
 ## A client that is short of CPU
 
