@@ -35,7 +35,7 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			node, getDelay, isDelayed := f.nodes[test.observedNode], f.world.GetDelay, false
 			f.world.GetDelay = func(from, to rpc.Address) time.Duration {
 				if isDelayed && from.HostPort == test.delayedNode {
-					return getDelay(from, to) + 4*transfer.TargetQueueDelay
+					return getDelay(from, to) + 20*time.Millisecond
 				}
 				return getDelay(from, to)
 			}
@@ -57,7 +57,12 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			}
 			runTransfer(2 * time.Second)
 			isDelayed = true
-			runTransfer(15 * time.Second)
+			runTransfer(500 * time.Millisecond)
+			if rate := node.pacing.Send.GetRate(); test.isExpectedAtMinimum && rate > float64(f.transferRate)*2/3 {
+				t.Fatalf("the send rate is %.0f after 500ms, expected at most two thirds of %d", rate, f.transferRate)
+			}
+			// The rates fall in proportion to the excess delay.
+			runTransfer(20 * time.Second)
 			node.process.Do(node.updateGauges)
 			sendRate, receiveRate := testutil.ToFloat64(node.metrics.transferSendRate), testutil.ToFloat64(node.metrics.transferReceiveRate)
 			if test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate != transfer.MinRate) {

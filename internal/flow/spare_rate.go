@@ -13,7 +13,7 @@ const (
 	SpareSampleInterval = 25 * time.Millisecond
 	// In each sample, the rate's logarithm changes by a gain times the delay's relative distance
 	// from its target. searchGain applies after searchSampleCount samples without a queue.
-	trackingGain      = 0.0125
+	trackingGain      = 0.008
 	searchGain        = 0.2
 	searchSampleCount = 20
 	// A change of the delay by dampingDelay changes the rate by a factor of e.
@@ -57,14 +57,14 @@ func (r *SpareRate) RecordSample(now clock.Instant, queueDelay time.Duration, is
 
 // recordDelay returns the change of the rate's logarithm.
 func (r *SpareRate) recordDelay(queueDelay time.Duration) float64 {
-	previousDelay := r.standingDelay
+	previousDelay, emptyDelay := r.standingDelay, r.limits.TargetDelay*3/4
 	r.standingDelay, r.lastDelay = min(queueDelay, r.lastDelay), queueDelay
 	r.emptySampleCount++
-	if r.standingDelay > r.limits.TargetDelay/2 {
+	if r.standingDelay > emptyDelay {
 		r.emptySampleCount = 0
 	}
 	gain := trackingGain
-	if r.emptySampleCount >= searchSampleCount && queueDelay <= r.limits.TargetDelay/2 {
+	if r.emptySampleCount >= searchSampleCount && queueDelay <= emptyDelay {
 		gain = searchGain
 	}
 	distance := 1 - float64(r.standingDelay)/float64(r.limits.TargetDelay)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var spareLimits = Limits{MinRate: 2 * mebibyte, MaxRate: Unlimited, TargetDelay: targetQueueDelay, MaxCredit: 2 * time.Millisecond}
+var spareLimits = Limits{MinRate: 2 * mebibyte, MaxRate: Unlimited, TargetDelay: targetQueueDelay / 2, MaxCredit: 2 * time.Millisecond}
 
 func newSpareBottleneck() *bottleneck {
 	return &bottleneck{controller: new(NewSpareRate(0, spareLimits, 16*mebibyte)), sampleInterval: SpareSampleInterval}

@@ -20,16 +20,18 @@ const (
 	initialSendRate    = 16 << 20
 	initialReceiveRate = 2 * initialSendRate
 	// TargetQueueDelay is the delay of small messages above which a rate falls.
-	TargetQueueDelay = 10 * time.Millisecond
-	// MaxRateCredit covers a late timer, and maxReceiveCredit a stall.
+	TargetQueueDelay = 5 * time.Millisecond
+	// MaxRateCredit covers a late timer, and maxReceiveCredit the time between ticks.
 	MaxRateCredit    = 2 * time.Millisecond
-	maxReceiveCredit = 5 * flow.WheelResolution
+	maxReceiveCredit = flow.WheelResolution + MaxRateCredit
 
 	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
 	probedPeerCount = 2
 	// PacingIdleTimeout is how long the rates outlast the last transfer, and how
 	// long a node counts as serving after its last request.
 	PacingIdleTimeout = 2 * time.Second
+	// clientArrivalTimeout is how long it counts as serving at first. Clients need that long to notice a restarted node.
+	clientArrivalTimeout = 300 * time.Millisecond
 )
 
 // PacingOptions connects a Pacing to its node.
@@ -65,11 +67,7 @@ type requestActivity struct {
 }
 
 func newRequestActivity(now clock.Instant, count float64) requestActivity {
-	if count == 0 {
-		return requestActivity{activeUntil: now}
-	}
-	// The next samples show whether those requests were recent.
-	return requestActivity{count, now.Add(8 * flow.SpareSampleInterval)}
+	return requestActivity{count, now.Add(clientArrivalTimeout)}
 }
 
 func (a *requestActivity) recordCount(now clock.Instant, count float64) (isActive bool) {

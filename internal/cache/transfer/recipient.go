@@ -23,8 +23,13 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// busyRetryDelay follows a chunk that was refused or unusable.
-const busyRetryDelay = 50 * time.Millisecond
+const (
+	// busyRetryDelay follows a chunk that was refused or unusable.
+	busyRetryDelay = 50 * time.Millisecond
+	// chunkArrivalDuration bounds a chunk by the receive rate. Chunks of many donors arrive at random,
+	// so at a given use of the capacity, the queue is proportional to their size.
+	chunkArrivalDuration = TargetQueueDelay / 2
+)
 
 // Outcome is how a transfer has ended.
 type Outcome uint8
@@ -205,11 +210,13 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 		return true
 	}
 	filterBytes := t.getMaxFilterBytes()
-	reservedBytes := t.chunkBytes + filterBytes
 	r.Pacing.MarkUsed()
+	chunkBytes := min(t.chunkBytes, r.getMaxChunkBytes(donor))
+	reservedBytes := chunkBytes + filterBytes
 	if r.Pacing.Receive.GetWait(now) > 0 || !r.window.reserveBytes(reservedBytes) {
 		return false
 	}
+	t.expectedBytes = min(t.expectedBytes, chunkBytes)
 	r.Pacing.Receive.ChargeBytes(now, t.expectedBytes)
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)
@@ -221,10 +228,16 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	donor.requestCount++
 	donor.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, Tier: t.getTier(),
-		MaxBytes: uint32(t.chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
+		MaxBytes: uint32(chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
 		ScanID: r.Host.GetRequiredScan(t.partition),
 	})
 	return true
+}
+
+// getMaxChunkBytes applies chunkArrivalDuration, unless one such chunk per transfer and round trip would limit the rate.
+func (r *Recipient) getMaxChunkBytes(donor *donorState) int {
+	duration := max(chunkArrivalDuration, 2*donor.link.GetRoundTrip()/time.Duration(len(r.transfers)))
+	return max(int(r.Pacing.Receive.GetRate()*duration.Seconds()), minChunkBytes)
 }
 
 // hasMemoryFor reports whether donor may get a further request. A connection's buffers hold
