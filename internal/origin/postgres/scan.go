@@ -127,20 +127,17 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 	for index := range keys {
 		keys[index] = request.states[index].Key
 	}
-	rows, err := s.Store.ReadRows(keys)
-	if err != nil {
-		return err
-	}
-	for index, row := range rows {
+	err := s.VisitRows(keys, func(index int, row origin.Row) error {
 		if !family.generation.hasRow(&row) {
 			row = family.generation.buildBaseRow(&request.states[index])
 		}
 		row.AddToPage(page, keys[index])
-	}
+		return nil
+	})
 	if !s.getViews().continues(family) {
 		return errGenerationEnded
 	}
-	return nil
+	return err
 }
 
 // answerPage returns an error only if the connection is unusable.

@@ -75,8 +75,13 @@ func (d *Database) ReadRow(key []byte) (origin.Row, error) {
 	if row, err := d.Store.ReadRow(key); err != nil || row.Kind != 0 {
 		return row, err
 	}
+	return d.buildBaseRow(key), nil
+}
+
+// buildBaseRow returns the row of a key that was never written.
+func (d *Database) buildBaseRow(key []byte) origin.Row {
 	if value, isBase := d.dataset.AppendValue(nil, key); isBase {
-		return origin.Row{Kind: keyspace.KindValue, Version: dataset.BaseVersion, Value: value}, nil
+		return origin.Row{Kind: keyspace.KindValue, Version: dataset.BaseVersion, Value: value}
 	}
-	return origin.Row{Kind: keyspace.KindAbsent}, nil
+	return origin.Row{Kind: keyspace.KindAbsent}
 }

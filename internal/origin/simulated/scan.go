@@ -61,7 +61,7 @@ func (d *Database) ScanPage(query scanner.PageQuery, page *scanner.Page) (next [
 		}
 		return nil
 	}
-	if err = d.scanBaseKeys(query.Family, &cursor, page, countRow); err == nil {
+	if err = d.scanBaseKeys(query, &cursor, page, countRow); err == nil {
 		err = d.scanOtherKeys(query.Family, &cursor, page, countRow)
 	}
 	if errors.Is(err, errPageFull) {
@@ -70,26 +70,26 @@ func (d *Database) ScanPage(query scanner.PageQuery, page *scanner.Page) (next [
 	return nil, err
 }
 
-func (d *Database) scanBaseKeys(family string, cursor *scanCursor, page *scanner.Page, countRow func() error) error {
-	familyIndexes := listBaseFamilies(family)
+func (d *Database) scanBaseKeys(query scanner.PageQuery, cursor *scanCursor, page *scanner.Page, countRow func() error) error {
+	familyIndexes, shard := listBaseFamilies(query.Family), d.GetLogID().GetShard()
 	familyCount := uint64(len(familyIndexes))
+	keys, keyIndexes := make([][]byte, 0, query.MaxRowCount), make([]uint64, 0, query.MaxRowCount)
 	var key []byte
-	for cursor.baseKeyCount < d.dataset.Items*familyCount {
-		key = dataset.AppendKey(key[:0], familyIndexes[cursor.baseKeyCount%familyCount], cursor.baseKeyCount/familyCount)
-		cursor.baseKeyCount++
-		if !d.GetLogID().GetShard().ContainsKey(key) {
-			continue
-		}
-		row, err := d.ReadRow(key)
-		if err != nil {
-			return err
-		}
-		row.AddToPage(page, key)
-		if err := countRow(); err != nil {
-			return err
+	for keyIndex := cursor.baseKeyCount; keyIndex < d.dataset.Items*familyCount && len(keys) < query.MaxRowCount; keyIndex++ {
+		key = dataset.AppendKey(key[:0], familyIndexes[keyIndex%familyCount], keyIndex/familyCount)
+		if shard.ContainsKey(key) {
+			keys = append(keys, bytes.Clone(key))
+			keyIndexes = append(keyIndexes, keyIndex)
 		}
 	}
-	return nil
+	return d.VisitRows(keys, func(index int, row origin.Row) error {
+		if row.Kind == 0 {
+			row = d.buildBaseRow(keys[index])
+		}
+		row.AddToPage(page, keys[index])
+		cursor.baseKeyCount = keyIndexes[index] + 1
+		return countRow()
+	})
 }
 
 // scanOtherKeys adds the written keys that are not in the base data set.
