@@ -2,6 +2,7 @@ package cache
 
 import (
 	"iter"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -28,7 +29,7 @@ func (h transferHost) connect() {
 	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: h.releaseStoreMemory})
 	h.pacing = transfer.NewPacing(h.env, transfer.PacingOptions{
 		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks,
-		Shedder: &h.shedder, QueueDelay: h.metrics.transferQueueDelay,
+		GetLookupDelay: h.getLookupDelay, Shedder: &h.shedder, QueueDelay: h.metrics.transferQueueDelay,
 	})
 	h.donor = transfer.NewDonor(h.env, transfer.DonorOptions{
 		Store: h.store, Filters: h.filters, Pacing: h.pacing, DescribePartition: h.describePartition,
@@ -56,6 +57,13 @@ func (h transferHost) countRequests() (clientCount, peerCount float64) {
 		}
 	}
 	return clientCount, status.ReadMetric(h.server.fetchCount)
+}
+
+func (h transferHost) getLookupDelay() time.Duration {
+	if h.fills.GetWaiterCount() < fill.UrgentReadCount {
+		return 0
+	}
+	return h.recipient.GetLinkDelay()
 }
 
 // listPeerLinks yields the node's own region first. Each node starts at its own index, which spreads the pings.

@@ -40,6 +40,8 @@ type PacingOptions struct {
 	MaxSendRate int64
 	// CountRequests returns how many requests the node has had so far.
 	CountRequests func() (clientCount, peerCount float64)
+	// GetLookupDelay returns how long the node's lookups queue behind chunks, or 0 if it has none.
+	GetLookupDelay func() time.Duration
 	// Peers lists the links to other nodes, those whose replies come soonest first.
 	Peers      iter.Seq[*rpc.Link]
 	Shedder    *flow.Shedder
@@ -120,7 +122,7 @@ func (p *Pacing) sampleQueueDelay(dueAt clock.Instant) {
 	p.Send.RecordSample(now, max(processDelay, pingDelay), hasClients || hasPeers)
 	// Other nodes do not depend on a warming node's answers, and its window bounds their delay.
 	// Its neighbors usually warm with it, so a ping passes two such queues.
-	p.Receive.RecordSample(now, max(processDelay, pingDelay/2), hasClients)
+	p.Receive.RecordSample(now, max(processDelay, pingDelay/2, p.GetLookupDelay()), hasClients)
 	p.env.After(flow.SpareSampleInterval, func() { p.sampleQueueDelay(now.Add(flow.SpareSampleInterval)) })
 }
 

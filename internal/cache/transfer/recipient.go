@@ -115,6 +115,9 @@ func (r *Recipient) CountTransfers() int { return len(r.transfers) }
 // CountRequests returns the number of chunks in flight.
 func (r *Recipient) CountRequests() int { return len(r.requests) }
 
+// GetLinkDelay returns how long a donor's reply now queues behind chunks, on average.
+func (r *Recipient) GetLinkDelay() time.Duration { return r.window.linkDelay }
+
 // GetFences returns the fences of the partition's chunk in flight, or nil.
 func (r *Recipient) GetFences(partition keyspace.Partition) *fence.Set {
 	if t := r.byPartition[partition]; t != nil && t.request != nil {

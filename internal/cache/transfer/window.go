@@ -24,6 +24,8 @@ type window struct {
 	limitBytes, reservedBytes int
 	// foreignDelay is how long chunks are delayed even by the least window, as on a busy host or a longer route.
 	foreignDelay time.Duration
+	// linkDelay is by how much the mean chunk of the last round was slower than the fastest.
+	linkDelay time.Duration
 	// hasQueued ends the slow start, in which the limit doubles in each round.
 	hasQueued bool
 
@@ -33,6 +35,9 @@ type window struct {
 	bestRatio float64
 	// leastDelay is the least time of the round by which a chunk exceeded its base round trip.
 	leastDelay time.Duration
+	// totalDelay is the sum of that time over the round's chunkCount chunks.
+	totalDelay time.Duration
+	chunkCount int
 	// wasFull is set once the limit has delayed a request in this round.
 	wasFull bool
 }
@@ -55,11 +60,15 @@ func (w *window) reserveBytes(byteCount int) bool {
 // at the donor, on a link whose least round trip is baseRoundTrip.
 func (w *window) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip time.Duration) {
 	w.leastDelay = min(w.leastDelay, roundTrip-baseRoundTrip)
+	w.totalDelay += roundTrip - baseRoundTrip
+	w.chunkCount++
 	w.foreignDelay = min(w.foreignDelay, w.leastDelay)
 	target := baseRoundTrip + baseRoundTrip/4 + minQueueDelay + w.foreignDelay
 	w.bestRatio = max(w.bestRatio, float64(target)/float64(max(roundTrip, 1)))
 	if sentAt >= w.roundStartedAt {
 		w.adjustLimit()
+		w.linkDelay = w.totalDelay/time.Duration(w.chunkCount) - w.leastDelay
+		w.totalDelay, w.chunkCount = 0, 0
 		w.roundStartedAt, w.bestRatio, w.leastDelay, w.wasFull = now, 0, maxForeignDelay, false
 	}
 }
