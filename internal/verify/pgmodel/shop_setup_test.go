@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -28,12 +28,13 @@ const ownerRole = "platform"
 // shop is a marketplace's database, fleet and clients.
 type shop struct {
 	shopSize
-	t                *testing.T
-	primary, standby *postgrestest.Server
-	fleet            *fleet
-	mappings         []map[string]any
-	history          shopHistory
-	tokens           tokenSource
+	t                 *testing.T
+	primary, standby  *postgrestest.Server
+	fleet             *fleet
+	databaseAddresses []string
+	mappings          []map[string]any
+	history           shopHistory
+	tokens            tokenSource
 	// shoppers maps each redis-py process to the name of its gateway.
 	shoppers map[*localcluster.Process]string
 	sellers  sync.WaitGroup
@@ -53,20 +54,30 @@ func findPython(t *testing.T) string {
 // startDatabase does what a managed service would. Nothing else uses the superuser, except to promote the standby.
 func (s *shop) startDatabase() {
 	s.primary = postgrestest.StartAtLeastForTest(s.t, minSlotCopyVersion, append([]string{"max_slot_wal_keep_size = 10GB"}, s.serverSettings...)...)
+	s.listenOnTCP(s.primary)
 	_, err := runQuery(s.t.Context(), s.primary, "CREATE ROLE "+ownerRole+" LOGIN CREATEROLE REPLICATION", "ALTER DATABASE postgres OWNER TO "+ownerRole)
 	requireNoError(s.t, err)
 	s.runSQL(fmt.Sprintf(shopDDL, s.productCount))
 	_, err = runQuery(s.t.Context(), s.primary, "SELECT pg_create_physical_replication_slot('standby', true)")
 	requireNoError(s.t, err)
-	s.standby, err = s.primary.StartStandby("primary_slot_name = 'standby'", "hot_standby_feedback = on", "sync_replication_slots = on")
+	s.standby, err = s.primary.StartStandby("listen_addresses = ''", "primary_slot_name = 'standby'", "hot_standby_feedback = on", "sync_replication_slots = on")
 	requireNoError(s.t, err)
 	s.t.Cleanup(func() { requireNoError(s.t, s.standby.Close()) })
+	s.listenOnTCP(s.standby)
+}
+
+// listenOnTCP adds server to the URL. A Unix socket buffers only a few hundred decoded rows, unlike the connection to a managed service.
+func (s *shop) listenOnTCP(server *postgrestest.Server) {
+	ports, releasePorts, err := localcluster.ReservePorts(1, s.t.TempDir())
+	requireNoError(s.t, err)
+	s.t.Cleanup(releasePorts)
+	requireNoError(s.t, server.ListenOnLoopback(ports[0]))
+	s.databaseAddresses = append(s.databaseAddresses, fmt.Sprint(loopbackHost, ":", ports[0]))
 }
 
 // getURL lists both servers.
 func (s *shop) getURL(role string) string {
-	hosts := filepath.Dir(s.primary.GetDataDirectory()) + "," + filepath.Dir(cmp.Or(s.standby, s.primary).GetDataDirectory())
-	return "postgres:///postgres?" + url.Values{"host": {hosts}, "user": {role}, "target_session_attrs": {"read-write"}}.Encode()
+	return "postgres://" + role + "@" + strings.Join(s.databaseAddresses, ",") + "/postgres?sslmode=disable&target_session_attrs=read-write"
 }
 
 func (s *shop) connectAsOwner() *pgconn.PgConn {

@@ -1,5 +1,5 @@
 // Package postgrestest runs PostgreSQL servers for tests and benchmarks. Each
-// listens only on a Unix socket in a temporary directory of its own.
+// listens on a Unix socket in a temporary directory of its own.
 package postgrestest
 
 import (
@@ -24,6 +24,8 @@ const OldestVersion = 14
 type Server struct {
 	Installation
 	directory string
+	// port is also part of the Unix socket's name.
+	port int
 	// credential is nil unless this process is root, as which PostgreSQL does not run.
 	credential *syscall.Credential
 }
@@ -108,7 +110,7 @@ func (s *Server) StartCopy(settings ...string) (*Server, error) {
 }
 
 func (i Installation) newServer() (_ *Server, err error) {
-	s := &Server{Installation: i}
+	s := &Server{Installation: i, port: 5432}
 	userID, groupID := -1, -1
 	if os.Getuid() == 0 {
 		account, err := user.Lookup("nobody")
@@ -127,11 +129,9 @@ func (i Installation) newServer() (_ *Server, err error) {
 
 // configureAndStart removes the server after any failure, such as creationErr.
 func (s *Server) configureAndStart(creationErr error, settings []string) error {
-	path := filepath.Join(s.GetDataDirectory(), "postgresql.conf")
-	content, err := os.ReadFile(path)
-	if err = errors.Join(creationErr, err); err == nil {
-		settings = append(settings, fmt.Sprintf("unix_socket_directories = '%s'", s.directory), "port = 5432")
-		err = os.WriteFile(path, append(content, strings.Join(settings, "\n")+"\n"...), 0o600)
+	err := creationErr
+	if err == nil {
+		err = s.appendSettings(settings...)
 	}
 	if err == nil {
 		err = s.Resume()
@@ -140,6 +140,25 @@ func (s *Server) configureAndStart(creationErr error, settings []string) error {
 		return errors.Join(err, s.Close())
 	}
 	return nil
+}
+
+func (s *Server) appendSettings(settings ...string) error {
+	path := filepath.Join(s.GetDataDirectory(), "postgresql.conf")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	settings = append(settings, fmt.Sprintf("unix_socket_directories = '%s'", s.directory), fmt.Sprint("port = ", s.port))
+	return os.WriteFile(path, append(content, strings.Join(settings, "\n")+"\n"...), 0o600)
+}
+
+// ListenOnLoopback restarts the server with a TCP port on 127.0.0.1, which any local user can reach without a password.
+func (s *Server) ListenOnLoopback(port int) error {
+	s.port = port
+	if err := errors.Join(s.Stop("fast"), s.appendSettings("listen_addresses = '127.0.0.1'")); err != nil {
+		return err
+	}
+	return s.Resume()
 }
 
 func (s *Server) runProgram(name string, arguments ...string) error {
@@ -161,7 +180,7 @@ func (s *Server) GetURL() string { return s.GetURLFor("postgres") }
 
 // GetURLFor returns the URL of role.
 func (s *Server) GetURLFor(role string) string {
-	return "postgres:///postgres?" + url.Values{"host": {s.directory}, "port": {"5432"}, "user": {role}}.Encode()
+	return "postgres:///postgres?" + url.Values{"host": {s.directory}, "port": {strconv.Itoa(s.port)}, "user": {role}}.Encode()
 }
 
 // GetDataDirectory returns the server's data directory.
