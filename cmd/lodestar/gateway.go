@@ -79,7 +79,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		node.SetLogReplicas(shardIndex, addresses)
 		return nil
 	})
-	return server.serve(ctx, node, node.CheckReady)
+	return server.serve(ctx, node, node.CheckInRotation)
 }
 
 func listShardAddresses(fleet *config.Fleet) (shards []gateway.ShardAddresses) {

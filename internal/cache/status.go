@@ -42,6 +42,7 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 			Acknowledged: uint64(status.ReadMetric(m.writesByStatus[frontend.StatusOK])),
 			Refused:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusRefused])),
 			Unknown:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusUnknown])),
+			Invalid:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusInvalid])),
 		},
 	}
 	section.RefusalsByCode = map[string]uint64{}

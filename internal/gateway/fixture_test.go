@@ -38,10 +38,19 @@ type fixture struct {
 	peers      []native.Gateway
 	announced  native.Gateway
 	shedCount  int
+	nodeState  nodeState
 	economy    router.Economy
 	// editWriteReply, unless nil, changes the origin's acknowledgements.
 	editWriteReply func(*wire.WriteReply)
 }
+
+type nodeState int
+
+const (
+	nodesReady nodeState = iota
+	nodesNotReady
+	nodesUnreachable
+)
 
 type sentOperation struct {
 	*router.Operation
@@ -83,7 +92,8 @@ func (f *fixture) SetEconomy(economy router.Economy)          { f.economy = econ
 func (f *fixture) Announce(own native.Gateway)                { f.announced = own }
 func (f *fixture) GetGateways() []native.Gateway              { return f.peers }
 func (f *fixture) GetNow() clock.Instant                      { return f.process.Now() }
-func (f *fixture) IsReady(int) bool                           { return true }
+func (f *fixture) IsReady(int) bool                           { return f.nodeState == nodesReady }
+func (f *fixture) ReachesMostNodes(int) bool                  { return f.nodeState != nodesUnreachable }
 func (f *fixture) HandleClose(rpc.Conn, error)                {}
 
 // HandleMessage gives each write its index as its version.

@@ -41,6 +41,7 @@ type Router interface {
 	GetGateways() []native.Gateway
 	GetNow() clock.Instant
 	IsReady(shardIndex int) bool
+	ReachesMostNodes(shardIndex int) bool
 }
 
 // Options configure a Gateway.

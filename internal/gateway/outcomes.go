@@ -111,6 +111,6 @@ func (o *outcomes) getCounts() (status.Reads, status.Writes) {
 	}
 	return reads, status.Writes{
 		Acknowledged: read(o.writesByStatus[frontend.StatusOK]), Refused: read(o.writesByStatus[frontend.StatusRefused]),
-		Unknown: read(o.writesByStatus[frontend.StatusUnknown]),
+		Unknown: read(o.writesByStatus[frontend.StatusUnknown]), Invalid: read(o.writesByStatus[frontend.StatusInvalid]),
 	}
 }

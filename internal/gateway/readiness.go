@@ -17,7 +17,19 @@ var (
 	errStarting = errors.New(reasonStarting)
 	errStopping = errors.New(reasonStopped)
 	errNoNode   = errors.New("no cache node is ready and accepts the gateway's token")
+	// errFleetOutage affects every gateway alike.
+	errFleetOutage = errors.New("the cache nodes answer, but none is ready; their status gives the cause")
 )
+
+// CheckInRotation is CheckReady for load balancers. In an outage of the whole fleet, as when its
+// database is down, a gateway stays in rotation for marked-stale replies and retry-afters.
+func (g *Gateway) CheckInRotation() error {
+	err := g.CheckReady()
+	if errors.Is(err, errFleetOutage) {
+		return nil
+	}
+	return err
+}
 
 // checkServing returns the fraction of the shards that the gateway can serve, or else
 // why it takes no clients. It runs in a turn of both env and the router.
@@ -27,10 +39,12 @@ func (g *Gateway) checkServing() (servedShare float64, err error) {
 		switch {
 		case !s.hasHead():
 			err = errStarting
-		case !g.options.Router.IsReady(index):
-			err = errNoNode
-		default:
+		case g.options.Router.IsReady(index):
 			servedCount++
+		case g.phase == phaseServing && g.options.Router.ReachesMostNodes(index):
+			err = errFleetOutage
+		default:
+			err = errNoNode
 		}
 	}
 	switch {

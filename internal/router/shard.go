@@ -130,6 +130,16 @@ func (r *Router) IsReady(shardIndex int) bool {
 	return shardIndex < int(r.shardCount) && r.hasLink(r.shards[shardIndex], healthReady)
 }
 
+// ReachesMostNodes reports whether over half of the nodes of the shard with this index answer, ready or not.
+func (r *Router) ReachesMostNodes(shardIndex int) bool {
+	if shardIndex >= int(r.shardCount) {
+		return false
+	}
+	s := r.shards[shardIndex]
+	countLinks := func(level health) int { return len(s.localLinks[level]) + len(s.remoteLinks[level]) }
+	return 2*countLinks(healthResponsive) > countLinks(healthUnusable)
+}
+
 func (r *Router) countLocalNodes() (count int) {
 	for _, s := range r.shards {
 		count += len(s.localLinks[healthUnusable])

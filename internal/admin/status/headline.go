@@ -82,17 +82,19 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 		h.addOutcomes(" at gateways", traffic.Gateways)
 		h.addOutcomes(" at cache nodes", traffic.Nodes)
 	}
+	h.addProcessCauses(fleet.Processes)
 	if fleet.IsSharded() {
 		h.addShardCauses(fleet)
 	} else {
 		h.addOriginCauses("the origin", fleet.GetOrigin())
 	}
 	h.addRefusalCause(traffic.Refusals)
+	h.addInvalidWriteCause(traffic.Nodes.add(traffic.Gateways).Writes)
 	h.addRegionCauses(fleet.Regions, traffic)
 	if lost := fleet.LostNodes; len(lost) > 0 {
 		h.addCause(HealthImpaired, "The fleet has lost %s.", english.Plural(len(lost), "cache node", ""))
 	}
-	h.addProcessCauses(fleet.Processes)
+	h.addStateCounts(fleet.Processes)
 	return h
 }
 
@@ -156,8 +158,15 @@ func (h *Headline) addRefusalCause(refusals map[string]uint64) {
 			commonest = code
 		}
 	}
-	if commonest != "" {
+	if commonest != "" && commonest != "other" {
 		h.addCause(HealthGood, "The most frequent refusal is %s.", commonest)
+	}
+}
+
+// addInvalidWriteCause shows what no share does, such as a privilege that the database lacks.
+func (h *Headline) addInvalidWriteCause(writes Writes) {
+	if writes.Invalid > writes.CountAll() {
+		h.addCause(HealthImpaired, "Most writes get ERR replies, which name the cause.")
 	}
 }
 
@@ -166,8 +175,7 @@ func (h *Headline) addRegionCauses(regions []Region, traffic *Traffic) {
 	var failing []string
 	for _, region := range regions {
 		servingCount += countServingNodes(region.NodeStates)
-		o := traffic.Regions[region.Name]
-		if IsBelowTarget(o.Reads.CountFresh(), o.Reads.CountAll()) || IsBelowTarget(o.Writes.Acknowledged, o.Writes.CountAll()) {
+		if traffic.Regions[region.Name].isBelowTarget() || traffic.GatewayRegions[region.Name].isBelowTarget() {
 			failing = append(failing, region.Name)
 		}
 	}
@@ -181,16 +189,22 @@ func (h *Headline) addRegionCauses(regions []Region, traffic *Traffic) {
 	}
 }
 
-// addProcessCauses counts the states, after the reason of the first faulty process of each role.
+// addProcessCauses gives the reason of the first faulty process, and of the first unreachable one of each later role.
+// A later role that is only not ready usually depends on an earlier one.
 func (h *Headline) addProcessCauses(processes []Process) {
-	stateCounts := map[State]int{}
 	var described Process
 	for _, process := range processes {
-		stateCounts[process.State]++
-		if process.Reason != "" && process.Role != described.Role {
+		if process.Reason != "" && process.Role != described.Role && (described.Reason == "" || process.State == StateUnreachable) {
 			described = process
 			h.addCause(HealthImpaired, "%s is %s: %s.", process.Name, process.State.FormatName(), process.Reason)
 		}
+	}
+}
+
+func (h *Headline) addStateCounts(processes []Process) {
+	stateCounts := map[State]int{}
+	for _, process := range processes {
+		stateCounts[process.State]++
 	}
 	if stateCounts[StateReady] == len(processes) {
 		h.addCause(HealthGood, "All %d processes are ready.", len(processes))

@@ -3,6 +3,9 @@
 package status
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -76,7 +79,9 @@ func NewProcess(role pki.Role, readinessError error, isDraining bool) Process {
 	if isDraining {
 		process.State = StateDraining
 	} else if readinessError != nil {
-		process.State, process.Reason = StateNotReady, readinessError.Error()
+		// A database driver repeats a line for each attempt at a host.
+		lines := slices.Compact(strings.Split(readinessError.Error(), "\n"))
+		process.State, process.Reason = StateNotReady, strings.Join(lines, "\n")
 	}
 	return process
 }

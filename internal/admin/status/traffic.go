@@ -32,14 +32,16 @@ func (r Reads) Subtract(earlier Reads) Reads {
 	return Reads{r.Local - earlier.Local, r.Peer - earlier.Peer, r.Origin - earlier.Origin, r.Stale - earlier.Stale, r.Refused - earlier.Refused}
 }
 
-// Writes counts client writes by outcome. It omits invalid ones, which are the client's errors.
+// Writes counts client writes by outcome.
 type Writes struct {
 	Acknowledged uint64 `json:"acknowledged"`
 	Refused      uint64 `json:"refused"`
 	Unknown      uint64 `json:"unknown"`
+	// Invalid counts the ERR replies. They are the errors of a client or of the set-up, so they are in no share.
+	Invalid uint64 `json:"invalid,omitempty"`
 }
 
-// CountAll returns the number of writes.
+// CountAll returns the number of valid writes.
 func (w Writes) CountAll() uint64 { return w.Acknowledged + w.Refused + w.Unknown }
 
 // Outcomes is what clients got.
@@ -48,14 +50,18 @@ type Outcomes struct {
 	Writes Writes
 }
 
+func (o Outcomes) isBelowTarget() bool {
+	return IsBelowTarget(o.Reads.CountFresh(), o.Reads.CountAll()) || IsBelowTarget(o.Writes.Acknowledged, o.Writes.CountAll())
+}
+
 func (o Outcomes) add(other Outcomes) Outcomes {
 	a, b := o.Writes, other.Writes
-	return Outcomes{o.Reads.Add(other.Reads), Writes{a.Acknowledged + b.Acknowledged, a.Refused + b.Refused, a.Unknown + b.Unknown}}
+	return Outcomes{o.Reads.Add(other.Reads), Writes{a.Acknowledged + b.Acknowledged, a.Refused + b.Refused, a.Unknown + b.Unknown, a.Invalid + b.Invalid}}
 }
 
 func (o Outcomes) subtract(earlier Outcomes) Outcomes {
 	a, b := o.Writes, earlier.Writes
-	return Outcomes{o.Reads.Subtract(earlier.Reads), Writes{a.Acknowledged - b.Acknowledged, a.Refused - b.Refused, a.Unknown - b.Unknown}}
+	return Outcomes{o.Reads.Subtract(earlier.Reads), Writes{a.Acknowledged - b.Acknowledged, a.Refused - b.Refused, a.Unknown - b.Unknown, a.Invalid - b.Invalid}}
 }
 
 // getCounters returns the totals of a process that serves clients.
@@ -73,9 +79,9 @@ func (p *Process) getCounters() (_ Outcomes, refusals map[string]uint64, servesC
 // Traffic is the outcomes of an interval. Cache nodes also count what gateways forward to them, so the two are never added.
 type Traffic struct {
 	Duration time.Duration
-	// Nodes is the sum of Regions.
-	Nodes, Gateways Outcomes
-	Regions         map[string]Outcomes
+	// Nodes is the sum of Regions, and Gateways that of GatewayRegions.
+	Nodes, Gateways         Outcomes
+	Regions, GatewayRegions map[string]Outcomes
 	// Refusals counts the cache nodes' refusals by the name of their code.
 	Refusals map[string]uint64
 }
@@ -83,7 +89,7 @@ type Traffic struct {
 // CountTraffic returns the traffic between consecutive statuses of a fleet. For each
 // pair it omits a process that either lacks, unless the process has started in between.
 func CountTraffic(fleets ...*Fleet) *Traffic {
-	t := &Traffic{Regions: map[string]Outcomes{}, Refusals: map[string]uint64{}}
+	t := &Traffic{Regions: map[string]Outcomes{}, GatewayRegions: map[string]Outcomes{}, Refusals: map[string]uint64{}}
 	for index := 1; index < len(fleets); index++ {
 		t.addInterval(fleets[index-1], fleets[index])
 	}
@@ -124,6 +130,7 @@ func (t *Traffic) addProcess(earlier, current *Process) {
 	}
 	if current.Gateway != nil {
 		t.Gateways = t.Gateways.add(outcomes)
+		t.GatewayRegions[current.Region] = t.GatewayRegions[current.Region].add(outcomes)
 		return
 	}
 	t.Nodes = t.Nodes.add(outcomes)

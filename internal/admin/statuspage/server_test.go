@@ -3,6 +3,7 @@ package statuspage
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -141,17 +142,30 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 				m.processes[0].State, m.processes[0].Reason = status.StateNotReady, "the database is down"
 				m.changeProcesses(pki.RoleCache, "", stopProcess)
 			},
-			status.HealthFailing, "Reads: none. Writes: none. No cache node is ready. origin is not ready: the database is down. " +
-				"r0-0 is unreachable: connection refused. 7 processes: 4 ready, 1 not ready, 2 unreachable.",
+			status.HealthFailing, "Reads: none. Writes: none. origin is not ready: the database is down. " +
+				"r0-0 is unreachable: connection refused. No cache node is ready. 7 processes: 4 ready, 1 not ready, 2 unreachable.",
+		},
+		{
+			func(m *mockFleet) {
+				m.processes[0].State, m.processes[0].Reason = status.StateNotReady, "a column is missing"
+				m.processes[6].State, m.processes[6].Reason = status.StateNotReady, "a consequence"
+				m.processes[6].Cache.RefusalsByCode = map[string]uint64{"other": 1}
+			},
+			status.HealthImpaired, allSucceed + "origin is not ready: a column is missing. 7 processes: 5 ready, 2 not ready.",
+		},
+		{
+			func(m *mockFleet) { m.processes[6].Cache.Writes.Invalid = 1000 },
+			status.HealthImpaired, allSucceed + "Most writes get ERR replies, which name the cause. All 7 processes are ready.",
 		},
 		{
 			func(m *mockFleet) {
 				gateway := status.NewProcess(pki.RoleGateway, nil, false)
 				gateway.StartedUnixMS, gateway.Gateway = 1, &status.Gateway{Reads: status.Reads{Local: 3, Refused: 1}}
+				gateway.Region = "r1"
 				m.processes = append(m.processes, gateway)
 			},
 			status.HealthFailing, "Reads at gateways: 75.00% fresh, 25.00% refused. Writes at gateways: none. " +
-				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. All 8 processes are ready.",
+				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. Requests fail in r1. All 8 processes are ready.",
 		},
 	}
 	for _, test := range tests {
@@ -162,6 +176,20 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 		if text := strings.Join(append(headline.Outcomes, headline.Causes...), " "); text != test.expected || headline.Health != test.expectedHealth {
 			t.Errorf("headline is %q with health %d, expected %q with %d", text, headline.Health, test.expected, test.expectedHealth)
 		}
+	}
+}
+
+func TestRegionShowsWhatItsGatewaysAnswer(t *testing.T) {
+	fleet := newMockFleet(2, "r0", "r1")
+	s := newServer(fleet.advanceSecond())
+	fleet.changeProcesses(pki.RoleCache, "", stopProcess)
+	gateway := status.NewProcess(pki.RoleGateway, nil, false)
+	gateway.Region, gateway.StartedUnixMS = "r1", 1
+	gateway.Gateway = &status.Gateway{Reads: status.Reads{Peer: 3, Refused: 1}, Writes: status.Writes{Acknowledged: 7}}
+	fleet.processes = append(fleet.processes, gateway)
+	v := buildView(s.recordSeconds(fleet, 1), "")
+	if text := fmt.Sprint(v.Figures, v.Regions[1].Figures); !strings.Contains(text, "Writes/s 7") || !strings.Contains(text, "Gateway fresh 75.00%") {
+		t.Errorf("figures are %s, expected the gateway's 7 writes and its fresh share", text)
 	}
 }
 

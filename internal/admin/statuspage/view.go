@@ -82,9 +82,10 @@ type tile struct {
 	IsSelected bool
 }
 
-// problem is the processes of one region that are in one state other than ready.
+// problem is the processes of one region and role that are in one state other than ready.
 type problem struct {
 	Region, Reason string
+	Role           pki.Role
 	Style          stateStyle
 	Names          []string
 	UnlistedCount  int
@@ -154,7 +155,7 @@ func listFleetFigures(fleet *status.Fleet, traffic *status.Traffic) []figure {
 	}
 	return append(figures,
 		figure{Name: "Reads/s at nodes", Value: formatRate(reads.CountAll(), traffic.Duration), Note: status.FormatShare(reads.Local, reads.CountAll()) + " local"},
-		figure{Name: "Writes/s", Value: formatRate(traffic.Nodes.Writes.CountAll(), traffic.Duration), Note: "through Lodestar"},
+		figure{Name: "Writes/s", Value: formatRate(traffic.Nodes.Writes.CountAll()+traffic.Gateways.Writes.CountAll(), traffic.Duration), Note: "through Lodestar"},
 		originReads, proof,
 	)
 }
@@ -175,13 +176,25 @@ func newRegionView(region status.Region, traffic *status.Traffic, isKeyCountKnow
 	}
 	return &regionView{
 		Name: region.Name, StateCounts: status.FormatStateCounts(region.NodeStates), IsCompact: region.NodeCount > maxNamedNodes,
-		Figures: []figure{
-			{Name: "Reads/s", Value: formatRate(reads.CountAll(), traffic.Duration)},
+		Figures: append(listGatewayFigures(traffic.GatewayRegions[region.Name], traffic.Duration),
+			figure{Name: "Reads/s", Value: formatRate(reads.CountAll(), traffic.Duration)},
 			newSuccessFigure("Fresh", reads.CountFresh(), reads.CountAll()),
-			{Name: "Local", Value: status.FormatShare(reads.Local, reads.CountAll())},
+			figure{Name: "Local", Value: status.FormatShare(reads.Local, reads.CountAll())},
 			newSuccessFigure("Writes OK", writes.Acknowledged, writes.CountAll()),
 			newProofFigure(region.MaxProofAgeSeconds), warmth,
-		},
+		),
+	}
+}
+
+// listGatewayFigures shows what a region's own clients get, whichever region's nodes answer them.
+func listGatewayFigures(o status.Outcomes, duration time.Duration) []figure {
+	if o == (status.Outcomes{}) {
+		return nil
+	}
+	return []figure{
+		{Name: "Gateway reads/s", Value: formatRate(o.Reads.CountAll(), duration)},
+		newSuccessFigure("Gateway fresh", o.Reads.CountFresh(), o.Reads.CountAll()),
+		newSuccessFigure("Gateway writes", o.Writes.Acknowledged, o.Writes.CountAll()),
 	}
 }
 
@@ -205,10 +218,10 @@ func newTile(process *status.Process, selectedName string) tile {
 
 func (v *view) addProblem(process *status.Process) {
 	style := getStateStyle(process.State)
-	index := slices.IndexFunc(v.Problems, func(p problem) bool { return p.Region == process.Region && p.Style == style })
+	index := slices.IndexFunc(v.Problems, func(p problem) bool { return p.Region == process.Region && p.Role == process.Role && p.Style == style })
 	if index < 0 {
 		index = len(v.Problems)
-		v.Problems = append(v.Problems, problem{Region: process.Region, Style: style, Reason: process.Reason})
+		v.Problems = append(v.Problems, problem{Region: process.Region, Role: process.Role, Style: style, Reason: process.Reason})
 	}
 	if p := &v.Problems[index]; len(p.Names) < maxListedNames {
 		p.Names = append(p.Names, process.Name)

@@ -51,8 +51,13 @@ func TestGapsStayWithTheirFamily(t *testing.T) {
 	f.expectValue("item:11", "UPDATED")
 	f.executeOn(open, "COMMIT")
 
+	f.execute("ANALYZE products")
+	f.waitUntil("the keys are counted", func() bool { return f.backend.countKeys() > 0 })
 	f.execute("ALTER TABLE items RENAME value TO renamed")
 	f.waitForStatus(`family "item": public.items has no column "value"`)
+	if keyCount := f.backend.countKeys(); keyCount != 0 {
+		t.Errorf("the key count is %d without one family, expected 0 for unknown", keyCount)
+	}
 	f.expectCached("price:{1}")
 	f.expectRefusal("item:11")
 	f.write("price:{2}", "7", frontend.StatusOK)

@@ -66,7 +66,13 @@ func (b *backend) EstimateRows(family string) (rowCount uint64, _ error) {
 	return rowCount / uint64(b.config.CountShards()), err
 }
 
+// countKeys returns 0, for unknown, while a family's table is unusable. Without its keys a region would look fully warm.
 func (b *backend) countKeys() uint64 {
+	for _, view := range b.getViews() {
+		if view.Family == nil {
+			return 0
+		}
+	}
 	keyCount, _ := b.EstimateRows("") // Only the name of a family can be wrong.
 	return keyCount
 }
