@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -45,6 +46,7 @@ func (f reportFlags) writeReportFile(result *scoring.Report) error {
 	}
 	document := report.Document{
 		Title: fmt.Sprintf("Lodestar: %s %s", result.Scenario, verdict), Timeline: result.Timeline, Text: strings.TrimSpace(result.String()),
+		Subtitle: time.Now().UTC().Format("2006-01-02 15:04 UTC, ") + getVersionLine(),
 	}
 	if err := report.WriteFile(string(f.Report), document); err != nil {
 		return fmt.Errorf("--report: %w", err)

@@ -13,7 +13,9 @@ import (
 
 // Document is the content of a report file.
 type Document struct {
-	Title    string
+	Title string
+	// Subtitle says when the run ended, and on which build.
+	Subtitle string
 	Timeline *plot.Timeline
 	// Text holds the figures and verdicts, and is shown preformatted.
 	Text string

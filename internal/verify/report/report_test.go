@@ -48,7 +48,7 @@ func TestFileIsSelfContainedAndKeepsTextAsText(t *testing.T) {
 	const text = "<script>"
 	timeline := &plot.Timeline{Regions: []string{text}, Samples: []plot.Sample{{}, {Seconds: 9}}, Events: []plot.Event{{Seconds: 5, Label: text}}}
 	path := filepath.Join(t.TempDir(), "report.html")
-	if err := WriteFile(path, Document{Title: text, Timeline: timeline, Text: text}); err != nil {
+	if err := WriteFile(path, Document{Title: text, Subtitle: text, Timeline: timeline, Text: text}); err != nil {
 		t.Fatal(err)
 	}
 	content, err := os.ReadFile(path)
