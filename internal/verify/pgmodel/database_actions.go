@@ -77,7 +77,9 @@ func switchOverCleanly(r *stepRun) error {
 	if !r.isOnlyStep {
 		return switchOver(r) // A fast shutdown would wait for a stalled stream.
 	}
-	r.waitForSlotCopies()
+	if err := r.waitForSlotCopies(); err != nil {
+		return err
+	}
 	resume := r.pauseApplication()
 	defer resume()
 	if err := r.cluster.primary.Load().Stop("fast"); err != nil {
@@ -94,18 +96,18 @@ func (r *stepRun) buildSlotCopyQuery() string {
 	return fmt.Sprintf("SELECT count(*) = %d FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL", r.fleet.shardCount)
 }
 
-// waitForSlotCopies gives the standby time to copy the slots, which an enclosing step can prevent.
-func (r *stepRun) waitForSlotCopies() {
+// waitForSlotCopies requires the standby to copy the slots, unless an enclosing step can prevent that.
+func (r *stepRun) waitForSlotCopies() error {
 	if !r.cluster.copiesSlot || !r.isOnlyStep {
-		return
+		return nil
 	}
-	r.recordOutcome("wait for the slots' copies", retryUntilTimeout(r.ctx, recoveryTimeout, func() error {
+	return retryUntilTimeout(r.ctx, recoveryTimeout, func() error {
 		// A slot's restart position advances only at a snapshot, and a reload wakes the standby's worker.
 		if _, err := runQuery(r.ctx, r.cluster.primary.Load(), "SELECT pg_log_standby_snapshot()"); err != nil {
 			return err
 		}
 		return checkTrue(r.ctx, r.cluster.standby, "SELECT pg_reload_conf(); "+r.buildSlotCopyQuery())
-	}))
+	})
 }
 
 // promoteStandby allows a gap, unless the standby has the slots and all of the WAL that was decoded.
@@ -143,7 +145,9 @@ func failOver(r *stepRun) error {
 			return err
 		}
 	}
-	r.waitForSlotCopies()
+	if err := r.waitForSlotCopies(); err != nil {
+		return err
+	}
 	if r.cancellerCount == 0 {
 		c.erasedSince.Store(new(c.blockedSince))
 	}

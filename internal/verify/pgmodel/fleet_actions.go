@@ -136,7 +136,7 @@ func stopShard(r *stepRun) error {
 	otherKeys := slices.DeleteFunc(r.target.listKeys(0, firstColdRow), func(key string) bool {
 		return r.fleet.shards[keyspace.ShardCount(r.fleet.shardCount).LocateKey([]byte(key))] == r.shard
 	})
-	if r.isTopLevel() {
+	if r.isTopLevel() && len(otherKeys) > 0 {
 		if err := r.checkReadableAtGateways("another shard was down", otherKeys); err != nil {
 			return err
 		}

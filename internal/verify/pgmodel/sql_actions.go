@@ -172,6 +172,7 @@ func changeManyRows(r *stepRun) error {
 	const updateAll = "UPDATE {name} SET a = '{token}', b = '{token}'"
 	r.runSQL(pickOne(r.random, updateAll+"; {many_rows}", "{many_rows}; "+updateAll+"; {change}", "{many_rows}; DELETE FROM {name}; {populate}",
 		updateAll+"; {many_rows}; SAVEPOINT large; "+updateAll+"; {bulk}; ROLLBACK TO large"))
+	r.goroutines.Go(func() { _ = r.client.readRows(r.ctx, r.client.drawServer(), r.target, 0, firstColdRow, true) }) // A refusal is allowed.
 	r.revealRowsDuring(func() { r.runSQL("{update}", "{change}") })
 	_ = clock.Sleep(r.ctx, time.Duration(r.random.IntN(300))*time.Millisecond) // runSteps reports a cancellation.
 	return r.runSteps(r.step.nested)
