@@ -16,7 +16,7 @@ import (
 )
 
 // meteredDirectories hold, with their subdirectories, the code that serves requests.
-var meteredDirectories = []string{"cache", "flow", "format", "frontend", "gateway", "keyspace", "network/rpc", "placement", "router"}
+var meteredDirectories = []string{"cache", "flow", "format", "frontend", "gateway", "keyspace", "network/routing", "network/rpc", "placement", "router"}
 
 // AddMeter adds to sources a copy of each file that serves requests, in which every
 // block adds its statements to meter.StatementCount. It keeps the edits that sources has.

@@ -72,6 +72,8 @@ type config struct {
 	InterleaveShare float64
 	// HasScans makes an operator warm the nodes from the origin throughout.
 	HasScans bool
+	// HasOverloadPhase adds checkOverloadRecovery.
+	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.
 	FaultDuration time.Duration
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/meter"
 	"example.com/lodestar/internal/verify/overlay"
 )
@@ -19,52 +19,33 @@ import (
 var overloadSeedCount = flag.Uint64("overload-seeds", 16, "number of seeds of TestOverloadEndsWithItsTrigger")
 
 const (
-	// slowdown is the factor by which a simulated core is slower than a real one, so
-	// that a seed saturates it with fewer reads.
-	slowdown = 50
 	// statementCost includes the cache misses and allocations of an average statement.
-	statementCost = 3 * time.Nanosecond * slowdown
-	// protocolCostPerKey is that of parsing a key and formatting its reply.
-	protocolCostPerKey = 100 * time.Nanosecond * slowdown
-
-	// From maxRecoveryTime after a trigger's end, minFreshShare of the reads must be served (I9).
-	maxRecoveryTime = 3 * time.Second
-	minFreshShare   = 0.999
+	statementCost   = 3 * time.Nanosecond * slowdown
+	itemsPerPage    = 8
+	writesPerSecond = 20
 )
-
-var systemCosts = rpctest.Costs{Task: 500 * time.Nanosecond * slowdown, SocketCall: 2 * time.Microsecond * slowdown, Kibibyte: 300 * time.Nanosecond * slowdown}
 
 // overloadTrigger is a fault that ends after duration.
 type overloadTrigger struct {
 	name     string
 	duration time.Duration
-	inject   func(load *pageLoad, duration time.Duration)
+	inject   func(s *simulation, load *pageLoad, duration time.Duration)
 }
 
 var overloadTriggers = []overloadTrigger{
-	{"log pause", 4 * time.Second, func(l *pageLoad, duration time.Duration) {
-		l.simulation.pauseAll(l.simulation.fleet.replicas, duration)
+	{"log pause", 4 * time.Second, func(s *simulation, l *pageLoad, duration time.Duration) {
+		s.pauseAll(s.fleet.replicas, duration)
 	}},
-	{"fivefold spike", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates, 5, duration) }},
-	{"node pause", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.simulation.pauseAll(l.simulation.fleet.caches, duration) }},
-	{"tenfold spike in one region", 3 * time.Second, func(l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates[:1], 10, duration) }},
+	{"fivefold spike", 3 * time.Second, func(_ *simulation, l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates, 5, duration) }},
+	{"node pause", 3 * time.Second, func(s *simulation, l *pageLoad, duration time.Duration) { s.pauseAll(s.fleet.caches, duration) }},
+	{"tenfold spike in one region", 3 * time.Second, func(_ *simulation, l *pageLoad, duration time.Duration) {
+		l.multiplyRates(l.pageRates[:1], 10, duration)
+	}},
 }
 
 func (s *simulation) pauseAll(machines []*machine, duration time.Duration) {
 	for _, m := range machines {
 		s.faults.pauseProcess(fault{target: m, duration: duration})
-	}
-}
-
-func (l *pageLoad) multiplyRates(rates []float64, factor float64, duration time.Duration) {
-	original := slices.Clone(rates)
-	scaleRates(rates, factor)
-	l.simulation.world.Schedule(duration, func() { copy(rates, original) })
-}
-
-func scaleRates(rates []float64, factor float64) {
-	for index := range rates {
-		rates[index] *= factor
 	}
 }
 
@@ -111,17 +92,36 @@ func (r *overloadRun) attachCPUs(s *simulation) (cpus []*rpctest.CPU) {
 	return cpus
 }
 
-// measureUtilization runs the world for duration, and returns the utilization of the busiest core.
-func measureUtilization(world *rpctest.World, cpus []*rpctest.CPU, duration time.Duration) float64 {
-	busyTimes := make([]time.Duration, len(cpus))
-	for index, cpu := range cpus {
-		busyTimes[index] = -cpu.GetBusyTime()
+// drawItem returns a hot item for a tenth of the reads.
+func (s *simulation) drawItem() uint64 {
+	if drawBool(s.random, 0.1) {
+		return uint64(s.random.IntN(s.HotItems))
 	}
-	world.Run(duration)
-	for index, cpu := range cpus {
-		busyTimes[index] += cpu.GetBusyTime()
+	return s.random.Uint64N(s.Dataset.Items)
+}
+
+func (s *simulation) drawPage() (reads []*call) {
+	for range itemsPerPage {
+		item := s.drawItem()
+		for family := range dataset.Families {
+			reads = append(reads, newRead(history.NewKey(family, item)))
+		}
 	}
-	return slices.Max(busyTimes).Seconds() / duration.Seconds()
+	return reads
+}
+
+// startLoad offers pages, with each region as one group, and a few writes.
+func (r *overloadRun) startLoad(s *simulation) *pageLoad {
+	regions := make([][]*machine, s.Regions)
+	for _, m := range s.fleet.caches {
+		regions[m.rank%s.Regions] = append(regions[m.rank%s.Regions], m)
+	}
+	load := startPageLoad(s.environment, regions, pageOptions{connectionsPerNode: r.connectionsPerNode, keyCost: realKeyCost * slowdown, drawPage: s.drawPage})
+	s.repeatDuringFaults(writesPerSecond, func() {
+		n, write := s.clients.chooseServer(s.fleet.caches), s.clients.drawWrite(history.NewKey(0, s.drawItem()))
+		n.process.CPU.Enqueue(func() { n.startCall(write) })
+	})
+	return load
 }
 
 func (r *overloadRun) applyTrigger(s *simulation) {
@@ -132,7 +132,7 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 	s.world.Run(time.Second - s.world.GetElapsed()%time.Second)
 	cpus := r.attachCPUs(s)
 	s.faultsEndAt, s.keys.focusKey = time.Hour, s.keys.hotKeys[0]
-	load := startPageLoad(s, 20, connectPipelinedClients(s, r.connectionsPerNode))
+	load := r.startLoad(s)
 	for range 4 {
 		scaleRates(load.pageRates, r.utilization/measureUtilization(s.world, cpus, time.Second))
 	}
@@ -145,7 +145,7 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 	endsAt := recoveredAt + 2*time.Second
 	s.world.Schedule(triggerAt+freshTimeout-steadyAt, func() {
 		s.faults.recordFault(r.trigger.name, r.trigger.duration.String())
-		r.trigger.inject(load, r.trigger.duration)
+		r.trigger.inject(s, load, r.trigger.duration)
 	})
 	var utilizations []float64
 	for s.world.GetElapsed() < endsAt {
@@ -153,6 +153,7 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 	}
 	s.world.Run(2 * freshTimeout)
 	s.faultsEndAt = 0
+	load.stopLoad()
 
 	for index, utilization := range utilizations {
 		start := steadyAt + time.Duration(index)*time.Second
@@ -164,15 +165,6 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 	}
 	load.checkFreshShare("before the trigger", steadyAt, triggerAt)
 	load.checkFreshShare(fmt.Sprintf("from %v after the trigger's end", maxRecoveryTime), recoveredAt, endsAt)
-}
-
-func (l *pageLoad) checkFreshShare(description string, start, end time.Duration) {
-	for region := range l.samples {
-		if share := l.getFreshShare(region, start, end); share < minFreshShare {
-			l.simulation.addViolation(fmt.Sprintf("I9: %.2f%% of the reads of region %d were fresh within %v %s, expected at least %.1f%%",
-				100*share, region, freshTimeout, description, 100*minFreshShare))
-		}
-	}
 }
 
 // In an ordinary build, this test runs each of its seeds in a metered build of itself.

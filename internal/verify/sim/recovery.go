@@ -57,7 +57,7 @@ func (r *recoveryChecker) checkRecovery() {
 			probes = append(probes, r.startProbe(m, func() *call { return newRead(key) }), r.startProbe(m, func() *call { return newReadBack(key) }))
 		}
 	}
-	if r.awaitStage("reads are not fresh", r.estimateOriginTime(probes), listFailures) {
+	if r.awaitStage("reads are not fresh", r.estimateOriginTime(len(probes)), listFailures) {
 		r.result.RecoveryDuration = r.world.GetElapsed() - startedAt
 		r.awaitStage("requests are unanswered", 0, r.listUnansweredCalls)
 		for _, scan := range r.scans {
@@ -68,9 +68,9 @@ func (r *recoveryChecker) checkRecovery() {
 	}
 }
 
-// estimateOriginTime allows each probe its own origin read, whose slow reply holds a permit.
-func (r *recoveryChecker) estimateOriginTime(probes []*recoveryProbe) time.Duration {
-	return time.Duration(len(probes)) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
+// estimateOriginTime allows each read its own origin read, whose slow reply holds a permit.
+func (r *recoveryChecker) estimateOriginTime(readCount int) time.Duration {
+	return time.Duration(readCount) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
 }
 
 // recoveryProbe repeats an operation on one node until it succeeds.

@@ -94,5 +94,5 @@ func (r *recoveryChecker) checkIsolation() {
 			}
 		}
 	}
-	r.awaitStage("a dead shard stops the others", r.estimateOriginTime(probes), func() []string { return r.listFailedProbes(probes) })
+	r.awaitStage("a dead shard stops the others", r.estimateOriginTime(len(probes)), func() []string { return r.listFailedProbes(probes) })
 }

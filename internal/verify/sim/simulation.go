@@ -73,7 +73,9 @@ type simulation struct {
 // Run simulates one seed. If trace is not nil, it receives every log line,
 // message, operation and fault.
 func Run(seed uint64, shardCount keyspace.ShardCount, trace io.Writer) *Result {
-	return newSimulation(seed, drawConfig(seed).withShards(shardCount), trace).execute((*simulation).runFaultsAndScans)
+	c := drawConfig(seed).withShards(shardCount)
+	c.HasOverloadPhase = true
+	return newSimulation(seed, c, trace).execute((*simulation).runFaultsAndScans)
 }
 
 func (s *simulation) runFaultsAndScans() {
@@ -135,6 +137,9 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 	s.recovery.checkRecovery()
 	if s.Shards > 1 && len(s.result.Violations) == 0 {
 		s.recovery.checkIsolation()
+	}
+	if s.HasOverloadPhase && len(s.result.Violations) == 0 {
+		s.checkOverloadRecovery()
 	}
 	for _, m := range s.fleet.machines {
 		s.fleet.stopMachine(m)

@@ -36,6 +36,7 @@ func TestQuickSeeds(t *testing.T) {
 	expectedPaths := []string{
 		"checked: budget", "checked: bounded staleness", "checked: monotonic per node", "checked: durability",
 		"checked: STRICT", "checked: MINVERSION", "checked: applied invalidation", "checked: evidence", "metric: lodestar_reads_total{stale}",
+		"checked: recovery from overload", "overload: input shed",
 		"checked: reply order on a RESP connection", "router: outcome from a cache", "router: outcome from a gateway", "router: resend",
 		"metric: lodestar_gateway_copy_hits_total", "metric: lodestar_gateway_reads_total{stale}",
 		"metric: lodestar_fills_rejected_total{fence}", "metric: lodestar_log_gaps_total", "metric: lodestar_log_rejoins_total",

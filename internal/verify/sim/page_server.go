@@ -7,13 +7,23 @@ import (
 	"example.com/lodestar/internal/frontend"
 )
 
-// roundDuration is the CPU time after which a server's loop yields.
-const roundDuration = time.Millisecond
+const (
+	// roundDuration is the CPU time after which a server's loop yields.
+	roundDuration = time.Millisecond
+	// A connection has at most maxPipelinedPages at its server, and maxUnreadPages
+	// in its socket. Its client drops further pages.
+	maxPipelinedPages, maxUnreadPages = 32, 32
+	// A real server takes realKeyCost for a key of keyInputBytes. The shedder's pace has a least
+	// rate in bytes, so a key that costs more counts as more input.
+	realKeyCost   = 100 * time.Nanosecond
+	keyInputBytes = 22
+)
 
 // pageServer models the loop that serves a node's RESP connections on its CPU. The
-// production loop reads the real clock, so only its Shedder runs here.
+// production loop reads the real clock, so only its Shedder, which also paces the input, runs here.
 type pageServer struct {
-	node *cacheNode
+	node    *cacheNode
+	keyCost time.Duration
 	// readable holds the connections that have input and room for it, oldest first.
 	readable    []*pageConnection
 	isScheduled bool
@@ -32,20 +42,20 @@ type unreadPage struct {
 	arrivedAt clock.Instant
 }
 
-// connectPipelinedClients returns a function that sends a page on any connection of its region.
-func connectPipelinedClients(s *simulation, connectionsPerNode int) func(int, []*call) {
-	connections := make([][]*pageConnection, s.Regions)
-	for _, m := range s.fleet.caches {
-		server := &pageServer{node: m.process.node}
-		for range connectionsPerNode {
-			connections[m.rank%s.Regions] = append(connections[m.rank%s.Regions], &pageConnection{pageServer: server})
+func connectPipelinedClients(nodes []*machine, options pageOptions) (connections []*pageConnection) {
+	for _, m := range nodes {
+		server := &pageServer{node: m.process.node, keyCost: options.keyCost}
+		for range options.connectionsPerNode {
+			connections = append(connections, &pageConnection{pageServer: server})
 		}
 	}
-	return func(region int, reads []*call) {
-		if c := choose(s.random, connections[region]...); len(c.unread) < maxUnreadPages {
-			c.unread = append(c.unread, unreadPage{reads: reads, arrivedAt: c.node.process.Now()})
-			c.markReadable()
-		}
+	return connections
+}
+
+func (c *pageConnection) sendPage(reads []*call) {
+	if len(c.unread) < maxUnreadPages {
+		c.unread = append(c.unread, unreadPage{reads: reads, arrivedAt: c.node.process.Now()})
+		c.markReadable()
 	}
 }
 
@@ -79,8 +89,11 @@ func (c *pageConnection) readPages() {
 	cpu.ChargeSocketCall(0)
 	pages := c.unread[:min(len(c.unread), maxPipelinedPages-c.pipelinedCount)]
 	c.unread = c.unread[len(pages):]
-	cpu.Charge(time.Duration(len(pages)*len(pages[0].reads)) * protocolCostPerKey)
-	if c.node.GetShedder().ShouldShed(now, now.Sub(pages[0].arrivedAt), false) {
+	keyCount := len(pages) * len(pages[0].reads)
+	isShed := c.node.GetShedder().ShouldShedInput(now, now.Sub(pages[0].arrivedAt), keyCount*keyInputBytes*int(c.keyCost/realKeyCost))
+	cpu.Charge(time.Duration(keyCount) * c.getKeyCost(isShed))
+	if isShed {
+		c.node.count("overload: input shed")
 		cpu.ChargeSocketCall(0)
 		pages = nil
 	}
@@ -90,6 +103,14 @@ func (c *pageConnection) readPages() {
 	}
 	c.isReadable = false
 	c.markReadable()
+}
+
+// getKeyCost caps the cost of a refusal at that of a real key on a simulated core.
+func (s *pageServer) getKeyCost(isShed bool) time.Duration {
+	if isShed {
+		return min(s.keyCost, realKeyCost*slowdown)
+	}
+	return s.keyCost
 }
 
 func (c *pageConnection) servePage(reads []*call) {

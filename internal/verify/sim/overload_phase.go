@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/network/rpc/rpctest"
+)
+
+const (
+	// phaseKeyCost is so high that a few hundred reads per second saturate the core.
+	phaseKeyCost     = 2 * time.Millisecond
+	phaseUtilization = 0.6
+)
+
+// transientFaultNames are the faults that stop no process, so that the fleet has the same capacity afterwards.
+var transientFaultNames = []string{
+	"pause", "suspend", "partition", "delay", "slow log delivery", "slow fetches", "cut from the log", "lagging replica", "connection reset", "slow disk",
+}
+
+// checkOverloadRecovery checks I9 on the fleet that a seed's faults have left.
+func (s *simulation) checkOverloadRecovery() {
+	// The keys of a dead owner would depend on the origin's budget.
+	if s.fleet.isMappedNodeDown() {
+		for _, m := range s.fleet.caches {
+			m.isSpare = m.isSpare && m.isRunning()
+		}
+		s.recovery.checkRecovery()
+	}
+	load := s.startSteadyLoad()
+	defer load.stopLoad()
+	load.checkNextSecond("before the trigger")
+	s.runOverloadTrigger(load)
+	if s.recovery.awaitStage("roles are not ready under load", 0, s.recovery.listUnreadyRoles) {
+		// After a gap in the log, the keys may have to come from the origin again.
+		s.world.Run(maxRecoveryTime + s.recovery.estimateOriginTime(len(s.keys.hotKeys)))
+		load.checkNextSecond("after the trigger")
+		s.count("checked: recovery from overload")
+	}
+}
+
+// startSteadyLoad puts the first shard's cache nodes on one slow core, and loads it to phaseUtilization.
+func (s *simulation) startSteadyLoad() *pageLoad {
+	costs := systemCosts
+	costs.Kibibyte = 0 // A pageServer has no buffer limit, so large values would make one task last for seconds.
+	cpu, nodes := s.world.NewCPU(costs, func() time.Duration { return 0 }), filter(s.fleet.shards[0].caches, (*machine).isMember)
+	for _, m := range nodes {
+		m.process.CPU = cpu
+	}
+	keys := s.keys.listServedKeys(nodes[0])
+	if s.LargeValueShare > 0 || s.Memory.MaxFillCount < len(keys) {
+		keys = keys[:1] // Such a node cannot serve more.
+	}
+	pageCount := 0
+	drawPage := func() []*call {
+		pageCount++
+		return []*call{newRead(choose(s.random, keys...)), newRead(choose(s.random, keys...))}
+	}
+	load := startPageLoad(s.environment, [][]*machine{nodes}, pageOptions{connectionsPerNode: 8, keyCost: phaseKeyCost, drawPage: drawPage})
+	for range 2 {
+		pageCount = 0
+		utilization := measureUtilization(s.world, []*rpctest.CPU{cpu}, time.Second)
+		load.pageRates[0] = float64(pageCount) * phaseUtilization / utilization
+	}
+	return load
+}
+
+// runOverloadTrigger runs a spike together with transient faults.
+func (s *simulation) runOverloadTrigger(load *pageLoad) {
+	duration, factor := time.Second+drawUniform(s.random, 2*time.Second), choose(s.random, 1., 3, 10)
+	s.faultsEndAt = s.world.GetElapsed() + duration
+	s.faults.recordFault("spike", fmt.Sprintf("%v times the load (%v)", factor, duration))
+	load.multiplyRates(load.pageRates, factor, duration)
+	s.faults.triggers = nil
+	s.faults.enabled = filter(faultKinds, func(kind faultKind) bool { return slices.Contains(transientFaultNames, kind.name) })
+	for _, m := range filter(s.fleet.machines, (*machine).isRunning) {
+		m.process.injectDiskFault = nil
+	}
+	s.faults.drawFault()
+	s.repeatDuringFaults(1, s.faults.drawFault)
+	s.world.Run(duration)
+}
+
+// isMember reports whether m runs, and is not leaving.
+func (m *machine) isMember() bool { return m.isRunning() && !m.isSpare }
