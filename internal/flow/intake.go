@@ -10,6 +10,11 @@ const (
 	// Each intakePeriod changes the rate by intakeGain times the relative error of the mean delay.
 	intakePeriod = 2 * TargetQueueDelay
 	intakeGain   = 0.1
+	// After intakeSearchDelay with an error below emptyQueueError, refusals only leave
+	// the core idle, and each period multiplies the rate by intakeSearchFactor.
+	intakeSearchDelay  = 2 * loadPeriod
+	emptyQueueError    = -0.75
+	intakeSearchFactor = 1.5
 	// maxIntakeError bounds what one stall takes from the rate.
 	maxIntakeError = 2
 	// minIntakeRate, in bytes per second, is about 100 pages. It bounds the time that the rate takes to rise again.
@@ -34,6 +39,8 @@ type intake struct {
 	rate       float64
 	tokens     [senderClassCount]float64
 	refilledAt clock.Instant
+	// queuedAt is the end of the last period that had a queue, or no pacing.
+	queuedAt clock.Instant
 
 	// The remaining fields describe the period since periodStart.
 	periodStart       clock.Instant
@@ -67,11 +74,16 @@ func (i *intake) addTokens(count, limit float64) {
 func (i *intake) endPeriod(now clock.Instant, isPacing bool, acceptedBytes int64, allowedDelay time.Duration) {
 	elapsed := now.Sub(i.periodStart)
 	delayError := i.waitedByteSeconds/float64(max(i.waitedBytes, 1))/allowedDelay.Seconds() - 1
+	if !isPacing || delayError > emptyQueueError {
+		i.queuedAt = now
+	}
 	switch {
 	case !isPacing:
 		i.rate += (float64(acceptedBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()
+	case i.hasRefused && now.Sub(i.queuedAt) > intakeSearchDelay:
+		i.rate *= intakeSearchFactor
 	case delayError > 0 || i.hasRefused:
 		i.rate *= 1 - intakeGain*min(delayError, maxIntakeError)
 	}
-	*i = intake{rate: max(i.rate, minIntakeRate), tokens: i.tokens, refilledAt: i.refilledAt, periodStart: now}
+	*i = intake{rate: max(i.rate, minIntakeRate), tokens: i.tokens, refilledAt: i.refilledAt, queuedAt: i.queuedAt, periodStart: now}
 }
