@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 )
 
 const (
@@ -32,7 +33,15 @@ type drain struct {
 func (s *Server) BeginDrain() {
 	if !s.drain.isStarted {
 		s.drain = drain{isStarted: true, startedAt: s.env.Now(), lastBusyAt: s.env.Now()}
+		s.announceExit()
 		s.advanceDrain()
+	}
+}
+
+// announceExit stops the writers that are idle now. A write that they sent just before the exit would be unknown.
+func (s *Server) announceExit() {
+	for _, conn := range s.writerConns.listConns() {
+		conn.Send(&wire.WriteReply{ID: wire.NoWriteID, Status: wire.WriteRefused, IsClosing: true})
 	}
 }
 

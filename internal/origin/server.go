@@ -84,14 +84,15 @@ type Server struct {
 	metrics  *metrics
 	failure  error
 
-	publisher *publisher
-	writer    writePath
-	reader    *reader
-	shares    *shareTable
-	scanner   *scanner.Scanner
-	borrower  borrower
-	budget    budgetState
-	drain     drain
+	publisher   *publisher
+	writer      writePath
+	reader      *reader
+	shares      *shareTable
+	scanner     *scanner.Scanner
+	borrower    borrower
+	budget      budgetState
+	drain       drain
+	writerConns connSet
 }
 
 // NewServer loads the outbox of backend, which blocks, and starts connecting to
@@ -150,6 +151,7 @@ func (s *Server) GetSequenced() keyspace.Index { return s.publisher.sequenced }
 func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Write:
+		s.writerConns.add(conn)
 		s.writer.handleWrite(conn, message)
 	case *wire.OriginRead:
 		s.reader.handleRead(conn, message)
@@ -164,12 +166,15 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	default:
 		s.options.Logger.Warn("closed a connection that sent an unexpected message", "type", fmt.Sprintf("%T", message))
 		conn.Close()
-		s.shares.removeSession(conn)
+		s.HandleClose(conn, nil)
 	}
 }
 
 // HandleClose implements rpc.Handler.
-func (s *Server) HandleClose(conn rpc.Conn, _ error) { s.shares.removeSession(conn) }
+func (s *Server) HandleClose(conn rpc.Conn, _ error) {
+	s.shares.removeSession(conn)
+	s.writerConns.remove(conn)
+}
 
 func (s *Server) handleTick() {
 	s.publisher.handleTick()

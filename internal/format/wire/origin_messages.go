@@ -85,6 +85,9 @@ func (m *Write) Code(c *Codec) {
 	Bool(c, &m.IsDelete)
 }
 
+// NoWriteID is the ID of a WriteReply that only announces IsClosing. Version1 ignores it.
+const NoWriteID = ^uint64(0)
+
 // WriteReply answers the Write with the same ID.
 type WriteReply struct {
 	ID        uint64

@@ -13,7 +13,7 @@ import (
 const (
 	// maxRestartDuration is how long writes are held, each until its deadline, after the origin has announced its exit.
 	maxRestartDuration = 5 * time.Second
-	// maxReconnectDuration replaces it if the connection just closes, which is all that a writer without recent writes sees.
+	// maxReconnectDuration replaces it if the connection just closes, which is all that a link sees that has sent no write.
 	maxReconnectDuration = rpc.BriefStallDuration
 )
 
@@ -33,10 +33,13 @@ const (
 // IsHolding reports whether writes are waiting for the origin's restart.
 func (l *Link) IsHolding() bool { return l.state != stateSending && l.GetPendingCount() > 0 }
 
+func (l *Link) awaitExit() {
+	l.state, l.holdEndsAt = stateAwaitingExit, l.env.Now().Add(maxRestartDuration)
+}
+
 func (l *Link) handleRefusal(reply *wire.WriteReply) {
 	switch {
 	case reply.IsClosing:
-		l.state, l.holdEndsAt = stateAwaitingExit, l.env.Now().Add(maxRestartDuration)
 	case l.state == stateTrial:
 		l.state = stateAwaitingStart
 	default:

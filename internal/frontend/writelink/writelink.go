@@ -145,7 +145,13 @@ func (l *Link) abandonWrite(write Write, reason string) {
 
 func (l *Link) handleReply(message wire.Message) {
 	reply, isWriteReply := message.(*wire.WriteReply)
-	if !isWriteReply || l.pending.Find(reply.ID) == nil {
+	if !isWriteReply {
+		return
+	}
+	if reply.IsClosing {
+		l.awaitExit()
+	}
+	if l.pending.Find(reply.ID) == nil {
 		return
 	}
 	if reply.Status == wire.WriteRefused {

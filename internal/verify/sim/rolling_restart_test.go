@@ -69,3 +69,25 @@ func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstWriteOfAnIdleNodeCrossesTheOriginsRestart(t *testing.T) {
+	c := config{
+		Regions: 2, NodesPerRegion: 1, Replicas: 1, Admissions: 1, Partitions: 1, HotItems: 1, Budget: 100, FailureGrace: time.Minute,
+		Dataset: dataset.Dataset{Items: 1, PriceBytes: 8, StockBytes: 8, CatalogBytes: 8},
+		Memory:  planMemory(), TransferRate: 64 << 20, RequestTimeout: time.Second, MaxStale: time.Minute,
+		RegionDelay: 30 * time.Millisecond, Jitter: time.Millisecond, DiskLatency: time.Millisecond,
+	}
+	var write *call
+	result := newSimulation(1, c, nil).execute(func(s *simulation) {
+		s.world.Run(5 * time.Second)
+		node, origin := s.fleet.caches[1].process.server, s.fleet.origins[0]
+		node.startCall(s.clients.drawWrite(s.keys.hotKeys[0]))
+		s.world.Run(time.Second)
+		write = s.clients.drawWrite(s.keys.hotKeys[0])
+		origin.process.onStop = append(origin.process.onStop, func() { node.startCall(write) })
+		s.restartCleanly(origin, 100*time.Millisecond)
+	})
+	if len(result.Violations) > 0 || write.Outcome != history.OutcomeOK {
+		t.Fatalf("the write at the origin's exit has outcome %v, expected OK\n%v", write.Outcome, result)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type worker struct {
 	key              string
 	values           map[uint64]string
 	versionByNode    map[string]uint64
+	hasUnknownWrite  bool
 	acknowledgements []acknowledgement
 	// minVersion was acknowledged at least 2 s ago.
 	minVersion uint64
@@ -79,6 +81,12 @@ func (w *worker) writeKey(value string) {
 	written, err := w.fleet.Set(context.Background(), w.key, []byte(value))
 	if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused && *allowsRefusedWrites {
 		refusedWriteCount.Add(1)
+		return
+	}
+	// The released origin does not announce its exit, so each worker can have one write in flight then.
+	if _, isUnknown := errors.AsType[*client.UnknownWriteError](err); isUnknown && !w.hasUnknownWrite && strings.Contains(err.Error(), "connection to the origin closed") {
+		w.hasUnknownWrite = true
+		log.Print(err)
 		return
 	}
 	if err != nil {
