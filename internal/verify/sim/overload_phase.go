@@ -28,8 +28,10 @@ func (s *simulation) checkOverloadRecovery() {
 		}
 		s.recovery.checkRecovery()
 	}
+	if len(s.result.Violations) > 0 {
+		return
+	}
 	load := s.startSteadyLoad()
-	defer load.stopLoad()
 	load.checkNextSecond("before the trigger")
 	s.runOverloadTrigger(load)
 	if s.recovery.awaitStage("roles are not ready under load", 0, s.recovery.listUnreadyRoles) {
@@ -37,6 +39,10 @@ func (s *simulation) checkOverloadRecovery() {
 		s.world.Run(maxRecoveryTime + s.recovery.estimateOriginTime(len(s.keys.hotKeys)))
 		load.checkNextSecond("after the trigger")
 		s.count("checked: recovery from overload")
+	}
+	load.stopLoad()
+	for _, m := range filter(s.fleet.caches, (*machine).isRunning) {
+		m.process.CPU = nil
 	}
 }
 

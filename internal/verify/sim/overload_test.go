@@ -33,11 +33,11 @@ type overloadTrigger struct {
 }
 
 var overloadTriggers = []overloadTrigger{
-	{"log pause", 4 * time.Second, func(s *simulation, l *pageLoad, duration time.Duration) {
+	{"log pause", 4 * time.Second, func(s *simulation, _ *pageLoad, duration time.Duration) {
 		s.pauseAll(s.fleet.replicas, duration)
 	}},
 	{"fivefold spike", 3 * time.Second, func(_ *simulation, l *pageLoad, duration time.Duration) { l.multiplyRates(l.pageRates, 5, duration) }},
-	{"node pause", 3 * time.Second, func(s *simulation, l *pageLoad, duration time.Duration) { s.pauseAll(s.fleet.caches, duration) }},
+	{"node pause", 3 * time.Second, func(s *simulation, _ *pageLoad, duration time.Duration) { s.pauseAll(s.fleet.caches, duration) }},
 	{"tenfold spike in one region", 3 * time.Second, func(_ *simulation, l *pageLoad, duration time.Duration) {
 		l.multiplyRates(l.pageRates[:1], 10, duration)
 	}},

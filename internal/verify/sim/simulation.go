@@ -135,11 +135,11 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 	s.fleet.startFleet()
 	schedule(s)
 	s.recovery.checkRecovery()
-	if s.Shards > 1 && len(s.result.Violations) == 0 {
-		s.recovery.checkIsolation()
-	}
 	if s.HasOverloadPhase && len(s.result.Violations) == 0 {
 		s.checkOverloadRecovery()
+	}
+	if s.Shards > 1 && len(s.result.Violations) == 0 {
+		s.recovery.checkIsolation()
 	}
 	for _, m := range s.fleet.machines {
 		s.fleet.stopMachine(m)
