@@ -12,20 +12,20 @@ import (
 )
 
 const (
-	// An update of all pages exceeds maxTransactionBytes.
 	pageCount = 200
-	pageBytes = 100_000
+	pageBytes = 500
 )
 
 var bodyTable = config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body", Writes: config.WritesAll}
 
-// startFleetWithPausedBacklog caches price:{1} and body:1.
+// startFleetWithPausedBacklog caches price:{1} and body:1. An update of all pages is a large transaction.
 func startFleetWithPausedBacklog(t *testing.T) *testFleet {
 	schema := fmt.Sprintf("CREATE TABLE pages (id int PRIMARY KEY, body text, title text); INSERT INTO pages SELECT generate_series(1, %d), 'old';", pageCount)
 	f := startFleet(t, schema+productsSchema, priceTable, bodyTable)
 	f.expectValue("price:{1}", "1.00")
 	f.expectValue("body:1", "old")
 	f.setBacklogWindow(0)
+	f.backend.spillBytes.Store(pageCount * pageBytes / 3)
 	return f
 }
 

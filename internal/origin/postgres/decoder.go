@@ -114,7 +114,7 @@ func (d *decoder) addRow() error {
 		}
 		bound.addRow(t, &d.row, d.session.GetLogID().GetShard())
 	}
-	if t.byteCount >= maxTransactionBytes {
+	if int64(t.byteCount) >= d.session.spillBytes.Load() {
 		return t.spillChanges(d.session.backend)
 	}
 	return nil

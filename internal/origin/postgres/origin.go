@@ -75,6 +75,8 @@ type backend struct {
 	views    atomic.Pointer[familyViews]
 	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
 	rowCounts atomic.Pointer[map[uint32]uint64]
+	// spillBytes is maxTransactionBytes, unless a test lowers it.
+	spillBytes atomic.Int64
 	// silentStreamCount counts the streams that were silent since the last marker.
 	silentStreamCount atomic.Int32
 	// failure is why there is no session.
@@ -97,6 +99,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 		scratchDirectory: options.FS.PathJoin(options.Directory, "scratch"),
 	}
 	b.lag.Store(new(error))
+	b.spillBytes.Store(maxTransactionBytes)
 	b.mappings.Store(newMappingSet(settings.Tables))
 	if b.applier, err = newApplier(b); err == nil {
 		err = b.fs.RemoveAll(b.scratchDirectory)
