@@ -47,7 +47,9 @@ Each marker does that for every table, and each query of rows for its own.
 - **An old tuple of type `O` was thought complete.** pgoutput takes the type from the root's identity and the content from the partition's. NULL in an old tuple is now never evidence.
 - **The first test of swapped names did not need the rule that it was written for.** Its mutant survived. The rule matters when the drop follows the write.
 
-## What remains
+## What remained
+
+[A later entry](postgres-isolation.md) covers all but the third.
 
 - A commit of 2M rows still delays every family's proof, because a head covers all families. With `--postgres-only every --postgres-items 2000000`, another
   family was refused for 935 ms (410-937), against 726 ms (276-1,684) before. Ending that needs a way to suspend one family on each read path of the nodes.
