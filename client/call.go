@@ -18,6 +18,8 @@ const (
 	// maxPooledOperations and maxPooledValueBytes bound what a pooled call keeps.
 	maxPooledOperations = 256
 	maxPooledValueBytes = 64 << 10
+	// typicalValueBytes per key are allocated by the caller, so that a turn rarely has to.
+	typicalValueBytes = 128
 )
 
 // request is what one invocation of Get, MGet, Set or Delete does to each of its keys.
@@ -77,6 +79,7 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 		}
 	}
 	call.answers = slices.Grow(call.answers[:0], len(keys))[:len(keys)]
+	call.values = slices.Grow(call.values, len(keys)*typicalValueBytes)
 	return call, nil
 }
 

@@ -30,7 +30,8 @@ type Driver struct {
 	options    DriverOptions
 	goroutines sync.WaitGroup
 	// tasks holds what Post adds, and inputs what the goroutines of connections add.
-	tasks, inputs taskStack
+	tasks  taskQueue
+	inputs taskStack
 	// inputLoop starts with the first TCP connection to a node.
 	inputLoop     *inputLoop
 	inputLoopOnce sync.Once
@@ -66,12 +67,13 @@ func NewDriver(config Config, options DriverOptions) *Driver {
 }
 
 // Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
-func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(&d.tasks, callback) }
+func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(math.MaxInt, callback) }
 
-// runTurn runs posted and callback, and returns when the router needs the next turn.
-func (d *Driver) runTurn(posted *taskStack, callback func(now clock.Instant)) (wakeAt clock.Instant) {
+// runTurn runs up to maxTaskCount posted tasks and callback, and returns when the router needs the next turn.
+func (d *Driver) runTurn(maxTaskCount int, callback func(now clock.Instant)) (wakeAt clock.Instant) {
 	d.mutex.Lock()
-	inputs, tasks := d.inputs.takeAll(), posted.takeAll()
+	inputs := d.inputs.takeAll()
+	tasks, hasMoreTasks := d.tasks.take(maxTaskCount)
 	now := d.options.Now()
 	runTasks(inputs, now)
 	runTasks(tasks, now)
@@ -92,6 +94,9 @@ func (d *Driver) runTurn(posted *taskStack, callback func(now clock.Instant)) (w
 		go runTasks(deferred, now)
 	} else {
 		runTasks(deferred, now)
+	}
+	if hasMoreTasks {
+		return now
 	}
 	return wakeAt
 }

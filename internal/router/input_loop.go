@@ -14,6 +14,8 @@ const (
 	// turnInputBytes bounds the input of one turn, and minReadBytes is the least room for a read.
 	turnInputBytes = 64 << 10
 	minReadBytes   = 16 << 10
+	// maxTasksPerPoll keeps a backlog in the queue. Started at once, it would not fit the processor's cache, and each key would cost more.
+	maxTasksPerPoll = 128
 )
 
 // inputLoop reads all TCP connections to nodes in one goroutine, and gives their input to the router
@@ -69,13 +71,13 @@ func (l *inputLoop) IsPolling() bool { return l.pollInterval > 0 }
 func (l *inputLoop) SleepUntilPoll() {
 	startedAt := l.driver.options.Now()
 	// New operations start only when no reply waits. An overload then queues here, where callers can see it (I9).
-	wakeAt := l.driver.runTurn(&l.driver.tasks, func(clock.Instant) {})
+	wakeAt := l.driver.runTurn(maxTasksPerPoll, func(clock.Instant) {})
 	time.Sleep(min(startedAt.Add(l.pollInterval), wakeAt).Sub(l.driver.options.Now()))
 }
 
 func (l *inputLoop) runTurn() {
 	wasPolling := l.IsPolling()
-	l.driver.runTurn(new(taskStack), l.deliverInputs)
+	l.driver.runTurn(0, l.deliverInputs)
 	// A task that was posted during that turn has no other goroutine to run it.
 	if wasPolling && !l.IsPolling() {
 		l.driver.Do(func(clock.Instant) {})

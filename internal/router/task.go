@@ -26,6 +26,30 @@ func (s *taskStack) push(task *Task) bool {
 	}
 }
 
+// taskQueue is a taskStack whose consumer can take a few tasks at a time.
+type taskQueue struct {
+	taskStack
+	// oldest lists the tasks that have left the stack. Only the consumer uses it.
+	oldest *Task
+}
+
+// take returns a list of up to maxCount tasks, oldest first, and whether it has reached that count.
+func (q *taskQueue) take(maxCount int) (first *Task, isFull bool) {
+	link := &first
+	for range maxCount {
+		if q.oldest == nil {
+			q.oldest = q.takeAll()
+		}
+		task := q.oldest
+		if task == nil {
+			return first, false
+		}
+		q.oldest, task.next = task.next, nil
+		*link, link = task, &task.next
+	}
+	return first, true
+}
+
 // takeAll returns a list of the tasks, oldest first.
 func (s *taskStack) takeAll() (oldest *Task) {
 	if s.newest.Load() == nil {
