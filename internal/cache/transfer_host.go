@@ -59,11 +59,8 @@ func (h transferHost) countRequests() (clientCount, peerCount float64) {
 	return clientCount, status.ReadMetric(h.server.fetchCount)
 }
 
-func (h transferHost) getLookupDelay() time.Duration {
-	if h.fills.GetWaiterCount() < fill.UrgentReadCount {
-		return 0
-	}
-	return h.recipient.GetLinkDelay()
+func (h transferHost) getLookupDelay() (_ time.Duration, hasLookups bool) {
+	return h.recipient.GetLinkDelay(), h.fills.GetWaiterCount() >= fill.UrgentReadCount
 }
 
 // listPeerLinks yields the node's own region first. Each node starts at its own index, which spreads the pings.

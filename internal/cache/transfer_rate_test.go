@@ -32,10 +32,10 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			f := startFleet(t, 2)
 			f.run(2 * transfer.PacingIdleTimeout)
-			node, getDelay, isDelayed := f.nodes[test.observedNode], f.world.GetDelay, false
+			node, getDelay, addedDelay := f.nodes[test.observedNode], f.world.GetDelay, time.Duration(0)
 			f.world.GetDelay = func(from, to rpc.Address) time.Duration {
-				if isDelayed && from.HostPort == test.delayedNode {
-					return getDelay(from, to) + 20*time.Millisecond
+				if from.HostPort == test.delayedNode {
+					return getDelay(from, to) + addedDelay
 				}
 				return getDelay(from, to)
 			}
@@ -56,13 +56,14 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 				}
 			}
 			runTransfer(2 * time.Second)
-			isDelayed = true
+			addedDelay = 20 * time.Millisecond
 			runTransfer(500 * time.Millisecond)
 			if rate := node.pacing.Send.GetRate(); test.isExpectedAtMinimum && rate > float64(f.transferRate)*2/3 {
 				t.Fatalf("the send rate is %.0f after 500ms, expected at most two thirds of %d", rate, f.transferRate)
 			}
 			// The rates fall in proportion to the excess delay.
-			runTransfer(20 * time.Second)
+			addedDelay = 100 * time.Millisecond
+			runTransfer(15 * time.Second)
 			node.process.Do(node.updateGauges)
 			sendRate, receiveRate := testutil.ToFloat64(node.metrics.transferSendRate), testutil.ToFloat64(node.metrics.transferReceiveRate)
 			if test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate != transfer.MinRate) {

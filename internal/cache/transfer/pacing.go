@@ -21,6 +21,7 @@ const (
 	initialReceiveRate = 2 * initialSendRate
 	// TargetQueueDelay is the delay of small messages above which a rate falls.
 	TargetQueueDelay = 5 * time.Millisecond
+	maxSlowNodeDelay = flow.TargetQueueDelay
 	// MaxRateCredit covers a late timer, and maxReceiveCredit the time between ticks.
 	MaxRateCredit    = 2 * time.Millisecond
 	maxReceiveCredit = flow.WheelResolution + MaxRateCredit
@@ -40,8 +41,8 @@ type PacingOptions struct {
 	MaxSendRate int64
 	// CountRequests returns how many requests the node has had so far.
 	CountRequests func() (clientCount, peerCount float64)
-	// GetLookupDelay returns how long the node's lookups queue behind chunks, or 0 if it has none.
-	GetLookupDelay func() time.Duration
+	// GetLookupDelay returns how long the node's lookups queue behind chunks.
+	GetLookupDelay func() (_ time.Duration, hasLookups bool)
 	// Peers lists the links to other nodes, those whose replies come soonest first.
 	Peers      iter.Seq[*rpc.Link]
 	Shedder    *flow.Shedder
@@ -122,8 +123,19 @@ func (p *Pacing) sampleQueueDelay(dueAt clock.Instant) {
 	p.Send.RecordSample(now, max(processDelay, pingDelay), hasClients || hasPeers)
 	// Other nodes do not depend on a warming node's answers, and its window bounds their delay.
 	// Its neighbors usually warm with it, so a ping passes two such queues.
-	p.Receive.RecordSample(now, max(processDelay, pingDelay/2, p.GetLookupDelay()), hasClients)
+	p.Receive.RecordSample(now, p.weighReceiveDelay(max(processDelay, pingDelay/2)), hasClients)
 	p.env.After(flow.SpareSampleInterval, func() { p.sampleQueueDelay(now.Add(flow.SpareSampleInterval)) })
+}
+
+// weighReceiveDelay returns the delay that sets the receive rate. Routers bypass a slow node that no
+// lookups wait on, and the slowest node decides when a region is warm. Such a node therefore accepts
+// the time of MaxChunkBytes at its rate, up to maxSlowNodeDelay.
+func (p *Pacing) weighReceiveDelay(queueDelay time.Duration) time.Duration {
+	if lookupDelay, hasLookups := p.GetLookupDelay(); hasLookups {
+		return max(queueDelay, lookupDelay)
+	}
+	chunkDuration := time.Duration(MaxChunkBytes / p.Receive.GetRate() * float64(time.Second))
+	return min(queueDelay, flow.MaxQueueDelay) * TargetQueueDelay / min(max(chunkDuration, TargetQueueDelay), maxSlowNodeDelay)
 }
 
 // getProcessDelay returns how late a timer is that was due at dueAt, or at least how late the

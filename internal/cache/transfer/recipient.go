@@ -219,7 +219,8 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	if r.Pacing.Receive.GetWait(now) > 0 || !r.window.reserveBytes(reservedBytes) {
 		return false
 	}
-	t.expectedBytes = min(t.expectedBytes, chunkBytes)
+	// The size of a filter is a guess until it exceeds minChunkBytes.
+	t.expectedBytes = min(t.expectedBytes, chunkBytes) + max(filterBytes-minChunkBytes, 0)
 	r.Pacing.Receive.ChargeBytes(now, t.expectedBytes)
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)

@@ -49,7 +49,7 @@ type Transfer struct {
 }
 
 func newTransfer(partition keyspace.Partition, needsFilter bool) *Transfer {
-	t := &Transfer{partition: partition, chunkBytes: minChunkBytes}
+	t := &Transfer{partition: partition, chunkBytes: minChunkBytes, expectedBytes: minChunkBytes}
 	if needsFilter {
 		t.filterBytes = minChunkBytes
 	}
@@ -75,8 +75,9 @@ func (t *Transfer) GetProgress() float64 {
 	return float64(t.cursor) / math.MaxUint64
 }
 
+// getMaxFilterBytes keeps a large filter from delaying the hot entries.
 func (t *Transfer) getMaxFilterBytes() int {
-	if t.filterBytes > maxFilterRatio*t.chunkBytes {
+	if t.filterBytes > maxFilterRatio*t.chunkBytes || t.filterBytes > minChunkBytes && t.IsHotPass() {
 		return 0
 	}
 	return t.filterBytes
