@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -111,6 +112,39 @@ func TestRoundsFollowANodesNumberOfSenders(t *testing.T) {
 		senders.Wait()
 		if count := node.segmentCount.Load() - before; count > 1200 {
 			t.Errorf("the node received %d batches in a second, expected about 800", count)
+		}
+	})
+}
+
+func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 4)
+		keys, startedAt := fleet.putKeys(8), time.Now()
+		for _, node := range fleet.nodes {
+			node.server.CoreCount = 1
+			node.server.ReadClock = func() clock.Instant { return clock.Instant(time.Since(startedAt)) }
+		}
+		var senders sync.WaitGroup
+		var clients [28]*Client
+		for index := range clients {
+			clients[index] = fleet.connectClient(Options{})
+		}
+		for index, client := range clients {
+			random, endAt := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(2500*time.Millisecond)
+			senders.Go(func() {
+				for time.Now().Before(endAt) {
+					client.StartMGet(t.Context(), keys, func([]KeyResult) {})
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(3*time.Millisecond)))
+				}
+			})
+		}
+		time.Sleep(1500 * time.Millisecond)
+		owner := fleet.nodes[int(testPartitionCount.LocateKey([]byte(keys[0])))%len(fleet.nodes)]
+		before := owner.segmentCount.Load()
+		senders.Wait()
+		count := owner.segmentCount.Load() - before
+		if t.Log("batches per second:", count); count < 400 || count > 1400 {
+			t.Errorf("a node received %d batches in a second, expected about 800", count)
 		}
 	})
 }

@@ -42,4 +42,7 @@ Socket counters on one machine show what remains: a call is one packet out and t
 
 Seven Go clients per region of 20 nodes each kept within their own budget, and together sent a node 2,300 batches/s, or twice that to a donor.
 The machines were saturated with the node's process at 20% of a core. Only the node knows how many senders it has, so it asks each for 1.2 ms per sender.
-The request applies only to rounds. Applied to every message, it would limit one sequential caller to 800 reads/s.
+
+At first the request applied only to rounds. Then 28 clients per region, each below its own budget and so never in rounds, sent a node 8,700 batches/s and were 90% fresh.
+The request now lowers the budget too: on virtual time, 28 such senders went from 2,383 batches/s per node to 1,020. A fixed pool of callers still does not wait,
+and a node asks for no spacing while its batch rate is low.

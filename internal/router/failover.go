@@ -223,11 +223,11 @@ func (r *Router) rerouteSent(l *link) {
 	}
 }
 
-func (l *link) getHedgeDelay() time.Duration {
+func (r *Router) getHedgeDelay(l *link) time.Duration {
 	if l.region == nil || l.region.isLocal {
 		return hedgeDelay
 	}
-	return min(l.region.roundTrip+remoteHedgeMargin, hedgeDelay)
+	return min(l.region.roundTrip+max(remoteHedgeMargin, r.batches.Pace.RoundInterval+routing.StallMargin), hedgeDelay)
 }
 
 // handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its
@@ -235,7 +235,7 @@ func (l *link) getHedgeDelay() time.Duration {
 func (r *Router) handleSlowAttempts(l *link) {
 	// An overloaded region is slow for every read, and a gateway hedges by itself.
 	canHedge := l.role == roleNode && (l.status.Load == flow.LoadNormal || l.isOutlier) && r.now >= l.hedgesResumeAt
-	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-l.getHedgeDelay())) {
+	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-r.getHedgeDelay(l))) {
 		if operation == nil {
 			continue
 		}

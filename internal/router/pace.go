@@ -47,8 +47,10 @@ func (r *Router) updatePace() {
 	pace := routing.ComputeNearPace(r.economy.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
 	busyLinkCount, requestedSpacing := r.describeBusyLinks()
 	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.economy.scaleLinkCount(busyLinkCount)))
+	pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxBatchSpacing)
+	// Rounds then start at the demand from which they save the nodes messages.
+	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, r.countLocalNodes(), 1)))
 	r.batches.Pace = pace
-	r.batches.Pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxBatchSpacing)
 	// A growing backlog looks like a fixed pool of callers, and must not end the rounds to many nodes.
 	switch {
 	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:

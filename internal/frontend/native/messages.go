@@ -109,7 +109,7 @@ type Capacity struct {
 	Weight uint16
 	// DirectoryDigest changes when a gateway enters or leaves the server's Directory. It is 0 without gateways.
 	DirectoryDigest uint32
-	// BatchSpacing is the least interval that a node asks of each sender that batches in rounds.
+	// BatchSpacing is the mean interval between batches that a node asks of each sender.
 	BatchSpacing time.Duration
 }
 

@@ -63,6 +63,7 @@ type output struct {
 	memory  *quota.Account
 	version Version
 	getTime func() time.Time
+	senders *senderCounter
 	// isFull is true if the connection must flush before it adds more.
 	isFull atomic.Bool
 
@@ -165,8 +166,9 @@ func (o *output) computeDueTime(s *submission) time.Time {
 		dueAt = o.flushedAt.Add(completionInterval)
 	}
 	// Hits during a slow write show that other callers share the connection.
-	if s.Operation != frontend.OperationRead && o.getTime().Sub(s.startedAt) > hitsInterval && o.hitsAddedAt.Add(hitsInterval).After(dueAt) {
-		return o.hitsAddedAt.Add(hitsInterval)
+	nextHitsAt := o.hitsAddedAt.Add(max(hitsInterval, o.senders.getSpacing()*4/3))
+	if s.Operation != frontend.OperationRead && o.getTime().Sub(s.startedAt) > hitsInterval && nextHitsAt.After(dueAt) {
+		return nextHitsAt
 	}
 	return dueAt
 }

@@ -19,28 +19,32 @@ const (
 // senderCounter derives Capacity.BatchSpacing. A batch costs a node as much as a hundred keys,
 // and no sender knows how many others there are. It is safe for concurrent use.
 type senderCounter struct {
-	// count is the number of senders in period.
-	period, count atomic.Int64
-	spacing       atomic.Int64
+	// The counts are those of period.
+	period, senderCount, batchCount atomic.Int64
+	spacing                         atomic.Int64
 }
 
 // recordBatch counts a connection once per period. countedPeriod belongs to that connection.
 func (c *senderCounter) recordBatch(now clock.Instant, countedPeriod *int64, coreCount int) {
 	period := int64(now)/int64(senderPeriod) + 1
-	if *countedPeriod == period {
-		return
-	}
-	*countedPeriod = period
 	if previous := c.period.Load(); period > previous && c.period.CompareAndSwap(previous, period) {
-		c.updateSpacing(c.count.Swap(0) / int64(coreCount))
+		c.updateSpacing(c.senderCount.Swap(0)/int64(coreCount), c.batchCount.Swap(0)/int64(coreCount))
 	}
-	c.count.Add(1)
+	c.batchCount.Add(1)
+	if *countedPeriod != period {
+		*countedPeriod = period
+		c.senderCount.Add(1)
+	}
 }
 
-// updateSpacing ignores a small change, because each one costs a frame on every connection.
-func (c *senderCounter) updateSpacing(sendersPerCore int64) {
-	next := min(time.Duration(sendersPerCore)*spacingPerSender, MaxBatchSpacing)
-	if current := c.getSpacing(); (next - current).Abs() > max(current/5, spacingPerSender) {
+// updateSpacing takes the counts of one period and core. It scales the spacing
+// by the batches' excess, so that many senders of few batches are not delayed.
+func (c *senderCounter) updateSpacing(senderCount, batchCount int64) {
+	current := c.getSpacing()
+	scaled := max(current, spacingPerSender) * time.Duration(batchCount) / (senderPeriod / spacingPerSender)
+	next := min(scaled, time.Duration(senderCount)*spacingPerSender, MaxBatchSpacing)
+	// Each change costs a frame on every connection.
+	if (next - current).Abs() > max(current/5, spacingPerSender) {
 		c.spacing.Store(int64(next))
 	}
 }

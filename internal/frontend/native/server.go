@@ -81,6 +81,6 @@ func NewServer(node frontend.Node, budget *frontend.BufferBudget, logger *slog.L
 func (s *Server) Adopt(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
 	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime()}
 	c.readMemory.Budget, c.writeMemory.Budget, c.idleMemory.Budget = s.budget, s.budget.ForWrites(), s.budget.ForConnections()
-	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime}
+	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime, senders: &s.senders}
 	return c
 }
