@@ -76,12 +76,13 @@ func TestLateRecordDoesNotReplaceNewerEntry(t *testing.T) {
 }
 
 func TestVersionAheadOfPeersLogRaisesFloor(t *testing.T) {
-	f := startFleetWithProduct(t, 2)
-	f.stopRecords("r0-0", "r1-0")
-	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
-	f.nodes["r0-1"].get(priceKey).expectFresh(2, frontend.SourcePeer)
-	f.nodes["r0-0"].process.Kill()
-	f.nodes["r0-1"].get(priceKey).expectNotReplaced()
+	runOnBothFetchPaths(t, 2, func(f *testFleet) {
+		f.stopRecords("r0-0", "r1-0")
+		f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
+		f.nodes["r0-1"].get(priceKey).expectFresh(2, frontend.SourcePeer)
+		f.nodes["r0-0"].process.Kill()
+		f.nodes["r0-1"].get(priceKey).expectNotReplaced()
+	})
 }
 
 func TestVersionAheadOfDonorsLogRaisesFloor(t *testing.T) {

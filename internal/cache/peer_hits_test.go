@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // mockOutput implements rpc.Output.
@@ -54,6 +55,22 @@ func TestOnlyAnAcceptableHitIsAnsweredOutsideTheTurns(t *testing.T) {
 					t.Fatalf("the reply is %+v, expected ID %d and %+v", reply, fetch.ID, record)
 				}
 			}
+		})
+	}
+}
+
+// runOnBothFetchPaths runs test on a fleet that answers other nodes' hits outside its turns, and on one that answers them in turns.
+func runOnBothFetchPaths(t *testing.T, regionCount int, test func(*testFleet)) {
+	for name, isOutsideTurns := range map[string]bool{"outside turns": true, "in turns": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleetWithProduct(t, regionCount)
+			f.world.OnDeliver = func(_, to rpc.Address, _ []byte, message wire.Message) {
+				if _, isFetch := message.(*wire.Fetch); isFetch && to != backendAddress {
+					f.nodes[to.HostPort].scheduleTick()
+					f.nodes[to.HostPort].isTickScheduled.Store(isOutsideTurns)
+				}
+			}
+			test(f)
 		})
 	}
 }

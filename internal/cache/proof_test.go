@@ -101,13 +101,14 @@ func TestLateWaiterIsJudgedByItsOwnStart(t *testing.T) {
 }
 
 func TestForwardedValueKeepsItsAge(t *testing.T) {
-	f := startFleetWithProduct(t, 1)
-	f.backend.withoutRecords = []string{"r0-0"}
-	f.write(priceKey)
-	f.run(1500 * time.Millisecond)
-	readUntilCopied(f.nodes["r0-1"], 1)
-	f.run(500 * time.Millisecond)
-	f.nodes["r0-1"].get(priceKey).expectNotReplaced()
+	runOnBothFetchPaths(t, 1, func(f *testFleet) {
+		f.backend.withoutRecords = []string{"r0-0"}
+		f.write(priceKey)
+		f.run(1500 * time.Millisecond)
+		readUntilCopied(f.nodes["r0-1"], 1)
+		f.run(500 * time.Millisecond)
+		f.nodes["r0-1"].get(priceKey).expectNotReplaced()
+	})
 }
 
 func TestPausedNodeDoesNotTrustItsOldProof(t *testing.T) {

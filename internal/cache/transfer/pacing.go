@@ -135,7 +135,8 @@ func (p *Pacing) weighReceiveDelay(queueDelay time.Duration) time.Duration {
 		return max(queueDelay, lookupDelay)
 	}
 	chunkDuration := time.Duration(MaxChunkBytes / p.Receive.GetRate() * float64(time.Second))
-	return min(queueDelay, flow.MaxQueueDelay) * TargetQueueDelay / min(max(chunkDuration, TargetQueueDelay), maxSlowNodeDelay)
+	acceptedDelay := min(max(chunkDuration, TargetQueueDelay), maxSlowNodeDelay)
+	return time.Duration(float64(queueDelay) * float64(TargetQueueDelay) / float64(acceptedDelay))
 }
 
 // getProcessDelay returns how late a timer is that was due at dueAt, or at least how late the
