@@ -79,6 +79,8 @@ after 500 ms of silence, and a new one replaces its predecessor in the donor's q
 
 ## Yielding to requests
 
+[Transfers at the spare capacity](spare-capacity.md) has since replaced this controller and its floors.
+
 ### Problem
 
 The window sees only the recipient's queue, and a donor had a fixed rate. On one-core machines whose tunnel shares the core, a cold restart was 99.97% fresh
