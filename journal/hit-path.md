@@ -166,3 +166,24 @@ system calls are 48%, `ReadLocal` 31%, and RESP about 12%, with no function abov
 
 Valkey alone varied by a factor of two within one of these comparisons. Beside the two `MGET` runs of the last row, the goroutine design of 17bbe9b was 4% and 21% ahead, with overlapping ranges.
 In their profiles system calls are 59% and 58%, which puts the difference near 3%.
+
+At 8d9a699, against Valkey 9.1.0 on a machine of its own (`--duration 1s --repeats 5`), in thousand keys per CPU-second:
+
+| Keys | Server | Depth 32 | `MGET` | Unpipelined |
+| --- | --- | ---: | ---: | ---: |
+| 3M | Lodestar | 1,484 (1,150-1,774) | 917 (805-1,423) | 70.6 (65.8-73.1) |
+| | Valkey | 766 (666-1,030) | 743 (644-1,296) | 71.1 (69.2-72.8) |
+| | Ratio | 1.94 | 1.23 | 0.99 |
+| 15M | Lodestar | 1,130 (1,091-1,225) | 1,131 (986-1,234) | 104 (101-115) |
+| | Valkey | 399 (284-640) | 850 (782-967) | 103 (93.8-109) |
+| | Ratio | 2.83 | 1.33 | 1.01 |
+
+No change was aimed at these ratios in between, so the differences from the table above are probably noise. In a saturated node's profile, the connections to the origin and the log are about
+4% of `MGET`'s time and 5% of unpipelined `GET`'s, half of it the TLS write of each batch. System calls are 61% of `MGET`, so going from 1.33 to 1.6 would take 43% of all user time.
+
+Two trials alternated whole fleets 100 times for 100 ms each, with a generator that checks only reply lengths. The figures are median gains, and every interquartile range includes 0. Neither was kept.
+
+| Trial | Depth 32 | `MGET` | Unpipelined | Its cost |
+| --- | ---: | ---: | ---: | --- |
+| A batch of writes per 2.5 ms instead of 125 µs | +0.1% | -0.6% | +1.2% | Write latency |
+| `recvfrom` and `sendto`, again | +0.7% | +1.7% | +2.5% | `bench forward` could not count socket writes |

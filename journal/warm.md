@@ -57,3 +57,23 @@ cache misses in the memtable. Medians of 25 pages of 15,000 rows of 256 bytes, a
 | On four goroutines | 58 ms | 259,000 |
 | In slot order | 47 ms | 319,000 |
 | Both | 38 ms | 395,000 |
+
+That was fixed for PostgreSQL only, on the wrong guess that the simulated origin's lookups, nearly all of absent rows, were cheap. Under load they held its scan to 80,000 rows/s.
+Both origins now use one Pebble iterator in slot order. With it the goroutines stopped paying, and were removed: a page took 50 and 54 ms with four (a variant of 46bbdcf), and 39 and 36 ms with one.
+`BenchmarkScanPage` went from 138,000-168,000 to 497,000-1,170,000 rows/s on one thread.
+
+## 10 million rows
+
+`lodestar verify --scenario all-wipe-warm`, one run per row. The rate alone takes 50 s. No run broke a promise.
+
+| Build | Origin | Cores | Load | 99% local after |
+| --- | --- | --- | ---: | --- |
+| A `Get` per row | Simulated | 2, busy machine | 5% | Not reached: 59% of the rows in 180 s. From 120 s on most reads failed; the cause was not isolated. |
+| The same | Simulated | 5, busy machine | 10% | 123.5 s |
+| One iterator (8d9a699) | Simulated | The same | 10% | 53.4 s |
+| The same | PostgreSQL 17 | The same, with the server | 10% | 87 s |
+| The same | Simulated | 32 | 100% | 49.2 s |
+| The same | PostgreSQL 17 | 32, with the server | 100% | 49.4 s |
+
+From readiness on, the last two acknowledged 99.67% and 99.98% of the writes, against a target of 99.9%. A further run, on a heavily contended host and cut off before its verdict, lost writes in
+the second after the restart, while clients reconnected and before any row was read, and in one second at 76 s whose cause is unknown. The scenario now starts the scan one second after readiness, where `all-wipe` starts its window.
