@@ -42,7 +42,6 @@ type writer struct {
 	lockedUntil map[string]time.Time
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
 	standbyCommitMode string
-	batching          resultBatching
 	// warningCount counts the server's notices.
 	warningCount int
 }
@@ -57,7 +56,7 @@ func newWriter(s *session) *writer {
 func (w *writer) open() (err error) {
 	w.conn, err = w.session.openConnection("lodestar-writer "+w.session.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
 		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { w.warningCount++ }
-	}, w.batching.adjustConfig)
+	})
 	if err != nil {
 		return err
 	}
@@ -186,7 +185,6 @@ func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error 
 		_, isSynced = result.(*pgconn.PipelineSync)
 	}
 	for index := 0; index < len(writes) && err == nil; index++ {
-		w.batching.pendingCount.Store(int32(len(writes) - index))
 		err = writes[index].readResults(pipeline, &w.warningCount)
 	}
 	return errors.Join(err, pipeline.Close())
