@@ -37,9 +37,11 @@ type Client struct {
 	startedAt time.Time
 	driver    *router.Driver
 	// callPool holds *call.
-	callPool     sync.Pool
-	limiter      callLimiter
-	timeoutError error
+	callPool sync.Pool
+	// operationSetPool holds *operationSet. Clients cannot share it, because a turn may use a set after returning it.
+	operationSetPool sync.Pool
+	limiter          callLimiter
+	timeoutError     error
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
@@ -50,6 +52,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
 	c.callPool.New, c.limiter.waitForTurn = c.newCall, func() { c.driver.PostAndWait(func(clock.Instant) {}) }
+	c.operationSetPool.New = func() any { return new(operationSet) }
 	c.driver = router.NewDriver(router.Config{
 		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -37,8 +36,6 @@ type operationSet struct {
 	submitted  []*router.Operation
 }
 
-var operationSetPool = sync.Pool{New: func() any { return new(operationSet) }}
-
 // answer is what a turn passes to the caller for one key. It fills one cache line.
 type answer struct {
 	value      []byte
@@ -52,7 +49,7 @@ type answer struct {
 }
 
 func (c *call) submitOperations(now clock.Instant) {
-	set := operationSetPool.Get().(*operationSet)
+	set := c.client.operationSetPool.Get().(*operationSet)
 	set.operations, set.submitted = slices.Grow(set.operations[:0], len(c.keySizes))[:len(c.keySizes)], set.submitted[:0]
 	prefetch.Slice(c.keys)
 	prefetch.Slice(set.operations)
@@ -80,7 +77,7 @@ func (c *call) countDown() {
 		return
 	}
 	if cap(c.pending.operations) <= maxPooledOperations {
-		operationSetPool.Put(c.pending)
+		c.client.operationSetPool.Put(c.pending)
 	}
 	c.pending = nil
 	c.scheduleFinish()
