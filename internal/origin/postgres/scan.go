@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/scanner"
 )
@@ -31,12 +32,25 @@ func (s *scanCursor) Code(c *wire.Codec) {
 type pageRequest struct {
 	family           *familyView
 	rowCount, budget int
+	// The query sees the change of every record through asOf.
+	asOf keyspace.Index
 	// lastKey precedes the page. The query moves it to the last of states, or sets it to nil at the end of the table.
 	lastKey []string
 	states  []origin.Write
 	err     error
 	// done is closed once the query has ended.
 	done chan struct{}
+}
+
+// resolveRow combines a queried state with the store's row after a later marker.
+func (r *pageRequest) resolveRow(row origin.Row, queried *origin.Write) origin.Row {
+	if !r.family.generation.hasRow(&row) {
+		return r.family.generation.buildBaseRow(queried)
+	}
+	if row.Kind == keyspace.KindInvalidated && row.Index <= r.asOf {
+		row.Kind, row.Value = queried.GetKind(), queried.Value
+	}
+	return row
 }
 
 // listFamilies returns, in order, the names that family selects.
@@ -95,7 +109,7 @@ func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []
 	if len(names) == 0 {
 		return nil, err
 	}
-	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, budget: query.Budget, done: make(chan struct{})}
+	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, budget: query.Budget, asOf: query.AsOf, done: make(chan struct{})}
 	if cursor.family == names[0] && cursor.generation == request.family.generation {
 		request.lastKey = cursor.lastKey // Another generation may have other key columns.
 	}
@@ -134,9 +148,7 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 		keys[index] = request.states[index].Key
 	}
 	err := s.VisitRows(keys, func(index int, row origin.Row) error {
-		if !family.generation.hasRow(&row) {
-			row = family.generation.buildBaseRow(&request.states[index])
-		}
+		row = request.resolveRow(row, &request.states[index])
 		row.AddToPage(page, keys[index])
 		return nil
 	})

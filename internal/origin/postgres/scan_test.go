@@ -11,6 +11,8 @@ import (
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/scanner"
 )
 
@@ -175,5 +177,26 @@ func TestPageFromBeforeAGapFails(t *testing.T) {
 	resumeMarkers()
 	if err := <-result; err == nil {
 		t.Fatal("the page succeeded, expected an error: its generation ended before its marker")
+	}
+}
+
+func TestScanWarmsARowWhoseChangeLackedItsToastValue(t *testing.T) {
+	const schema = `CREATE TABLE pages (id int PRIMARY KEY, views int, body text);
+		ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
+		INSERT INTO pages VALUES (1, 0, repeat('x', 10000))`
+	f := startFleet(t, schema, config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id", Columns: allColumns})
+	f.waitUntil("the family is readable", func() bool { return f.backend.getViews().checkReadable() == nil })
+	f.execute("UPDATE pages SET views = 1")
+	f.waitUntil("the invalidation is committed", func() bool { return f.getCommittedIndex() > 0 })
+	f.scanUntil(&status.WarmRequest{RowsPerSecond: 1000}, isScanComplete)
+	f.expectValue("page:1", `{"id":1,"views":1,"body":"`+strings.Repeat("x", 10_000)+`"}`)
+	f.expectNoQueriedKey()
+}
+
+func TestInvalidationAfterThePageQueryGetsNoValue(t *testing.T) {
+	request := &pageRequest{family: new(familyView), asOf: 7}
+	row := request.resolveRow(origin.Row{Kind: keyspace.KindInvalidated, Index: 8}, &origin.Write{Value: []byte("replaced")})
+	if row.Kind != keyspace.KindInvalidated {
+		t.Errorf("row = %+v, expected a plain invalidation", row)
 	}
 }

@@ -35,6 +35,8 @@ type PageQuery struct {
 	MaxRowCount int
 	// Budget, unless 0, is the budget against which those rows count (I6).
 	Budget int
+	// AsOf is the last record that the origin had committed before the query.
+	AsOf keyspace.Index
 }
 
 // Page collects the rows of one query.

@@ -73,6 +73,7 @@ func (s *Scanner) readPage(query PageQuery) {
 	c, p := s.scan, s.scan.pass
 	committed, start := s.Host.GetCommitted(), p.getLastCheckpoint()
 	read := &pageRead{asOf: committed.Index, page: Page{shard: committed.LogID.GetShard()}}
+	query.AsOf = read.asOf
 	p.pending = read
 	s.isReading = true
 	s.env.Go(func() {
