@@ -22,6 +22,9 @@ The new controller acts on the rate's logarithm, so what a stall takes returns w
 | No transfer on a busy donor | It is busy because the region is cold. At 2 MiB/s the hottest tier, which answers about 70% of the reads, takes 8 s. |
 | Only the recipient's window | It follows a round's fastest chunk, so it does not protect one slow donor. |
 
+Without a floor, the window needed another way to tell a constant delay from its own queue. Mistake: it first did so only at its least size, so 30 ms took it from 22 to 5 MiB/s, and it needed 41 round trips to recover.
+It now concludes that a delay is not its own once a ninth less window has not shortened the round trip, which takes five.
+
 ## `baseline`
 
 Four limits each kept it above 1.2 s, by arithmetic, for 92 MB per node at 60 ms. They were removed together, so their gains are not separate.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -14,6 +15,8 @@ const (
 	minQueueDelay = 5 * time.Millisecond
 	// maxForeignDelay bounds window.foreignDelay.
 	maxForeignDelay = 40 * time.Millisecond
+	// unchangedRatioMargin is the greatest difference in window.bestRatio between rounds that have queued equally.
+	unchangedRatioMargin = 0.03
 )
 
 // window bounds the chunk bytes that a node has requested and not yet
@@ -22,8 +25,10 @@ const (
 // until even the fastest chunk of a round has queued. See journal/bulk-transfer.md.
 type window struct {
 	limitBytes, reservedBytes int
-	// foreignDelay is how long chunks are delayed even by the least window, as on a busy host or a longer route.
+	// foreignDelay is how long chunks are delayed whatever the window, as on a busy host or a longer route.
 	foreignDelay time.Duration
+	// firstQueued is the first of the latest rounds that have all queued equally, or zero.
+	firstQueued queuedRound
 	// linkDelay is by how much the mean chunk of the last round was slower than the fastest.
 	linkDelay time.Duration
 	// hasQueued ends the slow start, in which the limit doubles in each round.
@@ -40,6 +45,11 @@ type window struct {
 	chunkCount int
 	// wasFull is set once the limit has delayed a request in this round.
 	wasFull bool
+}
+
+type queuedRound struct {
+	limitBytes int
+	bestRatio  float64
 }
 
 func newWindow(now clock.Instant) window {
@@ -77,7 +87,15 @@ func (w *window) recordChunk(sentAt, now clock.Instant, roundTrip, baseRoundTrip
 func (w *window) adjustLimit() {
 	isQueuing := w.bestRatio < 1
 	w.hasQueued = w.hasQueued || w.leastDelay > minQueueDelay
+	if !isQueuing {
+		w.firstQueued = queuedRound{}
+	} else if math.Abs(w.bestRatio-w.firstQueued.bestRatio) > unchangedRatioMargin {
+		w.firstQueued = queuedRound{w.limitBytes, w.bestRatio}
+	}
 	switch {
+	case w.firstQueued.limitBytes-w.limitBytes >= max(MaxChunkBytes, w.limitBytes/8) && w.leastDelay < maxForeignDelay:
+		// A smaller window has not shortened the round trip.
+		w.foreignDelay, w.limitBytes = w.leastDelay, w.firstQueued.limitBytes
 	case isQueuing && w.limitBytes == minTransferWindow:
 		w.foreignDelay = w.leastDelay
 	case w.wasFull && !w.hasQueued:

@@ -17,7 +17,7 @@ func TestTransferWindowGrowsDespiteAConstantDelay(t *testing.T) {
 		for window.reservedBytes = 0; window.reserveBytes(MaxChunkBytes); {
 			throughput += MaxChunkBytes / roundTrip.Seconds()
 		}
-		if round > 40 && throughput < minThroughput {
+		if round > 5 && throughput < 0.85*minThroughput {
 			t.Fatalf("throughput is %.0f in round %d, expected at least %d", throughput, round, minThroughput)
 		}
 		window.recordChunk(now, now.Add(roundTrip), roundTrip, baseRoundTrip)
