@@ -49,3 +49,12 @@ The first two were measured only together. Yielding the processor between polls 
 
 ## Result
 
+Three alternating runs of e20f79c and 674e9e7. Each cell has µs per key, and below 100% the pages in time.
+
+| Keys/s | `MGet` before | `MGet` | `StartMGet` |
+| ---: | --- | --- | --- |
+| 500,000 | 2.16, 2.03, 1.78 | 1.96, 1.53, 1.65 | 1.19, 0.95, 0.91 |
+| 1M | 1.64 (96.3%), 1.75 (99.6%), 1.29 | 1.51 (97.9%), 1.18 (98.4%), 1.43 | 1.03 (99.2%), 0.78 (99.7%), 0.70 |
+| 2M | | | 0.78 (75%), 0.79 (66%), 0.78 (68%) |
+
+The target is missed at 500,000 keys/s. A page's median rose by 1 to 3 ms.
