@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 const noPage = -1
@@ -106,7 +107,7 @@ func (a *arena) allocateCell(id classID) cellID {
 	if p.liveCount < p.usedCount {
 		cell = makeCellID(pageIndex, int(p.firstFree))
 		p.firstFree = *a.getFreeLink(cell)
-		prefetchCell(a.getCell(makeCellID(pageIndex, int(p.firstFree)))) // for the next allocation
+		prefetch.Prefix(a.getCell(makeCellID(pageIndex, int(p.firstFree)))) // for the next allocation
 	} else {
 		p.usedCount++
 	}

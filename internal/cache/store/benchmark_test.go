@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 var benchmarkEntryCount = flag.Int("entries", 15_000_000, "entry count of the benchmarks' data set")
@@ -135,17 +136,17 @@ func measureRoofline(b *testing.B, s *Store) {
 	size, buffer := uint64(s.arena.touchedPageCount<<s.pageShift), make([]byte, 512)
 	cellSizes := [...]int{54, 38, 280}
 	random := rand.NewPCG(1, 0)
-	var buckets, cells [batchSize]memoryRange
+	var buckets, cells [batchSize]prefetch.Range
 	for start := 0; start < b.N; start += batchSize {
 		for index := range cells {
 			draw := random.Uint64()
-			buckets[index].address = unsafe.Add(s.base, draw>>32*size>>32)
-			cells[index] = memoryRange{unsafe.Add(s.base, draw&math.MaxUint32*size>>32), cellSizes[(start+index)%3]}
+			buckets[index].Address = unsafe.Add(s.base, draw>>32*size>>32)
+			cells[index] = prefetch.Range{Address: unsafe.Add(s.base, draw&math.MaxUint32*size>>32), Size: cellSizes[(start+index)%3]}
 		}
-		prefetchLines(buckets[:])
-		prefetchRanges(cells[:])
+		prefetch.FirstLines(buckets[:])
+		prefetch.Prefixes(cells[:])
 		for _, cell := range cells {
-			copy(buffer, getBytes(cell.address, cell.size))
+			copy(buffer, getBytes(cell.Address, cell.Size))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // getStableEntry returns the only valid content of a key at a version. Pairs of
@@ -172,7 +173,7 @@ func TestMovingAnEntryInvalidatesAReadInProgressAndKeepsItsPin(t *testing.T) {
 			}
 		}
 		lookups, buffer := []Lookup{makeLookup(s, makeKey(index))}, make([]byte, 0, 100)
-		state := probeGroup{make([]probe, 1), make([]memoryRange, 1)}
+		state := probeGroup{make([]probe, 1), make([]prefetch.Range, 1)}
 		s.prefetchGroup(lookups, &state)
 		p := &state.probes[0]
 		oldCell := p.candidate.getCell()

@@ -1,6 +1,9 @@
 package store
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
+)
 
 const (
 	droppedBucketsPerPut  = 2
@@ -42,7 +45,7 @@ func (s *Store) freeDroppedBucket() {
 	b := l.getBucket(t.freedBucketCount)
 	for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {
 		address, _ := s.getCell(b.cells[slots.getFirst()])
-		prefetchLine(address)
+		prefetch.Line(address)
 	}
 	var view entryView
 	for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // An entry's cell holds, little-endian:
@@ -109,7 +110,7 @@ func (g *geometry) copyChunks(destination []byte, view *entryView) []byte {
 	for index := range view.chunkCount {
 		next := g.getChunk(chunk.next)
 		if index+1 < view.chunkCount {
-			prefetchWhole(unsafe.Pointer(next), g.chunkBytes)
+			prefetch.LongPrefix(unsafe.Pointer(next), g.chunkBytes)
 		}
 		destination = destination[copy(destination, g.getChunkPayload(chunk)):]
 		chunk = next

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // journal/store.md has the hit ratios of other values of these constants.
@@ -123,7 +124,7 @@ type queuedVictim struct {
 
 // fillVictimQueue requires an entry that is not pinned.
 func (s *Store) fillVictimQueue() {
-	var cells [victimQueueSize]memoryRange
+	var cells [victimQueueSize]prefetch.Range
 	for index := range s.policy.queue {
 		best := newVictim(false)
 		for !best.isFinal() {
@@ -133,10 +134,10 @@ func (s *Store) fillVictimQueue() {
 		}
 		partition := best.leaf.partition
 		s.policy.queue[index] = queuedVictim{best, partition, s.partitions[partition].epoch.Load(), best.slot.getCell(), best.slot.getUsage()}
-		cells[index].address, _ = s.getCell(best.slot.getCell())
+		cells[index].Address, _ = s.getCell(best.slot.getCell())
 	}
 	s.policy.queuedCount = victimQueueSize
-	prefetchLines(cells[:])
+	prefetch.FirstLines(cells[:])
 }
 
 // isStillVictim reports whether v is in its slot and was not read since it was

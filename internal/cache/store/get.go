@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // Lookup is one key's request and result.
@@ -48,7 +49,7 @@ type probe struct {
 type probeGroup struct {
 	probes []probe
 	// ranges holds what each lookup loads next, and finally each candidate's cell.
-	ranges []memoryRange
+	ranges []prefetch.Range
 }
 
 type readOutcome uint8
@@ -78,7 +79,7 @@ func (s *Store) GetBatch(lookups []Lookup, buffer []byte) (count int, grown []by
 	if len(lookups) > groupSize {
 		count, grown = s.readLargeBatch(lookups, buffer)
 	} else {
-		count, grown = s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)})
+		count, grown = s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]prefetch.Range, groupSize)})
 	}
 	s.getFamilyFloors().invalidateDiscarded(lookups[:count])
 	return count, grown
@@ -88,7 +89,7 @@ func (s *Store) GetBatch(lookups []Lookup, buffer []byte) (count int, grown []by
 //
 //go:noinline
 func (s *Store) readLargeBatch(lookups []Lookup, buffer []byte) (count int, grown []byte) {
-	return s.readGroups(lookups, buffer, probeGroup{make([]probe, largeGroupSize), make([]memoryRange, largeGroupSize)})
+	return s.readGroups(lookups, buffer, probeGroup{make([]probe, largeGroupSize), make([]prefetch.Range, largeGroupSize)})
 }
 
 func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (count int, grown []byte) {
@@ -109,7 +110,7 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 				return count, buffer
 			}
 			count++
-			if !hasLongValue && len(group[index].Value) > prefetchedBytes {
+			if !hasLongValue && len(group[index].Value) > prefetch.PrefixBytes {
 				hasLongValue = true
 				s.prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
 			}
@@ -127,13 +128,13 @@ func (s *Store) Prefetch(lookups []Lookup) {
 	if s.readers.isClosed.Load() {
 		return
 	}
-	state := probeGroup{make([]probe, groupSize), make([]memoryRange, groupSize)}
+	state := probeGroup{make([]probe, groupSize), make([]prefetch.Range, groupSize)}
 	for start := 0; start < len(lookups); start += groupSize {
 		group := lookups[start:min(start+groupSize, len(lookups))]
 		s.prefetchGroup(group, &state)
 		for index := range group {
 			if p := &state.probes[index]; p.candidate.bucket == nil && p.leaf != nil {
-				prefetchLine(unsafe.Pointer(p.leaf)) // an insertion updates the header
+				prefetch.Line(unsafe.Pointer(p.leaf)) // an insertion updates the header
 			}
 		}
 	}
@@ -155,7 +156,7 @@ func (s *Store) locateLeaf(lookup *Lookup, p *probe) {
 func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 	probes, ranges := state.probes[:len(group)], state.ranges[:len(group)]
 	s.locateBuckets(group, state)
-	prefetchLines(ranges)
+	prefetch.FirstLines(ranges)
 	// The lookups whose home bucket has overflowed and lacks their tag.
 	var overflowed [largeGroupSize]uint8
 	overflowedCount := 0
@@ -165,51 +166,51 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 		if p.leaf == nil {
 			continue
 		}
-		b := (*bucket)(ranges[index].address)
+		b := (*bucket)(ranges[index].Address)
 		if matches := b.matchTag(tag); matches != 0 {
 			s.selectCandidate(p, b, matches)
-			ranges[index].address = unsafe.Pointer(s.getCellSizeElement(p.candidate.getCell()))
+			ranges[index].Address = unsafe.Pointer(s.getCellSizeElement(p.candidate.getCell()))
 		} else if b.overflowCount != 0 {
-			ranges[index].address = unsafe.Pointer(p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(group[index].Hash))))
+			ranges[index].Address = unsafe.Pointer(p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(group[index].Hash))))
 			overflowed[overflowedCount] = uint8(index)
 			overflowedCount++
 		}
 	}
-	prefetchLines(ranges)
+	prefetch.FirstLines(ranges)
 	for index := range probes {
 		if candidate := probes[index].candidate; candidate.bucket != nil {
-			ranges[index].address, ranges[index].size = s.getCell(candidate.getCell())
+			ranges[index].Address, ranges[index].Size = s.getCell(candidate.getCell())
 		}
 	}
-	prefetchRanges(ranges)
+	prefetch.Prefixes(ranges)
 	for _, index := range overflowed[:overflowedCount] {
-		p, b := &probes[index], (*bucket)(ranges[index].address)
+		p, b := &probes[index], (*bucket)(ranges[index].Address)
 		if matches := b.matchTag(getTag(group[index].Hash)); matches != 0 {
 			s.selectCandidate(p, b, matches)
-			ranges[index].address, ranges[index].size = s.getCell(p.candidate.getCell())
-			prefetchRanges(ranges[index : index+1])
+			ranges[index].Address, ranges[index].Size = s.getCell(p.candidate.getCell())
+			prefetch.Prefixes(ranges[index : index+1])
 		}
 	}
 }
 
 // prefetchLongValues requests what prefetchGroup leaves out, for the candidates
 // whose values fit in maxBytes: the rest of each cell, and each first chunk.
-func (s *Store) prefetchLongValues(probes []probe, cells []memoryRange, maxBytes int) {
+func (s *Store) prefetchLongValues(probes []probe, cells []prefetch.Range, maxBytes int) {
 	var view entryView
 	for index := range probes {
 		if probes[index].candidate.bucket == nil {
 			continue
 		}
 		cell := cells[index]
-		s.decodeCell(cell.address, cell.size, &view)
+		s.decodeCell(cell.Address, cell.Size, &view)
 		if maxBytes -= view.valueSize; maxBytes < 0 {
 			return
 		}
 		if view.chunkCount > 0 {
-			prefetchWhole(unsafe.Pointer(s.getChunk(view.firstChunk)), s.chunkBytes)
+			prefetch.LongPrefix(unsafe.Pointer(s.getChunk(view.firstChunk)), s.chunkBytes)
 		}
-		if cell.size > prefetchedBytes {
-			prefetchWhole(unsafe.Add(cell.address, prefetchedBytes), cell.size-prefetchedBytes)
+		if cell.Size > prefetch.PrefixBytes {
+			prefetch.LongPrefix(unsafe.Add(cell.Address, prefetch.PrefixBytes), cell.Size-prefetch.PrefixBytes)
 		}
 	}
 }
@@ -220,24 +221,24 @@ func (s *Store) locateBuckets(group []Lookup, state *probeGroup) {
 	for index := range group {
 		root := &s.partitions[group[index].Partition]
 		probes[index].epoch = root.epoch.Load() // before the directory
-		ranges[index] = memoryRange{unsafe.Pointer(root.directory.Load()), 1}
+		ranges[index] = prefetch.Range{Address: unsafe.Pointer(root.directory.Load()), Size: 1}
 	}
-	prefetchLines(ranges)
+	prefetch.FirstLines(ranges)
 	for index := range group {
-		if d := (*directory)(ranges[index].address); d != nil {
-			ranges[index].address = unsafe.Pointer(d.getElement(getPosition(group[index].Hash)))
+		if d := (*directory)(ranges[index].Address); d != nil {
+			ranges[index].Address = unsafe.Pointer(d.getElement(getPosition(group[index].Hash)))
 		}
 	}
-	prefetchLines(ranges)
+	prefetch.FirstLines(ranges)
 	for index := range group {
 		// A lookup with nothing to load prefetches the Store, which is in the cache.
 		var l *leaf
 		address := unsafe.Pointer(s)
-		if element := (*atomic.Uint32)(ranges[index].address); element != nil {
+		if element := (*atomic.Uint32)(ranges[index].Address); element != nil {
 			l = s.getLeaf(cellID(element.Load()))
 			address = unsafe.Pointer(l.getBucket(s.getHomeBucket(group[index].Hash)))
 		}
-		probes[index].leaf, ranges[index].address = l, address
+		probes[index].leaf, ranges[index].Address = l, address
 	}
 }
 
@@ -245,17 +246,17 @@ func (s *Store) locateBuckets(group []Lookup, state *probeGroup) {
 func (s *Store) selectCandidate(p *probe, b *bucket, matches slotSet) {
 	p.candidate = slot{b, matches.getFirst()}
 	if matches = matches.removeFirst(); matches != 0 {
-		prefetchCell(s.getCell(b.cells[matches.getFirst()]))
+		prefetch.Prefix(s.getCell(b.cells[matches.getFirst()]))
 	}
 }
 
 // readEntry makes one optimistic attempt; cell is that of p.candidate. It sets
 // lookup's results and extends buffer only if it returns readComplete.
-func (s *Store) readEntry(lookup *Lookup, p *probe, cell memoryRange, buffer *[]byte, canGrow bool) readOutcome {
+func (s *Store) readEntry(lookup *Lookup, p *probe, cell prefetch.Range, buffer *[]byte, canGrow bool) readOutcome {
 	var view entryView
 	found := p.candidate
 	if found.bucket != nil {
-		s.decodeCell(cell.address, cell.size, &view)
+		s.decodeCell(cell.Address, cell.Size, &view)
 	}
 	if p.leaf != nil && (found.bucket == nil || string(view.getKey()) != string(lookup.Key)) {
 		found = s.findKey(p.leaf, lookup.Hash, lookup.Key, &view)
@@ -293,7 +294,7 @@ func (s *Store) retryRead(lookup *Lookup, draw uint32, buffer *[]byte, canGrow b
 		if sequence := lock.sequence.Load(); sequence&1 == 0 {
 			p := probe{sequence: sequence, draw: draw}
 			s.locateLeaf(lookup, &p)
-			if outcome := s.readEntry(lookup, &p, memoryRange{}, buffer, canGrow); outcome != readConflict {
+			if outcome := s.readEntry(lookup, &p, prefetch.Range{}, buffer, canGrow); outcome != readConflict {
 				if conflictCount >= maxConflictCount {
 					s.readers.endStarvedRead()
 				}

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 // beginRead probes for key. The result finishes the read, and reports whether it must be repeated.
 func beginRead(s *Store, key []byte) (hasConflict func() bool) {
-	lookups, state := []Lookup{makeLookup(s, key)}, probeGroup{make([]probe, 1), make([]memoryRange, 1)}
+	lookups, state := []Lookup{makeLookup(s, key)}, probeGroup{make([]probe, 1), make([]prefetch.Range, 1)}
 	s.prefetchGroup(lookups, &state)
 	return func() bool {
 		buffer := make([]byte, 0, 1000)

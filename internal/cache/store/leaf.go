@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/prefetch"
 )
 
 const (
@@ -214,11 +215,11 @@ const typicalKeyEnd = 32
 
 // prefetchEntries requests up to maxBytes of each of the first groupSize entries.
 func (g *geometry) prefetchEntries(entries []leafEntry, maxBytes int) {
-	var cells [groupSize]memoryRange
+	var cells [groupSize]prefetch.Range
 	entries = entries[:min(len(entries), groupSize)]
 	for index, entry := range entries {
 		address, size := g.getCell(entry.cell)
-		cells[index] = memoryRange{address, min(size, maxBytes)}
+		cells[index] = prefetch.Range{Address: address, Size: min(size, maxBytes)}
 	}
-	prefetchRanges(cells[:len(entries)])
+	prefetch.Prefixes(cells[:len(entries)])
 }
