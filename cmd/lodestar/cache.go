@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +16,6 @@ import (
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/daemon/heaplimit"
 	"example.com/lodestar/internal/format/wire"
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement/follower"
@@ -47,15 +45,8 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	plan.ReserveForPeers(len(fleet.Regions) * fleet.Cache.InitialNodes)
-	// The heap is small and holds no entries, so its limit paces the collector.
-	debug.SetGCPercent(400)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
-	budget := frontend.NewBufferBudget(plan.ClientBytes)
-	c.ClientBudget = budget
-	process, err := daemon.Start(c.Options, fleet, config.Process{
-		Name: c.Name, Role: pki.RoleCache, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,
-		Shard: fleet.GetShard(),
-	})
+	process, err := c.startProcess(fleet, pki.RoleCache, member, plan.ClientBytes)
 	if err != nil {
 		return err
 	}

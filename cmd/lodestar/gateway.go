@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"runtime/debug"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -10,7 +9,6 @@ import (
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/daemon/heaplimit"
 	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/gateway"
@@ -41,11 +39,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()))
-	debug.SetGCPercent(400)
-	c.ClientBudget = frontend.NewBufferBudget(plan.ClientBytes)
-	process, err := daemon.Start(c.Options, fleet, config.Process{
-		Name: c.Name, Role: pki.RoleGateway, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr,
-	})
+	process, err := c.startProcess(fleet, pki.RoleGateway, member, plan.ClientBytes)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"example.com/lodestar/internal/frontend/httpapi"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/security/pki"
 )
 
 // keyServerFlags are those of a role that serves keys: a cache node or a gateway.
@@ -50,6 +52,16 @@ func (c *keyServerFlags) buildMember(fleet *config.Fleet) (member wire.Member, e
 		Name: c.Name, Region: c.Region, RESPAddr: config.JoinHostPort(c.Host, int(c.RESPPort)),
 		HTTPAddr: config.JoinHostPort(c.Host, int(c.HTTPPort)), RPCAddr: config.JoinHostPort(c.Host, int(c.RPCPort)),
 	}, nil
+}
+
+// startProcess starts a process whose client connections share clientBytes of buffers.
+func (c *keyServerFlags) startProcess(fleet *config.Fleet, role pki.Role, member wire.Member, clientBytes int64) (*daemon.Process, error) {
+	// The heap is small, so its limit paces the collector.
+	debug.SetGCPercent(400)
+	c.ClientBudget = frontend.NewBufferBudget(clientBytes)
+	return daemon.Start(c.Options, fleet, config.Process{
+		Name: c.Name, Role: role, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr, Shard: fleet.GetShard(),
+	})
 }
 
 // keyServer runs the RESP, native and HTTP servers of a role that serves keys.

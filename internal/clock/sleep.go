@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"iter"
 	"time"
 )
 
@@ -12,4 +13,22 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	case <-time.After(duration):
 	}
 	return context.Cause(ctx)
+}
+
+// Ticks yields once per interval until ctx ends. As a time.Ticker does, it drops the ticks that a slow caller misses.
+func Ticks(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case now := <-ticker.C:
+				if !yield(now) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/lodestar/internal/admin/progress"
@@ -49,6 +50,17 @@ func (o *Operator) findFirst(ctx context.Context, members []status.Member, needs
 		problems = append(problems, errors.New(describeState(&process)))
 	}
 	return status.Process{}, errors.Join(problems...)
+}
+
+// runConcurrently calls run for all items at once, and joins their errors.
+func runConcurrently[T any](items []T, run func(T) error) error {
+	problems := make([]error, len(items))
+	var group sync.WaitGroup
+	for index, item := range items {
+		group.Go(func() { problems[index] = run(item) })
+	}
+	group.Wait()
+	return errors.Join(problems...)
 }
 
 func listNodes(placement *status.Placement) []status.Member {

@@ -94,7 +94,7 @@ func classifyRemovalError(cause error) (waitReason string, err error) {
 }
 
 func (o *Operator) sendRemoval(ctx context.Context, shardIndex int, removal status.Removal) error {
-	leader, err := o.findFirst(ctx, o.listReplicas(shardIndex), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
+	leader, err := o.findLeader(ctx, shardIndex)
 	if err != nil {
 		return fmt.Errorf("find the log's leader: %w", err)
 	}

@@ -125,7 +125,7 @@ func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error
 		if replica.State == status.StateReady {
 			return "", nil
 		}
-		leader, err := o.findFirst(ctx, o.listReplicas(member.Shard), false, func(other *status.Process) bool { return other.Log != nil && other.Log.IsLeader })
+		leader, err := o.findLeader(ctx, member.Shard)
 		switch {
 		case replica.Log == nil:
 			o.Progress.ReportText(fmt.Sprintf("Waiting: start %s at %s, on an empty directory.", member.Name, o.RPCAddresses[member.Name]))

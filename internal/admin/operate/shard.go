@@ -3,10 +3,8 @@ package operate
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
@@ -22,16 +20,13 @@ func (o *Operator) listReplicas(shardIndex int) []status.Member {
 	return slices.DeleteFunc(o.listSeeds(pki.RoleLog), func(seed status.Member) bool { return seed.Shard != shardIndex })
 }
 
+func (o *Operator) findLeader(ctx context.Context, shardIndex int) (status.Process, error) {
+	return o.findFirst(ctx, o.listReplicas(shardIndex), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
+}
+
 // runAtOrigins calls run for all origins at once, so that one that is down holds no other back.
 func (o *Operator) runAtOrigins(run func(origin status.Member) error) error {
-	origins := o.listSeeds(pki.RoleOrigin)
-	problems := make([]error, len(origins))
-	var group sync.WaitGroup
-	for index, origin := range origins {
-		group.Go(func() { problems[index] = run(origin) })
-	}
-	group.Wait()
-	return errors.Join(problems...)
+	return runConcurrently(o.listSeeds(pki.RoleOrigin), run)
 }
 
 // fetchPlacement returns a shard's map from a ready process, or else from any that has one.

@@ -2,9 +2,7 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
@@ -73,11 +71,5 @@ func (o *Operator) planScans(options WarmOptions) (scans []*shardScan, _ error) 
 }
 
 func runOnShards(ctx context.Context, scans []*shardScan, step func(*shardScan, context.Context) error) error {
-	var steps sync.WaitGroup
-	failures := make([]error, len(scans))
-	for index, scan := range scans {
-		steps.Go(func() { failures[index] = step(scan, ctx) })
-	}
-	steps.Wait()
-	return errors.Join(failures...)
+	return runConcurrently(scans, func(scan *shardScan) error { return step(scan, ctx) })
 }

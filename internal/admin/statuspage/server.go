@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -60,16 +61,9 @@ func Serve(ctx context.Context, listener net.Listener, getClient func() *status.
 }
 
 func (s *server) pollFleet(ctx context.Context, getClient func() *status.Client) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			previous := s.latest.Load()
-			s.latest.Store(previous.extend(collectFleet(ctx, getClient(), previous.fleet)))
-		}
+	for range clock.Ticks(ctx, pollInterval) {
+		previous := s.latest.Load()
+		s.latest.Store(previous.extend(collectFleet(ctx, getClient(), previous.fleet)))
 	}
 }
 

@@ -1,6 +1,6 @@
 package multiplex
 
-import "golang.org/x/sys/unix"
+import "example.com/lodestar/internal/network/rawsocket"
 
 // Pacer decides when a loop looks for input. Its methods run in the loop's goroutine.
 type Pacer interface {
@@ -23,9 +23,5 @@ func NewPacedLoop(pacer Pacer) (*Loop, error) {
 func (c *Conn) HasInput() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stream == nil {
-		return false
-	}
-	size, _, err := unix.Recvfrom(c.descriptor, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-	return err == nil && size > 0
+	return c.stream != nil && rawsocket.HasDescriptorInput(c.descriptor)
 }

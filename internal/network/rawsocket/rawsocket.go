@@ -52,11 +52,14 @@ func Wrap(conn net.Conn) net.Conn {
 // HasInput reports whether conn is a socket that has unread bytes. It does not
 // block, also while another goroutine is in Read.
 func HasInput(conn net.Conn) (hasInput bool) {
-	controlSocket(conn, func(descriptor int) {
-		size, _, err := syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		hasInput = err == nil && size > 0
-	})
+	controlSocket(conn, func(descriptor int) { hasInput = HasDescriptorInput(descriptor) })
 	return hasInput
+}
+
+// HasDescriptorInput is HasInput for the descriptor of an open socket.
+func HasDescriptorInput(descriptor int) bool {
+	size, _, err := syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+	return err == nil && size > 0
 }
 
 // controlSocket calls control if conn is an open socket.

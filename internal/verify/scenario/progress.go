@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -30,14 +31,7 @@ func (p *progressPrinter) printLine(format string, arguments ...any) {
 func (r *run) printProgress(ctx context.Context, start time.Time) {
 	regions := r.history.Regions()
 	previous := make([]history.Counts, len(regions))
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Ticks(ctx, time.Second) {
 		var line strings.Builder
 		var all history.Counts
 		for index, region := range regions {
