@@ -93,10 +93,6 @@ type page struct {
 	rank float64
 }
 
-// IsSent reports whether a node may have received the operation. Until then, a
-// read that starts later can share its outcome.
-func (o *Operation) IsSent() bool { return o.stage != stageUnsent || o.isRedirected }
-
 func (o *Operation) isRead() bool { return o.Kind == frontend.OperationRead }
 
 // finish passes outcome to the operation's handler, after which the router must not touch it.

@@ -19,12 +19,6 @@ func AppendEntry(destination []byte, entry *keyspace.Entry) []byte {
 	return append(append(destination, entry.Key...), entry.Value...)
 }
 
-// ParseEntry decodes the first entry of data and returns the remainder.
-// entry.Key and entry.Value alias data.
-func ParseEntry(data []byte, entry *keyspace.Entry) ([]byte, error) {
-	return parseEntry(data, entry, math.MaxUint8, keyspace.KindInvalidated)
-}
-
 func parseEntry(data []byte, entry *keyspace.Entry, kindBits byte, lastKind keyspace.Kind) ([]byte, error) {
 	if len(data) == 0 || data[0]&kindBits < byte(keyspace.KindValue) || data[0]&kindBits > byte(lastKind) {
 		return nil, fmt.Errorf("%w: entry kind is missing or unknown", ErrMalformed)

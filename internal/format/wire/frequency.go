@@ -17,7 +17,7 @@ func SetFrequency(data []byte, frequency Frequency) {
 	data[0] = data[0]&kindMask | byte(frequency)<<frequencyShift
 }
 
-// ParseRankedEntry is ParseEntry for an entry that may have a frequency.
+// ParseRankedEntry decodes the first entry of data, which may have a frequency. entry.Key and entry.Value alias data.
 func ParseRankedEntry(data []byte, entry *keyspace.Entry) (remainder []byte, _ Frequency, err error) {
 	if remainder, err = parseEntry(data, entry, kindMask, keyspace.KindInvalidated); err != nil {
 		return nil, 0, err

@@ -112,5 +112,3 @@ func TestNullInAnOldTupleIsNoEvidence(t *testing.T) {
 	f.execute("UPDATE items SET shelf = 2, value = NULL")
 	f.expectValue("item:1", absent)
 }
-
-// The column's output function fails, as that of a bytea value over 512 MB does.

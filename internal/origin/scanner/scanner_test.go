@@ -109,7 +109,7 @@ func (s *testStream) Send(message wire.Message) {
 	s.request.Position, s.isEnded = chunk.Position, chunk.IsLast
 	var entry keyspace.Entry
 	for entries := bytes.Join(chunk.Entries, nil); len(entries) > 0; {
-		entries, _ = wire.ParseEntry(entries, &entry)
+		entries, _, _ = wire.ParseRankedEntry(entries, &entry)
 		s.keys[string(entry.Key)] = true
 		if index := o.indexes[string(entry.Key)]; entry.Version != keyspace.Version(index+1) || index > min(o.sequenced, chunk.Evidence.WrittenAt) {
 			o.Fatalf("%s has version %d and the evidence %+v, but its record is %d and the log is at %d", entry.Key, entry.Version, chunk.Evidence, index, o.sequenced)

@@ -45,8 +45,11 @@ func readExport(t *testing.T, fs vfs.FS, options host.ExportOptions, expectedInd
 			requireNoError(t, err)
 			for len(block) > 0 {
 				var entry keyspace.Entry
-				block, err = wire.ParseEntry(block, &entry)
-				requireNoError(t, err)
+				var frequency wire.Frequency
+				block, frequency, err = wire.ParseRankedEntry(block, &entry)
+				if err != nil || frequency != 0 {
+					t.Fatalf("an entry has frequency %d and error %v, expected neither", frequency, err)
+				}
 				if entries[string(entry.Key)] != "" || options.PartitionCount.LocateKey(entry.Key) != partition {
 					t.Fatalf("key %q is duplicated or in the wrong partition, %d", entry.Key, partition)
 				}
