@@ -31,8 +31,8 @@ const (
 	// connections. Their handshakes then take about 5% of a core.
 	shedDelay    = time.Second
 	maxShedCount = 12
-	// economyLinger is how long router.EconomyQueueing outlasts a queue.
-	economyLinger = 2 * time.Second
+	// queueingModeLinger is how long router.BatchingQueueing outlasts a queue.
+	queueingModeLinger = 2 * time.Second
 	// A gateway is not ready while another has spareWeight, and unreadyRatio times its own weight.
 	unreadyRatio = 4
 )
@@ -107,11 +107,11 @@ func (b *balancer) measureQueue(now clock.Instant) (isQueueing bool) {
 	} else {
 		b.queueDuration = max(b.queueDuration-tickInterval, 0)
 	}
-	economy := router.EconomyGateway
-	if now.Sub(b.queuedAt) < economyLinger {
-		economy = router.EconomyQueueing
+	batchingMode := router.BatchingGateway
+	if now.Sub(b.queuedAt) < queueingModeLinger {
+		batchingMode = router.BatchingQueueing
 	}
-	b.options.Router.SetEconomy(economy)
+	b.options.Router.SetBatchingMode(batchingMode)
 	return isQueueing
 }
 

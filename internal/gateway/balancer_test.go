@@ -21,13 +21,13 @@ func TestConnectionsCloseSlowlyAndOnlyForAPeerWithSpareCapacity(t *testing.T) {
 	f := startFixture(t)
 	for range 5 {
 		f.runWithQueue(300*time.Millisecond, fullWeight)
-		if f.economy != router.EconomyQueueing {
-			t.Fatalf("economy = %d during a queue, expected EconomyQueueing", f.economy)
+		if f.batchingMode != router.BatchingQueueing {
+			t.Fatalf("batchingMode = %d during a queue, expected BatchingQueueing", f.batchingMode)
 		}
 		f.world.Run(4 * time.Second)
 	}
-	if f.shedCount > 0 || f.economy != router.EconomyGateway {
-		t.Fatalf("%d connections closed and economy = %d after brief queues, expected none and EconomyGateway", f.shedCount, f.economy)
+	if f.shedCount > 0 || f.batchingMode != router.BatchingGateway {
+		t.Fatalf("%d connections closed and batchingMode = %d after brief queues, expected none and BatchingGateway", f.shedCount, f.batchingMode)
 	}
 	f.runWithQueue(10*time.Second, fullWeight*3/4)
 	if f.shedCount > 0 || !f.gateway.IsReady() {

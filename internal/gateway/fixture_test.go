@@ -34,12 +34,12 @@ type fixture struct {
 
 	head keyspace.Offset
 	// operations are those that the gateway has submitted, and the test has not yet answered.
-	operations []sentOperation
-	peers      []native.Gateway
-	announced  native.Gateway
-	shedCount  int
-	nodeState  nodeState
-	economy    router.Economy
+	operations   []sentOperation
+	peers        []native.Gateway
+	announced    native.Gateway
+	shedCount    int
+	nodeState    nodeState
+	batchingMode router.BatchingMode
 	// editWriteReply, unless nil, changes the origin's acknowledgements.
 	editWriteReply func(*wire.WriteReply)
 }
@@ -87,14 +87,14 @@ func (f *fixture) Submit(now clock.Instant, operations ...*router.Operation) {
 	}
 }
 
-func (f *fixture) SetPlacement(clock.Instant, *placement.Map) {}
-func (f *fixture) SetEconomy(economy router.Economy)          { f.economy = economy }
-func (f *fixture) Announce(own native.Gateway)                { f.announced = own }
-func (f *fixture) GetGateways() []native.Gateway              { return f.peers }
-func (f *fixture) GetNow() clock.Instant                      { return f.process.Now() }
-func (f *fixture) IsReady(int) bool                           { return f.nodeState == nodesReady }
-func (f *fixture) ReachesMostNodes(int) bool                  { return f.nodeState != nodesUnreachable }
-func (f *fixture) HandleClose(rpc.Conn, error)                {}
+func (f *fixture) SetPlacement(clock.Instant, *placement.Map)       {}
+func (f *fixture) SetBatchingMode(batchingMode router.BatchingMode) { f.batchingMode = batchingMode }
+func (f *fixture) Announce(own native.Gateway)                      { f.announced = own }
+func (f *fixture) GetGateways() []native.Gateway                    { return f.peers }
+func (f *fixture) GetNow() clock.Instant                            { return f.process.Now() }
+func (f *fixture) IsReady(int) bool                                 { return f.nodeState == nodesReady }
+func (f *fixture) ReachesMostNodes(int) bool                        { return f.nodeState != nodesUnreachable }
+func (f *fixture) HandleClose(rpc.Conn, error)                      {}
 
 // HandleMessage gives each write its index as its version.
 func (f *fixture) HandleMessage(conn rpc.Conn, message wire.Message) {

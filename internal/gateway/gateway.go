@@ -36,7 +36,7 @@ const (
 type Router interface {
 	Submit(now clock.Instant, operations ...*router.Operation)
 	SetPlacement(now clock.Instant, next *placement.Map)
-	SetEconomy(economy router.Economy)
+	SetBatchingMode(batchingMode router.BatchingMode)
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway
 	GetNow() clock.Instant

@@ -46,7 +46,7 @@ func (r *Router) route(operation *Operation) { r.routeTo(operation, r.selectTarg
 func (r *Router) selectTarget(operation *Operation) *link {
 	if target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation)); target != nil {
 		if target.throttle.IsRefused(operation.page.rank) {
-			return cmp.Or(r.selectRelief(operation, target), target)
+			return cmp.Or(r.selectOverflowTarget(operation, target), target)
 		}
 		return target
 	}
@@ -54,8 +54,8 @@ func (r *Router) selectTarget(operation *Operation) *link {
 	return r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
 }
 
-// selectRelief returns an owner that can take an operation for which the node of overloaded has no capacity, or nil.
-func (r *Router) selectRelief(operation *Operation, overloaded *link) *link {
+// selectOverflowTarget returns an owner that can take an operation for which the node of overloaded has no capacity, or nil.
+func (r *Router) selectOverflowTarget(operation *Operation, overloaded *link) *link {
 	// A region's own overload stays there (I9).
 	if overloaded.role != roleNode || overloaded.region.isLocal && !overloaded.isOutlier {
 		return nil

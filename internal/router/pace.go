@@ -22,31 +22,31 @@ const (
 	maxPollInterval = 3 * time.Millisecond
 )
 
-// Economy says how much latency a router gives up to send fewer messages.
-type Economy uint8
+// BatchingMode says how much latency a router gives up to send fewer messages.
+type BatchingMode uint8
 
-// The economies.
+// The modes.
 const (
-	// EconomyClient sends up to 10,000 messages per second in rounds.
-	EconomyClient Economy = iota
-	// EconomyGateway sends two thirds of that, because the process also exchanges messages with its clients.
-	EconomyGateway
-	// EconomyQueueing sends a third, and no resident reads. It is for a process that is short of CPU.
-	EconomyQueueing
+	// BatchingClient sends up to 10,000 messages per second in rounds.
+	BatchingClient BatchingMode = iota
+	// BatchingGateway sends two thirds of that, because the process also exchanges messages with its clients.
+	BatchingGateway
+	// BatchingQueueing sends a third, and no resident reads. It is for a process that is short of CPU.
+	BatchingQueueing
 )
 
-// scaleLinkCount returns the number of links for which EconomyClient has the same rounds.
-func (e Economy) scaleLinkCount(count int) int {
-	return count * [...]int{EconomyClient: 2, EconomyGateway: 3, EconomyQueueing: 6}[e] / 2
+// scaleLinkCount returns the number of links for which BatchingClient has the same rounds.
+func (m BatchingMode) scaleLinkCount(count int) int {
+	return count * [...]int{BatchingClient: 2, BatchingGateway: 3, BatchingQueueing: 6}[m] / 2
 }
 
-// SetEconomy takes effect at the next tick.
-func (r *Router) SetEconomy(economy Economy) { r.economy = economy }
+// SetBatchingMode takes effect at the next tick.
+func (r *Router) SetBatchingMode(batchingMode BatchingMode) { r.batchingMode = batchingMode }
 
 func (r *Router) updatePace() {
-	pace := routing.ComputeNearPace(r.economy.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
+	pace := routing.ComputeNearPace(r.batchingMode.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
 	busyLinkCount, requestedSpacing := r.describeBusyLinks()
-	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.economy.scaleLinkCount(busyLinkCount)))
+	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.batchingMode.scaleLinkCount(busyLinkCount)))
 	pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxBatchSpacing)
 	// Rounds then start at the demand from which they save the nodes messages.
 	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, r.countLocalNodes(), 1)))
@@ -55,7 +55,7 @@ func (r *Router) updatePace() {
 	switch {
 	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:
 		r.batches.MaxPoolSize = 0
-	case r.economy == EconomyClient:
+	case r.batchingMode == BatchingClient:
 		r.batches.MaxPoolSize = maxWidePoolSize
 	default:
 		r.batches.MaxPoolSize = 1

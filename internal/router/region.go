@@ -48,14 +48,14 @@ func (l *link) addRoundPing(now clock.Instant) {
 	if g.roundAt != now {
 		g.roundAt, g.roundPingCount = now, 0
 	}
-	if g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isWitness() && l.IsPingDue(now, 0) {
+	if g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isExpectedToReply() && l.IsPingDue(now, 0) {
 		g.roundPingCount++
 		l.batch.needsPing = true
 	}
 }
 
-// isWitness reports whether the silence of l says anything about its region. A node with a queue is merely slow.
-func (l *link) isWitness() bool { return l.IsConnected() && l.status.Load == flow.LoadNormal }
+// isExpectedToReply reports whether the silence of l says anything about its region. A node with a queue is merely slow.
+func (l *link) isExpectedToReply() bool { return l.IsConnected() && l.status.Load == flow.LoadNormal }
 
 func (g *region) updateRoundTrip() {
 	g.roundTrip = DeadTimeout
@@ -99,21 +99,21 @@ func (g *region) detectSilence(now clock.Instant, pause time.Duration) clock.Ins
 	getRemainingTime := func(l *link) time.Duration {
 		return g.roundTrip + regionStallMargin - min(l.GetSilence(now), now.Sub(g.silentSince))
 	}
-	var witnesses []*link
+	var silentLinks []*link
 	for _, l := range g.links {
-		if l.isWitness() && l.GetSilence(now) > 0 && getRemainingTime(l) < TickInterval {
-			witnesses = append(witnesses, l)
+		if l.isExpectedToReply() && l.GetSilence(now) > 0 && getRemainingTime(l) < TickInterval {
+			silentLinks = append(silentLinks, l)
 		}
 	}
-	if len(witnesses) < minSilentLinkCount || !slices.ContainsFunc(g.links, func(l *link) bool { return l.GetState() == routing.StateOpen }) {
+	if len(silentLinks) < minSilentLinkCount || !slices.ContainsFunc(g.links, func(l *link) bool { return l.GetState() == routing.StateOpen }) {
 		return forever
 	}
-	slices.SortFunc(witnesses, func(first, second *link) int { return int(getRemainingTime(first) - getRemainingTime(second)) })
-	witnesses = witnesses[:minSilentLinkCount]
-	if remaining := getRemainingTime(witnesses[minSilentLinkCount-1]); remaining > 0 {
+	slices.SortFunc(silentLinks, func(first, second *link) int { return int(getRemainingTime(first) - getRemainingTime(second)) })
+	silentLinks = silentLinks[:minSilentLinkCount]
+	if remaining := getRemainingTime(silentLinks[minSilentLinkCount-1]); remaining > 0 {
 		return now.Add(remaining)
 	}
-	if slices.ContainsFunc(witnesses, func(l *link) bool { return l.connection.socket.IsLagging() }) {
+	if slices.ContainsFunc(silentLinks, func(l *link) bool { return l.connection.socket.IsLagging() }) {
 		g.silentSince = now
 		return forever
 	}

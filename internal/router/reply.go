@@ -104,7 +104,7 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 		s.recordNoOrigin(l, r.now)
 		return s.selectWriteLink(operation.slot, r.now)
 	case reply.Code == frontend.RefusalOverloaded:
-		return r.selectRelief(operation, l)
+		return r.selectOverflowTarget(operation, l)
 	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:
 		// With those codes, a ready node passes on the refusal of an owner that is not ready, or waits for its name.
 		return nil

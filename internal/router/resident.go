@@ -19,7 +19,7 @@ const (
 
 // tryResidentRead gives a new read to its local owner, if only the owner's warming made the router select target.
 func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
-	if target == nil || target.region == nil || target.region.isLocal || !operation.isRead() || operation.IsStrict || r.economy == EconomyQueueing {
+	if target == nil || target.region == nil || target.region.isLocal || !operation.isRead() || operation.IsStrict || r.batchingMode == BatchingQueueing {
 		return false
 	}
 	s := target.shard

@@ -70,16 +70,16 @@ type Router struct {
 	region  string
 	regions map[string]*region
 	// shards has at least shardCount elements. The count is 1 until a map gives another.
-	shards     []*shard
-	shardCount keyspace.ShardCount
-	discovery  discovery
-	queries    queries
-	gateways   gatewayTable
-	batches    batchSchedule
-	economy    Economy
-	rounds     roundDetector
-	hotKeys    hotKeyDetector
-	timers     timerHeap
+	shards       []*shard
+	shardCount   keyspace.ShardCount
+	discovery    discovery
+	queries      queries
+	gateways     gatewayTable
+	batches      batchSchedule
+	batchingMode BatchingMode
+	rounds       roundDetector
+	hotKeys      hotKeyDetector
+	timers       timerHeap
 
 	tickAt                     clock.Instant
 	pending                    pendingCounts

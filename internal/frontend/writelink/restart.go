@@ -13,7 +13,7 @@ import (
 const (
 	// maxRestartDuration is how long writes are held, each until its deadline, after the origin has announced its exit.
 	maxRestartDuration = 5 * time.Second
-	// maxReconnectDuration replaces it if the connection just closes, which is all that a link sees that has sent no write.
+	// maxReconnectDuration replaces it if the connection closes without that announcement.
 	maxReconnectDuration = rpc.BriefStallDuration
 )
 
