@@ -50,10 +50,13 @@ func buildAndRunTests(m *testing.M) error {
 
 func TestExecutableFitsItsShareOfCacheMemory(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("the executable is not an ELF file")
+		t.Skip("resident pages are read from /proc")
 	}
 	acquireFleetSlot(t)
-	up, processes := startUp(t, t.TempDir(), "--regions", "1", "--gateways-per-region", "1", "--items", "1000", "--preload", "0.5", "--cache-memory", "60MiB")
+	directory := t.TempDir()
+	up, processes := startUp(t, directory, "--regions", "1", "--gateways-per-region", "1", "--items", "1000", "--preload", "0.5", "--cache-memory", "60MiB")
+	runLodestar(t, "warm", "--dir", directory, "--rows-per-second", "100000")
+	runLodestar(t, "status", "--dir", directory)
 	for _, name := range []string{"cache-r0-0", "gateway-r0-0"} {
 		for item := 0; item < 1000; item += 100 {
 			key := fmt.Sprintf("price:%%7B%d%%7D", item)

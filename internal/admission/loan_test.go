@@ -51,7 +51,12 @@ func TestScanUsesOnlyTheBudgetThatMissesLeave(t *testing.T) {
 				}
 			}
 			client.offerUniqueKeys(test.missShare*budget, time.Second+duration, "price", false)
-			f.world.Run(time.Second) // The scan first uses the permits that it borrowed before the misses.
+			f.scannedRowCount = 0
+			f.world.Run(time.Second)
+			// The scan first uses the permits that it borrowed before the misses, at most a tenth of the budget.
+			if limit := int((test.maxScanShare + 0.1) * budget); f.scannedRowCount > limit {
+				t.Errorf("the scan read %d rows in the first second of the misses, expected at most %d", f.scannedRowCount, limit)
+			}
 			f.scannedRowCount = 0
 			f.world.Run(duration)
 			scanShare := float64(f.scannedRowCount) / duration.Seconds() / budget

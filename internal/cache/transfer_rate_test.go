@@ -61,9 +61,14 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			if rate := node.pacing.Send.GetRate(); test.isExpectedAtMinimum && rate > float64(f.transferRate)*2/3 {
 				t.Fatalf("the send rate is %.0f after 500ms, expected at most two thirds of %d", rate, f.transferRate)
 			}
-			// The rates fall in proportion to the excess delay.
+			earlierReceiveRate := node.pacing.Receive.GetRate()
+			runTransfer(3500 * time.Millisecond)
+			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate > earlierReceiveRate/2) {
+				t.Fatalf("the rates are %.0f and %.0f after 4s, expected the minimum and at most %.0f", sendRate, receiveRate, earlierReceiveRate/2)
+			}
+			// A slow recipient accepts a longer queue.
 			addedDelay = 100 * time.Millisecond
-			runTransfer(15 * time.Second)
+			runTransfer(11500 * time.Millisecond)
 			node.process.Do(node.updateGauges)
 			sendRate, receiveRate := testutil.ToFloat64(node.metrics.transferSendRate), testutil.ToFloat64(node.metrics.transferReceiveRate)
 			if test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate != transfer.MinRate) {

@@ -11,10 +11,17 @@ import (
 	"example.com/lodestar/internal/frontend"
 )
 
-const (
-	pageCount = 200
-	pageBytes = 500
-)
+const pageCount = 200
+
+// An update of all pages exceeds spillBytes.
+var pageBytes, spillBytes = selectBacklogSizes()
+
+func selectBacklogSizes() (pageBytes int, spillBytes int64) {
+	if isRaceDetectorEnabled {
+		return 500, 32 << 10 // Decoding the full size would outlast evidenceTimeout.
+	}
+	return 100_000, maxTransactionBytes
+}
 
 var bodyTable = config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body", Writes: config.WritesAll}
 
@@ -25,7 +32,7 @@ func startFleetWithPausedBacklog(t *testing.T) *testFleet {
 	f.expectValue("price:{1}", "1.00")
 	f.expectValue("body:1", "old")
 	f.setBacklogWindow(0)
-	f.backend.spillBytes.Store(pageCount * pageBytes / 3)
+	f.backend.spillBytes.Store(spillBytes)
 	return f
 }
 

@@ -76,7 +76,7 @@ func TestScanWarmsEveryFamilyDuringWrites(t *testing.T) {
 
 func TestScanResumesAfterARestartOfTheOrigin(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	request := &status.WarmRequest{Family: "price", RowsPerSecond: 5}
+	request := &status.WarmRequest{RowsPerSecond: 5}
 	f.scanUntil(request, hasReceivedRows)
 	f.stopOrigin()
 	f.startOrigin()
