@@ -11,7 +11,11 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [install-path.md](install-path.md) | The one install path, fenced transfer chunks, gaps and held invalidations |
 | [snapshot-changes.md](snapshot-changes.md) | Snapshots that append their changes |
 | [bulk-transfer.md](bulk-transfer.md) | Warming a node at link speed |
+| [spare-capacity.md](spare-capacity.md) | Pacing transfers without a high minimum rate |
+| [frequency-tiers.md](frequency-tiers.md) | Read frequencies in chunks and snapshots, and the hot tiers of a transfer |
+| [multi-core-warm-up.md](multi-core-warm-up.md) | Decoding chunks and answering other nodes outside the event loop |
 | [store.md](store.md) | Off-heap layout, lock-free reads and eviction |
+| [executable-pages.md](executable-pages.md) | The executable's share of a node's memory |
 | [churn.md](churn.md) | Tombstones, existence filters that grow, and a logarithmic read counter |
 | [connection-loop.md](connection-loop.md) | Client connections as state machines on a loop |
 | [hit-path.md](hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
@@ -20,8 +24,11 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [log-replay.md](log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [log-catch-up.md](log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
 | [origin.md](origin.md) | Commits, publishing, shares and exports |
+| [shards.md](shards.md) | Shards of the origin and the log, and their write rates |
+| [warm.md](warm.md) | Scanning the origin into a running fleet |
 | [postgres.md](postgres.md) | Following a database that applications write directly |
 | [postgres-evidence.md](postgres-evidence.md), [postgres-model-test.md](postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
+| [postgres-isolation.md](postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
 | [versions-after-a-lost-origin.md](versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |
 | [placement.md](placement.md) | Assigning and moving partitions |
@@ -29,8 +36,12 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [returning-region.md](returning-region.md) | A region that returns under other names or addresses |
 | [reply-order.md](reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](client.md) | The Go client's protocol, routes and batching |
+| [client-cpu.md](client-cpu.md) | The Go client's CPU time per key |
 | [router.md](router.md) | One router for the Go client, the gateway and the simulation |
+| [shard-routing.md](shard-routing.md) | Routing across shards, and isolating a dead one |
+| [silent-region.md](silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
 | [gateway.md](gateway.md), [gateway-cost.md](gateway-cost.md), [gateway-scale.md](gateway-scale.md) | The gateway's floors and writes, its CPU time, and 3,000 clients on 60 machines |
+| [gateway-width.md](gateway-width.md) | Why gateways collapsed in front of 133 nodes |
 | [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
 | [load-per-core.md](load-per-core.md) | The highest load that survives a cold restart, and raw system calls |
 | [alternatives.md](alternatives.md) | The main job on cache-aside and on Valkey replicas |
@@ -38,6 +49,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [http.md](http.md) | Serving reads without `http.Server`, and the batch format |
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy, CPU cost, and every region empty at 400 nodes |
 | [overload-control.md](overload-control.md) | One overload design for the node, and the targets that it misses |
+| [overload-recovery.md](overload-recovery.md) | Why recovery from an overload was late |
 | [load-generator.md](load-generator.md) | Thousands of clients, and the overload scenarios |
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |

@@ -16,6 +16,9 @@ that delays one sample in twenty holds it at its floor. In a model of one queue 
 
 The new controller acts on the rate's logarithm, so what a stall takes returns when the stall ends. The log's catch-up keeps the earlier one, whose floor there follows the write rate.
 
+The price is a slower yield to a lasting delay. In `TestTransferYieldsOnlyToTheNodesOwnDelay`, with 20 ms added to a node's messages, the earlier controller reached both floors within 500 ms.
+Now the send rate falls from 64 MiB/s to 37 in 500 ms, to 8 in 2 s and to its floor within 4 s. The receive rate falls from 500 MiB/s to 406, 253 and 136.
+
 | Not built | Objection |
 | --- | --- |
 | A floor as a share of wall time | A process that gets a tenth of a core would spend half of that. |

@@ -76,4 +76,4 @@ Both origins now use one Pebble iterator in slot order. With it the goroutines s
 | The same | PostgreSQL 17 | 32, with the server | 100% | 49.4 s |
 
 From readiness on, the last two acknowledged 99.67% and 99.98% of the writes, against a target of 99.9%. A further run, on a heavily contended host and cut off before its verdict, lost writes in
-the second after the restart, while clients reconnected and before any row was read, and in one second at 76 s whose cause is unknown. The scenario now starts the scan one second after readiness, where `all-wipe` starts its window.
+the second after the restart, while clients reconnected and before any row was read, and in one second at 76 s whose cause is unknown. The scenario now counts writes from one second after readiness, where `all-wipe` starts its window.
