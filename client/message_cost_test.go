@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,9 +100,8 @@ func TestIndependentCallsStayInRoundsAtFullWidth(t *testing.T) {
 func TestRoundsFollowANodesNumberOfSenders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 1)
-		keys, node, startedAt := fleet.putKeys(1), fleet.nodes[0], time.Now()
-		node.server.CoreCount = 1
-		node.server.ReadClock = func() clock.Instant { return clock.Instant(time.Since(startedAt)) }
+		keys, node := fleet.putKeys(1), fleet.nodes[0]
+		fleet.enablePacing()
 		var senders sync.WaitGroup
 		for range 12 {
 			client := fleet.connectClient(Options{})
@@ -116,34 +116,47 @@ func TestRoundsFollowANodesNumberOfSenders(t *testing.T) {
 	})
 }
 
+// enablePacing makes each node pace its senders as one with a single core does.
+func (f *virtualFleet) enablePacing() {
+	startedAt := time.Now()
+	for _, node := range f.nodes {
+		node.server.CoreCount = 1
+		node.server.ReadClock = func() clock.Instant { return clock.Instant(time.Since(startedAt)) }
+	}
+}
+
+// countBatches has each client read keys about every 3 ms, and returns each node's batches in the last second.
+func (f *virtualFleet) countBatches(clients []*Client, keys []string) (counts []int64) {
+	var senders sync.WaitGroup
+	for index, client := range clients {
+		random, endAt := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(2500*time.Millisecond)
+		senders.Go(func() {
+			for time.Now().Before(endAt) {
+				client.StartMGet(f.t.Context(), keys, func([]KeyResult) {})
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(3*time.Millisecond)))
+			}
+		})
+	}
+	time.Sleep(1500 * time.Millisecond)
+	for _, node := range f.nodes {
+		node.segmentCount.Store(0)
+	}
+	senders.Wait()
+	for _, node := range f.nodes {
+		counts = append(counts, node.segmentCount.Load())
+	}
+	return counts
+}
+
 func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 4)
-		keys, startedAt := fleet.putKeys(8), time.Now()
-		for _, node := range fleet.nodes {
-			node.server.CoreCount = 1
-			node.server.ReadClock = func() clock.Instant { return clock.Instant(time.Since(startedAt)) }
-		}
-		var senders sync.WaitGroup
+		fleet.enablePacing()
 		var clients [28]*Client
 		for index := range clients {
 			clients[index] = fleet.connectClient(Options{})
 		}
-		for index, client := range clients {
-			random, endAt := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(2500*time.Millisecond)
-			senders.Go(func() {
-				for time.Now().Before(endAt) {
-					client.StartMGet(t.Context(), keys, func([]KeyResult) {})
-					time.Sleep(time.Duration(random.ExpFloat64() * float64(3*time.Millisecond)))
-				}
-			})
-		}
-		time.Sleep(1500 * time.Millisecond)
-		owner := fleet.nodes[int(testPartitionCount.LocateKey([]byte(keys[0])))%len(fleet.nodes)]
-		before := owner.segmentCount.Load()
-		senders.Wait()
-		count := owner.segmentCount.Load() - before
-		if t.Log("batches per second:", count); count < 400 || count > 1400 {
+		if count := slices.Max(fleet.countBatches(clients[:], fleet.putKeys(8))); count < 400 || count > 1400 {
 			t.Errorf("a node received %d batches in a second, expected about 800", count)
 		}
 	})

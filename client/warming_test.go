@@ -68,3 +68,26 @@ func TestSlowWarmingOwnerIsSkipped(t *testing.T) {
 		requireAnswerFrom(t, client, key, "r0-0")
 	})
 }
+
+func TestWarmingOwnerWithManySendersIsAvoidedUntilItIsWarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startWarmingFleet(t)
+		keys := fleet.putKeys(1)
+		fleet.enablePacing()
+		var clients [60]*Client
+		for index := range clients {
+			clients[index] = fleet.connectClient(Options{})
+		}
+		counts := fleet.countBatches(clients[:], keys)
+		if counts[0] > 5*int64(len(clients)) || counts[1] > 1200 {
+			t.Errorf("the nodes received %v batches in a second, expected only pings and about 800", counts)
+		}
+		fleet.nodes[0].SetWarmingPartitions("")
+		time.Sleep(settleTime)
+		requireAnswerFrom(t, clients[0], keys[0], "r0-0")
+
+		fleet.nodes[0].SetWarmingPartitions(frontend.NewPartitionSet(testPartitionCount.LocateKey([]byte(keys[0])) ^ 1))
+		fleet.countBatches(clients[:12], keys)
+		requireAnswerFrom(t, clients[0], keys[0], "r0-0")
+	})
+}

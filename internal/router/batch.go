@@ -71,7 +71,7 @@ func (s *linkSender) GetOutput() routing.Output {
 func (s *linkSender) SendOutput(isRound bool) {
 	r, l := s.router, s.link
 	if isRound {
-		if !l.hasOutput() || l.status.Warming != "" && r.now.Sub(l.batch.requestedAt) < warmingMessageSpacing {
+		if !l.hasOutput() || r.now.Sub(l.batch.requestedAt) < r.getMinSpacing(l) {
 			return
 		}
 		l.addRoundPing(r.now)

@@ -151,7 +151,7 @@ func (c *Connection) handleMessage(frame native.Frame) error {
 	case *native.Hello:
 		err = r.handleHello(l, message)
 	case *native.Status:
-		l.status = *message
+		l.setStatus(*message)
 	case *placement.Map:
 		r.handlePlacement(l, message)
 	case *native.Directory:

@@ -227,7 +227,7 @@ func (r *Router) getHedgeDelay(l *link) time.Duration {
 	if l.region == nil || l.region.isLocal {
 		return hedgeDelay
 	}
-	return min(l.region.roundTrip+max(remoteHedgeMargin, r.batches.Pace.RoundInterval+routing.StallMargin), hedgeDelay)
+	return min(l.region.roundTrip+max(remoteHedgeMargin, r.getMinSpacing(l)+r.batches.Pace.RoundInterval+routing.StallMargin), hedgeDelay)
 }
 
 // handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its

@@ -74,6 +74,8 @@ type link struct {
 	health health
 	duty   duty
 	role   role
+	// isAvoided lasts from a status with HasManySenders until the node is warm. Its senders have left by then, so the status does not.
+	isAvoided bool
 	// isOutlier is true while the node is one of a few slow ones in its region.
 	isOutlier bool
 	batch     linkBatch
@@ -109,6 +111,10 @@ func (l *link) isStarting() bool {
 	return !l.IsConnected() && l.connectError == nil && l.duty != dutyRetired
 }
 
+func (l *link) setStatus(status native.Status) {
+	l.status, l.isAvoided = status, status.Warming != "" && (l.isAvoided || status.HasManySenders && l.shard != nil && l.shard.isMostlyWarming(l, status.Warming))
+}
+
 func (l *link) computeHealth() health {
 	switch {
 	case l.GetState() != routing.StateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
@@ -142,7 +148,8 @@ func (r *Router) handleHello(l *link, hello *native.Hello) error {
 	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
 		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
 	}
-	l.peer, l.status, l.connectError = &hello.Member, hello.Status, nil
+	l.peer, l.connectError = &hello.Member, nil
+	l.setStatus(hello.Status)
 	if l.duty == dutyRotating {
 		l.duty = dutyActive
 	}

@@ -47,7 +47,7 @@ func (r *Router) updatePace() {
 	pace := routing.ComputeNearPace(r.batchingMode.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
 	busyLinkCount, requestedSpacing := r.describeBusyLinks()
 	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.batchingMode.scaleLinkCount(busyLinkCount)))
-	pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxBatchSpacing)
+	pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxRoundInterval)
 	// Rounds then start at the demand from which they save the nodes messages.
 	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, r.countLocalNodes(), 1)))
 	r.batches.Pace = pace
@@ -59,6 +59,18 @@ func (r *Router) updatePace() {
 		r.batches.MaxPoolSize = maxWidePoolSize
 	default:
 		r.batches.MaxPoolSize = 1
+	}
+}
+
+// getMinSpacing returns the time after a batch for which l skips the rounds.
+func (r *Router) getMinSpacing(l *link) time.Duration {
+	switch {
+	case l.region != nil && !l.region.isLocal && l.status.BatchSpacing > native.MaxRoundInterval:
+		return l.status.BatchSpacing - r.batches.Pace.RoundInterval/2
+	case l.status.Warming != "":
+		return warmingMessageSpacing
+	default:
+		return 0
 	}
 }
 

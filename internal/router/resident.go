@@ -24,7 +24,7 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 	}
 	s := target.shard
 	owner := s.findLocalOwner(operation.slot, healthReady, nil)
-	if owner == nil || owner.isOutlier || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentExpiredAt || owner.connection.handshake.Version < native.Version2 {
+	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentExpiredAt || owner.connection.handshake.Version < native.Version2 {
 		return false
 	}
 	operation.primary = r.addAttempt(operation, owner)

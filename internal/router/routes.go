@@ -3,6 +3,7 @@ package router
 import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
@@ -145,8 +146,26 @@ func (t *routeTable) avoidOutlier(owner *link, operation *Operation, excluded *l
 	return owner
 }
 
+// isMostlyWarming tells a node that has started empty from one that takes over a few partitions.
+func (t *routeTable) isMostlyWarming(l *link, warming frontend.PartitionSet) bool {
+	if t.placement == nil {
+		return false
+	}
+	ownedCount, warmingCount := 0, 0
+	for partition := range keyspace.Partition(t.placement.PartitionCount) {
+		if t.owners.GetLocal(partition) != l {
+			continue
+		}
+		ownedCount++
+		if warming.Contains(partition) {
+			warmingCount++
+		}
+	}
+	return 2*warmingCount > ownedCount
+}
+
 func (t *routeTable) isWarming(l *link, slot keyspace.Slot) bool {
-	return l.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
+	return l.isAvoided || l.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
 }
 
 // isUsable reports whether l is a link other than excluded, with at least health level.

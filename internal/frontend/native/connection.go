@@ -183,6 +183,7 @@ func (c *connection) getStatus(now time.Time) Status {
 	}
 	if c.output.version >= Version2 {
 		status.Capacity = c.server.getListing(now).capacity
+		status.HasManySenders = status.Warming != "" && c.server.senders.hasManySenders.Load()
 		status.BatchSpacing = c.server.senders.getSpacing()
 		status.Load = c.server.Shedder.GetLoad(c.receivedAt)
 	}

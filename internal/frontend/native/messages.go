@@ -111,6 +111,8 @@ type Capacity struct {
 	DirectoryDigest uint32
 	// BatchSpacing is the mean interval between batches that a node asks of each sender.
 	BatchSpacing time.Duration
+	// HasManySenders is true if a warming node has so many senders that they should avoid it until it is warm.
+	HasManySenders bool
 }
 
 // Code implements wire.Coder.
@@ -128,6 +130,7 @@ func (s *Status) Code(c *wire.Codec) {
 		wire.Int(c, &s.Weight)
 		wire.Int(c, &s.DirectoryDigest)
 		wire.Int(c, &s.BatchSpacing)
+		wire.Bool(c, &s.HasManySenders)
 	})
 }
 

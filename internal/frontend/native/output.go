@@ -166,7 +166,7 @@ func (o *output) computeDueTime(s *submission) time.Time {
 		dueAt = o.flushedAt.Add(completionInterval)
 	}
 	// Hits during a slow write show that other callers share the connection.
-	nextHitsAt := o.hitsAddedAt.Add(max(hitsInterval, o.senders.getSpacing()*4/3))
+	nextHitsAt := o.hitsAddedAt.Add(max(hitsInterval, min(o.senders.getSpacing(), MaxRoundInterval)*4/3))
 	if s.Operation != frontend.OperationRead && o.getTime().Sub(s.startedAt) > hitsInterval && nextHitsAt.After(dueAt) {
 		return nextHitsAt
 	}

@@ -12,8 +12,11 @@ const (
 	senderPeriod = 250 * time.Millisecond
 	// spacingPerSender keeps the batches of all senders to about 800 per second and core.
 	spacingPerSender = 1200 * time.Microsecond
-	// MaxBatchSpacing leaves time for two rounds and a miss in another region within flow.LatencyTarget.
-	MaxBatchSpacing = 40 * time.Millisecond
+	// MaxRoundInterval leaves time for two rounds and a miss in another region within
+	// flow.LatencyTarget. Only senders in other regions follow a longer spacing.
+	MaxRoundInterval = 40 * time.Millisecond
+	// From manySenderCount senders per core, even the longest rounds slow a transfer.
+	manySenderCount = 9
 )
 
 // senderCounter derives Capacity.BatchSpacing. A batch costs a node as much as a hundred keys,
@@ -21,6 +24,7 @@ const (
 type senderCounter struct {
 	// The counts are those of period.
 	period, senderCount, batchCount atomic.Int64
+	hasManySenders                  atomic.Bool
 	spacing                         atomic.Int64
 }
 
@@ -40,9 +44,10 @@ func (c *senderCounter) recordBatch(now clock.Instant, countedPeriod *int64, cor
 // updateSpacing takes the counts of one period and core. It scales the spacing
 // by the batches' excess, so that many senders of few batches are not delayed.
 func (c *senderCounter) updateSpacing(senderCount, batchCount int64) {
+	c.hasManySenders.Store(senderCount >= manySenderCount)
 	current := c.getSpacing()
 	scaled := max(current, spacingPerSender) * time.Duration(batchCount) / (senderPeriod / spacingPerSender)
-	next := min(scaled, time.Duration(senderCount)*spacingPerSender, MaxBatchSpacing)
+	next := min(scaled, time.Duration(senderCount)*spacingPerSender, 2*MaxRoundInterval)
 	// Each change costs a frame on every connection.
 	if (next - current).Abs() > max(current/5, spacingPerSender) {
 		c.spacing.Store(int64(next))
