@@ -20,7 +20,7 @@ func (n *Node) newFillManager() *fill.Manager {
 	return fill.NewManager(n.env, fillHost{n}, &n.log, fill.Options{
 		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: n.partitions, Store: n.store, HotCopies: &n.hotCopies,
 		Owners: &n.membership.owners, PeerLinks: n.membership.peerLinks,
-		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout, MaxStaleByFamily: o.MaxStaleByFamily,
+		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout,
 		MaxFillCount: o.Memory.MaxFillCount, MaxWaiterCount: o.Memory.MaxWaiterCount, PeerBytes: o.Memory.PeerBytes,
 		Metrics: fill.Metrics{
 			RejectedByFence: m.fillsRejectedByFence, RejectedByFloor: m.fillsRejectedByFloor, Expired: m.fillsExpired,

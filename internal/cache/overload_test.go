@@ -59,13 +59,13 @@ func TestOverloadedRegionGetsFewLookupsAndCausesNoOriginRead(t *testing.T) {
 	f.nodes["r0-0"].get(keys[0]).expectFresh(1, frontend.SourcePeer)
 }
 
-func TestReadsWithoutAnyHeadSendFewLookups(t *testing.T) {
+func TestReadsWithoutAnyHeadAskEachOwnerOnce(t *testing.T) {
 	f := startFleet(t, 3)
 	keys := writeItems(f, 3000)
 	f.backend.withoutHeads = []string{"r0-0", "r1-0", "r2-0"}
 	f.run(2 * time.Second)
-	if fetchCount := f.nodes["r0-0"].countFetches(keys, func() {}); fetchCount > len(keys)/2 {
-		t.Errorf("lookups = %d for %d reads, expected at most half as many", fetchCount, len(keys))
+	if fetchCount := f.nodes["r0-0"].countFetches(keys, func() {}); fetchCount > 2*len(keys) {
+		t.Errorf("lookups = %d for %d reads, expected at most two each", fetchCount, len(keys))
 	}
 	f.expectOriginReads(0)
 }

@@ -91,8 +91,6 @@ func (n *Node) answerLookup(w *fill.Waiter, key []byte) bool {
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
 	case status == wire.FetchHit, o.Kind != 0 && n.shedder.GetLoad(n.env.Now()) != flow.LoadNormal:
 		n.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy, RefusalCode: uint8(frontend.RefusalOverloaded)}, nil)
-	case !n.log.HasRecentHead():
-		n.sendFetchReply(w, &wire.FetchReply{Status: status, RefusalCode: uint8(frontend.RefusalNoHead)}, nil)
 	default:
 		n.sendFetchReply(w, &wire.FetchReply{Status: status}, nil)
 	}

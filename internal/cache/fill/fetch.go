@@ -138,7 +138,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		return
 	}
 	if code == frontend.RefusalOverloaded && sent.Mode == wire.FetchLookup {
-		f.route.shedReason = ReasonOverloaded
+		f.route.possibleHolder = holderOverloaded
 	}
 	if reply.Status == wire.FetchHit {
 		m.recordFetchHit(sent)

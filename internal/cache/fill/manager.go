@@ -59,7 +59,6 @@ type Options struct {
 	Admissions []*Peer
 
 	RequestTimeout               time.Duration
-	MaxStaleByFamily             map[string]time.Duration
 	MaxFillCount, MaxWaiterCount int
 	// PeerBytes bounds the unsent fetches to one peer.
 	PeerBytes int

@@ -5,9 +5,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -34,8 +32,8 @@ type Peer struct {
 	// fetchCount fetches are in flight, the latest since fetchSentAt.
 	fetchCount  int
 	fetchSentAt clock.Instant
-	// The throttles count its refusals for overload, and for lack of a head.
-	overloadThrottle, headThrottle flow.Throttle
+	// throttle counts its refusals for overload.
+	throttle flow.Throttle
 	// overloadedUntil is the end of overloadMemory after its latest refusal for overload.
 	overloadedUntil clock.Instant
 	throttledAt     clock.Instant
@@ -49,43 +47,28 @@ func (p *Peer) isBrieflyStalled() bool { return p.Link.IsBrieflyStalled() }
 
 // recordReply counts a cache node's reply, which has this code if it is a refusal.
 func (p *Peer) recordReply(now clock.Instant, code frontend.RefusalCode) {
-	switch code {
-	case frontend.RefusalOverloaded:
-		p.overloadedUntil = now.Add(overloadMemory)
-		p.overloadThrottle.RecordRefused()
-	case frontend.RefusalNoHead:
-		p.headThrottle.RecordRefused()
-	default:
-		p.overloadThrottle.RecordAccepted()
-		p.headThrottle.RecordAccepted()
+	if code != frontend.RefusalOverloaded {
+		p.throttle.RecordAccepted()
+		return
 	}
+	p.overloadedUntil = now.Add(overloadMemory)
+	p.throttle.RecordRefused()
 }
 
-// throttleFetch returns the reason for which the cache node target would probably
-// refuse a fetch of f, or "" if the fetch should be sent (I9).
-func (m *Manager) throttleFetch(f *Fill, target *Peer, mode wire.FetchMode) string {
+// throttleFetch reports whether the cache node target would probably refuse a fetch, and counts that as a refusal (I9).
+func (m *Manager) throttleFetch(target *Peer) bool {
 	now := m.env.Now()
 	if now.Sub(target.throttledAt) >= flow.WheelResolution {
 		target.throttledAt = now
-		target.overloadThrottle.Update(now)
-		target.headThrottle.Update(now)
+		target.throttle.Update(now)
 	}
 	// The rank is a hash of the turn's instant, so the keys of a page share it.
 	rank := float64(uint64(now)*0x9e3779b97f4a7c15>>11) / (1 << 53)
-	switch {
-	case target.overloadThrottle.IsRefused(rank) || target.Link.GetBufferedBytes() > m.options.PeerBytes:
-		target.overloadThrottle.RecordRefused()
-		return ReasonOverloaded
-	case !target.headThrottle.IsRefused(rank) || m.log.HasRecentHead():
-		// With a head of its own, the node has other sources after the refusal.
-		return ""
-	case mode == wire.FetchForward && m.options.MaxStaleByFamily[string(keyspace.GetFamily(f.key))] > 0:
-		// The refusal carries a marked-stale value.
-		return ""
-	default:
-		target.headThrottle.RecordRefused()
-		return ReasonNoHead
+	isRefused := target.throttle.IsRefused(rank) || target.Link.GetBufferedBytes() > m.options.PeerBytes
+	if isRefused {
+		target.throttle.RecordRefused()
 	}
+	return isRefused
 }
 
 // isSilentFromOverload reports whether an overload, of this node or of target, explains

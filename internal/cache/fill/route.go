@@ -33,8 +33,6 @@ type route struct {
 	asked          []*Peer
 	possibleHolder possibleHolder
 	absence        absence
-	// shedReason, if set, ends the round with a refusal instead: that peer has no room for more rounds.
-	shedReason string
 	// admissionPosition is the number of admission servers to skip, in the key's order.
 	admissionPosition int
 	// isAdmitted is set once the round has passed the node's missLimit.
@@ -50,6 +48,8 @@ const (
 	holderRestoring possibleHolder = iota + 1
 	// holderBusy always does.
 	holderBusy
+	// holderOverloaded also ends the round with a refusal: that owner has no room for more rounds.
+	holderOverloaded
 )
 
 // absence is the strongest sign in a round that the key is new to the fleet.
@@ -66,7 +66,7 @@ const (
 func (r *route) recordLookup(status wire.FetchStatus) {
 	switch status {
 	case wire.FetchBusy:
-		r.possibleHolder = holderBusy
+		r.possibleHolder = max(r.possibleHolder, holderBusy)
 	case wire.FetchRestoring:
 		r.possibleHolder = max(r.possibleHolder, holderRestoring)
 	case wire.FetchWarmMiss:
@@ -142,7 +142,7 @@ func (m *Manager) takeStep(f *Fill, next step) bool {
 	case stepForward:
 		// An owner that is slow has not failed, so its load does not move to other regions (I9).
 		if !m.queryOwner(f, next.target, wire.FetchForward) {
-			m.refuseFill(f, m.host.MakeRefusal(f.route.shedReason, 0), nil)
+			m.refuseFill(f, m.host.MakeRefusal(ReasonOverloaded, 0), nil)
 		}
 	case stepLookUpNearest:
 		return m.queryOwner(f, next.target, wire.FetchLookup)
@@ -167,8 +167,8 @@ func (m *Manager) takeStep(f *Fill, next step) bool {
 
 // queryOwner sends a fetch to owner unless that is throttled, and reports whether it did.
 func (m *Manager) queryOwner(f *Fill, owner *Peer, mode wire.FetchMode) bool {
-	if reason := m.throttleFetch(f, owner, mode); reason != "" {
-		f.route.shedReason = reason
+	if m.throttleFetch(owner) {
+		f.route.possibleHolder = holderOverloaded
 		f.route.asked = append(f.route.asked, owner)
 		return false
 	}
@@ -262,8 +262,8 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 	switch {
 	case mayHoldKey && !m.log.HasRecentHead():
 		return step{kind: stepRefuse, reason: ReasonNoHead}
-	case f.route.shedReason != "":
-		return step{kind: stepRefuse, reason: f.route.shedReason}
+	case f.route.possibleHolder == holderOverloaded:
+		return step{kind: stepRefuse, reason: ReasonOverloaded}
 	case mayHoldKey:
 		return step{kind: stepRestartRound, reason: reasonMayBeResident}
 	case m.hasOwner(p, m.isSilentFromOverload):
@@ -291,7 +291,7 @@ func (m *Manager) bypassOwner(f *Fill) bool {
 		return false
 	}
 	f.hasBypassedOwner = true
-	f.route.possibleHolder = holderBusy
+	f.route.recordLookup(wire.FetchBusy)
 	return true
 }
 
