@@ -70,7 +70,7 @@ func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) 
 	}
 	b.options.ReceivedAt, b.options.Session = clock.Now(), getSession(request)
 	if !b.options.IsStrict {
-		h.readBatchLocally(b)
+		h.readerQueue.measureWait(b.options.ReceivedAt, func() { h.readBatchLocally(b) })
 	}
 	if isShed {
 		b.refuseMisses()
@@ -209,7 +209,7 @@ func (h *handler) readBatchRemotely(b *batch) {
 	}
 	if len(requests) > 0 {
 		pending.Add(len(requests))
-		h.node.Submit(requests...)
+		h.turnQueue.measureWait(b.options.ReceivedAt, func() { h.node.Submit(requests...) })
 		pending.Wait()
 	}
 }

@@ -32,10 +32,11 @@ type Options struct {
 }
 
 type handler struct {
-	shedder *flow.Shedder
-	node    frontend.Node
-	budget  *frontend.BufferBudget
-	readers chan *localReader
+	shedder                *flow.Shedder
+	node                   frontend.Node
+	budget                 *frontend.BufferBudget
+	readers                chan *localReader
+	readerQueue, turnQueue nodeQueue
 }
 
 // Attach adds the key routes to mux, and makes it the handler of server. It returns
@@ -153,7 +154,7 @@ func (h *handler) executeOnce(request *frontend.Request, account *quota.Account,
 		keepResult(candidate)
 		close(done)
 	}
-	h.node.Submit(&submitted)
+	h.turnQueue.measureWait(request.ReceivedAt, func() { h.node.Submit(&submitted) })
 	<-done
 	return result, missingBytes
 }
