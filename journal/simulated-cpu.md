@@ -39,8 +39,23 @@ unbudgeted resends, which made the real six-node case permanent, are not part of
 With the server modelled as one loop that yields each millisecond and asks `flow.Shedder` before it reads, all 32 seeds pass. That was before the node's fill
 timer was replaced, so this check does not show that timer's cost: shedding alone ends the overload within the 3 s.
 
-## Input pacing is not modelled
+## Input pacing
 
-The model calls `ShouldShed`, whereas the RESP server calls `ShouldShedInput`, which also paces input. In one trial with that call, at 30 bytes
-a key times the slowdown of 50, 15 of 16 seeds passed. Seed 14, a pause of six nodes on one core at 80%, recovered about a second late: one region had
-96.12% fresh from 3 s after the pause, against 99.9%. The core was 27% and 49% busy in two seconds of the recovery, which suggests that the rate rises too slowly.
+The model at first omitted the RESP server's input pacing. With it, 3 of 128 seeds recovered late, with the core 43-78% busy while reads were refused.
+A spike whose refusals alone fill the core, or a pause, takes the rate to its floor, and 10% per 40 ms needs about 3 s from there.
+
+| Change | Late seeds | Other effect |
+| --- | --- | --- |
+| None | 3 of 128 | |
+| A pause does not lower the rate | 5 of 128 | |
+| That, and 30% in each period without a queue | 0 of 256 | The rate oscillates, and throttled clients get 5% of the capacity |
+| 50% per period after 250 ms without a queue | 0 of 256 | They get 16% |
+| The same after 500 ms (kept) | 0 of 256 | Their test passes |
+
+## Every seed
+
+Counting statements needs a rebuilt binary and a process per seed, and a CPU during the random faults would disable the check of request timeouts. So every ordinary seed ends with
+a phase of its own, in which only keys and socket calls cost time. It cannot see an expensive loop. It does see a state that refuses or queues for good: without shedding, the quick seeds fail.
+It doubles the cost of a seed.
+
+Its first failures were faults of the model: a rate that was calibrated from 20 pages, keys whose dead owner left them to the origin, and tasks that copied seconds' worth of large values.
