@@ -94,10 +94,8 @@ func (b *backend) countKeys() uint64 {
 // ScanPage implements scanner.Source. It follows the rules of ReadRows, so it needs no snapshot across pages.
 func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []byte, _ error) {
 	var cursor scanCursor
-	if len(query.Cursor) > 0 {
-		if err := wire.Decode(query.Cursor, &cursor); err != nil {
-			return nil, fmt.Errorf("decode the scan's cursor: %w", err)
-		}
+	if err := query.DecodeCursor(&cursor); err != nil {
+		return nil, err
 	}
 	s, err := b.awaitSession()
 	if err != nil {

@@ -2,6 +2,7 @@ package scanner
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"example.com/lodestar/internal/format/wire"
@@ -37,6 +38,17 @@ type PageQuery struct {
 	Budget int
 	// AsOf is the last record that the origin had committed before the query.
 	AsOf keyspace.Index
+}
+
+// DecodeCursor leaves cursor unchanged for the first page.
+func (q *PageQuery) DecodeCursor(cursor wire.Coder) error {
+	if len(q.Cursor) == 0 {
+		return nil
+	}
+	if err := wire.Decode(q.Cursor, cursor); err != nil {
+		return fmt.Errorf("decode the scan's cursor: %w", err)
+	}
+	return nil
 }
 
 // Page collects the rows of one query.

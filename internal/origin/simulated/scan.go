@@ -49,10 +49,8 @@ func (d *Database) EstimateRows(family string) (uint64, error) {
 // ScanPage implements scanner.Source.
 func (d *Database) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []byte, err error) {
 	var cursor scanCursor
-	if len(query.Cursor) > 0 {
-		if err := wire.Decode(query.Cursor, &cursor); err != nil {
-			return nil, fmt.Errorf("decode the scan's cursor: %w", err)
-		}
+	if err := query.DecodeCursor(&cursor); err != nil {
+		return nil, err
 	}
 	remainingCount := query.MaxRowCount
 	countRow := func() error {

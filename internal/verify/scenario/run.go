@@ -59,9 +59,10 @@ type RunOptions struct {
 
 // run is the state of one execution of a scenario.
 type run struct {
-	scenario  *Scenario
-	directory string
-	printer   *progressPrinter
+	scenario   *Scenario
+	directory  string
+	executable string
+	printer    *progressPrinter
 	// fleet is nil in VerifyFleet, which does not own the processes.
 	fleet *localcluster.Fleet
 	// tables is nil with the simulated origin.
@@ -95,7 +96,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 		return nil, err
 	}
 	r := &run{
-		scenario: scenario, fleetBudget: scenario.Fleet.OriginBudget, printer: &progressPrinter{output: options.Progress},
+		scenario: scenario, executable: options.Executable, fleetBudget: scenario.Fleet.OriginBudget, printer: &progressPrinter{output: options.Progress},
 		marks: map[string]time.Time{}, resolvedNames: map[string]string{},
 		quotas: quotaEnforcers{executable: options.Executable, byRole: scenario.getQuotas()},
 	}

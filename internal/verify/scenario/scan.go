@@ -32,7 +32,7 @@ func (i *invocation) startScan(ctx context.Context) error {
 	scan := &scanCommand{kill: kill, exited: make(chan struct{})}
 	i.scan = scan
 	go func() {
-		output, err := exec.CommandContext(ctx, i.quotas.executable, arguments...).CombinedOutput()
+		output, err := exec.CommandContext(ctx, i.executable, arguments...).CombinedOutput()
 		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 		i.printer.printLine("lodestar warm: %s", lines[len(lines)-1])
 		scan.err = err
