@@ -55,6 +55,10 @@ With gateways at 1.8 times that load, r1 was 99.9985% fresh, and all its late re
 Two changes followed. A recipient under 50 MiB/s accepts a queue of 256 KiB, as FAST TCP keeps a number of bytes queued and not a time. First chunks and filters are charged when requested, not on arrival,
 and a large filter waits for the hot tiers, of whose bytes the filters were 30%.
 
+Three cold restarts were then 99.9998%, 99.9987% and 99.9983% fresh, and 75% local after 8.1 s. Most late reads took 253 to 304 ms, in the first second after the restart; their cause was not isolated.
+In two of the runs, the first node was warm after 17 to 18 s, the median one after 34 to 35 s, and the last, on the same machine both times, after 78 to 80 s. The region was 99% local after 63 s.
+Every one of its machines was 78% to 96% busy or withheld by its host, so the tail is that machine's speed, and no controller can shorten it much.
+
 ## Lookups behind chunks
 
 Cluster clients that return to a cold node make it ask other regions, on the links that carry its chunks. Pings within the region do not pass those queues, and the window sees only the fastest chunk:
@@ -76,3 +80,8 @@ Only the first pair is clean. There the price was 1 s more to warm on 8 cores, a
 
 Six nodes shared one core at 800,000 reads/s, and r1 restarted empty. In the next 10 s the other regions were 99.88%, 100% and 100% fresh while they sent 57 to 95 MB. With a ceiling of 64 KiB/s they were 100% three times.
 At 1M reads/s, on a busier machine, they missed reads both before and during the transfer.
+
+## Costs
+
+Chunks that wait to be decoded or compressed add at most an eighth and a sixteenth of the heap's working share, and the store is resident up to 8 MiB earlier. Entries are no larger.
+Eviction is unchanged, except that copied entries arrive with their frequency; the hit ratio was not measured again. A turn installs one chunk as before, without parsing it, so a write waits for less. Write latency was not measured by itself.
