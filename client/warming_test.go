@@ -36,6 +36,8 @@ func TestWarmingOwnerAnswersOnlyWhatItHolds(t *testing.T) {
 		keys := fleet.putKeys(100)
 		fleet.nodes[0].Evict(keys[50:]...)
 		client := fleet.connectClient(Options{})
+		requireAnswerFrom(t, client, keys[0], "r1-0")
+		time.Sleep(2 * settleTime)
 		// The misses exceed the budget for resends, which they do not use.
 		for range 200 {
 			startedAt := time.Now()
@@ -59,6 +61,7 @@ func TestSlowWarmingOwnerIsSkipped(t *testing.T) {
 		fleet := startWarmingFleet(t)
 		key := fleet.putKeys(1)[0]
 		client := fleet.connectClient(Options{})
+		time.Sleep(2 * settleTime)
 		fleet.nodes[0].isPaused.Store(true)
 		if counts, slowest := readPages(t, client, []string{key}, time.Millisecond, 100*time.Millisecond); counts["r1-0"] != 100 || slowest > regionRoundTrip+50*time.Millisecond {
 			t.Errorf("page counts = %v and the slowest took %v, expected r1-0 to answer all after at most 50 ms more than its round trip", counts, slowest)
@@ -78,6 +81,7 @@ func TestWarmingOwnerWithManySendersIsAvoidedUntilItIsWarm(t *testing.T) {
 		for index := range clients {
 			clients[index] = fleet.connectClient(Options{})
 		}
+		time.Sleep(2 * settleTime)
 		counts := fleet.countBatches(clients[:], keys)
 		if counts[0] > 5*int64(len(clients)) || counts[1] > 1200 {
 			t.Errorf("the nodes received %v batches in a second, expected only pings and about 800", counts)

@@ -46,5 +46,8 @@ were nearly always paused: 38% to 44% local, of which 35% were the gateway's cop
 That run also had 553 of 19.5 million reads at 250 to 290 ms, which fits 45 ms for the warming node, 150 until the hedge and 60 to the third region.
 A read in another region is now hedged 70 ms after that region's round trip.
 
+Three runs with both changes were 75% local after 8.1 s, and had 24, 238 and 325 late reads. Most were in the first second after the restart and under 295 ms,
+when the donors are slow and the node holds nothing. Resident reads therefore start 2 s after a connection opens.
+
 With 28 clients per region, resident reads took 700 batches/s of each warming node's core, and the region was only 75% local after 58 s. A node with 9 senders per core
 is therefore avoided until it is wholly warm. That gives up the early local reads in a wide fleet, for a faster transfer.

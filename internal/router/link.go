@@ -102,8 +102,8 @@ type link struct {
 	hedgesResumeAt clock.Instant
 	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
 	residentCursor, residentEndID uint64
-	// No further one is sent until input follows residentExpiredAt.
-	residentExpiredAt clock.Instant
+	// None is sent until input follows residentPausedUntil.
+	residentPausedUntil clock.Instant
 }
 
 // isStarting reports whether the link's first connection attempt has yet to end.
@@ -127,7 +127,7 @@ func (l *link) computeHealth() health {
 }
 
 func (r *Router) addLink(linkRole role, member wire.Member) *link {
-	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never, residentExpiredAt: clock.Never}
+	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never}
 	l.batch.Sender = &linkSender{r, l}
 	r.links = append(r.links, l)
 	r.dial(l)
@@ -150,6 +150,7 @@ func (r *Router) handleHello(l *link, hello *native.Hello) error {
 	}
 	l.peer, l.connectError = &hello.Member, nil
 	l.setStatus(hello.Status)
+	l.residentPausedUntil = r.now.Add(residentDelay)
 	if l.duty == dutyRotating {
 		l.duty = dutyActive
 	}

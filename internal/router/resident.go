@@ -13,6 +13,9 @@ import (
 const (
 	// warmingMessageSpacing is the least time between rounds to a warming node, because its messages slow its transfer.
 	warmingMessageSpacing = 12 * time.Millisecond
+	// residentDelay follows a new connection. A node that has just started holds nothing, and its
+	// donors are at their slowest, so reads have no time to spare for asking it.
+	residentDelay = 2 * time.Second
 	// residentTimeout is how long a resident read waits after its round.
 	residentTimeout = 25 * time.Millisecond
 )
@@ -24,7 +27,7 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 	}
 	s := target.shard
 	owner := s.findLocalOwner(operation.slot, healthReady, nil)
-	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentExpiredAt || owner.connection.handshake.Version < native.Version2 {
+	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentPausedUntil || owner.connection.handshake.Version < native.Version2 {
 		return false
 	}
 	operation.primary = r.addAttempt(operation, owner)
@@ -46,7 +49,7 @@ func (r *Router) expireResidentReads(l *link) {
 	timeout := max(warmingMessageSpacing, r.batches.Pace.RoundInterval) + residentTimeout
 	for id, operation := range l.attempts.listAddedBefore(&l.residentCursor, r.now.Add(-timeout)) {
 		if operation != nil && l.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{l, id}) {
-			l.residentExpiredAt = r.now
+			l.residentPausedUntil = r.now
 			operation.primary, operation.secondary = attemptRef{}, operation.primary
 			r.route(operation)
 		}
