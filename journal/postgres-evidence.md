@@ -35,7 +35,17 @@ runs of 69c906f and c1a9431: median (range). The changes were not timed apart.
 
 The large transaction probably gains from the default replica identity, which sends no old rows. Writes lost 23%, when each called
 `set_config` and had a subquery. They now call it only if there are synchronous standbys, and lose 17%: 9,444/s (8,993-9,698) at 6100340 against
-11,426/s (10,983-12,877), with `--postgres-only Through --postgres-items 100000 --postgres-duration 3s`. The rest was not traced.
+11,426/s (10,983-12,877), with `--postgres-only Through --postgres-items 100000 --postgres-duration 3s`.
+
+The rest is mostly the one server process that runs all writes. Under `pgbench` on busy cores, the earlier statements take 30 µs and today's 36 µs (best of eight).
+The additions are the test for synchronous standbys, and the existence test and row count that tell `ERR` from `UNKNOWN`, so they stay. Two changes at the origin, in alternating runs:
+
+| Change | Before, writes/s | After |
+| --- | ---: | ---: |
+| Cached SQL, and `lock_timeout` within the pipeline. The first cut the connection's idle time from 2.0 to 1.3 ms a group. | 10,391 (10,196-10,648) | 10,216 (9,964-10,448) |
+| Reading results once per millisecond (67857a4, removed). It saved 16% of the origin's CPU. | 11,105 (9,848-11,451) | 11,096 (10,394-11,402) |
+
+Neither raised the rate, which varies by 10% between machines. In four alternating runs, 69c906f has 12,663/s (12,056-13,050) and 674e9e7 has 11,383/s (9,165-11,529).
 
 `BenchmarkObservation`, on four busy cores: reading one table's stamp takes 0.7 ms with 1 partition, 1.3 ms with 100 and 5.6 ms with 1,000.
 Each marker does that for every table, and each query of rows for its own.

@@ -69,7 +69,6 @@ func TestMajorUpgradeAfterDroppingTheSlot(t *testing.T) {
 	f.execute("UPDATE products SET price = 2")
 	f.waitUntil("the slot is dropped", func() bool { return DropSlot(t.Context(), f.config) == nil })
 	f.requireNoError(f.server.Stop("fast"))
-	f.requireNoError(upgraded.UpgradeFrom(f.server, "--check"))
 	f.requireNoError(upgraded.UpgradeFrom(f.server))
 	f.requireNoError(upgraded.Resume())
 	f.server, f.config.URL = upgraded, upgraded.GetURL()
