@@ -59,3 +59,4 @@ a phase of its own, in which only keys and socket calls cost time. It cannot see
 It doubles the cost of a seed.
 
 Its first failures were faults of the model: a rate that was calibrated from 20 pages, keys whose dead owner left them to the origin, and tasks that copied seconds' worth of large values.
+Two of the first 3,000 seeds started the phase too early: one after a late delete, and one before a replaced log's first map, which waits 10 s for a missing node and so outlasts the 9 s lease.

@@ -35,6 +35,8 @@ type observer struct {
 	// past the log's head when the partition entered the subscription.
 	subscribedAt map[keyspace.Partition]keyspace.Index
 	fetches      map[uint64]observedFetch
+	// These are the logs of the latest map and head that the node has received.
+	mapLogID, headLogID keyspace.LogID
 }
 
 type observedFetch struct {
@@ -97,6 +99,10 @@ func (c *observedConn) HandleClose(_ rpc.Conn, cause error) { c.handler.HandleCl
 func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 	n := c.node
 	switch message := message.(type) {
+	case *wire.Placement:
+		n.mapLogID = message.LogID
+	case *wire.HeadReply:
+		n.headLogID = message.Head.LogID
 	case *wire.FetchReply:
 		n.observeFetchReply(message)
 	case *wire.TransferChunk:

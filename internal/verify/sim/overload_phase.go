@@ -21,13 +21,15 @@ var transientFaultNames = []string{
 
 // checkOverloadRecovery checks I9 on the fleet that a seed's faults have left.
 func (s *simulation) checkOverloadRecovery() {
+	s.recovery.awaitStage("nodes have no map of the current log", 0, s.listNodesWithoutMap)
 	// The keys of a dead owner would depend on the origin's budget.
 	if s.fleet.isMappedNodeDown() {
 		for _, m := range s.fleet.caches {
 			m.isSpare = m.isSpare && m.isRunning()
 		}
-		s.recovery.checkRecovery()
 	}
+	// A late write may have invalidated a key that the first check had read.
+	s.recovery.checkRecovery()
 	if len(s.result.Violations) > 0 {
 		return
 	}
@@ -90,3 +92,13 @@ func (s *simulation) runOverloadTrigger(load *pageLoad) {
 
 // isMember reports whether m runs, and is not leaving.
 func (m *machine) isMember() bool { return m.isRunning() && !m.isSpare }
+
+// listNodesWithoutMap is empty once a log's replacement has ended. The new log's first map waits for missing nodes.
+func (s *simulation) listNodesWithoutMap() (names []string) {
+	for _, m := range filter(s.fleet.caches, (*machine).isMember) {
+		if n := m.process.node; n.mapLogID != n.headLogID {
+			names = append(names, m.String())
+		}
+	}
+	return names
+}
