@@ -28,3 +28,4 @@ one per link and interval.
 | From 30 ms away, 200,000 | 252 (218-258) | 241 (240-254) | 83 (74-170) | 89 (78-105) |
 
 Each new median is within the old range, but three of the four rates are 4-8% lower. The forwarding node made 7-11% more socket writes.
+Sending for a fixed set of callers had not restarted the round's interval. With that restored, its writes fell from 1,171 to 1,093 a second (busy machine, medians of three); the old code made about 1,020.

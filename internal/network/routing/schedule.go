@@ -91,16 +91,20 @@ func (s *Schedule) getBacklog(now clock.Instant) time.Duration {
 	return max(s.backlog-now.Sub(s.chargedAt).Abs(), 0)
 }
 
-// RecordCall follows the start of a call. It ends the wait for further callers once all have called.
-func (s *Schedule) RecordCall(now clock.Instant, callerCount int) {
+// RecordCall follows the start of a call. It ends the wait for further callers once all have called, and reports whether they have.
+func (s *Schedule) RecordCall(now clock.Instant, callerCount int) bool {
 	s.callerPeak.advancePeriod(now, s.Pace.RoundInterval)
 	if !s.haveAllCalled(callerCount) {
-		return
+		return false
 	}
 	for _, b := range s.delayed {
 		s.Request(b)
 	}
+	return true
 }
+
+// AdvanceRound makes the round due now, so that the next one is a whole interval later.
+func (s *Schedule) AdvanceRound(now clock.Instant) { s.roundAt = now }
 
 func (s *Schedule) haveAllCalled(callerCount int) bool {
 	return s.callerPeak.recordCount(callerCount) && (s.MaxPoolSize == 0 || callerCount <= s.MaxPoolSize)

@@ -75,7 +75,9 @@ func (b *groupBatches) startPeriod() {
 
 func (b *groupBatches) sendDueBatches() {
 	now := b.env.Now()
-	b.near.RecordCall(now, b.callerCount)
+	if b.near.RecordCall(now, b.callerCount) {
+		b.near.AdvanceRound(now)
+	}
 	b.nextRound.setNoLater(min(b.near.Send(now, b.callerCount), b.distant.Send(now, 0)))
 	b.callerCount = 0
 }
