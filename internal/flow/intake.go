@@ -19,6 +19,8 @@ const (
 	maxIntakeError = 2
 	// minIntakeRate, in bytes per second, is about 100 pages. It bounds the time that the rate takes to rise again.
 	minIntakeRate = 64 << 10
+	// maxIntakeReduction bounds that time for a high rate. Beyond it, requests are shed as overdue.
+	maxIntakeReduction = 4
 )
 
 // senderClass separates clients that send less when they are refused from those that
@@ -35,10 +37,10 @@ const (
 // queue delay is the allowed one. A threshold alone oscillates: accepting a request is cheap and its
 // work comes later, so one pass over the sockets accepts the work of many.
 type intake struct {
-	// rate is in bytes per second. Without an overload it follows the accepted input.
-	rate       float64
-	tokens     [senderClassCount]float64
-	refilledAt clock.Instant
+	// rate is in bytes per second. Without pacing it follows the accepted input, and unpacedRate follows it.
+	rate, unpacedRate float64
+	tokens            [senderClassCount]float64
+	refilledAt        clock.Instant
 	// queuedAt is the end of the last period that had a queue, or no pacing.
 	queuedAt clock.Instant
 
@@ -80,10 +82,11 @@ func (i *intake) endPeriod(now clock.Instant, isPacing bool, acceptedBytes int64
 	switch {
 	case !isPacing:
 		i.rate += (float64(acceptedBytes)/elapsed.Seconds() - i.rate) * elapsed.Seconds() / (elapsed + LatencyTarget).Seconds()
+		i.unpacedRate = i.rate
 	case i.hasRefused && now.Sub(i.queuedAt) > intakeSearchDelay:
 		i.rate *= intakeSearchFactor
 	case delayError > 0 || i.hasRefused:
 		i.rate *= 1 - intakeGain*min(delayError, maxIntakeError)
 	}
-	*i = intake{rate: max(i.rate, minIntakeRate), tokens: i.tokens, refilledAt: i.refilledAt, queuedAt: i.queuedAt, periodStart: now}
+	*i = intake{rate: max(i.rate, minIntakeRate, i.unpacedRate/maxIntakeReduction), unpacedRate: i.unpacedRate, tokens: i.tokens, refilledAt: i.refilledAt, queuedAt: i.queuedAt, periodStart: now}
 }

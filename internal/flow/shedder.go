@@ -17,7 +17,9 @@ const (
 	// TargetQueueDelay is the wait above which a request counts as late.
 	TargetQueueDelay = MaxQueueDelay / 10
 	// overloadQueueDelay is the mean wait in a heavy overload, where a longer queue adds no throughput.
+	// An overload is heavy from heavyExcessShare, which is what a Throttle leaves to the server.
 	overloadQueueDelay = MaxQueueDelay * 3 / 16
+	heavyExcessShare   = 1 - 1/throttleFactor
 	// burstDuration is how long most requests may be late before the queue counts as standing.
 	burstDuration = MaxQueueDelay / 2
 	// loadPeriod is how long a Load outlasts its cause.
@@ -27,10 +29,6 @@ const (
 	maxLateExcess = 16
 	// nominalRequestBytes, about a page, is the weight of a request whose size is unknown.
 	nominalRequestBytes = 512
-	// A load continues while it sheds more than minShedShare of the requests. An overload is heavy
-	// from heavyShedShare, which is what a Throttle leaves to the server.
-	minShedShare   = 1.0 / 8
-	heavyShedShare = 1 - 1/throttleFactor
 )
 
 // Load says how much room a process has. The values cross the wire, so they do not change.
@@ -56,8 +54,6 @@ func (l Load) String() string {
 type Shedder struct {
 	// isActive is false while the load is normal and lateExcess is 0.
 	isActive atomic.Bool
-	// acceptedBytes is the accepted input since the start of the intake's period.
-	acceptedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// lateExcess is the late requests less the punctual ones, within 0 and maxLateExcess.
@@ -66,65 +62,77 @@ type Shedder struct {
 	lateDuration time.Duration
 	observedAt   clock.Instant
 
-	// The counts describe the period of load, which ends at periodEndsAt.
-	load                     Load
-	periodEndsAt             clock.Instant
-	observedBytes, shedBytes int
-	// shedShare is that of the previous period. It is 0 in the first period of a load.
-	shedShare float64
+	load           Load
+	periodEndsAt   clock.Instant
+	home, failover lane
+}
 
-	intake intake
+// input is the requests of one socket read.
+type input struct {
+	queueDelay time.Duration
+	size       int
+	class      senderClass
+	isFailover bool
 }
 
 // ShouldShed records that a request, or a batch that arrived together, has waited for
 // queueDelay, and reports whether to refuse it. A failover request is one from another region.
 func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration, isFailover bool) bool {
+	if isFailover {
+		return s.ShouldShedFailoverInput(now, queueDelay, nominalRequestBytes)
+	}
 	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isFailover {
-		// Its backlog is no reason to refuse home requests.
-		queueDelay = min(queueDelay, MaxQueueDelay)
-	}
 	s.recordDelay(now, queueDelay)
-	if isFailover && s.load == LoadOverloaded {
-		return true
-	}
-	isExcess := s.isOverdue(queueDelay) || s.load == LoadBusy && isFailover && queueDelay > TargetQueueDelay
-	s.recordVerdict(nominalRequestBytes, isExcess)
-	return isExcess
+	isOverdue := s.isOverdue(queueDelay)
+	s.home.recordVerdict(nominalRequestBytes, isOverdue)
+	return isOverdue
 }
 
 // ShouldShedInput is ShouldShed for size bytes of a home client's requests. In a lasting overload it also paces them.
 func (s *Shedder) ShouldShedInput(now clock.Instant, queueDelay time.Duration, size int) bool {
-	return s.shouldShedInput(now, queueDelay, size, sendersUnthrottled)
+	return s.shouldShedInput(now, input{queueDelay: queueDelay, size: size})
 }
 
 // ShouldShedThrottledInput is ShouldShedInput for a client that has a Throttle.
 func (s *Shedder) ShouldShedThrottledInput(now clock.Instant, queueDelay time.Duration, size int) bool {
-	return s.shouldShedInput(now, queueDelay, size, sendersThrottled)
+	return s.shouldShedInput(now, input{queueDelay: queueDelay, size: size, class: sendersThrottled})
 }
 
-func (s *Shedder) shouldShedInput(now clock.Instant, queueDelay time.Duration, size int, class senderClass) bool {
-	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
-		s.acceptedBytes.Add(int64(size))
+// ShouldShedFailoverInput is ShouldShedInput for a client of another region, whose backlog never starts an overload.
+func (s *Shedder) ShouldShedFailoverInput(now clock.Instant, queueDelay time.Duration, size int) bool {
+	return s.shouldShedInput(now, input{queueDelay: min(queueDelay, MaxQueueDelay), size: size, isFailover: true})
+}
+
+func (s *Shedder) shouldShedInput(now clock.Instant, in input) bool {
+	selected := &s.home
+	if in.isFailover {
+		selected = &s.failover
+	}
+	if in.queueDelay <= TargetQueueDelay && !s.isActive.Load() {
+		selected.acceptedBytes.Add(int64(in.size))
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordDelay(now, queueDelay)
-	s.intake.recordDelay(queueDelay, size)
-	if now.Sub(s.intake.periodStart) >= intakePeriod {
-		s.intake.endPeriod(now, s.isPacing(), s.acceptedBytes.Swap(0), s.getAllowedDelay())
+	s.recordDelay(now, in.queueDelay)
+	if in.isFailover {
+		return s.load == LoadOverloaded || selected.shouldShedInput(now, in, TargetQueueDelay, s.load == LoadBusy && in.queueDelay > 2*TargetQueueDelay)
 	}
-	isExcess := s.isOverdue(queueDelay) || s.isPacing() && !s.intake.takeTokens(now, class, size, s.getAllowedDelay())
-	s.recordVerdict(size, isExcess)
-	if !isExcess {
-		s.acceptedBytes.Add(int64(size))
-	}
-	return isExcess
+	return selected.shouldShedInput(now, in, s.getAllowedDelay(), s.isOverdue(in.queueDelay))
+}
+
+func (s *Shedder) isOverdue(queueDelay time.Duration) bool {
+	return s.load == LoadOverloaded && queueDelay > min(2*s.getAllowedDelay(), MaxQueueDelay)
+}
+
+// getAllowedDelay returns the mean wait at which an overload holds home requests. It is longest
+// for a load that was accepted before the overload, whose waits thus do not prolong it.
+func (s *Shedder) getAllowedDelay() time.Duration {
+	return time.Duration(float64(overloadQueueDelay) * heavyExcessShare / min(max(s.home.excessShare, heavyExcessShare/4), heavyExcessShare))
 }
 
 func (s *Shedder) recordDelay(now clock.Instant, queueDelay time.Duration) {
@@ -135,26 +143,6 @@ func (s *Shedder) recordDelay(now clock.Instant, queueDelay time.Duration) {
 	} else if isStanding {
 		s.raiseLoad(now, LoadBusy)
 	}
-}
-
-func (s *Shedder) recordVerdict(size int, isShed bool) {
-	s.observedBytes += size
-	if isShed {
-		s.shedBytes += size
-	}
-}
-
-// isPacing is false in an overload's first period, so a stall costs only the requests that it has made overdue.
-func (s *Shedder) isPacing() bool { return s.load == LoadOverloaded && s.shedShare > 0 }
-
-func (s *Shedder) isOverdue(queueDelay time.Duration) bool {
-	return s.load == LoadOverloaded && queueDelay > 2*s.getAllowedDelay()
-}
-
-// getAllowedDelay returns the mean wait at which an overload holds the queue. It rises as the shed
-// share falls, so the waits of a load that was served before an overload do not prolong it.
-func (s *Shedder) getAllowedDelay() time.Duration {
-	return time.Duration(float64(overloadQueueDelay) * heavyShedShare / min(max(s.shedShare, minShedShare), heavyShedShare))
 }
 
 // HasSpareCapacity reports whether to accept a failover request whose own queue delay is unknown.
@@ -193,28 +181,24 @@ func (s *Shedder) recordLateness(now clock.Instant, isLate bool) {
 	}
 }
 
+// raiseLoad starts a period in which home input is not paced, so a stall costs only the requests that it has made overdue.
 func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 	if load > s.load {
-		s.startPeriod(now, load)
-		s.shedShare = 0
+		s.load, s.periodEndsAt = load, now.Add(loadPeriod)
+		s.home.resetCounts()
+		s.failover.resetCounts()
 		s.isActive.Store(true)
 	}
 }
 
-// endPeriod lowers the load by one level for each period that has shed little.
+// endPeriod lowers the load by one level for each period in which that level's lane has shed little.
 func (s *Shedder) endPeriod(now clock.Instant) {
-	for s.load != LoadNormal && now >= s.periodEndsAt {
-		load := s.load
-		s.shedShare = float64(s.shedBytes) / float64(max(s.observedBytes, 1))
-		if s.shedShare <= minShedShare {
-			load--
+	for ; s.load != LoadNormal && now >= s.periodEndsAt; s.periodEndsAt = s.periodEndsAt.Add(loadPeriod) {
+		s.home.endPeriod()
+		s.failover.endPeriod()
+		if !s.home.isPaced && !s.failover.isPaced {
+			s.load--
 		}
-		s.startPeriod(s.periodEndsAt, load)
 	}
 	s.isActive.Store(s.load != LoadNormal || s.lateExcess > 0)
-}
-
-func (s *Shedder) startPeriod(startAt clock.Instant, load Load) {
-	s.load, s.periodEndsAt = load, startAt.Add(loadPeriod)
-	s.observedBytes, s.shedBytes = 0, 0
 }

@@ -120,13 +120,13 @@ func (b *balancer) adjustWeight(now clock.Instant, bestWeight uint16) {
 		b.weight = min(b.weight+weightIncrease, fullWeight)
 		return
 	}
-	if b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
+	// If every gateway queues, moving clients would only add load, and leave it uneven afterwards (I9).
+	if bestWeight < spareWeight || b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
 		return
 	}
 	b.decreasedAt = now
 	b.weight = max(b.weight-b.weight/decreaseDivisor, minWeight)
-	// If every gateway queues, all weights fall together, and reconnections would only add load (I9).
-	if b.queueDuration == shedDelay && bestWeight >= spareWeight && b.options.ShedClients != nil {
+	if b.queueDuration == shedDelay && b.options.ShedClients != nil {
 		b.options.ShedClients(1.0/decreaseDivisor, maxShedCount)
 	}
 }

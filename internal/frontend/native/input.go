@@ -133,7 +133,7 @@ func (in *input) receive() error {
 
 func (in *input) selectShedding(queueDelay time.Duration, size int) shedding {
 	switch shedder := in.server.Shedder; {
-	case in.wasFailover && shedder.ShouldShed(in.receivedAt, queueDelay, true):
+	case in.wasFailover && shedder.ShouldShedFailoverInput(in.receivedAt, queueDelay, size):
 		return shedFailover
 	case !in.wasFailover && shedder.ShouldShedThrottledInput(in.receivedAt, queueDelay, size):
 		return shedAll

@@ -189,7 +189,7 @@ func TestBusyServerRefusesOnlyClientsOfOtherRegions(t *testing.T) {
 	for ; shedder.GetLoad(now) != flow.LoadBusy; now = now.Add(time.Millisecond) {
 		shedder.ShouldShed(now, flow.MaxQueueDelay, false)
 	}
-	for name, expected := range map[string]string{"checkout": "nil", "checkout,region=r0": "nil", "checkout,region=r1": "-RETRYAFTER ... overloaded"} {
+	for name, expected := range map[string]string{"region=r1": "nil", "lodestar-region=r0,pod=3": "nil", "checkout,lodestar-region=r1": "-RETRYAFTER ... overloaded"} {
 		naming := encodeCommand("CLIENT", "SETNAME", name)
 		stream := &memoryStream{input: []byte(naming + encodeCommand("GET", "k")), readBytes: len(naming), queueDelay: flow.MaxQueueDelay}
 		serveToEnd(t, Options{Node: frontendtest.NewNode(wire.Member{Region: "r0"}), Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)

@@ -87,9 +87,10 @@ func (c *connection) handleHello(arguments [][]byte) []byte {
 	return appendArrayHeader(appendBulks(output, "mode", "cluster", "role", "master", "modules"), 0)
 }
 
-// setName also applies a suffix "region=NAME", by which a stock client can say where it runs.
+// setName also applies a comma-separated part "lodestar-region=NAME", by which a stock client can say where it runs.
 func (c *connection) setName(name string) {
-	_, region, hasRegion := strings.Cut(name, "region=")
+	_, region, hasRegion := strings.Cut(name, "lodestar-region=")
+	region, _, _ = strings.Cut(region, ",")
 	c.name = name
 	c.pipeline.isFailover = hasRegion && region != c.server.options.Node.GetMember().Region
 }

@@ -29,7 +29,7 @@ var overloadReplies = func() (replies [16][]byte) {
 func (c *connection) shouldShedInput(queueDelay time.Duration) bool {
 	shedder, now := c.server.options.Shedder, c.loop.getRoundTime()
 	if c.pipeline.isFailover {
-		return shedder.ShouldShed(now, queueDelay, true)
+		return shedder.ShouldShedFailoverInput(now, queueDelay, len(c.input.getUnexecuted()))
 	}
 	return shedder.ShouldShedInput(now, queueDelay, len(c.input.getUnexecuted()))
 }

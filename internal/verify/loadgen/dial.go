@@ -24,7 +24,7 @@ func (r *region) dialNode(ctx context.Context, node history.Node) (net.Conn, err
 		err = runSetupCommand(conn, r.options.Timeout, "AUTH", r.options.Token)
 	}
 	if err == nil && node.Region != r.name {
-		err = runSetupCommand(conn, r.options.Timeout, "CLIENT", "SETNAME", "region="+r.name)
+		err = runSetupCommand(conn, r.options.Timeout, "CLIENT", "SETNAME", "lodestar-region="+r.name)
 	}
 	if err != nil {
 		_ = conn.Close()
