@@ -1,6 +1,9 @@
 package multiplex
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 const blockingReadBytes = 4 << 10
 
@@ -83,6 +86,9 @@ func (b *blockingSocket) runWriter() {
 	}
 	b.queued, b.unsentBytes = nil, 0
 }
+
+// countUnreadBytes cannot see into the connection, and so returns an upper bound.
+func (*blockingSocket) countUnreadBytes() int { return math.MaxInt }
 
 func (b *blockingSocket) getUnsentBytes() int {
 	b.mutex.Lock()

@@ -194,6 +194,15 @@ func (p *polledSocket) write(data []byte) error {
 	return err
 }
 
+func (p *polledSocket) countUnreadBytes() (size int) {
+	p.conn.mutex.Lock()
+	defer p.conn.mutex.Unlock()
+	if p.conn.stream != nil {
+		size, _ = unix.IoctlGetInt(p.conn.descriptor, unreadBytesRequest) // The next read reports a failure.
+	}
+	return size
+}
+
 func (p *polledSocket) getUnsentBytes() int {
 	p.conn.mutex.Lock()
 	defer p.conn.mutex.Unlock()

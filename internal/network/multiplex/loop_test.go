@@ -179,6 +179,37 @@ func TestQueueDelayCountsTheSocketBufferButNotABulkPipeline(t *testing.T) {
 	}
 }
 
+// Each turn reads a full buffer that was written one turn earlier, so no input gets old.
+func TestQueueDelayIsNotTheTimeSinceASocketWasEmpty(t *testing.T) {
+	const streamCount, turnCount, readBytes = 4, 100, 64
+	loop := startLoop(t)
+	var streams sync.WaitGroup
+	for range streamCount {
+		accepted, peer := newSocketPair(t)
+		_, err := peer.Write(make([]byte, 2*readBytes))
+		requireNoError(t, err)
+		var readTimes []time.Duration
+		streams.Add(1)
+		loop.Attach(accepted, bindHandler(func(s Stream) {
+			delay := s.GetQueueDelay()
+			if size, _ := s.Read(make([]byte, readBytes)); size == 0 {
+				return
+			}
+			_, _ = peer.Write(make([]byte, readBytes))
+			time.Sleep(100 * time.Microsecond)
+			if readTimes = append(readTimes, loop.clock.elapsed); len(readTimes) == turnCount/2 {
+				if limit := loop.clock.elapsed - readTimes[turnCount/2-10]; delay > limit {
+					t.Errorf("delay = %v, expected at most the %v of the last 10 turns", delay, limit)
+				}
+			} else if len(readTimes) == turnCount {
+				s.Close()
+				streams.Done()
+			}
+		}))
+	}
+	streams.Wait()
+}
+
 // On one processor, a goroutine that waits for a socket must not wait for the runtime's 10 ms fallback.
 func TestSaturatedLoopDoesNotStarveOtherSockets(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

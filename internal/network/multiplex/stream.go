@@ -56,6 +56,8 @@ type socket interface {
 	// read fills destination unless the input runs out.
 	read(destination []byte) (int, error)
 	write(data []byte) error
+	// countUnreadBytes may omit what TLS holds.
+	countUnreadBytes() int
 	getUnsentBytes() int
 	close()
 }
@@ -69,8 +71,9 @@ type stream struct {
 	// isReadable is false only if a read would return nothing.
 	isReadable, isWoken atomic.Bool
 	isInInputQueue      bool
-	// waitingSince is when input arrived that the handler has been reading since, without reaching its end.
-	waitingSince time.Duration
+	// No unread input is older than waitingSince, and none after the next markedBytes is older than markedAt.
+	waitingSince, markedAt time.Duration
+	markedBytes            int
 
 	timer      *time.Timer
 	timerDueAt time.Time
@@ -89,11 +92,21 @@ func (s *stream) Read(destination []byte) (size int, err error) {
 	size, err = s.socket.read(destination)
 	if size == len(destination) || err != nil {
 		s.isReadable.Store(true)
+		s.advanceBacklog(size)
 		s.loop.queueForInput(s, s.waitingSince)
 	} else {
-		s.waitingSince = s.loop.clock.elapsed
+		s.waitingSince, s.markedBytes = s.loop.clock.elapsed, 0
 	}
 	return size, err
+}
+
+// advanceBacklog follows a read of size bytes that may have left input.
+func (s *stream) advanceBacklog(size int) {
+	s.markedBytes -= size
+	if s.markedBytes <= 0 {
+		s.waitingSince = max(s.waitingSince, s.markedAt)
+		s.markedAt, s.markedBytes = s.loop.clock.elapsed, s.socket.countUnreadBytes()
+	}
 }
 
 func (s *stream) Write(data []byte) error { return s.socket.write(data) }
