@@ -64,3 +64,24 @@ func TestReadThatAvoidsABusyNodeReturnsToItAfterARefusal(t *testing.T) {
 		requireAnswerFrom(t, fleet.connectClient(Options{}), key, "r0-0")
 	})
 }
+
+func TestPathDelayIgnoresAMinorityOfSlowNodes(t *testing.T) {
+	for pausedCount, expectsDelay := range map[int]bool{3: false, 12: true} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet := startFleet(t, 1, 12)
+			keys := fleet.putKeys(100)
+			client := fleet.connectClient(Options{})
+			time.Sleep(100 * time.Millisecond)
+			for _, node := range fleet.nodes[:pausedCount] {
+				node.isPaused.Store(true)
+			}
+			client.StartMGet(t.Context(), keys, func([]KeyResult) {})
+			time.Sleep(100 * time.Millisecond)
+			client.driver.Do(func(now clock.Instant) {
+				if delay := client.driver.Router.GetPathDelay(now); delay > 40*time.Millisecond != expectsDelay {
+					t.Errorf("path delay = %v with %d of 12 links delayed", delay, pausedCount)
+				}
+			})
+		})
+	}
+}

@@ -46,3 +46,8 @@ The machines were saturated with the node's process at 20% of a core. Only the n
 At first the request applied only to rounds. Then 28 clients per region, each below its own budget and so never in rounds, sent a node 8,700 batches/s and were 90% fresh.
 The request now lowers the budget too: on virtual time, 28 such senders went from 2,383 batches/s per node to 1,020. A fixed pool of callers still does not wait,
 and a node asks for no spacing while its batch rate is low.
+
+## A queue outside the process
+
+On 400 nodes the steady load was about 99.7% fresh. Nine tenths of the misses came from 5 of 33 gateways whose hosts withheld 0.6 to 1.6 cores. Their queue was in the
+machine's tunnel, which the shedder cannot see, so their weights stayed near 0.8. The median delay of pings to nodes now counts as a queue too, and brief queues add up.

@@ -31,6 +31,10 @@ const (
 	// connections. Their handshakes then take about 5% of a core.
 	shedDelay    = time.Second
 	maxShedCount = 12
+	// A queue is forgotten decayDivisor times more slowly than it counts, so that a brief one in every second adds up.
+	decayDivisor = 3
+	// maxPathDelay is the delay of pings to nodes that counts as a queue.
+	maxPathDelay = 2 * flow.TargetQueueDelay
 	// queueingModeLinger is how long router.BatchingQueueing outlasts a queue.
 	queueingModeLinger = 2 * time.Second
 	// A gateway is not ready while another has spareWeight, and unreadyRatio times its own weight.
@@ -45,7 +49,7 @@ type balancer struct {
 	member                wire.Member
 	weight                uint16
 	decreasedAt, queuedAt clock.Instant
-	// queueDuration is the time with a queue less the time without one, within 0 and shedDelay.
+	// queueDuration is the time with a queue less a fraction of the time without one.
 	queueDuration time.Duration
 	weightGauge   prometheus.Gauge
 	view          atomic.Pointer[directoryView]
@@ -101,11 +105,11 @@ func (b *balancer) listPeers() (peers []native.Gateway, bestWeight uint16) {
 
 // measureQueue also makes the router send fewer messages, which relieves the gateway at no cost to its peers.
 func (b *balancer) measureQueue(now clock.Instant) (isQueueing bool) {
-	isQueueing = !b.options.Shedder.HasSpareCapacity(now)
+	isQueueing = !b.options.Shedder.HasSpareCapacity(now) || b.options.Router.GetPathDelay(now) > maxPathDelay
 	if isQueueing {
-		b.queueDuration, b.queuedAt = min(b.queueDuration+tickInterval, shedDelay), now
+		b.queueDuration, b.queuedAt = min(b.queueDuration+tickInterval, 2*shedDelay), now
 	} else {
-		b.queueDuration = max(b.queueDuration-tickInterval, 0)
+		b.queueDuration = max(b.queueDuration-tickInterval/decayDivisor, 0)
 	}
 	batchingMode := router.BatchingGateway
 	if now.Sub(b.queuedAt) < queueingModeLinger {
@@ -126,7 +130,7 @@ func (b *balancer) adjustWeight(now clock.Instant, bestWeight uint16) {
 	}
 	b.decreasedAt = now
 	b.weight = max(b.weight-b.weight/decreaseDivisor, minWeight)
-	if b.queueDuration == shedDelay && b.options.ShedClients != nil {
+	if b.queueDuration >= shedDelay && b.options.ShedClients != nil {
 		b.options.ShedClients(1.0/decreaseDivisor, maxShedCount)
 	}
 }

@@ -38,3 +38,17 @@ func TestConnectionsCloseSlowlyAndOnlyForAPeerWithSpareCapacity(t *testing.T) {
 		t.Errorf("%d connections closed in 10 s, expected 1 to 500", f.shedCount)
 	}
 }
+
+func TestRecurringDelayOutsideTheProcessMovesClients(t *testing.T) {
+	f := startFixture(t)
+	f.runWithQueue(0, fullWeight)
+	for range 15 {
+		f.pathDelay = 100 * time.Millisecond
+		f.world.Run(300 * time.Millisecond)
+		f.pathDelay = 0
+		f.world.Run(700 * time.Millisecond)
+	}
+	if f.shedCount == 0 || f.gateway.IsReady() {
+		t.Errorf("%d connections closed at weight %d, expected some, and a gateway that is not ready", f.shedCount, f.announced.Weight)
+	}
+}

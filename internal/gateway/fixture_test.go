@@ -38,6 +38,7 @@ type fixture struct {
 	peers        []native.Gateway
 	announced    native.Gateway
 	shedCount    int
+	pathDelay    time.Duration
 	nodeState    nodeState
 	batchingMode router.BatchingMode
 	// editWriteReply, unless nil, changes the origin's acknowledgements.
@@ -89,6 +90,7 @@ func (f *fixture) Submit(now clock.Instant, operations ...*router.Operation) {
 
 func (f *fixture) SetPlacement(clock.Instant, *placement.Map)       {}
 func (f *fixture) SetBatchingMode(batchingMode router.BatchingMode) { f.batchingMode = batchingMode }
+func (f *fixture) GetPathDelay(clock.Instant) time.Duration         { return f.pathDelay }
 func (f *fixture) Announce(own native.Gateway)                      { f.announced = own }
 func (f *fixture) GetGateways() []native.Gateway                    { return f.peers }
 func (f *fixture) GetNow() clock.Instant                            { return f.process.Now() }

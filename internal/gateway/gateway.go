@@ -36,6 +36,7 @@ const (
 type Router interface {
 	Submit(now clock.Instant, operations ...*router.Operation)
 	SetPlacement(now clock.Instant, next *placement.Map)
+	GetPathDelay(now clock.Instant) time.Duration
 	SetBatchingMode(batchingMode router.BatchingMode)
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway

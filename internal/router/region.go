@@ -26,6 +26,8 @@ type region struct {
 	silentSince clock.Instant
 	// roundTrip is the least of the links', which no single node's queue inflates.
 	roundTrip time.Duration
+	// baseRoundTrip is the least recent roundTrip.
+	baseRoundTrip time.Duration
 	// roundPingCount counts the pings in the round of roundAt.
 	roundPingCount int
 	roundAt        clock.Instant
@@ -34,7 +36,7 @@ type region struct {
 
 func (r *Router) getRegion(name string) *region {
 	if r.regions[name] == nil {
-		r.regions[name] = &region{isLocal: name == r.region}
+		r.regions[name] = &region{isLocal: name == r.region, baseRoundTrip: DeadTimeout}
 	}
 	return r.regions[name]
 }
@@ -64,6 +66,7 @@ func (g *region) updateRoundTrip() {
 			g.roundTrip = min(g.roundTrip, l.GetRoundTrip())
 		}
 	}
+	g.baseRoundTrip = min(g.baseRoundTrip+baseRoundTripDrift, g.roundTrip)
 }
 
 // markOutliers finds the few nodes that are much slower than their region, as on a busy host. Their reads
@@ -71,11 +74,7 @@ func (g *region) updateRoundTrip() {
 func (g *region) markOutliers(now clock.Instant) {
 	slowCount := 0
 	for _, l := range g.links {
-		roundTrip := l.GetRoundTrip()
-		if l.IsPingPending() {
-			roundTrip = max(roundTrip, now.Sub(l.GetPingedAt()))
-		}
-		l.isOutlier = l.health == healthReady && (l.status.Load != flow.LoadNormal || roundTrip > g.roundTrip+routing.StallMargin)
+		l.isOutlier = l.health == healthReady && (l.status.Load != flow.LoadNormal || l.getPingDelay(now) > g.roundTrip+routing.StallMargin)
 		if l.isOutlier {
 			slowCount++
 		}
