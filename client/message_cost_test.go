@@ -161,3 +161,32 @@ func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
 		}
 	})
 }
+
+func TestHedgesOfASlowRegionAddFewMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 64)
+		keys := fleet.putKeys(2000)
+		for _, node := range fleet.nodes[:64] {
+			node.SetHolding(true)
+			node.Evict(keys[:1000]...)
+		}
+		client := fleet.connectClient(Options{})
+		client.driver.Do(func(clock.Instant) { client.driver.Router.SetBatchingMode(router.BatchingQueueing) })
+		for index := range 20_000 {
+			if index == 10_000 {
+				for _, node := range fleet.nodes {
+					node.segmentCount.Store(0)
+				}
+			}
+			client.StartMGet(t.Context(), append([]string{keys[index%1000]}, keys[1000:1019]...), func([]KeyResult) {})
+			time.Sleep(100 * time.Microsecond)
+		}
+		var count int64
+		for _, node := range fleet.nodes[64:] {
+			count += node.segmentCount.Load()
+		}
+		if t.Log("messages per second:", count); count < 2000 || count > 3900 {
+			t.Errorf("the other region received %d messages in a second, expected those of 44 rounds and at most 1,000 more", count)
+		}
+	})
+}

@@ -51,3 +51,6 @@ and a node asks for no spacing while its batch rate is low.
 
 On 400 nodes the steady load was about 99.7% fresh. Nine tenths of the misses came from 5 of 33 gateways whose hosts withheld 0.6 to 1.6 cores. Their queue was in the
 machine's tunnel, which the shedder cannot see, so their weights stayed near 0.8. The median delay of pings to nodes now counts as a queue too, and brief queues add up.
+
+In that fleet's cold restart, gateways overloaded after the donors had. Each hedge and resend skipped its round, so a slow region could raise a gateway's messages to one per link and tick.
+They now have a budget of 1,000 a second. On virtual time that took 64 links from 4,116 messages/s to 3,150; its share on the machines was not measured.

@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/network/routing"
 )
 
 const (
+	// Up to expediteBurstCount batches skip their round at once, which covers a region's
+	// failure, and then one per expediteSpacing. A slow region would otherwise end the rounds (I9).
+	expediteBurstCount = 512
+	expediteSpacing    = time.Millisecond
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10
@@ -22,6 +27,7 @@ type linkBatch struct {
 	needsPing bool
 	// requestedAt is when the link last sent operations.
 	requestedAt clock.Instant
+	expeditedAt clock.Instant
 	// control holds the frames that precede the next operations.
 	control []byte
 }
@@ -29,12 +35,20 @@ type linkBatch struct {
 // batchSchedule holds the links that have something to send.
 type batchSchedule struct {
 	routing.Schedule
-	frames []byte
+	expedited flow.TokenBucket
+	frames    []byte
 	// duplicates maps a key's hash to the ID of its latest read, on any link.
 	duplicates [512]uint32
 }
 
 func (s *batchSchedule) request(l *link) { s.Request(&l.batch.Batch) }
+
+func (s *batchSchedule) expedite(now clock.Instant, l *link) {
+	if l.batch.expeditedAt == now || s.expedited.TakeToken(now) {
+		l.batch.expeditedAt = now
+		s.Expedite(&l.batch.Batch)
+	}
+}
 
 // recordOperation follows the addition of an attempt to l.
 func (s *batchSchedule) recordOperation(now clock.Instant, l *link) {

@@ -125,7 +125,7 @@ func (r *Router) assign(operation *Operation, l *link) {
 		r.timers.watch(operation)
 	}
 	if operation.routeCount > 0 && r.isUrgent(operation) {
-		r.batches.Expedite(&l.batch.Batch)
+		r.batches.expedite(r.now, l)
 	}
 	operation.routeCount++
 	operation.primary = r.addAttempt(operation, l)
@@ -254,7 +254,7 @@ func (r *Router) handleSlowAttempts(l *link) {
 			r.statistics.HedgeCount++
 			operation.secondary.detach()
 			operation.secondary = r.addAttempt(operation, target)
-			r.batches.Expedite(&target.batch.Batch)
+			r.batches.expedite(r.now, target)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
@@ -107,6 +108,7 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, lacksSpareSince: forever,
 			remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
 	}
+	r.batches.expedited = flow.NewTokenBucket(expediteSpacing, expediteBurstCount)
 	r.setShardCount(1)
 	return r
 }
