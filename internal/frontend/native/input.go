@@ -15,6 +15,8 @@ import (
 
 const (
 	inputBufferBytes = 8 << 10
+	// maxTurnReadCount bounds the socket reads of a turn, to about the work of a RESP connection's turn.
+	maxTurnReadCount = 4
 	// maxBatchKeys bounds the keys of one ReadLocal call.
 	maxBatchKeys = 64
 	// inputBytes covers an input.
@@ -58,7 +60,7 @@ type input struct {
 	answeredShards uint64
 }
 
-// serveInput handles the requests that wait, or else those of one socket read.
+// serveInput handles the requests that wait, and then new ones.
 func (c *connection) serveInput(now time.Time) error {
 	c.releaseSentMemory()
 	in := c.input
@@ -68,11 +70,8 @@ func (c *connection) serveInput(now time.Time) error {
 	}
 	in.now = now
 	err := in.handleBuffered()
-	if err == nil && !c.isBlocked() {
-		err = in.receive()
-	}
 	if err == nil {
-		err = in.handleBuffered()
+		err = in.serveSocket()
 	}
 	in.submit()
 	isEmpty := len(in.unread)+len(in.decoder.data)+in.large.MissingBytes+in.readCount == 0 && in.page == nil
@@ -83,6 +82,20 @@ func (c *connection) serveInput(now time.Time) error {
 		c.input = in
 	}
 	return err
+}
+
+func (in *input) serveSocket() error {
+	for readCount := 0; readCount < maxTurnReadCount && !in.isBlocked(); readCount++ {
+		if err := in.receive(); err != nil {
+			return err
+		}
+		isBufferFull := len(in.unread) == len(in.buffer)
+		if err := in.handleBuffered(); err != nil || !isBufferFull {
+			return err
+		}
+		in.submit()
+	}
+	return nil
 }
 
 func (in *input) release() {
