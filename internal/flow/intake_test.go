@@ -88,7 +88,7 @@ func TestStallsDoNotSustainAnOverload(t *testing.T) {
 			}
 			return shedCount
 		}
-		servedGap := work * (runDuration + stall) / runDuration * 5 / 4
+		servedGap := time.Duration(1.25 * float64(work) * (1 + stall.Seconds()/runDuration.Seconds()))
 		earlierCount, spikeCount := run(2*time.Second, servedGap), run(5*time.Second, servedGap/10)
 		run(2*time.Second, servedGap)
 		if laterCount := run(5*time.Second, servedGap); earlierCount > 0 || spikeCount == 0 || laterCount > 0 {
@@ -102,8 +102,8 @@ func TestOneStallCostsOnlyOverdueRequests(t *testing.T) {
 	var shedder Shedder
 	var now clock.Instant
 	shedCount := 0
-	for index := range time.Duration(4 * stallIndex) {
-		arrivedAt := clock.Instant(index * work * 5 / 4)
+	for index := range 4 * stallIndex {
+		arrivedAt := clock.Instant(time.Duration(index) * work * 5 / 4)
 		if now = max(now, arrivedAt); index == stallIndex {
 			now = now.Add(LatencyTarget)
 		}

@@ -13,7 +13,7 @@ func TestLargeRunKeepsEveryWriteAndAShareOfTheHottestReads(t *testing.T) {
 		isSampled := (&Sample{PlannedReadCount: plannedReadCount}).newSelector([]uint64{7})
 		readCount := 0
 		for millisecond := range time.Duration(operationCount) {
-			read := history.Operation{Key: history.NewKey(0, 7), Scheduled: millisecond * time.Millisecond, PageIndex: 1}
+			read := history.Operation{Key: history.NewKey(0, 7), Scheduled: time.Duration(millisecond) * time.Millisecond, PageIndex: 1}
 			if isSampled(&read) {
 				readCount++
 			}
