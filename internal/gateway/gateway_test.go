@@ -143,7 +143,11 @@ func TestQueueingGatewayShedsOnlyToAPeerOfItsRegion(t *testing.T) {
 			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
 			f.world.Run(10 * time.Millisecond)
 		}
-		if (f.announced.Weight <= fullWeight/4) != isExpectedToShed || (f.shedCount > 0) != isExpectedToShed || f.gateway.IsReady() == isExpectedToShed || len(f.gateway.GetGateways()) != 2 {
+		hasExpectedWeight := f.announced.Weight == fullWeight
+		if isExpectedToShed {
+			hasExpectedWeight = f.announced.Weight <= fullWeight/4
+		}
+		if !hasExpectedWeight || (f.shedCount > 0) != isExpectedToShed || f.gateway.IsReady() == isExpectedToShed || len(f.gateway.GetGateways()) != 2 {
 			t.Errorf("with a peer in %s: weight %d, %d sheddings, readiness %v, directory %v", region, f.announced.Weight, f.shedCount, f.gateway.CheckReady(), f.gateway.GetGateways())
 		}
 	}
