@@ -38,6 +38,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [client.md](client.md) | The Go client's protocol, routes and batching |
 | [client-cpu.md](client-cpu.md) | The Go client's CPU time per key |
 | [router.md](router.md) | One router for the Go client, the gateway and the simulation |
+| [routing-core.md](routing-core.md) | One routing core for clients, gateways and nodes |
 | [shard-routing.md](shard-routing.md) | Routing across shards, and isolating a dead one |
 | [silent-region.md](silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
 | [gateway.md](gateway.md), [gateway-cost.md](gateway-cost.md), [gateway-scale.md](gateway-scale.md) | The gateway's floors and writes, its CPU time, and 3,000 clients on 60 machines |
@@ -50,6 +51,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [overload.md](overload.md) | Retry storms, small heaps, a lock convoy, CPU cost, and every region empty at 400 nodes |
 | [overload-control.md](overload-control.md) | One overload design for the node, and the targets that it misses |
 | [overload-recovery.md](overload-recovery.md) | Why recovery from an overload was late |
+| [overload-mechanisms.md](overload-mechanisms.md) | What each of the node's overload mechanisms gains |
 | [load-generator.md](load-generator.md) | Thousands of clients, and the overload scenarios |
 | [checker.md](checker.md), [scenarios.md](scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](simulation.md), [mutation.md](mutation.md) | Seeded simulation and mutation tests |
@@ -60,6 +62,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [observability.md](observability.md) | The status page, its plots, latency metrics and alerts |
 | [status-headline.md](status-headline.md) | A status that says what clients get |
 | [rolling-restart.md](rolling-restart.md) | Draining each role, and resuming shares across a restart of the origin |
+| [held-writes.md](held-writes.md) | Holding writes during the origin's restart |
 | [operator-commands.md](operator-commands.md) | Budget changes, explain, status and moving a log replica |
 | [configuration.md](configuration.md) | One config file, and what `init` creates |
 | [transport-security.md](transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
