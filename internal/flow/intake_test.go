@@ -98,14 +98,19 @@ func TestStallsDoNotSustainAnOverload(t *testing.T) {
 }
 
 func TestOneStallCostsOnlyOverdueRequests(t *testing.T) {
+	t.Run("at 80% load", func(t *testing.T) { checkOneStall(t, 125*time.Microsecond, LatencyTarget) })
+	t.Run("at 50% load", func(t *testing.T) { checkOneStall(t, 200*time.Microsecond, 400*time.Millisecond) })
+}
+
+func checkOneStall(t *testing.T, arrivalGap, stall time.Duration) {
 	const work, requestBytes, stallIndex = 100 * time.Microsecond, 600, 10_000
 	var shedder Shedder
 	var now clock.Instant
 	shedCount := 0
 	for index := range 4 * stallIndex {
-		arrivedAt := clock.Instant(time.Duration(index) * work * 5 / 4)
+		arrivedAt := clock.Instant(time.Duration(index) * arrivalGap)
 		if now = max(now, arrivedAt); index == stallIndex {
-			now = now.Add(LatencyTarget)
+			now = now.Add(stall)
 		}
 		if delay := now.Sub(arrivedAt); !shedder.ShouldShedInput(now, delay, requestBytes) {
 			now = now.Add(work)
