@@ -297,3 +297,41 @@ The last two have no test in the repository.
 | `TestEveryPortRejectsWrongCredentials` | Each repeated request must still be rejected; only its log record may be dropped. |
 | Scenario defaults, and the simulation's named bounds | Recovery checks were added, and no bound changed. |
 | The other modified tests | Renames, moves and added cases. |
+
+## Shards, warming and lagging families
+
+Another model that wrote none of the audited code extended the last recorder. Nobody else has checked its fixes or its checker. Each fleet shared three cores
+with the recorder, at a machine load of 25-95. `lodestar warm` runs during the faults, and is killed at random. Half of the Go reads use `StartMGet`.
+
+| Promise | Added check |
+| --- | --- |
+| Each origin keeps its part of the budget, scans included | Each origin's audit, and the sum of the parts |
+| A dead shard costs only its own keys | Over 99% of the other shard's operations on frequent keys are answered while all processes of one are paused, and then killed. |
+| Two processes never answer under one name | A second process takes the name of a paused or cut-off node. Their histories count as one, and must not overlap in any family. |
+| Staleness and `STRICT` count from a SQL commit; no uncommitted value is served | Each change takes a number from one sequence. The writers also update 125,000 rows at once, roll back savepoints, truncate and rewrite tables. The server crashes once. |
+| After `lodestar warm`, every region has every row | No row of the final read-back comes from the origin. |
+
+Not checked: PostgreSQL 15, budget changes, client TLS, and whether a given read took the resident or the peer hit path.
+
+| Build | Origin, shards | Operations | Wrong answers | Other failures |
+| --- | --- | ---: | ---: | --- |
+| ce03e2b | PostgreSQL 18, 1 | 1,261,037 | 0 | None |
+| ce03e2b | Simulated, 2 | 2,978,173 | 0 | The live shard answered 96% and 92%. The check wrongly counted calls that the recorder ends within 15 ms. That leaves 5% in the second window, where `fsync` took up to 556 ms. |
+| d1bfb57 | Simulated, 2 | 3,035,838 | 0 | None |
+| d1bfb57 | PostgreSQL 14, 2 | 1,614,918 | 0 | 22 replies after 1.5 s |
+| da4d1ae | Both of the last row, overlapping | 4,233,027 | 0 | 145 replies after 1.5 s during the overlap. The fleets now run in turn. |
+| 821bab1 | Simulated, 1, plain invalidations | 1,913,344 | 0 | 229 replies after 1.5 s |
+| b6912d9 | Simulated, 2; PostgreSQL 18, 1 | 4,542,566 | 0 | None |
+
+The late replies took up to 1.8 s, less the recorder's stalls. In those that were sampled, a server thread had waited 0.6-1.3 s for a CPU. That is the probable cause, but these runs do not show that the request timeout holds.
+
+Builds without one rule or three failed as expected: 5,482 stale reads without the list of lagging families, and 14,359 without a family's discard. One without the scan's
+check for changes, the division of the budget and the wait for every witness gave 4,604 stale reads, a wrong sum, and 304 answers from a name's former holder.
+Two runs with `-race` gave no race in the product and no wrong answer. They exceeded the time and memory limits, and on PostgreSQL only a fifth of the reads were answered and the last `lodestar warm` timed out.
+`lodestar verify --chaos --size small` passed with gateways and two shards (seed 9201), and with three and plain invalidations (9202).
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| A canceled Go call used its operations after returning them to a pool that all clients shared. It could end another client's call, and corrupt both routers' counts. A stress test missed it, also with `-race`, so the test forces the interleaving. | Reading | Each client has its own pool. |
+| On PostgreSQL, a scan omitted each row whose last change had left a TOAST column unchanged, and reported success. An export still omits them. | Reading | The queried value is used if that change preceded the query. |
+| A family's recovery from a gap also waits for other families' large transactions and, after a restart of the origin, for a new stream. With `-race`, a truncated family was refused for 104 s. | The recorder | Only documented. |
