@@ -2,9 +2,10 @@
 // A seed selects a schema, a topology and a plan of steps, which run under reads and writes. It checks that:
 //
 //   - a fresh reply is a value that SQL showed on the primary within the last 2 s, or during a STRICT read;
-//   - a key's versions never decrease, and each has one value;
+//   - a key's versions never decrease at a node or gateway, and each has one value;
 //   - an acknowledged write is kept wherever the database keeps its own commits, and a refused one is not applied;
-//   - reads and writes resume after each step, and a step on one table leaves the others cached and readable.
+//   - reads and writes resume after each step, and a step on one table leaves the others cached and readable;
+//   - an outage or a clean switchover discards no entry, and a scan leaves the fleet warm.
 //
 // A seed fixes the choices, but not the timing of the processes.
 package pgmodel
