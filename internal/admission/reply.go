@@ -47,7 +47,7 @@ var refusals = [refusalCount]struct {
 	refusalTimeout:           {"timeout", "origin read did not finish within the timeout", 500 * time.Millisecond},
 	refusalNoPermits:         {"no_permits", "admission server has no usable permit yet", 500 * time.Millisecond},
 	refusalOriginUnavailable: {"origin_unavailable", "origin is unavailable", time.Second},
-	refusalOriginError:       {"origin_error", "origin refused the read", 500 * time.Millisecond},
+	refusalOriginError:       {"origin_error", frontend.ReasonOriginRefused, 500 * time.Millisecond},
 	refusalOffset:            {"offset", "origin is behind the required offset or on another log", 500 * time.Millisecond},
 	refusalSlowConnection:    {"slow_connection", "too many replies to this node are unsent", 200 * time.Millisecond},
 	refusalInvalid:           {"invalid", "fetch mode is not FetchOrigin, or the key exceeds the size limit", time.Second},

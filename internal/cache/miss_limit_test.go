@@ -93,6 +93,30 @@ func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
 	}
 }
 
+func TestBrokenFamilyLimitsOnlyItsOwnMisses(t *testing.T) {
+	f := startFleet(t, 3)
+	node := f.nodes["r0-0"]
+	f.backend.brokenFamily = "price"
+	limitedCount := 0
+	for round := range 10 {
+		var calls []*call
+		for item := range 200 {
+			calls = append(calls, node.get(fmt.Sprintf("price:{%d-%d}", round, item)))
+		}
+		if result := node.get(fmt.Sprintf("stock:{%d}", round)).wait(); result.Status != frontend.StatusOK {
+			t.Fatalf("a miss of another family was refused with %q, expected an answer", result.Reason)
+		}
+		for _, c := range calls {
+			if c.wait().Status == frontend.StatusRefused && c.latency == 0 {
+				limitedCount++
+			}
+		}
+	}
+	if limitedCount < 1000 {
+		t.Errorf("%d of 2000 misses of the broken family were refused at once, expected at least 1000", limitedCount)
+	}
+}
+
 func TestRetryAfterCoversLocalRefusals(t *testing.T) {
 	_, node := startOverloadedFleet(t, 1)
 	var retryAfters []time.Duration

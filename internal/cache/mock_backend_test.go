@@ -15,6 +15,9 @@ import (
 
 // mockBackend plays the log, the origin and admission, under a test's control.
 type mockBackend struct {
+	// brokenFamily, unless empty, is refused by the origin.
+	brokenFamily string
+
 	env       rpc.Env
 	logID     keyspace.LogID
 	records   []keyspace.Record // records[i] has index i+1
@@ -130,6 +133,10 @@ func (b *mockBackend) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 	if b.readsInSecond++; b.refusesFetches || b.budget > 0 && b.readsInSecond > b.budget {
 		refusal := &wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: frontend.ReasonOverBudget}
 		b.env.After(b.originLatency, func() { conn.Send(refusal) })
+		return
+	}
+	if string(keyspace.GetFamily(fetch.Key)) == b.brokenFamily && b.brokenFamily != "" {
+		conn.Send(&wire.FetchReply{ID: fetch.ID, Status: wire.FetchRefused, RetryAfter: time.Second, Reason: frontend.ReasonOriginRefused + ": the table is locked"})
 		return
 	}
 	b.originReadCount++

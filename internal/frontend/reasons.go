@@ -18,6 +18,9 @@ const ReasonNameInUse = "a process that had this node's name at another address 
 // do than its budget allows. All regions share that budget.
 const ReasonOverBudget = "origin read budget is exhausted"
 
+// ReasonOriginRefused starts the Reason of a read that reached the origin and failed there.
+const ReasonOriginRefused = "origin refused the read"
+
 // ReasonWrongShard is the Reason of a request to a cache node for a key outside its shard.
 const ReasonWrongShard = "the key belongs to another shard: send it to a gateway, or to a node of that shard"
 

@@ -111,9 +111,9 @@ func (m *Manager) finishFill(f *Fill) {
 // Join makes w wait for the fill of key, which it starts if there is none.
 func (m *Manager) Join(w *Waiter, key []byte) {
 	p, hash := m.locateKey(key), keyspace.HashKey(key)
-	f, missCount := m.Find(p.ID, key), m.countMiss(w, hash)
+	f, missCount := m.Find(p.ID, key), m.countMiss(w, key, hash)
 	if f == nil {
-		limit := m.overload.getLimit(w.IsLowPriority)
+		limit := m.overload.selectLimit(m.env.Now(), key, w.IsLowPriority)
 		isLimited := limit.isInForce(m.env.Now()) && m.isMissingEverywhere(p, hash, key)
 		if isLimited && !limit.admitMiss(m.env.Now(), missCount) {
 			m.host.RefuseWaiter(w, m.issueLimitRefusal(limit), nil)

@@ -1,6 +1,9 @@
 package fill
 
 import (
+	"cmp"
+	"maps"
+	"strings"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -32,6 +35,8 @@ const (
 	missesPerDecayedBlock = 4
 	// refusalSmoothing is the number of admission's refusals over which localPerRemote is averaged.
 	refusalSmoothing = 16
+	// maxFamilyLimits bounds overload.byFamily. Further families share the limit of their priority.
+	maxFamilyLimits = 64
 )
 
 // missLimit keeps a node from sending admission much more than it grants. Otherwise
@@ -92,6 +97,8 @@ func (l *missLimit) getMeanRetryAfter() time.Duration {
 type overload struct {
 	// Each priority has its own limit, so that a crawler's refusals limit no other miss.
 	normal, lowPriority missLimit
+	// byFamily holds the limits for the origin's own refusals, so that a broken table limits no other family's misses.
+	byFamily map[familyPriority]*missLimit
 	// The latest overload is the refusals from startedAt to refusedAt, with no gap of
 	// MaxRefillPause. missCounts is nil before the first one.
 	startedAt, refusedAt clock.Instant
@@ -106,10 +113,33 @@ func (o *overload) getLimit(isLowPriority bool) *missLimit {
 	return &o.normal
 }
 
+type familyPriority struct {
+	family        string
+	isLowPriority bool
+}
+
+// selectLimit returns the limit of the key's family while that is in force, and otherwise that of the priority.
+func (o *overload) selectLimit(now clock.Instant, key []byte, isLowPriority bool) *missLimit {
+	if limit := o.byFamily[familyPriority{string(keyspace.GetFamily(key)), isLowPriority}]; limit != nil && limit.isInForce(now) {
+		return limit
+	}
+	return o.getLimit(isLowPriority)
+}
+
+// addFamilyLimit returns the limit that records the origin's refusal of key.
+func (o *overload) addFamilyLimit(now clock.Instant, key []byte, isLowPriority bool) *missLimit {
+	maps.DeleteFunc(o.byFamily, func(_ familyPriority, limit *missLimit) bool { return !limit.isInForce(now) })
+	id := familyPriority{string(keyspace.GetFamily(key)), isLowPriority}
+	if o.byFamily[id] == nil && len(o.byFamily) < maxFamilyLimits {
+		o.byFamily[id] = new(missLimit)
+	}
+	return cmp.Or(o.byFamily[id], o.getLimit(isLowPriority))
+}
+
 // countMiss returns how often a key has missed recently, or 0 if misses are not counted.
-func (m *Manager) countMiss(w *Waiter, hash keyspace.Hash) uint16 {
-	o := &m.overload
-	if w.IsLowPriority || !o.normal.isInForce(m.env.Now()) {
+func (m *Manager) countMiss(w *Waiter, key []byte, hash keyspace.Hash) uint16 {
+	o, now := &m.overload, m.env.Now()
+	if w.IsLowPriority || !o.selectLimit(now, key, false).isInForce(now) {
 		return 0
 	}
 	if o.countedMisses++; o.countedMisses%missesPerDecayedBlock == 0 {
@@ -123,9 +153,13 @@ func (m *Manager) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
 	if o.missCounts == nil || now.Sub(o.refusedAt) >= MaxRefillPause {
 		// The sketch takes a sixteenth of the fills' memory, which the limit leaves mostly unused.
 		o.startedAt, o.missCounts = now, flow.NewSketch(m.options.MaxFillCount)
+		o.byFamily = map[familyPriority]*missLimit{}
 	}
 	o.refusedAt = now
 	limit := o.getLimit(sent.IsLowPriority)
+	if strings.HasPrefix(refusal.Reason, frontend.ReasonOriginRefused) {
+		limit = o.addFamilyLimit(now, sent.fill.key, sent.IsLowPriority)
+	}
 	wasOverBudget := limit.isOverBudget(now)
 	limit.recordRefusal(now, refusal)
 	if !wasOverBudget && limit.isOverBudget(now) {
@@ -162,7 +196,7 @@ func (m *Manager) makeTimeoutRefusal(f *Fill) frontend.Result {
 
 // recordFetchHit pays the miss limit for a fetch that has found its key.
 func (m *Manager) recordFetchHit(sent *fetch) {
-	switch limit, f := m.overload.getLimit(sent.IsLowPriority), sent.fill; {
+	switch limit, f := m.overload.selectLimit(m.env.Now(), sent.fill.key, sent.IsLowPriority), sent.fill; {
 	case !f.route.isAdmitted:
 	case sent.Mode == wire.FetchOrigin:
 		limit.tokens.AddTokens(m.env.Now(), TokensPerOriginHit)
@@ -191,7 +225,7 @@ func (m *Manager) refuseExcessFetch(f *Fill) bool {
 		m.refuseFill(f, m.host.MakeRefusal(ReasonSlowOrigin, 0), nil)
 		return true
 	}
-	limit := m.overload.getLimit(f.demand.isLowPriority)
+	limit := m.overload.selectLimit(m.env.Now(), f.key, f.demand.isLowPriority)
 	if f.route.isAdmitted || limit.admitMiss(m.env.Now(), f.missCount) {
 		f.route.isAdmitted = true
 		return false
