@@ -59,6 +59,12 @@ Three cold restarts were then 99.9998%, 99.9987% and 99.9983% fresh, and 75% loc
 In two of the runs, the first node was warm after 17 to 18 s, the median one after 34 to 35 s, and the last, on the same machine both times, after 78 to 80 s. The region was 99% local after 63 s.
 Every one of its machines was 78% to 96% busy or withheld by its host, so the tail is that machine's speed, and no controller can shorten it much.
 
+## At 400 machines
+
+One cold restart was 98.3% fresh in every region, and 99% local after 87 s. Half of the misses came 3 to 7 s after the restart, when the donors' machines were saturated although the sampled donor sent only 1 to 2 MB/s.
+The rate did not limit pings: a recipient pinged each donor at which a request waited once per round trip, and a slow donor keeps up to 31 recipients waiting. By arithmetic that is 400 to 1,000 pings per second at each end.
+It now pings every 200 ms. That gain was not measured, and the handshakes of the same seconds may matter as much.
+
 ## Lookups behind chunks
 
 Cluster clients that return to a cold node make it ask other regions, on the links that carry its chunks. Pings within the region do not pass those queues, and the window sees only the fastest chunk:

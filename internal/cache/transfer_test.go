@@ -187,3 +187,28 @@ func TestChunkIsDiscardedIfItsRequestEndsWhileItIsDecoded(t *testing.T) {
 	f.run(time.Second)
 	node.get(priceKey).expectValue(f.backend.rows[priceKey].Version, false)
 }
+
+// Dozens of recipients wait at a donor that has no capacity to spare, and its rate does not limit their pings.
+func TestRecipientRarelyPingsADonorThatKeepsItWaiting(t *testing.T) {
+	const duration, maxPingCount = 4 * time.Second, 25
+	f := startFleet(t, 3)
+	for item := range 200 {
+		f.backend.commit(makeKey(item), makeIncompressibleValue(item, 2000))
+	}
+	f.run(time.Second)
+	for _, donor := range []string{"r1-0", "r2-0"} {
+		f.nodes[donor].setTransferRate(config.MinTransferRate)
+	}
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.run(3 * time.Second)
+	pingCount := 0
+	f.world.OnDeliver = func(from, to rpc.Address, _ []byte, message wire.Message) {
+		if _, isPing := message.(*wire.Ping); isPing && from.HostPort == "r0-0" && to.HostPort == "r1-0" {
+			pingCount++
+		}
+	}
+	f.run(duration)
+	if node.recipient.CountRequests() == 0 || pingCount == 0 || pingCount > maxPingCount {
+		t.Fatalf("%d pings in %v with %d requests waiting, expected 1 to %d", pingCount, duration, node.recipient.CountRequests(), maxPingCount)
+	}
+}

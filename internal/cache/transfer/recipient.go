@@ -180,7 +180,8 @@ func (r *Recipient) RequestChunks() {
 	}
 	for _, request := range slices.Clone(r.requests) {
 		link := request.donor.link
-		link.Probe()
+		// No read waits for a chunk, so it needs no ping of its own.
+		link.ProbeForRequest(clock.Never)
 		// A brief stall is common on a busy node, and abandoning a request wastes its chunk.
 		if link.GetState() != rpc.LinkUp && !link.IsBrieflyStalled() {
 			r.AbandonRequests(link)
