@@ -28,6 +28,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [warm.md](warm.md) | Scanning the origin into a running fleet |
 | [postgres.md](postgres.md) | Following a database that applications write directly |
 | [postgres-evidence.md](postgres-evidence.md), [postgres-model-test.md](postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
+| [shop-trial.md](shop-trial.md) | A shop through migrations, a repricing and a switchover, and a faster WAL sender |
 | [postgres-isolation.md](postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
 | [versions-after-a-lost-origin.md](versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](admission.md) | Permits, pacing and what to refuse |

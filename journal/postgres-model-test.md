@@ -66,3 +66,22 @@ wrong answer or a lost write. They found three outages:
 | 645 | The origin ignored SIGTERM while a write waited for a missing standby. | 69d82b0 |
 
 In all, 988 seeds passed, counting the second run of 451 to 550. The runs checked 11389 steps, 22.0M fresh reads and 76165 acknowledged writes. No single commit has run all 1,000.
+
+## Fleets, scans and availability
+
+The first model allowed every fault outside a table to discard all entries, so it could not tell whether a switchover kept the cache. An action now has a scope for outages, under which a row with
+the same `xmin` must keep its versions. Only 1 of the first 28 schedules read one table during a fault of the other, because nested steps nearly always touched both; two thirds of such plans now stay on one table.
+
+Mutants show that the new checks can fail. Each ran a short plan of the relevant actions on seeds 1 to 6, of which only some have gateways, regions or shards.
+
+| Mutant | Failed seeds |
+| --- | --- |
+| A marker lists no lagging family; an overtaken change is applied | 3; 4 |
+| A gateway answers `STRICT` from a copy; keeps a copy after a write | 4; 3 |
+| A gateway uses no other region; needs every shard | 3; 2 |
+| The slot has no `FAILOVER`; every reconnection is a gap; a gap discards every family | 6; 6; 5 |
+| A scan drops rows; ignores the store's changed row | 6; 6 |
+| A miss does not expedite its key; a scanned chunk is not fenced; commits do not reach the scanner | 0; 0; 0. Their windows last milliseconds at this size. Each has a test of its own. |
+
+The extended model then ran over 200 schedules on versions 14 to 18, with no wrong answer. `-forbid-refusals` failed 4 of 25. In seeds 110 and 114 a healthy table's miss was refused with the other table's error, because
+the origin's refusals drained a node's one miss limit. Each family now has its own limit for those, and both seeds pass. In seeds 111 and 123 a read was refused for want of a head about 1 s after a commit of 30,000 changes, on saturated cores. That was not investigated.

@@ -13,7 +13,7 @@ const (
 	bulkBytes      = 512 << 10
 	shortReadLimit = 8
 	shortReadBytes = 4096
-	// coalescingPause is long enough for the receive window to fill; 1 ms gains nothing.
+	// coalescingPause is long enough for rows to queue at the sender; 1 ms gains little.
 	coalescingPause = 20 * time.Millisecond
 )
 
