@@ -3,7 +3,7 @@
 ## The problem
 
 After [the first overload design](overload-control.md), no run stayed collapsed, but single seconds kept falling below 99.9% fresh for 12 s or more.
-One run of `gateway-overload` stayed at 80% to 86%. A wiped region cost the others up to 16% of their reads. There were five causes.
+One run of `gateway-overload` stayed at 80% to 86%. A wiped region cost the others up to 16% of their reads. These were the causes.
 
 ## 1. The CPU quota was a load of its own
 
@@ -28,8 +28,9 @@ old code shed 19,423 of 20,000 requests, 2 to 7 s after a spike.
 | Pace only from an overload's second period | One stall of 250 ms costs only the requests that it made overdue. |
 | Discount the part of a wait that looks like a pause. **Not kept.** | Recovers with stalls of 150 ms, but a long burst of work looks the same, and waits reach 240 ms. |
 
-**The model still fails with a stall of 150 ms in every 210 ms**, if the shedder sees each stall whole. The servers' queue clock counts at most 20 ms of a pause, so they should not report
-such waits; no fleet was run under that pattern.
+With stalls of 130 ms or more the model still failed. **Wrong guess:** that the servers never report such a stall whole, because their queue clock counts at most 20 ms of a pause.
+A review showed that HTTP and the node's timer do. An overload now counts as heavy only beyond the rate that was accepted before it, and the model recovers with stalls of up to 180 ms.
+At 195 ms, it still sheds 154 requests.
 
 ## 3. Other regions' clients counted as home clients
 
@@ -41,12 +42,24 @@ A RESP client that fails over by itself was indistinguishable from a local one, 
 | Classify by the socket's least round trip | A proxy hides it, and no test on one machine could exercise it. |
 | The client's name gives its region. **Chosen.** | An application that omits it still competes with home clients. |
 
+A threshold alone let bursts of failover input through, whose forwards then overloaded the node. That input now has a pace of its own. In one pair of runs at a fixed load, the receiving region's
+worst second during the flood rose from 95.9% to 99.9%.
+
 ## 4. Go clients starved beside RESP clients
 
 At five times the capacity, Go clients got 8.8% of their reads and RESP clients 53%. Both met the same refusal probability, and the Go client's throttle then sends less, until it has almost
 nothing. Each class now has half of the pace, and what the other leaves.
 
-## 5. The harness and the machines
+Two more causes hit Go clients first. Neither was measured alone on a fleet.
+- A connection that filled its read buffer in every turn counted as waiting since it was last empty: 230 ms in a test whose input was never older than two turns. `FIONREAD` now marks the backlog.
+- A turn read 8 KiB, which is less than a client sends during a slow pass. It now reads up to four times.
+
+## 5. Gateway weights recovered unevenly
+
+In a spike all weights fell to 1% together. They then rose at the same absolute rate from different times, so one gateway briefly had several times the weight of the other. That is the likely
+reason why one region stayed at 66% to 77% for 4 s. A weight now falls only while another gateway has room.
+
+## 6. The harness and the machines
 
 - `--misses` took a mutex for each refused key. At 5M keys/s the generator fell 2 s behind, which moved the spike's end. It now tallies a page at once.
 - Two nodes on one core are not independent: failover load on one takes the share that the other had been borrowing.
