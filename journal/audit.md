@@ -319,11 +319,13 @@ Not checked: PostgreSQL 15, budget changes, client TLS, and whether a given read
 | ce03e2b | Simulated, 2 | 2,978,173 | 0 | The live shard answered 96% and 92%. The check wrongly counted calls that the recorder ends within 15 ms. That leaves 5% in the second window, where `fsync` took up to 556 ms. |
 | d1bfb57 | Simulated, 2 | 3,035,838 | 0 | None |
 | d1bfb57 | PostgreSQL 14, 2 | 1,614,918 | 0 | 22 replies after 1.5 s |
-| da4d1ae | Both of the last row, overlapping | 4,233,027 | 0 | 145 replies after 1.5 s during the overlap. The fleets now run in turn. |
+| da4d1ae | Simulated, 2; PostgreSQL 18, 1; overlapping | 4,233,027 | 0 | 145 replies after 1.5 s during the overlap. The fleets now run in turn. |
 | 821bab1 | Simulated, 1, plain invalidations | 1,913,344 | 0 | 229 replies after 1.5 s |
 | b6912d9 | Simulated, 2; PostgreSQL 18, 1 | 4,542,566 | 0 | None |
+| a3fd654 | The same | 4,267,754 | 0 | 379 replies after 1.5 s, on PostgreSQL |
+| eedc092 | The same | 4,510,571 | 0 | None, although no commit addressed the late replies |
 
-The late replies took up to 1.8 s, less the recorder's stalls. In those that were sampled, a server thread had waited 0.6-1.3 s for a CPU. That is the probable cause, but these runs do not show that the request timeout holds.
+The late replies took up to 1.9 s, less the recorder's stalls. In those that were sampled, a server thread had waited 0.6-1.3 s for a CPU. That is the probable cause, but these runs do not show that the request timeout holds.
 
 Builds without one rule or three failed as expected: 5,482 stale reads without the list of lagging families, and 14,359 without a family's discard. One without the scan's
 check for changes, the division of the budget and the wait for every witness gave 4,604 stale reads, a wrong sum, and 304 answers from a name's former holder.
