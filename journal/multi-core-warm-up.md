@@ -16,6 +16,13 @@ Four cores warmed a node no faster than one, because decoding, hashing, the firs
 | | | 4 | 1.90 (1.76-1.90) | 1.45 (1.35-1.71) |
 | Insert without reserving memory when the leaf and the class have room | 6M, busy | 4 | 1.45 (1.35-1.71) | 1.35 (1.18-1.41) |
 
+All steps together, alternating, with 9M entries on an idle machine. **Four cores are 1.1 to 1.3 times as fast as one, not three.** Each entry costs about 1.7 times the CPU time on four.
+
+| Cores | First release, s | a8264d3, s |
+| ---: | --- | --- |
+| 1 | 3.48, 2.92, 2.55 | 2.82, 3.01, 2.75 |
+| 4 | 3.91, 3.82, 3.54 | 2.64, 2.33, 2.21 |
+
 **Wrong guess: workers are enough.** The connection's reader needed the loop's mutex to hand a chunk over, so it waited for each install, and the loop then waited for the decoding. The pipeline held one chunk.
 
 ## What remains

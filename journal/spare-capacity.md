@@ -41,6 +41,9 @@ Four limits each kept it above 1.2 s, by arithmetic, for 92 MB per node at 60 ms
 
 A start takes another 0.25 s. Alternating, on 22 idle cores, with the region down for 5 s: 4.0, 4.0, 4.1 s before and 1.0, 1.0, 1.0 s after. The routers' resident reads came in between too.
 
+After the changes below, a8264d3 takes 1.4, 1.5 and 1.4 s on 32 idle cores, and as long through gateways, against 3.6, 3.4 and 3.4 s for the first release. **That misses the 1.2 s.**
+d53cfd4 still took 1.0 s. The pacing of first chunks (9b7b601) is the likely cost, but it was not isolated.
+
 ## Too little slack
 
 The first version held a queue of 10 ms. On 60 one-core machines, r1 was 99.997% fresh, against 100% with the floors. Recipients took 40 to 70 MB/s at a mean ping delay of 20 to 40 ms, because a ping passes two warming nodes.
