@@ -73,10 +73,10 @@ func newBalancer(options *Options, member wire.Member) *balancer {
 
 // handleTick announces the weight and publishes the view. readiness is why the gateway cannot serve, or nil.
 func (b *balancer) handleTick(now clock.Instant, servedShare float64, readiness error) {
-	gateways, bestWeight := b.listPeers()
-	b.adjustWeight(now, bestWeight)
+	gateways, medianWeight := b.listPeers()
+	b.adjustWeight(now, medianWeight)
 	own := native.Gateway{Member: b.member, Weight: uint16(math.Ceil(servedShare * float64(b.weight)))}
-	if readiness == nil && bestWeight >= max(spareWeight, unreadyRatio*b.weight) {
+	if readiness == nil && medianWeight >= max(spareWeight, unreadyRatio*b.weight) {
 		readiness = errNoSpareCapacity
 	}
 	b.options.Router.Announce(own)
@@ -89,18 +89,23 @@ func (b *balancer) handleTick(now clock.Instant, servedShare float64, readiness 
 	}
 }
 
-// listPeers returns the other gateways, and the highest weight among those of this region.
-func (b *balancer) listPeers() (peers []native.Gateway, bestWeight uint16) {
+// listPeers returns the other gateways, and the median weight of those that serve this region, or 0.
+func (b *balancer) listPeers() (peers []native.Gateway, medianWeight uint16) {
+	var weights []uint16
 	for _, listed := range b.options.Router.GetGateways() {
 		if listed.Member.RESPAddr == b.member.RESPAddr {
 			continue
 		}
 		peers = append(peers, listed)
-		if listed.Member.Region == b.member.Region {
-			bestWeight = max(bestWeight, listed.Weight)
+		if listed.Member.Region == b.member.Region && listed.Weight > 0 {
+			weights = append(weights, listed.Weight)
 		}
 	}
-	return peers, bestWeight
+	if len(weights) == 0 {
+		return peers, 0
+	}
+	slices.Sort(weights)
+	return peers, weights[len(weights)/2]
 }
 
 // measureQueue also makes the router send fewer messages, which relieves the gateway at no cost to its peers.
@@ -119,17 +124,22 @@ func (b *balancer) measureQueue(now clock.Instant) (isQueueing bool) {
 	return isQueueing
 }
 
-func (b *balancer) adjustWeight(now clock.Instant, bestWeight uint16) {
+func (b *balancer) adjustWeight(now clock.Instant, medianWeight uint16) {
 	if !b.measureQueue(now) {
 		b.weight = min(b.weight+weightIncrease, fullWeight)
 		return
 	}
-	// If every gateway queues, moving clients would only add load, and leave it uneven afterwards (I9).
-	if bestWeight < spareWeight || b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
+	if medianWeight == 0 || b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
 		return
 	}
 	b.decreasedAt = now
-	b.weight = max(b.weight-b.weight/decreaseDivisor, minWeight)
+	lowerWeight := max(b.weight-b.weight/decreaseDivisor, minWeight)
+	// If most gateways queue, the weights only even out. Clients that moved to the few others would overload them (I9).
+	if medianWeight < spareWeight {
+		b.weight = min(b.weight, max(lowerWeight, medianWeight))
+		return
+	}
+	b.weight = lowerWeight
 	if b.queueDuration >= shedDelay && b.options.ShedClients != nil {
 		b.options.ShedClients(1.0/decreaseDivisor, maxShedCount)
 	}

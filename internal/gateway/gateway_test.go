@@ -153,6 +153,23 @@ func TestQueueingGatewayShedsOnlyToAPeerOfItsRegion(t *testing.T) {
 	}
 }
 
+func TestQueueingGatewayFallsToTheWeightOfMostPeers(t *testing.T) {
+	const commonWeight = fullWeight / 5
+	for _, highestWeight := range []uint16{commonWeight, fullWeight} {
+		f := startFixture(t)
+		for _, weight := range []uint16{0, 0, 0, commonWeight, commonWeight, highestWeight} {
+			f.peers = append(f.peers, native.Gateway{Member: wire.Member{Name: "peer", Region: "r0", RESPAddr: "peer"}, Weight: weight})
+		}
+		for range 300 {
+			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
+			f.world.Run(10 * time.Millisecond)
+		}
+		if f.announced.Weight != commonWeight || f.shedCount > 0 {
+			t.Errorf("highestWeight %d: weight %d and %d sheddings, expected %d and 0", highestWeight, f.announced.Weight, f.shedCount, commonWeight)
+		}
+	}
+}
+
 func TestReadOutlastsTheEarlierDeadlineOfItsFill(t *testing.T) {
 	f := startFixture(t)
 	timeout := frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalTimeout}

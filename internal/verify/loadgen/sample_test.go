@@ -12,7 +12,7 @@ func TestLargeRunKeepsEveryWriteAndAShareOfTheHottestReads(t *testing.T) {
 	for plannedReadCount, expectedReadCount := range map[float64]int{0: operationCount, 200e6: operationCount, 2000e6: operationCount / 10} {
 		isSampled := (&Sample{PlannedReadCount: plannedReadCount}).newSelector([]uint64{7})
 		readCount := 0
-		for millisecond := range time.Duration(operationCount) {
+		for millisecond := range operationCount {
 			read := history.Operation{Key: history.NewKey(0, 7), Scheduled: time.Duration(millisecond) * time.Millisecond, PageIndex: 1}
 			if isSampled(&read) {
 				readCount++
