@@ -60,3 +60,5 @@ On nine cores no other step lost a read of an unaffected family, and none of tho
 | A renamed price column | Warm 100%, with 43% of the keys; "The most frequent refusal is other" | No figure; the table's fault comes first |
 | The database is down | Its error fourth and twice, in a headline that filled a phone's screen. Every gateway failed `/readyz` and blamed its token, although marked-stale replies worked. | First and once. Gateways stay in rotation. |
 | A region's nodes are dead | That region had no reads, and writes through gateways were not in the rate. | Each region shows its gateways' shares. The plots still count only nodes. |
+
+A review then found a cause of the second version: a miss applied a change again that the backlog had already applied. `TestFillDoesNotRepeatAChangeOfTheBacklog` covers the fix.

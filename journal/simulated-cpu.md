@@ -60,3 +60,6 @@ It doubles the cost of a seed.
 
 Its first failures were faults of the model: a rate that was calibrated from 20 pages, keys whose dead owner left them to the origin, and tasks that copied seconds' worth of large values.
 Two of the first 3,000 seeds started the phase too early: one after a late delete, and one before a replaced log's first map, which waits 10 s for a missing node and so outlasts the 9 s lease.
+
+A review asked for two exemptions of the per-seed phase to be narrowed. Bytes now cost CPU time on every seed without large values, and 600 seeds pass. Without the exemption for nodes with very few fills,
+36 of 600 fail. The three that were examined have a limit of 3 fills, and miss 99.9% before the trigger too, so that exemption stays.

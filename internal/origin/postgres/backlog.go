@@ -115,6 +115,7 @@ func (a *applier) expediteKeys(keys [][]byte) error {
 		for _, key := range keys {
 			change, err := t.findChange(key)
 			if err == nil && change.Key != nil {
+				t.markOvertaken(key) // advanceBacklog may have applied it.
 				err = a.addUnlessOvertaken(t, change, a.backlog)
 			}
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin"
 )
 
 const pageCount = 200
@@ -87,6 +88,29 @@ func TestFillOfALaggingFamilyIsCurrent(t *testing.T) {
 	f.completeBacklog()
 	f.expectCached("body:2")
 	f.expectCached("body:3")
+}
+
+func TestFillDoesNotRepeatAChangeOfTheBacklog(t *testing.T) {
+	f := startFleetWithPausedBacklog(t)
+	body := f.rewritePages("x", "")
+	f.setBacklogWindow(1)
+	var key string
+	var applied origin.Row
+	f.waitUntil("a part of the backlog is applied", func() bool {
+		for id := 1; id <= pageCount && string(applied.Value) != body; id++ {
+			key = fmt.Sprint("body:", id)
+			applied, _ = f.backend.ReadRow([]byte(key))
+		}
+		return string(applied.Value) == body
+	})
+	f.setBacklogWindow(0)
+	row, err := f.readAtOrigin(key)
+	for errors.Is(err, errBehind) {
+		row, err = f.readAtOrigin(key)
+	}
+	if err != nil || row.Version != applied.Version {
+		t.Fatalf("%s has version %d (%v), expected %d", key, row.Version, err, applied.Version)
+	}
 }
 
 func TestLaterChangesOvertakeTheBacklog(t *testing.T) {

@@ -51,7 +51,9 @@ func (s *simulation) checkOverloadRecovery() {
 // startSteadyLoad puts the first shard's cache nodes on one slow core, and loads it to phaseUtilization.
 func (s *simulation) startSteadyLoad() *pageLoad {
 	costs := systemCosts
-	costs.Kibibyte = 0 // A pageServer has no buffer limit, so large values would make one task last for seconds.
+	if s.LargeValueShare > 0 {
+		costs.Kibibyte = 0 // A pageServer has no buffer limit, so large values would make one task last for seconds.
+	}
 	cpu, nodes := s.world.NewCPU(costs, func() time.Duration { return 0 }), filter(s.fleet.shards[0].caches, (*machine).isMember)
 	for _, m := range nodes {
 		m.process.CPU = cpu
