@@ -72,6 +72,7 @@ fleet/host.sh HOST DATA OUTPUT run PLAN TIME 1 native=5000,standalone=2500,clust
 | Target | 99.999 | 50 | 99.99 |
 | 293b615 | **99.72** | **179** | **99.95** |
 | c2200a9 | **99.79** | **154** | **99.98** |
+| e610ad8 | **98.37** | **300** | **99.00** |
 
 | Commit | Restart of 130 nodes | r1 from the restart, % | From the fault, % | Other regions, % | 99% local, s | r1's writes, % | Burst in time, % |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -80,6 +81,7 @@ fleet/host.sh HOST DATA OUTPUT run PLAN TIME 1 native=5000,standalone=2500,clust
 | c2200a9 | Cold | **99.68** | **99.71** | **99.75** | **Over 90** | **99.90** | **98.8** |
 | c2200a9 | Cold | **99.83** | **99.78** | **99.71** | **84** | **99.99** | **99.9** |
 | c2200a9 | Silent | **88.74** | **90.76** | **93.88** | **Over 90** | **93.67** | **88.8** |
+| e610ad8 | Silent | **99.57** | **99.47** | **99.72** | **80** | **99.96** | **99.6** |
 
 Every burst cost one origin read. The silent runs restart 20 s after the fault, because a partition or a heal takes about 7 s to reach all machines.
 
@@ -89,14 +91,20 @@ Every burst cost one origin read. The silent runs restart 20 s after the fault, 
 | c2200a9 | 90 s pause, in the same run | r2 **99.60%** | 99.99% |
 | c2200a9 | Log pause of 4 s | **Not back to 99.9% within 12 s** | 3 s |
 | c2200a9 | Then every node wiped | **91.5%** of the budget; **89.8%** answered or refused in time | 95%; 99.9% |
+| e610ad8 | Log pause of 4 s; 57 of 59 generators' results | 98.4% after 2 s, and then **98.3% to 99.6%** | 99.9% in 3 s |
+| e610ad8 | Then every node wiped; the same 57 | 95.6% of the budget; **94.9%** answered or refused in time | 95%; 99.9% |
 
-1. **Gateways on slow hosts cost about 0.25% in every plan.** The median gateway machine is 55% busy and the median node 27%, but hosts took 0.6 to 1.6 cores from about 5 of the 33 gateways at a time, and those had 90% of
+Three machines were lost around the runs of e610ad8: a generator before them, and a cache node and an admission server during the last two or between them. Its steady run followed the silent one; why it was worse was not traced.
+The machines were released before two results of the last run were collected, so its figures and its verdict cover the other 57.
+
+1. **Gateways on slow hosts cost 0.2% or more in nearly every run.** The median gateway machine is 55% busy and the median node 27%, but hosts took 0.6 to 1.6 cores from about 5 of the 33 gateways at a time, and those had 90% of
    the steady misses. Their queue is in the tunnel, which the process did not see. c2200a9 lowers a gateway's weight by its ping delay; one run each shows no clear gain.
    Not tried: more gateway cores than a third, and a choice of machines, which [the first 400-machine runs](scale.md) made for their large ones.
 2. **Donors saturate for the first 6 s after the restart,** in both other regions, while they send only 2 MB/s. That was half of the misses at 293b615, and the first 10 s had 80% to 92% of r1's at c2200a9.
    The first guess was the transfer's rate. A donor's process used only 15% to 20% then: a quarter for scans, and a tenth for handshakes. Between the two commits, gateways began to avoid cold nodes and to bound their hedges;
    those gains were not measured apart. Recipients also pinged each donor once per round trip, which eedc092 ended.
 3. **Clients converged on one gateway per region** in the silent run of c2200a9, for 60 to 90 s. The last gateway with full weight could not lower it. e610ad8 compares a weight with the median peer's.
+   One silent run of that commit had no such collapse, although one of the same two gateways still had the most misses.
    The log pause of c2200a9 had the same refusals, so it was probably the same fault.
 
 ## 384 nodes in 4 shards
@@ -116,4 +124,4 @@ The load per node is that of the planned 840: 13.7M reads/s and 343,000 writes/s
 - **CPU.** Scoring and checking were a small part of a flat profile, so they were left alone. A generator uses 2.0 to 2.5 µs per key with one Go client, and 6.5 µs with 500 clients, whose messages dominate.
 - **The hottest keys.** At 30M reads/s, one checker would get 43M operations of one key. Sampling colder ranks instead would leave the key with the most races unchecked, so every write is kept, and the pages of a part of every 230 ms.
   The check then ends within about 15 s of a run of 1.5 billion reads.
-- **Lost runs.** Three on 60 nodes and one at full size started no load, because a generator began before the nodes listened, or before the previous generator had ended.
+- **Lost runs.** Three on 60 nodes and five at full size gave no result: a generator began before the nodes listened, before the previous one had ended or after the start time, or its machine was lost.
