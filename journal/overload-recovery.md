@@ -65,3 +65,17 @@ reason why one region stayed at 66% to 77% for 4 s. A weight now falls only whil
 - Two nodes on one core are not independent: failover load on one takes the share that the other had been borrowing.
 - On a busy machine, one core's time for a socket round trip varied from 1.86 to 2.96 µs between seconds. That exceeds the 20% of headroom in these scenarios, so only runs on an idle machine count.
   On a separate virtual machine with 16% of steal time, goodput varied threefold within one run.
+
+## Results
+
+[Performance](../docs/performance.md#one-machine) has one run of each scenario on an idle machine. In its `overload-5x`, Go clients got 25.7% of their reads and RESP clients 26.1%.
+
+| `region-wipe-at-capacity`, other regions, %; three runs each on 16 cores, beside `gateway-overload` | Measured capacity, keys/s | Result |
+| --- | --- | --- |
+| 825cc3f, before any change to the product | 1.0M to 1.2M | 79.5, 75.4, 79.5 |
+| 293b615, alternating with it: names and the new pace | 0.9M to 1.5M | 90.5, 95.4, 99.98 |
+| 293b615, on a host that withheld half of the CPU time | 0.44M | 100, 100, 100 |
+| c2200a9, alternating with it: the failover pace | 0.44M | 100, 99.99, 100 |
+
+The result follows the probe: a run passes when the probe reads low. **Recovery is therefore not shown.** The next step is a control: the same load without a trigger, at the same time
+and on the same core, which would separate the host's variation from what a trigger leaves behind.
