@@ -43,6 +43,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [shard-routing.md](shard-routing.md) | Routing across shards, and isolating a dead one |
 | [silent-region.md](silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
 | [gateway.md](gateway.md), [gateway-cost.md](gateway-cost.md), [gateway-scale.md](gateway-scale.md) | The gateway's floors and writes, its CPU time, and 3,000 clients on 60 machines |
+| [full-size.md](full-size.md) | 400 machines behind gateways, and 384 in shards |
 | [gateway-width.md](gateway-width.md) | Why gateways collapsed in front of 133 nodes |
 | [forwarding.md](forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
 | [load-per-core.md](load-per-core.md) | The highest load that survives a cold restart, and raw system calls |
