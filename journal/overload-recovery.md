@@ -77,5 +77,6 @@ reason why one region stayed at 66% to 77% for 4 s. A weight now falls only whil
 | 293b615, on a host that withheld half of the CPU time | 0.44M | 100, 100, 100 |
 | c2200a9, alternating with it: the failover pace | 0.44M | 100, 99.99, 100 |
 
-The result follows the probe: a run passes when the probe reads low. **Recovery is therefore not shown.** The next step is a control: the same load without a trigger, at the same time
-and on the same core, which would separate the host's variation from what a trigger leaves behind.
+The result follows the probe: a run passes when the probe reads low. **Recovery is therefore not shown.** Three runs of `log-pause` without its pause measured capacities of 131,000, 170,000 and 370,000 keys/s.
+The first two never dipped. The third did, to 82% in one second, so dips need no trigger. A verdict needs a machine of constant speed, or a control fleet on the same core at the same time.
+One run under the old quota of 0.1 core recovered in 0.4 s, at a capacity of 30,000.
