@@ -13,7 +13,7 @@ import (
 // reportQueue makes the node report a standing queue for the rest of the test.
 func (n *testNode) reportQueue() {
 	for index := range 100 {
-		n.server.Shedder.ShouldShed(clock.Now().Add(time.Hour+time.Duration(index)*flow.TargetQueueDelay), flow.MaxQueueDelay, false)
+		n.server.Shedder.ShouldShed(clock.Now().Add(time.Hour+time.Duration(index)*flow.TargetQueueDelay), flow.MaxQueueDelay)
 	}
 }
 

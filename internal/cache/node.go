@@ -162,7 +162,7 @@ func (n *Node) Submit(requests ...*frontend.Request) {
 // reported the punctual ones to the shedder.
 func (n *Node) shouldShed(receivedAt clock.Instant) bool {
 	delay := n.env.Now().Sub(receivedAt)
-	return delay > flow.TargetQueueDelay && n.shedder.ShouldShed(n.env.Now(), delay, false)
+	return delay > flow.TargetQueueDelay && n.shedder.ShouldShed(n.env.Now(), delay)
 }
 
 func (n *Node) startRequest(request *frontend.Request) {
@@ -229,7 +229,7 @@ func (n *Node) tick(dueAt clock.Instant) {
 	now := n.env.Now()
 	n.isTickScheduled.Store(false)
 	// A late timer shows a queue that the servers do not see, such as that of other nodes' fetches.
-	n.shedder.ShouldShed(now, now.Sub(dueAt), false)
+	n.shedder.ShouldShed(now, now.Sub(dueAt))
 	if !n.isStarted {
 		n.updateReadiness()
 	}

@@ -47,7 +47,7 @@ func TestOverloadedRegionGetsFewLookupsAndCausesNoOriginRead(t *testing.T) {
 	keys, overloaded := f.cacheElsewhere(3000), f.nodes["r1-0"]
 	delayRequests := func() {
 		for range 10 {
-			overloaded.GetShedder().ShouldShed(overloaded.process.Now(), time.Second, false)
+			overloaded.GetShedder().ShouldShed(overloaded.process.Now(), time.Second)
 		}
 	}
 	f.nodes["r0-0"].countFetches(nil, delayRequests)
@@ -126,7 +126,7 @@ func TestSilenceOfAnOverloadedPeerCausesNoOriginRead(t *testing.T) {
 	keys, overloaded := f.cacheElsewhere(101), f.nodes["r1-0"]
 	f.nodes["r0-0"].countFetches(keys[1:], func() {
 		for range 10 {
-			overloaded.GetShedder().ShouldShed(overloaded.process.Now(), time.Second, false)
+			overloaded.GetShedder().ShouldShed(overloaded.process.Now(), time.Second)
 		}
 	})
 	overloaded.process.Pause()

@@ -76,11 +76,8 @@ type input struct {
 }
 
 // ShouldShed records that a request, or a batch that arrived together, has waited for
-// queueDelay, and reports whether to refuse it. A failover request is one from another region.
-func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration, isFailover bool) bool {
-	if isFailover {
-		return s.ShouldShedFailoverInput(now, queueDelay, nominalRequestBytes)
-	}
+// queueDelay, and reports whether to refuse it.
+func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration) bool {
 	if queueDelay <= TargetQueueDelay && !s.isActive.Load() {
 		return false
 	}
@@ -191,7 +188,7 @@ func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 	}
 }
 
-// endPeriod lowers the load by one level for each period in which that level's lane has shed little.
+// endPeriod lowers the load by one level for each period in which both lanes have shed little.
 func (s *Shedder) endPeriod(now clock.Instant) {
 	for ; s.load != LoadNormal && now >= s.periodEndsAt; s.periodEndsAt = s.periodEndsAt.Add(loadPeriod) {
 		s.home.endPeriod()

@@ -25,7 +25,7 @@ func TestShedderRefusesFailoverFirstAndRecovers(t *testing.T) {
 		var isHomeShed, isFailoverShed bool
 		for range phase.duration / time.Millisecond {
 			now = now.Add(time.Millisecond)
-			isHomeShed, isFailoverShed = shedder.ShouldShed(now, phase.queueDelay, false), shedder.ShouldShed(now, phase.queueDelay, true)
+			isHomeShed, isFailoverShed = shedder.ShouldShed(now, phase.queueDelay), shedder.ShouldShedFailoverInput(now, phase.queueDelay, nominalRequestBytes)
 		}
 		if load := shedder.GetLoad(now); load != phase.expectedLoad || isHomeShed != (load == LoadOverloaded) || isFailoverShed != (load != LoadNormal) {
 			t.Errorf("%s: load = %v, isHomeShed = %v and isFailoverShed = %v, expected %v", phase.name, load, isHomeShed, isFailoverShed, phase.expectedLoad)

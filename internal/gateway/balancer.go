@@ -37,7 +37,7 @@ const (
 	maxPathDelay = 2 * flow.TargetQueueDelay
 	// queueingModeLinger is how long router.BatchingQueueing outlasts a queue.
 	queueingModeLinger = 2 * time.Second
-	// A gateway is not ready while another has spareWeight, and unreadyRatio times its own weight.
+	// A gateway is not ready while its median peer has spareWeight, and unreadyRatio times its own weight.
 	unreadyRatio = 4
 )
 

@@ -12,7 +12,7 @@ import (
 func (f *fixture) runWithQueue(duration time.Duration, peerWeight uint16) {
 	f.peers = []native.Gateway{{Member: wire.Member{Name: "peer", Region: "r0", RESPAddr: "peer"}, Weight: peerWeight}}
 	for range duration / (10 * time.Millisecond) {
-		f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
+		f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond)
 		f.world.Run(10 * time.Millisecond)
 	}
 }

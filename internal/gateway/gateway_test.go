@@ -140,7 +140,7 @@ func TestQueueingGatewayShedsOnlyToAPeerOfItsRegion(t *testing.T) {
 		f := startFixture(t)
 		f.peers = []native.Gateway{{Member: wire.Member{Name: "peer", Region: region, RESPAddr: "peer"}, Weight: fullWeight}}
 		for range 300 {
-			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
+			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond)
 			f.world.Run(10 * time.Millisecond)
 		}
 		hasExpectedWeight := f.announced.Weight == fullWeight
@@ -161,7 +161,7 @@ func TestQueueingGatewayFallsToTheWeightOfMostPeers(t *testing.T) {
 			f.peers = append(f.peers, native.Gateway{Member: wire.Member{Name: "peer", Region: "r0", RESPAddr: "peer"}, Weight: weight})
 		}
 		for range 300 {
-			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond, false)
+			f.shedder.ShouldShed(f.GetNow(), 300*time.Millisecond)
 			f.world.Run(10 * time.Millisecond)
 		}
 		if f.announced.Weight != commonWeight || f.shedCount > 0 {

@@ -129,7 +129,7 @@ func TestOverloadedServerShedsFailoverReads(t *testing.T) {
 		var now clock.Instant
 		for range 20 {
 			now = now.Add(10 * time.Millisecond)
-			server.Shedder.ShouldShed(now, time.Second, false)
+			server.Shedder.ShouldShed(now, time.Second)
 		}
 		server.ReadClock = func() clock.Instant { return now }
 		client := connectVersion2(t, server)

@@ -167,7 +167,7 @@ func TestEarlierValueOutlivesItsReply(t *testing.T) {
 func TestLateInputIsRefusedUnexecuted(t *testing.T) {
 	shedder, now := new(flow.Shedder), clock.Now().Add(time.Hour)
 	for ; shedder.GetLoad(now) != flow.LoadOverloaded; now = now.Add(time.Millisecond) {
-		shedder.ShouldShed(now, time.Second, false)
+		shedder.ShouldShed(now, time.Second)
 	}
 	input := encodeCommand("GET", "k") + encodeCommand("PING") + encodeCommand("SET", "k", "v") + encodeCommand("MGET", "a", "b")
 	node := frontendtest.NewNode(wire.Member{})
@@ -187,7 +187,7 @@ func TestLateInputIsRefusedUnexecuted(t *testing.T) {
 func TestBusyServerRefusesOnlyClientsOfOtherRegions(t *testing.T) {
 	shedder, now := new(flow.Shedder), clock.Now().Add(time.Hour)
 	for ; shedder.GetLoad(now) != flow.LoadBusy; now = now.Add(time.Millisecond) {
-		shedder.ShouldShed(now, flow.MaxQueueDelay, false)
+		shedder.ShouldShed(now, flow.MaxQueueDelay)
 	}
 	for name, expected := range map[string]string{"region=r1": "nil", "lodestar-region=r0,pod=3": "nil", "checkout,lodestar-region=r1": "-RETRYAFTER ... overloaded"} {
 		naming := encodeCommand("CLIENT", "SETNAME", name)
