@@ -1,18 +1,52 @@
 package rpc
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // maxOwnedBufferBytes is the largest frame or batch for which an idle socket keeps a buffer.
 // Larger buffers are shared, so that their memory does not grow with the number of peers.
 const maxOwnedBufferBytes = 64 << 10
 
-// largeBuffers holds *[]byte.
-var largeBuffers sync.Pool
+// maxPooledBytes bounds the idle buffers. Output that grows by append is released without
+// having been acquired, so an unbounded pool would grow with each such batch.
+const maxPooledBytes = 8 << 20
+
+// bufferPool holds the latest released buffers, oldest first.
+type bufferPool struct {
+	mutex     sync.Mutex
+	buffers   [][]byte
+	byteCount int
+}
+
+var largeBuffers bufferPool
+
+// takeBuffer returns nil if the pool is empty.
+func (p *bufferPool) takeBuffer() (buffer []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if count := len(p.buffers); count > 0 {
+		buffer = p.buffers[count-1]
+		p.buffers, p.byteCount = slices.Delete(p.buffers, count-1, count), p.byteCount-cap(buffer)
+	}
+	return buffer
+}
+
+func (p *bufferPool) addBuffer(buffer []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.buffers, p.byteCount = append(p.buffers, buffer), p.byteCount+cap(buffer)
+	for p.byteCount > maxPooledBytes {
+		p.byteCount -= cap(p.buffers[0])
+		p.buffers = slices.Delete(p.buffers, 0, 1)
+	}
+}
 
 // acquireLargeBuffer returns an empty buffer with a capacity of at least minBytes.
 func acquireLargeBuffer(minBytes int) []byte {
-	if pooled, _ := largeBuffers.Get().(*[]byte); pooled != nil && cap(*pooled) >= minBytes {
-		return (*pooled)[:0]
+	if pooled := largeBuffers.takeBuffer(); cap(pooled) >= minBytes {
+		return pooled[:0]
 	}
 	return make([]byte, 0, minBytes+minBytes/4)
 }
@@ -22,6 +56,6 @@ func releaseIfLarge(buffer []byte) []byte {
 	if cap(buffer) <= maxOwnedBufferBytes {
 		return buffer
 	}
-	largeBuffers.Put(new(buffer))
+	largeBuffers.addBuffer(buffer)
 	return nil
 }

@@ -1,0 +1,19 @@
+package rpc
+
+import "testing"
+
+func TestPoolRetainsBoundedBytes(t *testing.T) {
+	const bufferBytes, bufferCount, expectedMaxBytes = 1 << 20, 64, 8 << 20
+	for range bufferCount {
+		releaseIfLarge(make([]byte, bufferBytes))
+	}
+	retainedBytes := 0
+	for range bufferCount {
+		if cap(acquireLargeBuffer(maxOwnedBufferBytes)) == bufferBytes {
+			retainedBytes += bufferBytes
+		}
+	}
+	if retainedBytes == 0 || retainedBytes > expectedMaxBytes {
+		t.Errorf("retainedBytes = %d, expected 1 to %d", retainedBytes, expectedMaxBytes)
+	}
+}
