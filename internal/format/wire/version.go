@@ -9,8 +9,9 @@ const (
 	// Version1 has no Hello. A connection uses it until both ends have shown a later one.
 	Version1 Version = iota + 1
 	Version2
+	Version3
 
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // HasFieldsOf reports whether to code the fields that version appended to a message.

@@ -6,8 +6,8 @@ import "example.com/lodestar/internal/format/wire"
 // on a version without a round trip of its own.
 //
 // A process of wire.Version1 closes a connection at an unknown message, but answers any
-// Ping. So the accepting end precedes its first Pong with a Ping, which Version1 never
-// does. A later dialer answers that with a Hello, and gets one back.
+// Ping. So the accepting end precedes its first Pong with one Ping for each version that it
+// knows after Version1. A later dialer counts them, answers the first with a Hello, and gets one back.
 type Endpoint struct {
 	// IsAccepted is true at the end that did not dial.
 	IsAccepted bool
@@ -44,13 +44,16 @@ func (e *Endpoint) answerPing(conn Conn) {
 	isFirst := !e.hasOffered && !e.IsVersion1
 	e.hasOffered = true
 	switch {
-	case !isFirst:
-		conn.Send(&wire.Pong{})
-	case e.IsAccepted:
-		conn.Send(&wire.Ping{})
-		conn.Send(&wire.Pong{})
-	default:
-		e.version = wire.Version2
-		conn.Send(&wire.Hello{Version: wire.LatestVersion})
+	case !e.IsAccepted && !e.IsVersion1:
+		e.version = min(e.GetVersion()+1, wire.LatestVersion)
+		if isFirst {
+			conn.Send(&wire.Hello{Version: wire.LatestVersion})
+		}
+		return
+	case isFirst:
+		for range wire.LatestVersion - wire.Version1 {
+			conn.Send(&wire.Ping{})
+		}
 	}
+	conn.Send(&wire.Pong{})
 }
