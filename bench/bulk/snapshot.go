@@ -46,6 +46,7 @@ func measureSnapshots(ctx context.Context, env *harness.Env, cores harness.Cores
 	base := config.GetDataset()
 	name, keyCount, expected := fmt.Sprint(base.CountKeys()), base.CountKeys(), sampleBaseData(base)
 	config.LogRetention.Duration = snapshotRetention
+	config.OriginBudget = 10_000_000 // The budget must not limit the export.
 	fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"cache-r0-0": cores[:1], "origin": cores[1:]})
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ type exportCommand struct {
 	Shard                *int                 `placeholder:"INDEX" help:"Export only this shard. The default is all, one after another."`
 	Preload              float64              `default:"1" help:"Export this fraction of the base items, or of each table, in key order."`
 	Only                 []keyspace.Partition `help:"Export only these partitions, such as one cache node's. The default is all."`
-	RowsPerSecond        int                  `default:"20000" help:"Rate at which a PostgreSQL origin scans its tables."`
+	RowsPerSecond        *int                 `placeholder:"N" help:"A running origin reads at most this many rows a second, within its budget. The default is 20000 for PostgreSQL."`
 	Standby              bool                 `help:"Make a PostgreSQL origin scan origin.postgres.standby_url instead of the primary."`
 }
 
@@ -33,8 +33,8 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	options := host.ExportOptions{OutputDirectory: c.Output, PartitionCount: fleet.GetPartitionCount(), Preload: c.Preload, Only: c.Only}
 	switch {
-	case c.RowsPerSecond < 1:
-		return fmt.Errorf("--rows-per-second is %d, expected at least 1", c.RowsPerSecond)
+	case c.RowsPerSecond != nil && *c.RowsPerSecond < 1:
+		return fmt.Errorf("--rows-per-second is %d, expected at least 1", *c.RowsPerSecond)
 	case fleet.Origin.Postgres == nil && c.Standby:
 		return errors.New("--standby needs a PostgreSQL origin")
 	case fleet.Origin.Postgres != nil && c.DataDir != "":
@@ -42,7 +42,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case c.Standby:
 		options.Server = host.ServerStandby
 	}
-	options.RowsPerSecond = c.RowsPerSecond
+	if c.RowsPerSecond != nil {
+		options.RowsPerSecond = *c.RowsPerSecond
+	}
 	shards, err := c.selectShards(fleet)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 type warmCommand struct {
 	fleetFlags    `embed:""`
 	Family        string        `arg:"" optional:"" help:"Family to scan, such as price. The default is all."`
-	RowsPerSecond *int          `placeholder:"N" help:"Scan at this rate, in addition to the budget. The default is to use only the budget that misses leave."`
+	RowsPerSecond *int          `placeholder:"N" help:"Scan at most this many rows a second, within the budget. The default is all of the budget that misses leave."`
 	Timeout       time.Duration `default:"10m" help:"Stop after this long without progress. 0 waits indefinitely."`
 }
 

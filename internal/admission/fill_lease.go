@@ -32,8 +32,9 @@ type fillLease struct {
 	// queuedAt is when the lease entered its level of flow.
 	queuedAt clock.Instant
 
-	share  *share // nil unless in flight
-	sentAt clock.Instant
+	share     *share // nil unless in flight
+	sentAt    clock.Instant
+	readCount int
 }
 
 // waiter is a Fetch that has not been answered.

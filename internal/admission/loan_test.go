@@ -36,9 +36,9 @@ func (f *testFleet) startScan(rowsPerSecond int, duration time.Duration) {
 	})
 }
 
-func TestScanUsesOnlyTheBudgetThatMissesLeave(t *testing.T) {
+func TestScanUsesTheBudgetThatMissesLeaveOrATwentieth(t *testing.T) {
 	const budget, duration = 2000, 10 * time.Second
-	for _, test := range []struct{ missShare, minScanShare, maxScanShare float64 }{{0, 0.9, 1}, {0.5, 0.4, 0.5}, {0.9, 0.03, 0.1}, {2, 0, 0}} {
+	for _, test := range []struct{ missShare, minScanShare, maxScanShare float64 }{{0, 0.9, 1}, {0.5, 0.4, 0.5}, {0.9, 0.03, 0.1}, {2, 0.04, 0.05}} {
 		t.Run(fmt.Sprint("misses=", test.missShare), func(t *testing.T) {
 			f := startProductionFleet(t, 1, budget)
 			f.startScan(0, time.Minute)
@@ -68,15 +68,23 @@ func TestScanUsesOnlyTheBudgetThatMissesLeave(t *testing.T) {
 	}
 }
 
-func TestScanAtAnExplicitRateUsesNoPermit(t *testing.T) {
-	f := startProductionFleet(t, 1, 100)
-	f.startScan(5000, time.Minute)
-	f.startSaturatingLoad(time.Minute)
-	f.scannedRowCount = 0
-	f.world.Run(10 * time.Second)
-	f.checkBudgetInUse(100)
-	if f.scannedRowCount < 49_500 || f.scannedRowCount > 50_500 {
-		t.Errorf("the scan read %d rows in 10 s, expected 50000 within one page", f.scannedRowCount)
+func TestExplicitRateIsALimitWithinTheBudget(t *testing.T) {
+	const budget = 1000
+	for _, test := range []struct{ rowsPerSecond, minRate, maxRate int }{{5000, 900, budget}, {500, 495, 505}, {7, 6, 7}} {
+		f := startProductionFleet(t, 1, budget)
+		f.startScan(test.rowsPerSecond, time.Minute)
+		f.world.Run(4 * time.Second)
+		f.scannedRowCount = 0
+		f.world.Run(10 * time.Second)
+		if rate := f.scannedRowCount / 10; rate < test.minRate || rate > test.maxRate || f.scannedRowCount > len(f.readTimes) {
+			t.Errorf("%+v: the scan read %d rows in 10 s, and the audit has %d", test, f.scannedRowCount, len(f.readTimes))
+		}
+		f.origin.Do(func() {
+			progress, err := f.originServer.GetScanner().RenewScan(status.WarmRequest{})
+			if expected := test.rowsPerSecond > budget; err != nil || progress.IsBudgetLimited != expected {
+				t.Errorf("%+v: progress = %+v and err = %v, expected IsBudgetLimited = %v", test, progress, err, expected)
+			}
+		})
 	}
 }
 

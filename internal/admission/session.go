@@ -18,6 +18,8 @@ const (
 	maxStalledTickCount = 8
 	// maxLatencySample keeps an origin pause out of the latency estimate.
 	maxLatencySample = time.Second
+	// maxReadsPerLease bounds the reads of a key that keeps changing while it is read. Each takes a permit (I6).
+	maxReadsPerLease = 3
 )
 
 // session is the state of one connection to the origin.
@@ -30,6 +32,10 @@ type session struct {
 	hasActivePeer    bool
 	// lentPermits has the share of each permit that a scan holds, oldest first.
 	lentPermits []*share
+	// loanCredit counts the reads for which no permit has been lent.
+	loanCredit int
+	// pendingLoanCount is the number of permits to lend before the next read.
+	pendingLoanCount int
 }
 
 func (s *Server) isOriginAvailable() bool {
@@ -103,6 +109,7 @@ func (s *Server) dropShares() {
 func (s *Server) dispatchReads() {
 	now := s.env.Now()
 	s.permits.advanceTime(now)
+	s.session.pendingLoanCount -= s.lendPermits(min(s.session.pendingLoanCount, s.permits.getReadyCount()))
 	for s.queue.root.leaseCount > 0 && !s.isSuspended() {
 		if dueAt := s.lastReadAt.Add(s.batcher.getHold() / readBatchesPerHold); now != s.lastReadAt && now < dueAt {
 			s.scheduleWakeup(dueAt)
@@ -131,6 +138,8 @@ func (s *Server) dispatchReads() {
 func (s *Server) sendRead(lease *fillLease) {
 	s.queue.removeLease(lease)
 	lease.flow.chargeRead()
+	lease.readCount++
+	s.addLoanCredit()
 	lease.share, lease.sentAt = s.permits.takePermit(), s.env.Now()
 	s.lastReadID++
 	s.lastReadAt = lease.sentAt
@@ -154,6 +163,10 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 	lease.share = nil
 	if reply.IsInvalidKey {
 		s.refuseLease(lease, refusalInvalidKey, reply.Reason)
+		return
+	}
+	if reply.Reason == wire.ReasonRowChanged && lease.readCount < maxReadsPerLease && len(lease.waiters) > 0 && now <= lease.startBy {
+		s.queue.pushLease(now, lease)
 		return
 	}
 	if reply.Kind == 0 {

@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"slices"
+
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -8,10 +10,8 @@ import (
 // maxBorrowedDivisor bounds the unused permits of a scan to a part of the budget, because a new miss cannot get them.
 const maxBorrowedDivisor = 10
 
-// loan counts the permits that one session has lent, from the oldest to the newest.
+// loan counts the unused permits that one session has lent, from the oldest to the newest.
 type loan struct {
-	// takenCount is returned after the page in progress.
-	takenCount int
 	// revokedCount may belong to shares that the session has lost, or to a higher budget.
 	revokedCount int
 	// usableCount was lent under the last state that was sent.
@@ -26,9 +26,7 @@ func (l *loan) revokePermits() {
 // borrower implements scanner.Permits, by the protocol of wire.PermitQuery.
 type borrower struct {
 	server *Server
-	// isReading is set from UsePermits until ReturnPermits.
-	isReading bool
-	// isNeeded is set if the scan has asked for permits since the last tick.
+	// isNeeded is set if a scan or an export has asked for permits since the last tick.
 	isNeeded bool
 }
 
@@ -47,41 +45,55 @@ func (b *borrower) BorrowPermits(count int) {
 	sessions := b.server.shares.sessions
 	count = min(count, b.server.options.Budget/maxBorrowedDivisor)
 	for _, lender := range sessions {
-		missingCount := max(count/len(sessions), 1) - lender.loan.usableCount
-		if missingCount > 0 && lender.silentTickCount < liveTickCount && lender.conn.GetVersion() >= wire.Version2 {
+		missingCount := max((count+len(sessions)-1)/len(sessions), 1) - lender.loan.usableCount
+		if missingCount > 0 && lender.canLend() {
 			lender.conn.Send(&wire.PermitQuery{RequestedCount: uint32(missingCount)})
 		}
 	}
 }
 
-func (b *borrower) UsePermits(maxCount int) (usedCount, budget int) {
-	b.isReading = true
-	for _, lender := range b.server.shares.sessions {
-		for range min(lender.loan.usableCount, maxCount-usedCount) {
+func (s *session) canLend() bool {
+	return s.silentTickCount < liveTickCount && s.conn.GetVersion() >= wire.Version2
+}
+
+// HasLender reports whether any admission server can lend permits.
+func (s *Server) HasLender() bool { return slices.ContainsFunc(s.shares.sessions, (*session).canLend) }
+
+// UsePermits takes each session's oldest permits, which are also those that a return releases. So in
+// whichever order concurrent pages end, no permit is released before the audit has counted its read.
+func (b *borrower) UsePermits(maxCount int) (usedCount int, returnPermits func()) {
+	lenders := slices.Clone(b.server.shares.sessions)
+	takenCounts := make([]int, len(lenders))
+	for index, lender := range lenders {
+		count := min(lender.loan.usableCount, maxCount-usedCount)
+		for range count {
 			if b.server.options.Auditor.RecordRead(b.server.env.Now(), true) {
 				usedCount++
 			}
 		}
-		lender.loan = loan{takenCount: lender.loan.revokedCount + lender.loan.usableCount}
+		takenCounts[index] = lender.loan.revokedCount + count
+		lender.loan = loan{usableCount: lender.loan.usableCount - count}
 	}
-	return usedCount, b.server.options.Budget
-}
-
-func (b *borrower) ReturnPermits() {
-	b.isReading = false
-	for _, lender := range b.server.shares.sessions {
-		if lender.loan.takenCount > 0 {
-			lender.conn.Send(&wire.PermitQuery{ReturnedCount: uint32(lender.loan.takenCount)})
-			lender.loan.takenCount = 0
+	return usedCount, func() {
+		for index, lender := range lenders {
+			lender.returnPermits(takenCounts[index])
 		}
 	}
 }
 
-// handleTick returns the permits of a scan that has stopped asking for them.
+func (s *session) returnPermits(count int) {
+	if count > 0 {
+		s.conn.Send(&wire.PermitQuery{ReturnedCount: uint32(count)})
+	}
+}
+
+// handleTick returns the unused permits once nothing asks for them.
 func (b *borrower) handleTick() {
-	if !b.isNeeded && !b.isReading {
-		b.UsePermits(0)
-		b.ReturnPermits()
+	if !b.isNeeded {
+		for _, lender := range b.server.shares.sessions {
+			lender.returnPermits(lender.loan.revokedCount + lender.loan.usableCount)
+			lender.loan = loan{}
+		}
 	}
 	b.isNeeded = false
 }

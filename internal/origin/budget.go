@@ -140,6 +140,9 @@ func (s *Server) applySettings(next settings) {
 	s.budget.changeCount++
 	s.enforceBudget(next.ceiling)
 	s.shares.resizeShares(next.budget)
+	if s.external != nil {
+		s.external.SetBudget(next.budget) // Reads of a higher budget may still be queued in it.
+	}
 	s.advanceLowering()
 }
 

@@ -12,7 +12,7 @@ import (
 // ExternalBackend is a database that applications also write directly. It turns
 // their commits into records by itself, and passes those to Server.PublishCommit
 // once Server.CheckReady has returned nil. Its methods run concurrently, and all
-// but CheckAvailable may block.
+// but CheckAvailable and SetBudget may block.
 type ExternalBackend interface {
 	OutboxStore
 	// CheckAvailable returns an error while the backend cannot follow the database.
@@ -21,8 +21,10 @@ type ExternalBackend interface {
 	AwaitProgress() (Progress, error)
 	// ReadRows returns a result for each key. A row includes every record that
 	// PublishCommit was given, and every transaction that the database committed,
-	// before the call. The database sees at most budget key reads in any second (I6).
-	ReadRows(keys [][]byte, budget int) []ReadResult
+	// before the call. It queries each key at most once (I6), and passes each value that it keeps to reserve.
+	ReadRows(keys [][]byte, reserve ReserveFunc) []ReadResult
+	// SetBudget limits the rows that the database reads in any second, from the next query on (I6).
+	SetBudget(budget int)
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.
@@ -119,12 +121,12 @@ func (p *publisher) handleProgressQuery(r *replica, id uint64) {
 }
 
 // readExternalRows runs outside the turns.
-func readExternalRows(backend ExternalBackend, reads []*read, budget int) {
+func readExternalRows(backend ExternalBackend, reads []*read, reserve ReserveFunc) {
 	keys := make([][]byte, len(reads))
 	for index, current := range reads {
 		keys[index] = current.key
 	}
-	for index, result := range backend.ReadRows(keys, budget) {
+	for index, result := range backend.ReadRows(keys, reserve) {
 		current := reads[index]
 		current.row, current.err = result.Row, result.Err
 		if result.Err == nil && result.Row.Kind == keyspace.KindInvalidated {

@@ -20,6 +20,8 @@ const (
 	// maxUnsentReplyBytes is the output of a session past which its reads are
 	// refused. It is below the transport's limit, which would end the session.
 	maxUnsentReplyBytes = rpc.DefaultMaxBufferedBytes / 2
+	// maxUnsentSmallReplyBytes replaces it for a small value.
+	maxUnsentSmallReplyBytes = rpc.DefaultMaxBufferedBytes * 5 / 8
 	// maxPendingWindows bounds the unanswered reads, in budgets. Those of closed
 	// sessions count too.
 	maxPendingWindows = 4
@@ -53,6 +55,7 @@ type reader struct {
 	// waiting holds the reads whose latency has passed and whose version is not sequenced.
 	waiting      []*read
 	pendingCount int
+	memory       readMemory
 }
 
 func (r *reader) handleRead(conn rpc.Conn, request *wire.OriginRead) {
@@ -88,17 +91,23 @@ func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
 
 func (r *reader) readRows() {
 	env, options := r.server.env, &r.server.options
-	reads, arrivedAt, budget := r.arrived, env.Now(), options.Budget
+	reads, arrivedAt := r.arrived, env.Now()
 	r.arrived = nil
-	env.Go(func() {
+	load := func(reserve ReserveFunc) {
 		if r.server.external != nil {
-			readExternalRows(r.server.external, reads, budget)
+			readExternalRows(r.server.external, reads, reserve)
 			return
 		}
 		for _, current := range reads {
-			current.row, current.err = r.server.backend.ReadRow(current.key)
+			if current.row, current.err = r.server.backend.ReadRow(current.key); current.err == nil {
+				current.err = reserve(current.row.Value)
+			}
+			if current.err != nil {
+				current.row = Row{}
+			}
 		}
-	}, func() {
+	}
+	env.Go(func() { r.memory.loadRows(reads, load) }, func() {
 		var normalReads, slowReads []*read
 		for _, current := range reads {
 			if current.isSlow {
@@ -134,7 +143,7 @@ func (r *reader) tryReply(current *read) bool {
 	isSequenced := row.Index <= r.server.publisher.sequenced
 	switch {
 	case current.err != nil:
-		if r.server.external == nil { // An external backend logs each cause once.
+		if r.server.external == nil && !errors.Is(current.err, ErrReadMemory) { // An external backend logs each cause once.
 			r.server.options.Logger.Error("row read failed", "error", current.err)
 		}
 		r.refuseRead(current.requester, current.err)
@@ -142,7 +151,7 @@ func (r *reader) tryReply(current *read) bool {
 		return false
 	case !isSequenced:
 		r.refuseRead(current.requester, errNotSequenced)
-	case current.conn.GetBufferedBytes() > maxUnsentReplyBytes:
+	case current.conn.GetBufferedBytes() > getMaxUnsentBytes(row.Value):
 		r.refuseRead(current.requester, errSessionBacklog)
 	default:
 		r.server.metrics.answeredReads.Inc()
@@ -152,7 +161,15 @@ func (r *reader) tryReply(current *read) bool {
 		})
 	}
 	r.pendingCount--
+	r.memory.removeValue(row.Value)
 	return true
+}
+
+func getMaxUnsentBytes(value []byte) int {
+	if isSmallValue(value) {
+		return maxUnsentSmallReplyBytes
+	}
+	return maxUnsentReplyBytes
 }
 
 func (r *reader) refuseRead(client requester, cause error) {

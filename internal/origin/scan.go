@@ -8,6 +8,9 @@ import (
 // GetScanner returns the scanner that warms the cache nodes.
 func (s *Server) GetScanner() *scanner.Scanner { return s.scanner }
 
+// NewLimiter returns a limiter whose rows take the server's permits.
+func (s *Server) NewLimiter() *scanner.Limiter { return scanner.NewLimiter(&s.borrower) }
+
 // GetCommitted implements scanner.Host.
 func (s *Server) GetCommitted() keyspace.Offset {
 	return keyspace.Offset{LogID: s.publisher.logID, Index: s.publisher.committed}

@@ -7,11 +7,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"example.com/lodestar/internal/admin/status"
 )
 
 // saveTimeout bounds a request that waits for the origin's disk.
 const saveTimeout = 10 * time.Second
+
+const budgetLimitNotice = "The origin's read budget limits the rate. If the database has capacity, raise it with lodestar budget N."
 
 func (o *Operator) fetchOrigin(ctx context.Context, member status.Member) (*status.Origin, error) {
 	process := o.Client.FetchProcess(ctx, member, false)
@@ -91,7 +95,18 @@ func (o *Operator) FollowExport(ctx context.Context, member status.Member, expor
 		case <-time.After(pollInterval):
 		}
 		if origin, err := o.fetchOrigin(ctx, member); err == nil && origin.Export != nil {
-			o.Progress.ReportCount("Exporting", int64(origin.Export.DonePartitions), int64(origin.Export.Partitions), "partitions")
+			o.reportExport(origin.Export)
 		}
+	}
+}
+
+func (o *Operator) reportExport(export *status.Export) {
+	if export.IsBudgetLimited {
+		o.Progress.ReportNotice(budgetLimitNotice)
+	}
+	if export.DonePartitions == 0 {
+		o.Progress.ReportText("Exporting: about " + humanize.Comma(export.RowCount) + " rows read")
+	} else {
+		o.Progress.ReportCount("Exporting", int64(export.DonePartitions), int64(export.Partitions), "partitions")
 	}
 }

@@ -18,7 +18,7 @@ const renewalInterval = 250 * time.Millisecond
 type WarmOptions struct {
 	// Family is empty for all families.
 	Family string
-	// RowsPerSecond is divided among the shards. With 0, a scan uses the budget that misses leave.
+	// RowsPerSecond is divided among the shards. With 0, only the budget limits the scan.
 	RowsPerSecond int
 	// Timeout, unless 0, bounds the time without progress.
 	Timeout time.Duration

@@ -23,8 +23,8 @@ var nodeScanTexts = map[status.NodeScanState]string{
 // WarmProgress sums the scans of all shards.
 type WarmProgress struct {
 	warmCounts
-	estimatedRowCount, evictionCount uint64
-	isResumed, isScanning            bool
+	estimatedRowCount, evictionCount       uint64
+	isResumed, isScanning, isBudgetLimited bool
 	// originFailure is empty unless an origin cannot scan now.
 	originFailure string
 	// unfinishedNodes describes each node that is still to finish, those that make no progress first.
@@ -49,6 +49,7 @@ func summarizeScans(scans []*shardScan) *WarmProgress {
 		p.estimatedRowCount += scan.progress.EstimatedRowCount
 		p.isResumed = p.isResumed || scan.isResumed
 		p.isScanning = p.isScanning || !scan.progress.HasEnded
+		p.isBudgetLimited = p.isBudgetLimited || scan.progress.IsBudgetLimited
 		if scan.originErr != nil {
 			p.originFailure = scan.originErr.Error()
 		} else if scan.progress.Failure != "" {
@@ -85,6 +86,9 @@ func (p *WarmProgress) addNode(node nodeScan) {
 }
 
 func (p *WarmProgress) report(reporter *progress.Reporter) {
+	if p.isBudgetLimited {
+		reporter.ReportNotice(budgetLimitNotice)
+	}
 	label := "Scanning"
 	if p.RestartCount > 0 {
 		label = fmt.Sprintf("Scanning again (pass %d), because some partition has lost rows in every region", p.RestartCount+1)

@@ -22,8 +22,9 @@ type Reporter struct {
 	output    io.Writer
 	startedAt time.Time
 
-	mutex     sync.Mutex // guards printedAt and output
-	printedAt time.Time
+	mutex      sync.Mutex // guards printedAt, lastNotice and output
+	printedAt  time.Time
+	lastNotice string
 
 	// The rate counts from the first report of the current label.
 	label          string
@@ -54,6 +55,16 @@ func (r *Reporter) ReportText(text string) {
 	defer r.mutex.Unlock()
 	if time.Since(r.printedAt) >= min(max(time.Since(r.startedAt)/10, minInterval), maxInterval) {
 		r.printedAt = time.Now()
+		_, _ = fmt.Fprintln(r.output, text)
+	}
+}
+
+// ReportNotice writes text at once, unless it repeats the last notice.
+func (r *Reporter) ReportNotice(text string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if text != r.lastNotice {
+		r.lastNotice = text
 		_, _ = fmt.Fprintln(r.output, text)
 	}
 }

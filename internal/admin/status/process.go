@@ -183,6 +183,10 @@ func (o *Origin) IsBudgetNearlyExhausted() bool { return o.ReadsLastSecond*10 >=
 type Export struct {
 	DonePartitions int `json:"done_partitions"`
 	Partitions     int `json:"partitions"`
+	// RowCount is the number of permits that the export has used.
+	RowCount int64 `json:"row_count,omitempty"`
+	// IsBudgetLimited means that the export waits for permits.
+	IsBudgetLimited bool `json:"is_budget_limited,omitempty"`
 }
 
 // ReadMetric returns the value of a counter or a gauge.

@@ -23,7 +23,7 @@ type WarmRequest struct {
 	ScanID wire.ScanID `json:"scan_id,string"`
 	// Family is empty for all families.
 	Family string `json:"family"`
-	// RowsPerSecond is in addition to the budget. With 0, each row uses a permit that misses leave.
+	// RowsPerSecond is an upper limit, or 0 for none. Each row uses a permit of the budget in either case.
 	RowsPerSecond int `json:"rows_per_second"`
 }
 
@@ -44,6 +44,8 @@ type OriginScan struct {
 	// EstimatedRowCount is 0 if it is unknown.
 	EstimatedRowCount uint64 `json:"estimated_row_count"`
 	HasEnded          bool   `json:"has_ended"`
+	// IsBudgetLimited means that the scan waits for permits.
+	IsBudgetLimited bool `json:"is_budget_limited,omitempty"`
 	// Failure is the error of the last read, which the origin repeats.
 	Failure string `json:"failure,omitempty"`
 }

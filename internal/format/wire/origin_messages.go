@@ -233,6 +233,9 @@ func (m *OriginRead) Code(c *Codec) {
 	Bytes(c, &m.Key)
 }
 
+// ReasonRowChanged is the OriginReadReply.Reason of a read that may succeed if it is repeated at once.
+const ReasonRowChanged = "the row changed while it was read, and the change did not carry its TOAST values"
+
 // OriginReadReply answers the OriginRead with the same ID. Its evidence describes
 // the moment at which the read arrived: AsOf is the origin's last commit then,
 // and Age is 0, so the receiver adds the time since it sent the read. WrittenAt

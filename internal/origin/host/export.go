@@ -37,7 +37,7 @@ type ExportOptions struct {
 	Preload float64 `json:"preload"`
 	// Only, unless empty, lists the partitions to export.
 	Only []keyspace.Partition `json:"only,omitempty"`
-	// RowsPerSecond limits the scan of an external database. 0 selects the origin's default.
+	// RowsPerSecond limits the reads of a running origin, as its budget does. 0 selects the origin's default.
 	RowsPerSecond int `json:"rows_per_second,omitempty"`
 	// Server is the external database's server to scan: ServerStandby, or empty for the primary.
 	Server string `json:"server,omitempty"`

@@ -48,8 +48,9 @@ type Host struct {
 	countKeys func() uint64
 	// exportMutex is held during an export, and forever after Close.
 	exportMutex sync.Mutex
-	// exportProgress is nil unless an export is in progress.
+	// exportProgress and exportLimiter are nil unless an export is in progress.
 	exportProgress atomic.Pointer[status.Export]
+	exportLimiter  atomic.Pointer[ExportLimiter]
 }
 
 // Start starts the server of backend, whose rows are in store. It is called
@@ -79,7 +80,7 @@ func (h *Host) GetStatus(needsPlacement bool) status.Process {
 	process := h.Server.GetStatus(needsPlacement)
 	report := h.Audit.GetReport(h.Audit.getUnixMS(h.env.Now()) - windowMilliseconds + 1)
 	process.Origin.ReadsTotal, process.Origin.RejectedTotal = report.ReadsTotal, report.RejectedTotal
-	process.Origin.Export = h.exportProgress.Load()
+	process.Origin.Export = h.getExportStatus()
 	if h.countKeys != nil {
 		process.Origin.KeyCount = h.countKeys()
 	}
@@ -87,4 +88,13 @@ func (h *Host) GetStatus(needsPlacement bool) status.Process {
 		process.Origin.ReadsLastSecond += count[1]
 	}
 	return process
+}
+
+func (h *Host) getExportStatus() *status.Export {
+	export := h.exportProgress.Load()
+	if l := h.exportLimiter.Load(); export != nil && l != nil {
+		export = new(*export)
+		export.RowCount, export.IsBudgetLimited = l.rowCount, l.limiter.IsBudgetLimited()
+	}
+	return export
 }

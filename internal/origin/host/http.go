@@ -80,6 +80,7 @@ func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
 	}
 	options.OnProgress(0, len(options.ListPartitions()))
 	defer h.exportProgress.Store(nil)
+	defer h.exportLimiter.Store(nil)
 	offset, err := h.export(request.Context(), options)
 	switch {
 	case errors.Is(err, ErrUnavailable):

@@ -36,7 +36,7 @@ func TestBudgetHoldsInTheServersLog(t *testing.T) {
 					f.submit(frontend.Request{Key: newKey()})
 				} else {
 					// These stand for the reads that a replaced admission server left in the origin.
-					f.backend.ReadRows([][]byte{newKey(), newKey(), newKey(), newKey()}, f.budget)
+					f.backend.ReadRows([][]byte{newKey(), newKey(), newKey(), newKey()}, skipReservation)
 				}
 			}
 		})

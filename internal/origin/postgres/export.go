@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,9 +20,7 @@ import (
 
 const (
 	// defaultExportRate is the rows per second of an export that sets no rate.
-	defaultExportRate = 20_000
-	// A page holds 1/pagesPerSecond of the rate, up to maxPageRows.
-	pagesPerSecond      = 20
+	defaultExportRate   = 20_000
 	maxPageRows         = 4096
 	exportMemTableBytes = 32 << 20
 )
@@ -33,6 +30,8 @@ var errGapDuringExport = fmt.Errorf("%w: a gap occurred during the scan", host.E
 // exporter merges a scan of the tables with the store's rows. As in ReadRows, a
 // key without a row has not changed, so the scan needs no snapshot and holds back no vacuum.
 type exporter struct {
+	backend  *backend
+	limiter  *host.ExportLimiter
 	options  host.ExportOptions
 	families familyViews
 	// scanned holds the table's rows. A write's Index is its row's position in key order.
@@ -44,7 +43,8 @@ type exporter struct {
 
 // export implements host.ExportFunc.
 func (b *backend) export(ctx context.Context, options host.ExportOptions) (offset keyspace.Offset, err error) {
-	e := &exporter{options: options, rowCounts: map[*familyView]uint64{}}
+	e := &exporter{backend: b, options: options, rowCounts: map[*familyView]uint64{}}
+	e.limiter = b.host.NewExportLimiter(cmp.Or(options.RowsPerSecond, defaultExportRate))
 	s, err := b.awaitSession()
 	e.families = b.getViews()
 	if err := cmp.Or(err, e.families.checkReadable()); err != nil {
@@ -82,7 +82,10 @@ func (b *backend) export(ctx context.Context, options host.ExportOptions) (offse
 	if err := b.host.WaitUntilSequenced(ctx, offset.Index); err != nil {
 		return offset, err
 	}
-	return offset, host.WriteExport(ctx, b.fs, options, host.ExportSource{Offset: offset, BuildFilter: e.buildFilter, ScanEntries: e.scanEntries})
+	scanEntries := func(partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
+		return e.scanEntries(ctx, partition, visit)
+	}
+	return offset, host.WriteExport(ctx, b.fs, options, host.ExportSource{Offset: offset, BuildFilter: e.buildFilter, ScanEntries: scanEntries})
 }
 
 // connectToSource returns a connection to a server that has every transaction before the families' generations.
@@ -98,20 +101,38 @@ func (e *exporter) connectToSource(ctx context.Context, b *backend) (*pgconn.PgC
 }
 
 // scanTable reads the family's rows in key order, a page at a time.
-func (e *exporter) scanTable(ctx context.Context, catalog *catalogReader, family *familyView) (err error) {
-	rate := cmp.Or(e.options.RowsPerSecond, defaultExportRate)
-	pageRows := min(max(rate/pagesPerSecond, 1), maxPageRows)
+func (e *exporter) scanTable(ctx context.Context, catalog *catalogReader, family *familyView) error {
 	var lastKey []string
 	for {
-		startedAt, firstRowCount := time.Now(), e.rowCounts[family]
-		if lastKey, err = e.scanPage(ctx, catalog, family, family.BuildPage(lastKey, pageRows)); err != nil {
+		pageRows, returnPermits, err := e.awaitPagePermits(ctx)
+		if err != nil {
 			return err
 		}
-		rowCount := int(e.rowCounts[family] - firstRowCount)
-		if err := clock.Sleep(ctx, time.Duration(rowCount)*time.Second/time.Duration(rate)-time.Since(startedAt)); err != nil || rowCount < pageRows {
+		firstRowCount := e.rowCounts[family]
+		lastKey, err = e.scanPage(ctx, catalog, family, family.BuildPage(lastKey, pageRows))
+		returnPermits()
+		if err != nil || int(e.rowCounts[family]-firstRowCount) < pageRows {
 			return err
 		}
 	}
+}
+
+// awaitPagePermits takes the permits of one page from admission, and then from the gate.
+func (e *exporter) awaitPagePermits(ctx context.Context) (rowCount int, returnPermits func(), _ error) {
+	borrowedCount, returnBorrowed, err := e.limiter.AwaitPermits(ctx, maxPageRows)
+	if err != nil {
+		return 0, nil, err
+	}
+	for ; err == nil; err = clock.Sleep(ctx, pollInterval) {
+		if rowCount = e.backend.permits.takeExportPermits(borrowedCount); rowCount > 0 {
+			return rowCount, func() {
+				e.backend.permits.releaseExportPermits()
+				returnBorrowed()
+			}, nil
+		}
+	}
+	returnBorrowed()
+	return 0, nil, err
 }
 
 // scanPage stores the rows of query, and returns the key columns of the last.
@@ -159,13 +180,22 @@ func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte,
 	})
 }
 
-func (e *exporter) scanEntries(partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
-	return e.scanKeys(partition, func(key []byte, row origin.Row, isPreloaded bool) error {
-		if !isPreloaded || row.Kind == keyspace.KindInvalidated {
+func (e *exporter) scanEntries(ctx context.Context, partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
+	undecoded := undecodedEntries{exporter: e, visit: visit}
+	err := e.scanKeys(partition, func(key []byte, row origin.Row, isPreloaded bool) error {
+		switch {
+		case !isPreloaded:
 			return nil
+		case row.Kind == keyspace.KindInvalidated:
+			return undecoded.addKey(ctx, key, row.Version)
+		default:
+			return visit(&keyspace.Entry{Key: key, Value: row.Value, Version: row.Version, Kind: row.Kind})
 		}
-		return visit(&keyspace.Entry{Key: key, Value: row.Value, Version: row.Version, Kind: row.Kind})
 	})
+	if err != nil {
+		return err
+	}
+	return undecoded.flushKeys(ctx)
 }
 
 // buildFilter returns nil after a gap: a filter answers with version 0, which is below the version that

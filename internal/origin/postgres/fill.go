@@ -2,18 +2,15 @@ package postgres
 
 import (
 	"errors"
-	"slices"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-// maxFillAttempts bounds the queries of a key that keeps changing without a decoded value.
-const maxFillAttempts = 3
-
-var errRowChanged = errors.New("the row changed while it was read, and the change did not carry its TOAST values")
+var errRowChanged = errors.New(wire.ReasonRowChanged)
 
 // fill is the read of one key.
 type fill struct {
@@ -29,27 +26,26 @@ type fill struct {
 //
 // The store has only visible commits, and after a marker it has each one that the query saw.
 // If a key's row is then the same as before the query, the query returned that version.
-func (b *backend) ReadRows(keys [][]byte, budget int) []origin.ReadResult {
+func (b *backend) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.ReadResult {
 	results, fills := make([]origin.ReadResult, len(keys)), make([]*fill, len(keys))
 	s, err := b.awaitSession()
 	for index, key := range keys {
 		results[index].Err = err
 		fills[index] = &fill{key: key, result: &results[index]}
 	}
-	for attempt := 0; err == nil && attempt < maxFillAttempts && len(fills) > 0; attempt++ {
-		s.attemptFills(fills, budget)
-		fills = slices.DeleteFunc(fills, func(f *fill) bool { return !errors.Is(f.result.Err, errRowChanged) })
+	if err == nil {
+		s.attemptFills(fills, reserve)
 	}
 	return results
 }
 
-func (s *session) attemptFills(fills []*fill, budget int) {
+func (s *session) attemptFills(fills []*fill, reserve origin.ReserveFunc) {
 	var queries []*keyRead
 	views, deadline := s.getViews(), time.Now().Add(readTimeout)
 	keys := make([][]byte, len(fills))
 	for index, f := range fills {
 		keys[index] = f.key
-		f.query = keyRead{budget: budget, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
+		f.query = keyRead{reserve: reserve, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
 		needsQuery, err := s.prepareFill(f, views)
 		f.query.err = err
 		if needsQuery {
@@ -93,10 +89,13 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 	case err != nil:
 		return row, err
 	case !b.getViews().continues(family):
-		return row, errGenerationEnded
+		return origin.Row{}, errGenerationEnded
 	case row.Kind == 0:
 		return family.generation.buildBaseRow(queried), nil
 	case row.Kind != keyspace.KindInvalidated:
+		if err := f.query.reserve(row.Value); err != nil {
+			return origin.Row{}, err
+		}
 		return row, nil
 	case row.Index != f.queriedIndex:
 		return row, errRowChanged

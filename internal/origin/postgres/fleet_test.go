@@ -351,7 +351,7 @@ func (f *testFleet) expectOnlyAGap(key, initial, final string) {
 
 // readAtOrigin reads key past the cache and admission.
 func (f *testFleet) readAtOrigin(key string) (origin.Row, error) {
-	result := f.backend.ReadRows([][]byte{[]byte(key)}, f.budget)[0]
+	result := f.backend.ReadRows([][]byte{[]byte(key)}, skipReservation)[0]
 	return result.Row, result.Err
 }
 

@@ -75,7 +75,7 @@ func TestLockedTableDelaysNoOtherFamily(t *testing.T) {
 	f := startFleet(t, productsSchema+";"+partitionedSchema, priceTable, writable)
 	f.expectValue("item:2", absent)
 	f.executeOn(f.connect(), "BEGIN; LOCK TABLE items")
-	results := f.backend.ReadRows([][]byte{[]byte("item:1"), []byte("price:{1}")}, f.budget)
+	results := f.backend.ReadRows([][]byte{[]byte("item:1"), []byte("price:{1}")}, skipReservation)
 	if !strings.Contains(fmt.Sprint(results[0].Err), "locks the table") || string(results[1].Row.Value) != "1.00" {
 		t.Fatalf("results are %+v, expected an error that names the lock, and the price", results)
 	}

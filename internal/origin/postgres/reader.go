@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -34,7 +35,7 @@ type keyRead struct {
 	family *familyView
 	// texts holds the key columns.
 	texts    []string
-	budget   int
+	reserve  origin.ReserveFunc
 	deadline time.Time
 	// state is that of an absent key until the query finds its row.
 	state origin.Write
@@ -111,7 +112,7 @@ func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest
 	}
 	for family, reads := range readsByFamily {
 		for len(reads) > 0 {
-			count, err := s.awaitPermits(family, min(len(reads), maxQueryKeys), reads[0].budget, reads[0].deadline)
+			count, err := s.awaitPermits(family, min(len(reads), maxQueryKeys), reads[0].deadline)
 			if err != nil {
 				failReads(reads, err)
 				break
@@ -123,6 +124,10 @@ func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest
 			s.permits.releasePermits(count)
 			if err != nil {
 				failReads(reads[:count], s.readFailures.recordFailure(family, err))
+			}
+			if slices.ContainsFunc(reads[:count], func(read *keyRead) bool { return errors.Is(read.err, origin.ErrReadMemory) }) {
+				failReads(reads[count:], origin.ErrReadMemory) // Their values would be dropped too.
+				break
 			}
 			reads = reads[count:]
 		}
@@ -136,12 +141,12 @@ func isConnectionError(err error) bool {
 }
 
 // awaitPermits returns how many of keyCount keys of family may be queried now.
-func (s *session) awaitPermits(family *familyView, keyCount, budget int, deadline time.Time) (int, error) {
+func (s *session) awaitPermits(family *familyView, keyCount int, deadline time.Time) (int, error) {
 	if err := s.readFailures.checkUnlocked(family); err != nil {
 		return 0, err
 	}
 	for time.Now().Before(deadline) {
-		if count := s.permits.takePermits(keyCount, budget); count > 0 {
+		if count := s.permits.takePermits(keyCount); count > 0 {
 			return count, nil
 		}
 		if clock.Sleep(s.ctx, pollInterval) != nil {
@@ -154,21 +159,20 @@ func (s *session) awaitPermits(family *familyView, keyCount, budget int, deadlin
 // queryFamily reads keys of one family.
 func (s *session) queryFamily(catalog *catalogReader, reads []*keyRead) error {
 	f, keys := reads[0].family.Family, make([][]string, len(reads))
+	readsByKey := make(map[string][]*keyRead, len(reads))
 	for index, read := range reads {
 		keys[index] = read.texts
+		readsByKey[string(read.state.Key)] = append(readsByKey[string(read.state.Key)], read)
 	}
 	s.metrics.queriedKeys.Add(float64(len(reads)))
 	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
 	defer cancel()
-	statesByKey := make(map[string]origin.Write, len(reads))
-	err := catalog.queryRows(ctx, f, f.BuildLookup(keys), func(texts [][]byte) {
+	return catalog.queryRows(ctx, f, f.BuildLookup(keys), func(texts [][]byte) {
 		state := f.BuildWrite(texts)
-		statesByKey[string(state.Key)] = state
-	})
-	for _, read := range reads {
-		if state, isFound := statesByKey[string(read.state.Key)]; isFound {
-			read.state = state
+		for _, read := range readsByKey[string(state.Key)] {
+			if read.err = read.reserve(state.Value); read.err == nil {
+				read.state = state
+			}
 		}
-	}
-	return err
+	})
 }

@@ -30,8 +30,8 @@ func (s *scanCursor) Code(c *wire.Codec) {
 
 // pageRequest is the query for one page of a table.
 type pageRequest struct {
-	family           *familyView
-	rowCount, budget int
+	family   *familyView
+	rowCount int
 	// The query sees the change of every record through asOf.
 	asOf keyspace.Index
 	// lastKey precedes the page. The query moves it to the last of states, or sets it to nil at the end of the table.
@@ -107,7 +107,7 @@ func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []
 	if len(names) == 0 {
 		return nil, err
 	}
-	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, budget: query.Budget, asOf: query.AsOf, done: make(chan struct{})}
+	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, asOf: query.AsOf, done: make(chan struct{})}
 	if cursor.family == names[0] && cursor.generation == request.family.generation {
 		request.lastKey = cursor.lastKey // Another generation may have other key columns.
 	}
@@ -159,19 +159,15 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 // answerPage returns an error only if the connection is unusable.
 func (s *session) answerPage(catalog *catalogReader, request *pageRequest) error {
 	defer close(request.done)
-	permitCount := 0
-	if request.budget > 0 {
-		if permitCount, request.err = s.awaitPermits(request.family, request.rowCount, request.budget, time.Now().Add(readTimeout)); request.err != nil {
-			return nil
-		}
-		request.rowCount = permitCount
+	if request.rowCount, request.err = s.awaitPermits(request.family, request.rowCount, time.Now().Add(readTimeout)); request.err != nil {
+		return nil
 	}
 	err := s.queryPage(catalog, request)
 	if isConnectionError(err) {
 		request.err = errDisconnected
 		return fmt.Errorf("scan %s: %w", request.family.TableName, err) // The query may still run, so its permits stay in use.
 	}
-	s.permits.releasePermits(permitCount)
+	s.permits.releasePermits(request.rowCount)
 	if err != nil {
 		request.err = s.readFailures.recordFailure(request.family, err)
 	}

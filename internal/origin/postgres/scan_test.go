@@ -161,11 +161,12 @@ func TestPageOfUnflushedChangesFailsAfterACrash(t *testing.T) {
 func TestScanWithinTheBudgetTakesTheDatabasesPermits(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.waitUntil("a page is read", func() bool {
-		_, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10, Budget: 10}, new(scanner.Page))
+		_, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10}, new(scanner.Page))
 		return err == nil
 	})
-	f.backend.permits.takePermits(10, 20)
-	if _, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10, Budget: 10}, new(scanner.Page)); err == nil {
+	f.backend.permits.takePermits(10)
+	f.backend.SetBudget(10)
+	if _, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10}, new(scanner.Page)); err == nil {
 		t.Fatal("a page was read while all permits were in use, expected a timeout")
 	}
 }

@@ -34,8 +34,6 @@ type PageQuery struct {
 	Cursor []byte
 	// MaxRowCount bounds the rows that the database reads.
 	MaxRowCount int
-	// Budget, unless 0, is the budget against which those rows count (I6).
-	Budget int
 	// AsOf is the last record that the origin had committed before the query.
 	AsOf keyspace.Index
 }

@@ -36,16 +36,6 @@ type Host interface {
 	GetSequenced() keyspace.Index
 }
 
-// Permits supplies the permits that misses leave (I6).
-type Permits interface {
-	// BorrowPermits asks for permits until count are available.
-	BorrowPermits(count int)
-	// UsePermits counts a read for each available permit, up to maxCount. The caller calls ReturnPermits after the reads.
-	UsePermits(maxCount int) (usedCount, budget int)
-	// ReturnPermits returns all that were available at the last call of UsePermits.
-	ReturnPermits()
-}
-
 // Options connects a Scanner to its origin.
 type Options struct {
 	Host        Host
@@ -74,6 +64,7 @@ type scan struct {
 	unservedTickCount int
 	restartCount      int
 	pacing            pacing
+	limiter           *Limiter
 	// failure is the error of the last page.
 	failure error
 }
@@ -97,7 +88,7 @@ func (s *Scanner) RenewScan(request status.WarmRequest) (status.OriginScan, erro
 		request.ScanID = wire.ScanID(s.env.Random().Uint64() | 1)
 	}
 	if s.scan == nil || s.scan.ScanID != request.ScanID || s.scan.Family != request.Family {
-		s.scan = &scan{streams: streamTable{}, pacing: newPacing()}
+		s.scan = &scan{streams: streamTable{}, pacing: newPacing(), limiter: NewLimiter(s.Permits)}
 	}
 	s.scan.WarmRequest = request
 	s.scan.expiresAt = s.env.Now().Add(status.WarmLease)
@@ -117,6 +108,7 @@ func (c *scan) buildStatus(estimatedRowCount uint64) status.OriginScan {
 	if c.pass != nil {
 		reached := c.pass.getLastCheckpoint()
 		progress.RowCount, progress.HasEnded = reached.rowCount, reached.isEnd
+		progress.IsBudgetLimited = !reached.isEnd && c.limiter.IsBudgetLimited()
 	}
 	if c.failure != nil {
 		progress.Failure = c.failure.Error()

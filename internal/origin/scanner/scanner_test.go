@@ -27,7 +27,6 @@ const (
 // testOrigin is the host, source and permits of a Scanner. A row's version is the index of its last record, plus 1.
 type testOrigin struct {
 	*testing.T
-	Permits
 	world   *rpctest.World
 	process *rpctest.Process
 	scanner *Scanner
@@ -55,7 +54,8 @@ func (o *testOrigin) restart() {
 }
 
 func (*testOrigin) CheckReady() error                   { return nil }
-func (*testOrigin) ReturnPermits()                      {}
+func (*testOrigin) BorrowPermits(int)                   {}
+func (*testOrigin) UsePermits(count int) (int, func())  { return count, func() {} }
 func (*testOrigin) EstimateRows(string) (uint64, error) { return testRowCount, nil }
 func (o *testOrigin) GetSequenced() keyspace.Index      { return o.sequenced }
 func (o *testOrigin) GetCommitted() keyspace.Offset {

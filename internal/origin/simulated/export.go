@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,8 @@ const (
 	// maxFilteredKeys bounds the base keys of an export that has filters, which
 	// take about 1.6 bytes per key.
 	maxFilteredKeys = 1 << 31
+	// permitBatchSize bounds the permits that an export takes at once.
+	permitBatchSize = 4096
 )
 
 // Export writes an export of the stopped origin in directory, at the last index
@@ -41,7 +44,7 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options host.Expor
 		return err
 	}
 	defer view.Close()
-	return exportView(ctx, fs, d.dataset, view, keyspace.Offset{LogID: d.GetLogID(), Index: d.GetTrimPoint()}, options)
+	return exportView(ctx, fs, d.dataset, view, keyspace.Offset{LogID: d.GetLogID(), Index: d.GetTrimPoint()}, options, nil)
 }
 
 // ExportBase writes the export of an origin that holds base, is bound to logID and
@@ -50,7 +53,7 @@ func ExportBase(ctx context.Context, fs vfs.FS, base dataset.Dataset, logID keys
 	if err := errors.Join(base.Validate(), logID.CheckShard(options.Shard), options.Validate(fs)); err != nil {
 		return err
 	}
-	return exportView(ctx, fs, base, nil, keyspace.Offset{LogID: logID}, options)
+	return exportView(ctx, fs, base, nil, keyspace.Offset{LogID: logID}, options, nil)
 }
 
 // exportRunning implements host.ExportFunc.
@@ -64,7 +67,35 @@ func (o *Origin) exportRunning(ctx context.Context, options host.ExportOptions) 
 	if err := o.WaitUntilSequenced(ctx, offset.Index); err != nil {
 		return offset, err
 	}
-	return offset, exportView(ctx, o.fs, o.database.dataset, view, offset, options)
+	return offset, exportView(ctx, o.fs, o.database.dataset, view, offset, options, newPermitSource(ctx, o.NewExportLimiter(options.RowsPerSecond)))
+}
+
+// permitSource waits for the permit of one row. It is nil for a stopped origin. Calls may overlap.
+type permitSource func() error
+
+func newPermitSource(ctx context.Context, limiter *host.ExportLimiter) permitSource {
+	var mutex sync.Mutex // guards remainingCount and err
+	var remainingCount int
+	var err error
+	return func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if remainingCount == 0 && err == nil {
+			var returnPermits func()
+			if remainingCount, returnPermits, err = limiter.AwaitPermits(ctx, permitBatchSize); err == nil {
+				returnPermits() // A simulated read takes place when the audit counts it.
+			}
+		}
+		remainingCount--
+		return err
+	}
+}
+
+func (s permitSource) awaitPermit() error {
+	if s == nil {
+		return nil
+	}
+	return s()
 }
 
 // exporter supplies the partitions of one export.
@@ -77,12 +108,13 @@ type exporter struct {
 	items   *dataset.PartitionIndex
 	// preloadedItems is the number of base items that are exported.
 	preloadedItems uint64
+	permits        permitSource
 }
 
 // exportView exports view at an offset that it includes and that is sequenced.
-func exportView(ctx context.Context, fs vfs.FS, base dataset.Dataset, view *rowstore.View, offset keyspace.Offset, options host.ExportOptions) error {
+func exportView(ctx context.Context, fs vfs.FS, base dataset.Dataset, view *rowstore.View, offset keyspace.Offset, options host.ExportOptions, permits permitSource) error {
 	e := &exporter{
-		partitionCount: options.PartitionCount, view: view, offset: offset,
+		partitionCount: options.PartitionCount, view: view, offset: offset, permits: permits,
 		dataset: base, items: dataset.NewPartitionIndex(options.PartitionCount), preloadedItems: options.CountPreloaded(base.Items),
 	}
 	return host.WriteExport(ctx, fs, options, host.ExportSource{Offset: offset, BuildFilter: e.buildFilter, ScanEntries: e.scanEntries})
@@ -93,6 +125,9 @@ func exportView(ctx context.Context, fs vfs.FS, base dataset.Dataset, view *rows
 func (e *exporter) scanEntries(partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
 	writtenFamilies := map[uint64]uint8{} // for each preloaded item, a bit per family
 	err := e.scanRows(partition, func(key []byte, row origin.Row) error {
+		if err := e.permits.awaitPermit(); err != nil {
+			return err
+		}
 		if familyIndex, item, isBase := e.dataset.ParseKey(key); isBase {
 			if item >= e.preloadedItems {
 				return nil
@@ -111,6 +146,9 @@ func (e *exporter) scanEntries(partition keyspace.Partition, visit func(*keyspac
 	for key := range e.items.ListKeysByHash(partition, e.preloadedItems) {
 		if writtenFamilies[key.GetItem()]&(1<<key.GetFamilyIndex()) != 0 {
 			continue
+		}
+		if err := e.permits.awaitPermit(); err != nil {
+			return err
 		}
 		entry.Key = dataset.AppendKey(entry.Key[:0], key.GetFamilyIndex(), key.GetItem())
 		entry.Value = e.dataset.AppendFamilyValue(entry.Value[:0], key.GetFamilyIndex(), entry.Key)

@@ -179,6 +179,8 @@ func (fs cancellingFS) Rename(from, to string) error {
 func TestExportEndpoint(t *testing.T) {
 	h := startHarness(t, nil)
 	version := h.startClient().writeKey("key", []byte("a")).Version
+	h.startClient().joinShares(0, 1).link.Send(&wire.PermitLoan{Count: 22})
+	h.world.Run(5 * time.Millisecond)
 	mux := http.NewServeMux()
 	h.origin.RegisterRoutes(mux)
 	server := httptest.NewServer(mux)
@@ -197,6 +199,9 @@ func TestExportEndpoint(t *testing.T) {
 	}
 	if entries, _ := readExport(t, h.fs, testExport, 1); len(entries) != 22 || entries["key"] != formatEntry(keyspace.KindValue, version, []byte("a")) {
 		t.Fatalf("export has %d entries and key is %q, expected 22 with the written key", len(entries), entries["key"])
+	}
+	if readCount := h.origin.Audit.GetReport(0).ReadsTotal; readCount != 22 {
+		t.Fatalf("the audit has %d reads, expected one for each of the 22 rows", readCount)
 	}
 }
 

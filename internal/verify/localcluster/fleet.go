@@ -152,28 +152,39 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
-	defer cancel()
+	firstStartPath := filepath.Join(f.directory, dataDirectoryName, firstStartFileName)
+	_, err = os.Stat(firstStartPath)
+	needsPreload := err == nil && f.config.Preload > 0
 	if err := f.startRoles(pki.RoleLog, pki.RoleOrigin, pki.RoleAdmission); err != nil {
 		return err
 	}
-	if stored == nil && f.config.Preload > 0 && f.config.Postgres != nil {
+	if needsPreload && f.config.Postgres != nil {
 		if err := f.preloadFromRunningOrigin(ctx); err != nil {
 			return err
 		}
 	}
+	ctx, cancel := limitStartTime(ctx)
+	defer cancel()
 	if err := f.startRoles(pki.RoleCache, pki.RoleGateway); err != nil {
 		return err
 	}
 	if err := f.waitForStart(ctx); err != nil {
 		return err
 	}
-	if stored == nil && f.config.Preload > 0 {
+	if needsPreload {
 		if err := f.WaitUntilWarm(ctx, f.GetProcesses(pki.RoleCache)); err != nil {
 			return err
 		}
 	}
+	if err := os.RemoveAll(firstStartPath); err != nil {
+		return err
+	}
 	return writeJSONFile(filepath.Join(f.directory, ManifestFileName), Manifest{f.processes})
+}
+
+// limitStartTime bounds a wait for processes. The budget, not this limit, decides how long a preload takes.
+func limitStartTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the fleet is not ready after %v", startTimeout))
 }
 
 // checkDatabases fails where an origin would wait for its database.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/security/pki"
@@ -75,8 +76,11 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 
 // ExportOrigin makes each running origin write its export to one new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
+	operator := operate.Operator{Client: &status.Client{HTTP: f.httpClient}, Progress: f.progress}
 	for _, origin := range f.GetProcesses(pki.RoleOrigin) {
-		if err := host.RequestExport(ctx, f.httpClient, origin.HTTPAddr, f.newExportOptions(exportDirectory)); err != nil {
+		if err := operator.FollowExport(ctx, status.Member{HTTPAddr: origin.HTTPAddr}, func() error {
+			return host.RequestExport(ctx, f.httpClient, origin.HTTPAddr, f.newExportOptions(exportDirectory))
+		}); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/security/pki"
@@ -25,7 +26,9 @@ const (
 	stagingDirectoryName = "data.incomplete"
 	layoutFileName       = "layout.json"
 	layoutFormatVersion  = 1
-	preloadRowsPerSecond = 200_000
+	preloadRowsPerSecond = origin.MaxBudget
+	// firstStartFileName exists in the data directory until one start, with its preload, has completed.
+	firstStartFileName = "first-start"
 )
 
 type layoutFile struct {
@@ -99,6 +102,9 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 	if err := writeJSONFile(filepath.Join(staging, layoutFileName), layoutFile{layoutFormatVersion, f.config.Layout}); err != nil {
 		return err
 	}
+	if err := fileutil.WriteFile(filepath.Join(staging, firstStartFileName), nil); err != nil {
+		return err
+	}
 	return fileutil.Rename(staging, filepath.Join(f.directory, dataDirectoryName))
 }
 
@@ -127,7 +133,9 @@ func (f *Fleet) preloadNodes(ctx context.Context, originDirectories []string, ex
 // preloadFromRunningOrigin is preloadNodes for an origin that exports only while it runs.
 func (f *Fleet) preloadFromRunningOrigin(ctx context.Context) error {
 	exportDirectory := filepath.Join(f.directory, "preload")
-	if err := errors.Join(os.RemoveAll(exportDirectory), f.WaitUntilReady(ctx, f.GetProcesses(pki.RoleOrigin))); err != nil {
+	startContext, cancel := limitStartTime(ctx)
+	defer cancel()
+	if err := errors.Join(os.RemoveAll(exportDirectory), f.WaitUntilReady(startContext, f.GetProcesses(pki.RoleOrigin))); err != nil {
 		return err
 	}
 	if err := f.ExportOrigin(ctx, exportDirectory); err != nil {

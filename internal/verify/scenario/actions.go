@@ -79,6 +79,9 @@ var actions = map[string]action{
 	"kill_scan":  {perform: (*invocation).killScan},
 	"wait_scan":  {perform: (*invocation).waitForScan},
 
+	"raise_budget": {required: "count", perform: (*invocation).setBudget},
+	"reset_budget": {perform: (*invocation).setBudget},
+
 	"cut":        {required: "routes", perform: (*invocation).blockRoutes},
 	"heal":       {perform: (*invocation).blockRoutes},
 	"add_load":   {required: "load", perform: (*invocation).setLoad},

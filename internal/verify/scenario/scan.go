@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
+	"strconv"
 	"strings"
 )
 
@@ -19,14 +20,30 @@ type scanCommand struct {
 	err    error
 }
 
+// getScaledCount returns the step's count, which is a rate, at the scenario's size.
+func (i *invocation) getScaledCount() int {
+	if i.scenario.Size == SizeSmall {
+		return int(math.Ceil(float64(i.step.Count) * i.scenario.LoadScale))
+	}
+	return i.step.Count
+}
+
+// setBudget runs lodestar budget with the configured budget plus the step's count.
+func (i *invocation) setBudget(ctx context.Context) error {
+	budget := i.scenario.Fleet.OriginBudget + i.getScaledCount()
+	i.fleetBudget = max(i.fleetBudget, budget)
+	command := exec.CommandContext(ctx, i.executable, "budget", "--dir", i.directory, "--reply-timeout=20s", strconv.Itoa(budget))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("lodestar budget %d: %w: %s", budget, err, output)
+	}
+	return nil
+}
+
 func (i *invocation) startScan(ctx context.Context) error {
 	i.stopScan()
 	arguments := []string{"warm", "--dir", i.directory}
-	if rowsPerSecond := float64(i.step.Count); rowsPerSecond > 0 {
-		if i.scenario.Size == SizeSmall {
-			rowsPerSecond *= i.scenario.LoadScale
-		}
-		arguments = append(arguments, fmt.Sprintf("--rows-per-second=%.0f", math.Ceil(rowsPerSecond)))
+	if i.step.Count > 0 {
+		arguments = append(arguments, fmt.Sprint("--rows-per-second=", i.getScaledCount()))
 	}
 	ctx, kill := context.WithCancel(context.WithoutCancel(ctx))
 	scan := &scanCommand{kill: kill, exited: make(chan struct{})}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scoring"
 )
@@ -27,7 +28,8 @@ func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scori
 	scored := &scoring.Window{
 		Name: window.Name, Filter: filter, Score: r.scoreFilter(index, filter), History: r.history,
 		Start: r.marks[markStart], FaultAt: r.marks[markFault], PeakRate: r.peakRate,
-		OriginReads: r.monitor.audits.CountReads(filter.From, filter.To), OriginBudget: fleet.OriginBudget,
+		OriginReads:  r.monitor.audits.CountReads(filter.From, filter.To),
+		OriginBudget: max(fleet.OriginBudget, int(checker.FindBudget(r.monitor.audits.GetAudits(), filter.From))),
 	}
 	if len(window.Regions) > 0 {
 		scored.PeakRate *= float64(len(window.Regions)) / float64(fleet.Regions)
