@@ -186,8 +186,8 @@ components:
       properties:
         status:
           type: integer
-          enum: [413, 421, 503]
-          description: 413 if the batch's values exceed 4 MiB with this one; 421 for a key outside the node's shard; 503 if the read was refused.
+          enum: [400, 413, 421, 503]
+          description: 400 if the origin rejects the key; 413 if the batch's values exceed 4 MiB with this one; 421 for a key outside the node's shard; 503 if the read was refused.
         retry_after_ms: { type: integer, minimum: 1 }
         error: { type: string }
   responses:

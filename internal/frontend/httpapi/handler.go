@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 
 	"example.com/lodestar/internal/clock"
@@ -43,7 +44,7 @@ type handler struct {
 // the listener for server to serve, which holds the connections of listener within budget.
 func Attach(server *http.Server, mux *http.ServeMux, listener net.Listener, options Options) net.Listener {
 	registerRoutes(mux, options)
-	server.Handler, server.ConnContext, server.ConnState = markRequestStart(preserveKeyPaths(mux)), addConnectionToContext, markRequestEnd
+	server.Handler, server.ConnContext, server.ConnState = markRequestStart(rejectAmbiguousFraming(preserveKeyPaths(mux))), addConnectionToContext, markRequestEnd
 	return newLimitedListener(listener, options.Budget)
 }
 
@@ -71,16 +72,26 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 }
 
 // preserveKeyPaths routes key requests past the path cleaning of mux, which
-// redirects /v1/keys/a//b and /v1/keys/a/../b to the URL of another key.
+// redirects /v1/keys/a//b and /v1/keys/a/../b to the URL of another key. It rejects the other
+// paths that mux would redirect, and a key route behind a prefix, whose 404 would read as an absent key.
 func preserveKeyPaths(mux *http.ServeMux) http.Handler {
 	keysHandler, _ := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: keysPath}})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, keysPath) {
+		switch requestPath := request.URL.Path; {
+		case strings.HasPrefix(requestPath, keysPath):
 			keysHandler.ServeHTTP(writer, request)
-		} else {
+		case !isCleanPath(requestPath) || strings.Contains(requestPath, keysPath):
+			writeError(writer, http.StatusBadRequest, fmt.Sprintf(
+				"path is %.64q, expected a route such as %s{key} at its start; check the base URL for a trailing slash or a prefix", requestPath, keysPath))
+		default:
 			mux.ServeHTTP(writer, request)
 		}
 	})
+}
+
+func isCleanPath(requestPath string) bool {
+	cleaned := path.Clean(requestPath)
+	return requestPath == cleaned || requestPath == cleaned+"/"
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,7 +12,7 @@ const (
 	maxHeaderLines = 100
 	// serverBufferBytes is the size of net/http's read buffer.
 	serverBufferBytes = 4 << 10
-	// maxBufferedReadBytes bounds the lines that net/http parses before the next check.
+	// maxBufferedReadBytes is the size of the buffer from which net/http gets single lines.
 	maxBufferedReadBytes = 512
 )
 
@@ -29,12 +28,7 @@ func (c *limitedConn) readWithinHeaderLimit(destination []byte) (int, error) {
 		_ = c.CloseWrite()
 		return 0, io.EOF
 	}
-	if len(destination) <= serverBufferBytes {
-		destination = destination[:min(len(destination), maxBufferedReadBytes)]
-	}
-	size, err := c.Conn.Read(destination)
-	if isInHeader {
-		c.headerLineCount.Add(int64(bytes.Count(destination[:size], []byte{'\n'})))
-	}
+	size, err := c.readLine(destination)
+	c.recordLine(destination[:size], isInHeader || len(destination) == 1)
 	return size, err
 }

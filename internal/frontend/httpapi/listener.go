@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -49,7 +50,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		connection := &limitedConn{Conn: socket, listener: l}
+		connection := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes)}
 		connection.recordActivity()
 		if l.admitConnection(connection) || l.evictIdleConnection() && l.admitConnection(connection) {
 			return connection, nil
@@ -102,6 +103,13 @@ type limitedConn struct {
 	isInRequest atomic.Bool
 	// headerLineCount counts the lines received since then.
 	headerLineCount atomic.Int64
+	// hasTransferEncoding is true if one of those lines is a Transfer-Encoding header.
+	hasTransferEncoding atomic.Bool
+
+	// Only Read uses the fields below. linePrefix[:linePrefixBytes] starts the current header line.
+	reader          *bufio.Reader
+	linePrefix      [len(transferEncodingPrefix)]byte
+	linePrefixBytes int
 }
 
 func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(time.Since(processStart))) }
@@ -161,6 +169,7 @@ func markRequestEnd(socket net.Conn, state http.ConnState) {
 	if state == http.StateIdle {
 		connection := socket.(*limitedConn)
 		connection.headerLineCount.Store(0)
+		connection.hasTransferEncoding.Store(false)
 		connection.isInRequest.Store(false)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -36,7 +37,12 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	}
 
 	f := startFixtureWith(t, newTestAuthenticator())
-	f.node.SetInterceptor(interceptByKey)
+	f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+		if string(request.Key) == "invalid" {
+			return frontend.Result{Status: frontend.StatusInvalid, Reason: "no table has this key"}, true
+		}
+		return interceptByKey(request)
+	})
 	f.node.Put("hit", "\x00\xff")
 	check := func(expectedStatus int, method, target, body string, headerPairs ...string) {
 		t.Helper()
@@ -100,7 +106,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		check(expectedStatus, http.MethodGet, batchPath+"?"+form, "", headerPairs...)
 		check(expectedStatus, http.MethodPost, batchPath, form, headerPairs...)
 	}
-	checkBatch(200, "key=hit&key=none&key=busy&key=old&key=huge&allow_stale=true&strict=false")
+	checkBatch(200, "key=hit&key=none&key=busy&key=old&key=huge&key=foreign&key=invalid&allow_stale=true&strict=false")
 	checkBatch(400, "key=")
 	checkBatch(401, "key=hit", "Authorization", "")
 	checkBatch(403, "key=hit", "Authorization", "Bearer secret-m")

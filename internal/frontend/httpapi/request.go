@@ -143,7 +143,7 @@ func newBodySizeError(quantity string, size int) error {
 
 // readBody reads up to keyspace.MaxValueBytes into memory that it reserves in account. quantity names the size in an error.
 func readBody(request *http.Request, account *quota.Account, quantity string) ([]byte, error) {
-	// net/http removes Transfer-Encoding from an HTTP/1.0 request, whose body then reads as empty.
+	// net/http reads such a body as empty.
 	if !request.ProtoAtLeast(1, 1) && len(request.Header["Content-Length"]) == 0 {
 		return nil, newStatusError(http.StatusLengthRequired, "an HTTP/1.0 body needs Content-Length; send that header, or use HTTP/1.1 for a chunked body")
 	}
