@@ -71,7 +71,8 @@ var commandScripts = map[string][]string{
 		"MULTI", "+OK", "EXEC", "[]", "MULTI", "+OK", "GET hit", "+QUEUED", "DISCARD", "+OK", "GET hit", "h",
 	},
 	"failed transactions": {
-		"MULTI", "+OK", "GET hit", "+QUEUED", "GET busy", "+QUEUED", "GET miss", "+QUEUED", "EXEC", "-RETRYAFTER 40 over budget",
+		"MULTI", "+OK", "GET hit", "+QUEUED", "GET busy", "+QUEUED", "GET miss", "+QUEUED", "EXEC", "[h -RETRYAFTER 40 over budget mm]",
+		"MULTI", "+OK", "MGET hit busy", "+QUEUED", "PING", "+QUEUED", "EXEC", "[-RETRYAFTER 40 over budget +PONG]",
 		"MULTI", "+OK", "SET k v", "-ERR MULTI accepts only reads...", "GET hit", "+QUEUED", "EXEC", "-EXECABORT ...", "GET k", "nil",
 		"MULTI", "+OK", "NOPE", "-ERR unknown ...", "EXEC", "-EXECABORT ...",
 	},
@@ -159,13 +160,13 @@ func TestMalformedInputClosesOnlyItsConnection(t *testing.T) {
 	bystander.expect("nil")
 }
 
-// echoHandler returns its first input, and closes the stream.
+// echoHandler returns its input until the client closes.
 type echoHandler struct{ stream multiplex.Stream }
 
 func (h echoHandler) ServeStream() {
 	buffer := make([]byte, 64)
-	if size, err := h.stream.Read(buffer); size > 0 || err != nil {
-		_ = h.stream.Write(buffer[:size])
+	size, err := h.stream.Read(buffer)
+	if _ = h.stream.Write(buffer[:size]); err != nil {
 		h.stream.Close()
 	}
 }
@@ -188,4 +189,5 @@ func TestNativeHandOver(t *testing.T) {
 	client.expect("nil", "+OK", "+write 2")
 	client.sendRaw("+echoed\r\n")
 	client.expect("+echoed")
+	_ = client.socket.Close()
 }

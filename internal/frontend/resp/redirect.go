@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -68,7 +69,9 @@ func (c *connection) redirectCommand(keys [][]byte, size int) executionStatus {
 		return statusNeedsPlacement
 	default:
 		if target := findLiveNode(options.OtherShards.GetPlacement(shardIndex), options.Node.GetMember().Region, slot); target != nil {
-			errorReply = appendErrorf(nil, "MOVED %d %s", slot, target.RESPAddr)
+			// Clients split the address at its last colon, so an IPv6 host has no brackets.
+			host, port, _ := net.SplitHostPort(target.RESPAddr)
+			errorReply = appendErrorf(nil, "MOVED %d %s:%s", slot, host, port)
 		}
 	}
 	c.rejectCommand(size, errorReply)

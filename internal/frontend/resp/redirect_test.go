@@ -52,6 +52,13 @@ func TestKeyOfAnotherShardIsRedirected(t *testing.T) {
 	client.expect("-MOVED 15495 h:1")
 }
 
+func TestRedirectHasNoBracketsAroundAnIPv6Host(t *testing.T) {
+	client, others := startFirstShard(t)
+	others.latest.Store(makeShardMap(1, 0, makeNode("owner", "r0", "[::1]:2", true)))
+	client.send("GET a")
+	client.expect("-MOVED 15495 ::1:2")
+}
+
 func TestSlotMapWaitsForOtherShardsOnlyWhileTheyLoad(t *testing.T) {
 	client, others := startFirstShard(t)
 	client.send("CLUSTER SLOTS", "GET a")

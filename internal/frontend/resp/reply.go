@@ -28,7 +28,7 @@ var replyPools [maxPooledKeyCount + 1]sync.Pool
 // results of operations.
 //
 // A group is a run of replies that one failure replaces as a whole: a single
-// command, or EXEC with its queued commands. Its first reply represents it.
+// command, or a caching EXEC with its queued commands. Its first reply represents it.
 type reply struct {
 	next, group *reply
 	mailbox     *mailbox

@@ -97,9 +97,10 @@ func (c *connection) newQueuedReply(definition *command, arguments [][]byte, opt
 	return r, c.reserveMemory(r.reservedBytes)
 }
 
-// executeTransaction starts the queued commands as one group, so that one refused read is the whole reply.
+// executeTransaction starts the queued commands. As in Redis, a command's error is its element of the reply.
+// A caching transaction is one group instead: rueidis releases the callers that wait for an MGET only if EXEC itself fails.
 func (c *connection) executeTransaction(w *workspace) {
-	group := c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
+	header := c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
 	for queued := &c.transaction.replies; queued.head != nil; {
 		r := queued.pop()
 		w.keys = w.keys[:0]
@@ -107,6 +108,10 @@ func (c *connection) executeTransaction(w *workspace) {
 			w.keys = append(w.keys, r.operations[index].request.Key)
 		}
 		w.lookup.reset(w.lookup.receivedAt, w.keys)
+		group := r
+		if c.transaction.isCaching {
+			group = header
+		}
 		c.pipeline.startReply(r, group, &w.lookup)
 	}
 	c.transaction = nil
