@@ -69,8 +69,8 @@ func (c *connection) serveInput(now time.Time) error {
 		in.connection = c
 	}
 	in.now = now
-	err := in.handleBuffered()
-	if err == nil {
+	isDrained, err := in.handleBuffered()
+	if isDrained {
 		err = in.serveSocket()
 	}
 	in.submit()
@@ -84,13 +84,14 @@ func (c *connection) serveInput(now time.Time) error {
 	return err
 }
 
+// serveSocket requires drained input, because receive overwrites the buffer.
 func (in *input) serveSocket() error {
-	for readCount := 0; readCount < maxTurnReadCount && !in.isBlocked(); readCount++ {
+	for readCount := 0; readCount < maxTurnReadCount; readCount++ {
 		if err := in.receive(); err != nil {
 			return err
 		}
 		isBufferFull := len(in.unread) == len(in.buffer)
-		if err := in.handleBuffered(); err != nil || !isBufferFull {
+		if isDrained, err := in.handleBuffered(); !isDrained || !isBufferFull {
 			return err
 		}
 		in.submit()
@@ -157,15 +158,16 @@ func (in *input) selectShedding(queueDelay time.Duration, size int) shedding {
 	}
 }
 
-// handleBuffered works until no complete request is left, or the connection is blocked.
-func (in *input) handleBuffered() (err error) {
+// handleBuffered works until no complete request is left, or the connection is blocked. isDrained
+// means the former: only unread then aliases the buffer. A later isBlocked cannot tell which it was.
+func (in *input) handleBuffered() (isDrained bool, err error) {
 	for hasFrame := true; !in.isBlocked(); {
 		isPageDecoded := in.page != nil && len(in.decoder.data) == 0
 		switch {
 		case in.readCount == maxBatchKeys || in.readCount > 0 && (!hasFrame || err != nil || isPageDecoded):
 			in.answerPrefix()
 		case err != nil || !hasFrame:
-			return err
+			return err == nil, err
 		case isPageDecoded:
 			in.output.endPage(in.page, in.now)
 			in.page = nil
@@ -175,10 +177,10 @@ func (in *input) handleBuffered() (err error) {
 			hasFrame, err = in.handleNextFrame()
 		}
 		if flushErr := in.flushIfFull(); flushErr != nil {
-			return flushErr
+			return false, flushErr
 		}
 	}
-	return err
+	return false, err
 }
 
 func (in *input) flushIfFull() error {

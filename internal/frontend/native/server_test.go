@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +31,8 @@ const (
 )
 
 var writeGrant = auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant()
+
+func TestMain(m *testing.M) { os.Exit(frontendtest.RunWithEachSocketKind(m)) }
 
 func newTestServer(node frontend.Node, budgetBytes int64) *Server {
 	server := NewServer(node, frontend.NewBufferBudget(budgetBytes), slog.New(slog.DiscardHandler))
@@ -62,9 +65,15 @@ func connectClient(t testing.TB, server *Server) *testClient {
 	requireNoError(t, err)
 	ctx, shutDown := context.WithCancel(context.Background())
 	client := &testClient{t, conn, NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes), shutDown, make(chan struct{})}
+	loop, err := multiplex.NewLoop()
+	requireNoError(t, err)
+	loop.Attach(frontendtest.WrapSocket(serverConn), func(stream multiplex.Stream) multiplex.Handler {
+		return server.Adopt(ctx, stream, writeGrant, int(Version1))
+	})
+	loop.Stop()
 	go func() {
 		defer close(client.served)
-		server.serveConn(ctx, serverConn, Version1)
+		loop.Run(func() bool { return false })
 	}()
 	t.Cleanup(client.close)
 	return client

@@ -110,11 +110,15 @@ func (d *command) getKeys(arguments [][]byte) [][]byte {
 // validateFrame checks a command against its definition, which may be nil, and the
 // request limits. It checks an incomplete command as far as it is known.
 func validateFrame(definition *command, f *frame, arguments [][]byte) error {
+	nameBytes := len(f.name)
+	if f.name == nil {
+		nameBytes = f.pendingBytes
+	}
 	switch {
 	case f.argumentCount > keyspace.MaxKeysPerCommand:
 		return keyspace.CheckKeyCount(f.argumentCount)
-	case f.name == nil && f.pendingBytes > keyspace.MaxKeyBytes:
-		return fmt.Errorf("unknown command with a name of %d bytes", f.pendingBytes)
+	case nameBytes > keyspace.MaxKeyBytes:
+		return fmt.Errorf("unknown command with a name of %d bytes", nameBytes)
 	case f.name == nil:
 		return nil
 	case definition == nil:

@@ -28,7 +28,7 @@ func (c *connection) executeCommands(verdict admission) executionStatus {
 	switch {
 	case !c.canExecute():
 		return statusBlocked
-	case len(c.input.getUnexecuted()) == 0:
+	case len(c.input.getBuffered()) == 0:
 		return statusNeedsInput
 	}
 	// Commands that were delayed by backpressure, not by the node, start their timeout now.
@@ -262,7 +262,7 @@ func (c *connection) handleIncomplete(partial *frame, err error) executionStatus
 
 func (c *connection) discardInput() executionStatus {
 	discard := &c.input.discard
-	size, err := discard.skip(c.input.getUnexecuted())
+	size, err := discard.skip(c.input.getBuffered())
 	switch {
 	case err != nil:
 		return c.failProtocol(err)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	testTimeout         = time.Minute
 )
 
+func TestMain(m *testing.M) { os.Exit(frontendtest.RunWithEachSocketKind(m)) }
+
 // fixture is a server over a fake node. Its cleanup fails the test if memory stays reserved.
 type fixture struct {
 	t       testing.TB
@@ -38,7 +41,9 @@ type fixture struct {
 
 func startFixture(t testing.TB, budgetBytes int64, adjustments ...func(*Options)) *fixture {
 	t.Helper()
-	return startListeningFixture(t, budgetBytes, func(listener net.Listener) net.Listener { return listener }, adjustments...)
+	return startListeningFixture(t, budgetBytes, func(listener net.Listener) net.Listener {
+		return frontendtest.WrappingListener{Listener: listener, Wrap: frontendtest.WrapSocket}
+	}, adjustments...)
 }
 
 func startListeningFixture(t testing.TB, budgetBytes int64, wrap func(net.Listener) net.Listener, adjustments ...func(*Options)) *fixture {

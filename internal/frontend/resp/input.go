@@ -33,7 +33,16 @@ type input struct {
 	inlineBuffer [inlineBufferBytes]byte
 }
 
-func (i *input) getUnexecuted() []byte { return i.buffer[i.offset:] }
+// getBuffered returns the next input, which may start within a discarded command. It must not be parsed.
+func (i *input) getBuffered() []byte { return i.buffer[i.offset:] }
+
+// getUnexecuted returns the next input if a command starts there, and otherwise nil.
+func (i *input) getUnexecuted() []byte {
+	if i.discard.isActive {
+		return nil
+	}
+	return i.getBuffered()
+}
 
 func (i *input) consume(size int) { i.offset += size }
 
@@ -52,7 +61,7 @@ func (i *input) isBorrowed() bool { return i.reserved == nil && cap(i.buffer) > 
 // receive adds available input, and reports whether there was any. It uses loan until
 // returnBuffer, unless a large command is in progress.
 func (i *input) receive(loan []byte) bool {
-	switch unexecuted := i.getUnexecuted(); {
+	switch unexecuted := i.getBuffered(); {
 	case cap(loan) > inlineBufferBytes && len(unexecuted) < cap(loan)/2:
 		i.moveTo(loan, nil)
 	case i.offset > 0:
@@ -83,7 +92,7 @@ func (i *input) readStream(destination []byte) int {
 
 // returnBuffer ends a turn. It moves the unexecuted input to the smallest memory of the connection's own.
 func (i *input) returnBuffer() {
-	switch size := len(i.getUnexecuted()); {
+	switch size := len(i.getBuffered()); {
 	case size < inlineBufferBytes:
 		i.moveTo(i.inlineBuffer[:0], nil)
 	case i.isBorrowed():
@@ -99,7 +108,7 @@ func (i *input) moveToReserved(size int) {
 }
 
 func (i *input) moveTo(destination []byte, reserved *buffer) {
-	destination = append(destination, i.getUnexecuted()...)
+	destination = append(destination, i.getBuffered()...)
 	i.buffer, i.offset = destination, 0
 	i.reserved.recycle()
 	i.reserved = reserved

@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,8 +16,8 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/network/multiplex"
 )
 
 // observingNode calls observe before each ReadLocal.
@@ -136,18 +134,15 @@ func (l smallBufferListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	tcp := socket.(*net.TCPConn)
-	secured := tls.Server(multiplex.NewConn(tcp), l.config)
+	secured := tls.Server(frontendtest.WrapSocket(tcp), l.config)
 	return secured, errors.Join(tcp.SetWriteBuffer(64<<10), secured.HandshakeContext(context.Background()))
 }
 
 func TestLoopServesTLS(t *testing.T) {
-	certificates := httptest.NewTLSServer(nil)
-	defer certificates.Close()
+	serverConfig, config := frontendtest.NewTLSConfigs()
 	f := startListeningFixture(t, defaultBudgetBytes, func(listener net.Listener) net.Listener {
-		return smallBufferListener{listener, certificates.TLS}
+		return smallBufferListener{listener, serverConfig}
 	})
-	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "example.com"}
-	config.RootCAs.AddCert(certificates.Certificate())
 	clients := connectMany(f, 6)
 	for _, client := range clients {
 		secured := tls.Client(client.socket, config)

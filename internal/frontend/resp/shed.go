@@ -29,9 +29,9 @@ var overloadReplies = func() (replies [16][]byte) {
 func (c *connection) shouldShedInput(queueDelay time.Duration) bool {
 	shedder, now := c.server.options.Shedder, c.loop.getRoundTime()
 	if c.pipeline.isFailover {
-		return shedder.ShouldShedFailoverInput(now, queueDelay, len(c.input.getUnexecuted()))
+		return shedder.ShouldShedFailoverInput(now, queueDelay, len(c.input.getBuffered()))
 	}
-	return shedder.ShouldShedInput(now, queueDelay, len(c.input.getUnexecuted()))
+	return shedder.ShouldShedInput(now, queueDelay, len(c.input.getBuffered()))
 }
 
 // shedNext refuses the next command if it is a complete data command outside a transaction.

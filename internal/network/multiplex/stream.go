@@ -29,6 +29,7 @@ type Stream interface {
 	Read(destination []byte) (int, error)
 	// Write keeps a copy of what it cannot send now. The handler bounds that with GetUnsentBytes.
 	Write(data []byte) error
+	// GetUnsentBytes may fall between any two calls, also within one turn.
 	GetUnsentBytes() int
 	// GetQueueDelay returns how long the input that Read would return has waited, in the
 	// socket's buffer and for the loop. Behind earlier input, it is the age of the backlog.
