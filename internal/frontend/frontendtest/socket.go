@@ -3,7 +3,6 @@ package frontendtest
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,9 +20,9 @@ import (
 var usesBlockingSockets bool
 
 // RunWithEachSocketKind runs the tests on sockets that a multiplex.Loop polls, and then on
-// those for which it uses goroutines. Fuzzing and benchmarks run once. It returns the exit code.
+// those for which it uses goroutines. It returns the exit code.
 func RunWithEachSocketKind(m *testing.M) int {
-	if code := m.Run(); code != 0 || flag.Lookup("test.fuzz").Value.String()+flag.Lookup("test.bench").Value.String() != "" {
+	if code := m.Run(); code != 0 {
 		return code
 	}
 	usesBlockingSockets = true
