@@ -33,15 +33,19 @@ const (
 	codeWALRemoved            = "58P01"
 )
 
-// sessionSettings make a value's text the same whether it is decoded, read or exported, and undo defaults that would end a session.
+// sessionSettings are what the origin's protocol and the syntax of its parameters need, and undo defaults that would
+// end a session. They also reach the defaults and triggers of a write, which must store what they do in an ordinary session.
 var sessionSettings = map[string]string{
-	"client_encoding": "UTF8", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC",
-	"extra_float_digits": "3", "bytea_output": "hex", "array_nulls": "on", "row_security": "off", "jit": "off", "client_min_messages": "warning",
-	"default_transaction_isolation": "read committed", "idle_session_timeout": "0", "statement_timeout": "0",
+	"client_encoding": "UTF8", "array_nulls": "on", "jit": "off", "client_min_messages": "warning",
+	"idle_session_timeout": "0", "statement_timeout": "0",
 }
 
-// querySettings are for all connections but the writer's. No object that another role can create is on their path.
-var querySettings = map[string]string{"search_path": "pg_catalog, pg_temp"}
+// querySettings are for all connections but the writer's. No object that another role can create is on their path. They make
+// a value's text the same whether it is decoded, read or exported, and a session with any settings reads that text as the same value.
+var querySettings = map[string]string{
+	"search_path": "pg_catalog, pg_temp", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC",
+	"extra_float_digits": "3", "bytea_output": "hex", "row_security": "off", "default_transaction_isolation": "read committed",
+}
 
 // ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.
 var ignoredParameters = []string{

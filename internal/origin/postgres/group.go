@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
 )
@@ -69,6 +70,9 @@ func (g *group) isFull() bool {
 func (g *group) setOutcomes() {
 	for _, write := range g.writes {
 		change := &g.changes[write.changeIndex]
+		if write.IsDelete && change.GetKind() == keyspace.KindValue {
+			continue // A trigger has kept or restored the value.
+		}
 		write.outcome.Store(&origin.Outcome{
 			Status: wire.WriteSequenced, Version: change.Version, Index: change.Index, Existed: write.existed,
 			IsRewritten: change.GetKind() != write.GetKind() || !bytes.Equal(change.Value, write.Value),

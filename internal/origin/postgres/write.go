@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	reasonNoChange    = "PostgreSQL committed the write without a change to the key, or a gap followed it"
+	reasonNoChange    = "PostgreSQL committed the write's transaction, but a trigger skipped or undid the write, or a gap followed it"
 	reasonUnconfirmed = "PostgreSQL did not confirm the write, or warned at its commit"
 )
 
 // transientClasses are the SQLSTATE classes after which the same write may succeed.
 var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 
-// pendingWrite is one transaction: a message that names it, and then its change.
+// pendingWrite is one transaction: a message that names it, its change, and a check of the table's definition.
 type pendingWrite struct {
 	origin.Write
 	id       uint64
@@ -31,8 +31,8 @@ type pendingWrite struct {
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
-	// rowCount is the result of the change.
-	rowCount int64
+	// isSkipped is set if the results show that a SET wrote no row, or that a delete left a value.
+	isSkipped bool
 	// isDurable is set once the commit has returned without a warning. A cancelled wait for a standby only warns.
 	isDurable bool
 	// The decoder sets existed and the applier outcome, before any later marker is applied.
@@ -63,6 +63,7 @@ func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 		}
 		for index, write := range pending {
 			s.writer.pending.Delete(write.id)
+			write.refuseIfOutdated(s.getViews())
 			outcomes[index] = write.getOutcome(err == nil)
 		}
 		return outcomes
@@ -75,12 +76,20 @@ func (w *pendingWrite) getOutcome(hasEvidence bool) origin.Outcome {
 		return *w.rejection
 	case !hasEvidence || !w.isDurable:
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonUnconfirmed}
-	case applied != nil:
+	case applied != nil && !w.isSkipped:
 		return *applied
-	case !w.IsDelete && !w.existed.Load() && w.rowCount == 0:
-		return origin.Outcome{Status: wire.WriteInvalid, Reason: w.family.ExplainUnwrittenKey()}
 	default:
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonNoChange}
+	}
+}
+
+// refuseIfOutdated turns an error into a refusal if views, which are from after the write, show that its table was altered.
+func (w *pendingWrite) refuseIfOutdated(views familyViews) {
+	if w.rejection == nil || w.rejection.Status != wire.WriteInvalid || w.family == nil {
+		return
+	}
+	if view := views[w.family.Settings.GetFamily()]; view == nil || view.Family != w.family.Family {
+		w.reject(wire.WriteRefused, fmt.Errorf("%w: %s", errSchemaChanged, w.family.TableName))
 	}
 }
 
@@ -96,13 +105,13 @@ func (w *pendingWrite) parseRow(views familyViews) bool {
 		return false
 	}
 	if err == nil {
+		w.family = family
 		w.row, err = family.ParseWrite(&w.Write)
 	}
 	if err != nil {
 		w.reject(wire.WriteInvalid, err)
 		return false
 	}
-	w.family = family
 	return true
 }
 
@@ -110,12 +119,14 @@ func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
 	keyArguments := slices.Clip(w.row.Arguments[:len(w.family.GetKeyFields())])
 	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id)))
 	w.template.change.send(pipeline, w.row.Arguments)
+	w.template.check.send(pipeline, keyArguments)
 	pipeline.SendPipelineSync()
 }
 
 // readResults reads through the end of the write's transaction. Reading raises warningCount.
 func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int) error {
-	for {
+	const changeIndex, checkIndex = 1, 2
+	for index := 0; ; index++ {
 		earlierWarningCount := *warningCount
 		result, err := pipeline.GetResults()
 		switch result := result.(type) {
@@ -125,7 +136,9 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 		case *pgconn.ResultReader:
 			var tag pgconn.CommandTag
 			tag, err = result.Close()
-			w.rowCount = tag.RowsAffected()
+			if hasRows := tag.RowsAffected() > 0; index == changeIndex && !w.IsDelete && !hasRows || index == checkIndex && hasRows {
+				w.isSkipped = true
+			}
 		default:
 			if err == nil {
 				return fmt.Errorf("result is %T, expected that of a write", result)
@@ -148,6 +161,15 @@ func (w *pendingWrite) recordError(err error) error {
 		status = wire.WriteRefused
 	}
 	w.isLocked = failure.Code == codeLockNotAvailable
-	w.reject(status, fmt.Errorf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code))
+	switch rollback := mapping.FindRollback(failure.Code, failure.Message); rollback {
+	case mapping.RollbackMissingRow:
+		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
+	case mapping.RollbackEquatedKey:
+		w.reject(wire.WriteInvalid, fmt.Errorf("%s: %s", w.family.TableName, rollback))
+	case mapping.RollbackChangedDefinition, mapping.RollbackConcurrentInsert:
+		w.reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, rollback))
+	default:
+		w.reject(status, fmt.Errorf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code))
+	}
 	return nil
 }

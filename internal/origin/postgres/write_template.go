@@ -10,7 +10,7 @@ import (
 )
 
 // maxPreparedStatements bounds the statements that JSON values with different fields can create.
-const maxPreparedStatements = 256
+const maxPreparedStatements = 512
 
 // messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, and a commit mode.
 // If there are synchronous standbys, it makes the write wait for them before it becomes visible.
@@ -18,7 +18,7 @@ const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_ca
 	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END`
 
 // writeTemplate holds the statements of the writes of one shape. The server is idle while the writer builds them, so it keeps them.
-type writeTemplate struct{ message, change writeStatement }
+type writeTemplate struct{ message, change, check writeStatement }
 
 type templateKey struct {
 	family *mapping.Family
@@ -50,7 +50,7 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
 	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode)
-	w.templates[key] = &writeTemplate{message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}}
+	w.templates[key] = &writeTemplate{message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check}}
 	return w.templates[key]
 }
 

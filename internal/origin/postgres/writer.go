@@ -158,7 +158,7 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		write.reject(wire.WriteRefused, err)
 		return nil
 	}
-	for _, statement := range []*writeStatement{&write.template.message, &write.template.change} {
+	for _, statement := range []*writeStatement{&write.template.message, &write.template.change, &write.template.check} {
 		if err := w.prepareStatement(ctx, statement); err != nil {
 			return write.recordError(err)
 		}

@@ -3,7 +3,11 @@ package mapping
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 )
+
+// maxArrayDimensions is PostgreSQL's limit.
+const maxArrayDimensions = 6
 
 // findElementType returns the elements' type if values of arrayType are JSON arrays, and otherwise nil.
 // An array of JSON values stays text, because its elements could not be told from its dimensions.
@@ -58,17 +62,35 @@ func parseElement(text []byte) (element []byte, size int) {
 	return element, size + 1
 }
 
-// formatElements is the inverse of appendArray.
-func (f *Family) formatElements(elementType *Type, elements []json.RawMessage) string {
-	return "{" + joinFormatted(elements, ",", func(_ int, encoded json.RawMessage) string {
-		var nested []json.RawMessage
+// formatElements is the inverse of appendArray. encoded is a JSON array, and dimension is 1 unless that is nested.
+func (f *Family) formatElements(elementType *Type, encoded json.RawMessage, dimension int) ([]byte, error) {
+	if dimension > maxArrayDimensions {
+		return nil, fmt.Errorf("the array has %d or more dimensions, expected at most %d", dimension, maxArrayDimensions)
+	}
+	var elements []json.RawMessage
+	if err := json.Unmarshal(encoded, &elements); err != nil {
+		return nil, err
+	}
+	array := []byte{'{'}
+	for index, element := range elements {
+		var text []byte
+		var err error
 		switch {
-		case string(encoded) == "null":
-			return "NULL"
-		case json.Unmarshal(encoded, &nested) == nil:
-			return f.formatElements(elementType, nested)
+		case string(element) == "null":
+			text = []byte("NULL")
+		case element[0] == '[':
+			text, err = f.formatElements(elementType, element, dimension+1)
 		default:
-			return quoteElement(string(f.parseJSON(elementType, encoded)))
+			text, err = f.parseJSON(elementType, element)
+			text = []byte(quoteElement(string(text)))
 		}
-	}) + "}"
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			array = append(array, ',')
+		}
+		array = append(array, text...)
+	}
+	return append(array, '}'), nil
 }

@@ -27,8 +27,9 @@ SELECT id FROM parse_ident(request.name) AS parts,
 WHERE id IS NOT NULL ORDER BY rank LIMIT 1`
 
 // StatusExpression is the status of the transaction whose 32-bit ID is id. It widens that to the nearest 64-bit one.
-const StatusExpression = `(SELECT pg_xact_status((base + ((id - base + 2147483648) & 4294967295) - 2147483648)::text::xid8)
-	FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) AS base)`
+// It is independent of search_path.
+const StatusExpression = `(SELECT pg_catalog.pg_xact_status((base OPERATOR(pg_catalog.+) (id OPERATOR(pg_catalog.-) base)::bit(32)::integer)::pg_catalog.text::pg_catalog.xid8)
+	FROM CAST(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text AS bigint) AS base)`
 
 // alterationQuery finds DDL that the snapshot does not show, and that excludes no writer. Decoding follows
 // such DDL from its commit record on, even while it waits for a synchronous standby and others overtake it.
@@ -96,7 +97,7 @@ FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisv
 
 const columnsQuery = `
 SELECT attname AS name, attnum AS number, xmin::text::int8 AS version, atttypid::int8 AS typeID, atttypmod AS modifier, format_type(atttypid, atttypmod) AS typeName,
-	attgenerated AS generation, attnotnull AS isNotNull, (to_jsonb(a) - ` + harmlessColumnFields + `)::text AS definition,
+	attgenerated AS generation, attnotnull AS isNotNull, attidentity = 'a' AS isAlwaysIdentity, (to_jsonb(a) - ` + harmlessColumnFields + `)::text AS definition,
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (members.ids) AND attname = a.attname AND atthasmissing) AS hasAddedDefault,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS isDeterministic
 FROM pg_attribute a WHERE attrelid = root.id AND attnum > 0 AND NOT attisdropped`

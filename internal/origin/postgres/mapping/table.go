@@ -68,6 +68,8 @@ type Column struct {
 	TypeID                     uint32
 	Modifier                   int
 	IsNotNull, IsDeterministic bool
+	// IsAlwaysIdentity is set for GENERATED ALWAYS AS IDENTITY.
+	IsAlwaysIdentity bool
 	// HasAddedDefault is set if rows that predate the column take its value from the catalogs.
 	HasAddedDefault bool
 }

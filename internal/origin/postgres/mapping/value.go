@@ -5,13 +5,19 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 )
+
+// pairedSurrogatesPattern matches a JSON string in which each escaped surrogate is part of a pair.
+var pairedSurrogatesPattern = regexp.MustCompile(`^(?i:[^\\]|\\[^u]|\\u[^d]|\\ud[0-7]|\\ud[89ab]..\\ud[c-f])*$`)
 
 func (t *Type) isJSON() bool  { return t.Output == "json_out" || t.Output == "jsonb_out" }
 func (t *Type) isBytes() bool { return t.Output == "byteaout" }
@@ -88,13 +94,17 @@ func appendString(destination []byte, text string) []byte {
 	return append(destination, quoted...)
 }
 
-// parseValue returns the fields, other than the key's, that value sets, and their texts.
+// parseValue returns the fields, other than the key's, that value sets, and their part of RowWrite.Arguments.
 func (f *Family) parseValue(keyTexts []string, value []byte) (fields []Field, texts [][]byte, err error) {
 	if !f.isJSON() {
 		if f.GetValueFields()[0].baseType.isBytes() {
 			value = hex.AppendEncode([]byte(`\x`), value)
 		}
-		return f.GetValueFields(), [][]byte{append([]byte{}, value...)}, nil
+		texts = [][]byte{append([]byte{}, value...)}
+		if f.hasLossyOutput(&f.GetValueFields()[0]) {
+			texts = append(texts, texts[0])
+		}
+		return f.GetValueFields(), texts, nil
 	}
 	var object map[string]json.RawMessage
 	if !utf8.Valid(value) || json.Unmarshal(value, &object) != nil {
@@ -107,12 +117,18 @@ func (f *Family) parseValue(keyTexts []string, value []byte) (fields []Field, te
 			continue
 		}
 		delete(object, field.Name)
-		text := f.parseJSON(field.baseType, encoded)
+		text, err := f.parseJSON(field.baseType, encoded)
+		if err != nil {
+			return nil, nil, fmt.Errorf("field %q: %w", field.Name, err)
+		}
 		if text == nil && field.IsNotNull && field.baseType.isJSON() {
 			text = encoded
 		}
 		if index >= len(keyTexts) {
 			fields, texts = append(fields, field), append(texts, text)
+			if f.hasLossyOutput(&field) {
+				texts = append(texts, field.getUnchangedOutput(text))
+			}
 		} else if spelling, _ := field.normalizeText(string(text)); spelling != keyTexts[index] {
 			return nil, nil, fmt.Errorf("field %q is %s, expected the key's %s", field.Name, encoded, keyTexts[index])
 		}
@@ -126,21 +142,41 @@ func (f *Family) parseValue(keyTexts []string, value []byte) (fields []Field, te
 	return fields, texts, nil
 }
 
-// parseJSON is the inverse of appendJSON. PostgreSQL itself reads RFC 3339.
-func (f *Family) parseJSON(valueType *Type, encoded json.RawMessage) []byte {
-	var text string
-	var elements []json.RawMessage
+// hasLossyOutput reports whether different stored values of field are read as the same one, which a write must then leave in place.
+// xml_out omits a declaration and a newline. A field of a JSON value has no surrounding white space, and is null for SQL's NULL too.
+func (f *Family) hasLossyOutput(field *Field) bool {
+	return f.isJSON() && field.baseType.isJSON() || slices.ContainsFunc(f.Table.appendTypes(nil, field.TypeID), func(t *Type) bool { return t.Output == "xml_out" })
+}
+
+// getUnchangedOutput returns the output of the stored values that a field of a JSON value with text stands for, or nil if it stands for only one.
+func (f *Field) getUnchangedOutput(text []byte) []byte {
+	switch {
+	case text == nil && f.baseType.isJSON():
+		return []byte("null")
+	case f.baseType.Output == "jsonb_out":
+		return nil
+	default:
+		return text
+	}
+}
+
+// parseJSON is the inverse of appendJSON.
+func (f *Family) parseJSON(valueType *Type, encoded json.RawMessage) ([]byte, error) {
 	switch elementType := f.findElementType(valueType); {
 	case string(encoded) == "null":
-		return nil
-	case valueType.isJSON():
-		return encoded
-	case elementType != nil && json.Unmarshal(encoded, &elements) == nil:
-		return []byte(f.formatElements(elementType, elements))
-	case json.Unmarshal(encoded, &text) != nil:
-		return encoded
-	case valueType.ID == typeTimestamp && f.Settings.HasRFC3339Times():
-		text, _ = normalizeTime(text, timeLayouts[typeTimestamp]) // PostgreSQL would ignore an offset.
+		return nil, nil
+	case elementType != nil && encoded[0] == '[':
+		return f.formatElements(elementType, encoded, 1)
+	case valueType.isJSON() || encoded[0] != '"':
+		return encoded, nil
 	}
-	return append([]byte{}, text...)
+	var text string
+	err := json.Unmarshal(encoded, &text)
+	if strings.ContainsRune(text, utf8.RuneError) && !pairedSurrogatesPattern.Match(encoded) {
+		return nil, fmt.Errorf("the string %.100s has an unpaired surrogate, expected Unicode text", encoded)
+	}
+	if err == nil && f.Settings.HasRFC3339Times() {
+		text, err = f.convertTimesToUTC(valueType, text)
+	}
+	return append([]byte{}, text...), err
 }

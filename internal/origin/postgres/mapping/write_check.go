@@ -1,0 +1,71 @@
+package mapping
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Rollback is a reason for which a write's own statement fails its transaction. The server
+// must decide that, because the commit is sent before any result has been read.
+type Rollback string
+
+// The reasons for a Rollback.
+const (
+	RollbackChangedDefinition Rollback = "the definition of the table has changed"
+	RollbackConcurrentInsert  Rollback = "another transaction has inserted the key"
+	RollbackEquatedKey        Rollback = "a unique index equates the key with that of another row"
+	RollbackMissingRow        Rollback = "no row has the key"
+)
+
+const (
+	rollbackPrefix      = "lodestar rolls back a write: "
+	codeUndefinedObject = "42704"
+)
+
+// buildExpression returns a boolean expression that fails with r in its message. SQL has no function for that, so it reads an unknown setting.
+func (r Rollback) buildExpression() string {
+	return "pg_catalog.current_setting(" + quoteLiteral(rollbackPrefix+string(r)) + ") IS NULL"
+}
+
+// FindRollback returns the Rollback that caused the server's error with the SQLSTATE code and message, or an empty one.
+func FindRollback(code, message string) Rollback {
+	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentInsert, RollbackEquatedKey, RollbackMissingRow} {
+		if code == codeUndefinedObject && strings.Contains(message, rollbackPrefix+string(rollback)) {
+			return rollback
+		}
+	}
+	return ""
+}
+
+// currentRowCondition is false for a catalog row that a committed transaction has replaced. Above
+// read committed, the snapshot can precede DDL for whose lock the transaction has waited.
+const currentRowCondition = `CASE WHEN xmax = '0' OR pg_catalog.current_setting('transaction_isolation') = 'read committed' THEN true
+	ELSE (SELECT (` + StatusExpression + ` = 'committed') IS NOT TRUE FROM CAST(xmax::pg_catalog.text AS bigint) AS id) END`
+
+// definitionFormat takes the table's OID and name, the ID of the key's index, and the numbers and descriptions of the mapped columns.
+const definitionFormat = `pg_catalog.to_regclass(%[2]s)::pg_catalog.oid = '%[1]d'
+AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = '%[1]d' AND NOT relrowsecurity AND ` + currentRowCondition + `
+	AND (relkind = 'p' OR NOT relhassubclass OR NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhparent = '%[1]d')))
+AND (EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE oid = '%[3]d' AND ` + currentRowCondition + `) OR pg_catalog.pg_table_is_visible('%[3]d') IS NOT NULL)
+AND ARRAY(SELECT pg_catalog.concat_ws(' ', attnum, atttypid, atttypmod, attname) FROM pg_catalog.pg_attribute
+	WHERE attrelid = '%[1]d' AND attnum = ANY ('%[4]s') AND ` + currentRowCondition + `) OPERATOR(pg_catalog.@>) %[5]s`
+
+// coverageFormat continues definitionFormat, with the count of mapped columns and whether the table has no other stored one.
+const coverageFormat = `
+AND ((SELECT pg_catalog.count(*) FROM pg_catalog.pg_attribute
+	WHERE attrelid = '%[1]d' AND attnum OPERATOR(pg_catalog.>) 0 AND NOT attisdropped AND attgenerated = '') = %[6]d) = %[7]t`
+
+// buildDefinitionCondition is true if the table has every property from which the statements of write were built. The
+// transaction holds the table's lock by then. Unlike a Stamp, it passes after harmless DDL, and does not visit each partition.
+func (f *Family) buildDefinitionCondition(write *RowWrite) string {
+	format := definitionFormat
+	if write.isDelete && !f.isJSON() {
+		format += coverageFormat
+	}
+	numbers, columns := make([]uint32, len(f.Fields)), make([]string, len(f.Fields))
+	for index, field := range f.Fields {
+		numbers[index], columns[index] = uint32(field.Number), fmt.Sprintf("%d %d %d %s", field.Number, field.TypeID, field.Modifier, field.Name)
+	}
+	return fmt.Sprintf(strings.ReplaceAll(format, " = ", " OPERATOR(pg_catalog.=) "),
+		f.Table.ID, quoteLiteral(f.TableName), f.findKeyIndex().ID, FormatNumbers(numbers), quoteLiteral(FormatArray(columns)), len(f.Fields), f.coversRow)
+}
