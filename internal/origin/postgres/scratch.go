@@ -35,11 +35,11 @@ type scratch struct {
 func (b *backend) openScratch(memTableBytes uint64) (*scratch, error) {
 	directory := b.fs.PathJoin(b.scratchDirectory, rand.Text())
 	options := &pebble.Options{
-		FS: b.fs, Logger: rowstore.NewPebbleLogger(b.logger), DisableWAL: true,
+		FS: b.fs, DisableWAL: true,
 		MemTableSize: memTableBytes, L0CompactionThreshold: 32, L0StopWritesThreshold: 200,
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(directory, options)
+	db, err := rowstore.OpenPebble(directory, options, b.logger)
 	if err != nil {
 		return nil, fmt.Errorf("create a temporary store: %w", err)
 	}

@@ -57,6 +57,9 @@ type Description struct {
 // Create creates a store whose first record follows start. It fails if directory
 // has one already.
 func Create(fs vfs.FS, directory string, description Description, start keyspace.Index) (err error) {
+	if err := checkDirectory(fs, directory); err != nil && !errors.Is(err, ErrNoDatabase) {
+		return err
+	}
 	db, err := openPebble(fs, directory, slog.Default())
 	if err != nil {
 		return err
@@ -124,9 +127,8 @@ func (s *Store) GetCommitted() keyspace.Index { return s.committed }
 func (s *Store) Close() error { return s.pebble.Close() }
 
 func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
-	// Pebble would create the directory.
-	if _, err := fs.Stat(fs.PathJoin(directory, databaseDirectory)); errors.Is(err, iofs.ErrNotExist) {
-		return nil, fmt.Errorf("%w in %s", ErrNoDatabase, directory)
+	if err := checkDirectory(fs, directory); err != nil {
+		return nil, err
 	}
 	db, err := openPebble(fs, directory, options.Logger)
 	if err != nil {
@@ -161,7 +163,7 @@ func (s *Store) loadMetadata() error {
 
 func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS: fs, Logger: NewPebbleLogger(logger), FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The memtables take up to 256 MiB of the cache. The rest must hold the Bloom filters,
 		// 10 bits per row, or each read loads whole filters again; see journal/stalls.md.
 		CacheSize: 512 << 20,
@@ -169,14 +171,11 @@ func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, e
 		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 24, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
-		EventListener: &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
-			logger.Warn("Pebble stalled writes", "reason", stall.Reason)
-		}},
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(fs.PathJoin(directory, databaseDirectory), options)
+	db, err := OpenPebble(fs.PathJoin(directory, databaseDirectory), options, logger)
 	if err != nil {
 		return nil, fmt.Errorf("open the origin database in %s, which no other process may be using: %w", directory, err)
 	}
@@ -195,9 +194,6 @@ func (s *Store) commitBatch(batch *pebble.Batch, options *pebble.WriteOptions, b
 	}
 	return errors.Join(err, batch.Close())
 }
-
-// NewPebbleLogger adapts logger to Pebble.
-func NewPebbleLogger(logger *slog.Logger) pebble.Logger { return pebbleLogger{logger} }
 
 type pebbleLogger struct{ logger *slog.Logger }
 
