@@ -74,6 +74,9 @@ func (s *Server) sendResult(conn rpc.Conn, id uint64, found *result) {
 
 // sendRefusal refuses a Fetch. It does not allocate if detail is empty.
 func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail string) {
+	if cause == refusalOverBudget && s.permits.activeCount == 0 {
+		cause = refusalNoPermits
+	}
 	s.metrics.refusals[cause].Inc()
 	if conn.GetBufferedBytes() > maxUnsentBytes {
 		s.closeConnection(conn)
@@ -81,7 +84,7 @@ func (s *Server) sendRefusal(conn rpc.Conn, id uint64, cause refusal, detail str
 	}
 	meanDelay := refusals[cause].retryAfter
 	if cause == refusalOverBudget {
-		meanDelay = max(meanDelay, s.excess.recordRefusal(s.permits.activeCount))
+		meanDelay = max(meanDelay, s.excess.recordRefusal(s.permits.heldCount)) // All are usable within one window.
 	}
 	s.reply = wire.FetchReply{
 		ID: id, Status: wire.FetchRefused, Reason: refusals[cause].reason,
