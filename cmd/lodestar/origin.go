@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres"
@@ -45,6 +46,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	server, closeOrigin, err := startOrigin(process, &c.FileFlags, host.Options{
 		Options: origin.Options{
 			Shard: fleet.GetShard(), Logs: fleet.ListRPCAddresses(pki.RoleLog), Budget: fleet.GetWhole().Origin.Budget,
+			Peers:   listOtherOrigins(fleet),
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,
@@ -68,6 +70,15 @@ func (c *originCommand) Run(ctx context.Context) error {
 	err = process.Serve(ctx, server, server.CheckAvailable)
 	stop(nil)
 	return errors.Join(err, closeOrigin())
+}
+
+func listOtherOrigins(own *config.Fleet) (addresses []rpc.Address) {
+	for _, shard := range own.GetWhole().ListShards() {
+		if shard.GetShard() != own.GetShard() {
+			addresses = append(addresses, shard.ListRPCAddresses(pki.RoleOrigin)...)
+		}
+	}
+	return addresses
 }
 
 // startOrigin starts the kind of origin that the config file selects.

@@ -149,7 +149,7 @@ func TestPostgresQuickStart(t *testing.T) {
 		}
 	}
 	executeSQL(t, server, "UPDATE products SET price = 15")
-	startLodestar(t, "create-log", "--dir", directory).expectExit("")
+	startLodestar(t, "create-log", "--dir", directory, "--budget=40000").expectExit("")
 	_, processes = startUp(t, directory, upFlags...)
 	if laterVersion := waitForPrice("15.00"); laterVersion <= version {
 		t.Errorf("version is %d after the loss of the origin's disk, expected above %d", laterVersion, version)

@@ -132,7 +132,12 @@ func TestShardsNeverExceedTheFleetsBudget(t *testing.T) {
 	f.stopProcess("origin-s1")
 	f.expectResult(false, "(?s)in force in only some shards.*origin-s1", "budget", "100")
 	f.startProcess("origin-s1")
-	f.waitForOutput(`^budget 350 .*\nshard 0: budget 50 .*\nshard 1: budget 300 `, "budget")
+	f.waitForOutput(`^budget 100 .*\nshard 0: budget 50 .*\nshard 1: budget 50 `, "budget")
+
+	f.stopProcess("origin-s1")
+	f.expectResult(false, "(?s)in force in only some shards.*origin-s1", "budget", "400")
+	f.startProcess("origin-s1")
+	f.waitForOutput(`^budget 250 .*\nshard 0: budget 200 .*\nshard 1: budget 50 `, "budget")
 	f.waitForOutput("has reached only some shards", "status")
 	f.expectResult(true, `^budget 9,000 reads/s \(configured: 601\)`, "budget", "9000")
 

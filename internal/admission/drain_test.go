@@ -32,6 +32,10 @@ func TestOriginCrashAtATenthOfTheBudgetGivesShortRetryAfters(t *testing.T) {
 	}
 	client.offerUniqueKeys(4000, 9*time.Second, "price", false)
 	for range 4 {
+		// The second start is a crash, after which the queued fetches wait for a new grant.
+		f.stopOrigin()
+		f.world.Run(300 * time.Millisecond)
+		f.startOrigin()
 		f.startOrigin()
 		f.world.Run(2 * time.Second)
 	}

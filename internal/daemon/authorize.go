@@ -28,6 +28,8 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 		return sender == pki.RoleGateway && receiver == pki.RoleLog
 	case *wire.Subscribe, *wire.Heartbeat, *wire.PlacementQuery:
 		return sender == pki.RoleCache && receiver == pki.RoleLog
+	case *wire.BudgetState:
+		return sender == pki.RoleOrigin && receiver == pki.RoleOrigin
 	case *wire.ScanRequest:
 		return sender == pki.RoleCache && receiver == pki.RoleOrigin
 	case *wire.OriginRead, *wire.ShareQuery, *wire.PermitLoan:
@@ -44,7 +46,7 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 
 // callersByRole lists the roles that may connect to each role.
 var callersByRole = map[pki.Role][]pki.Role{
-	pki.RoleOrigin:    {pki.RoleAdmission, pki.RoleCache, pki.RoleGateway},
+	pki.RoleOrigin:    {pki.RoleOrigin, pki.RoleAdmission, pki.RoleCache, pki.RoleGateway},
 	pki.RoleLog:       {pki.RoleOrigin, pki.RoleLog, pki.RoleCache, pki.RoleGateway},
 	pki.RoleAdmission: {pki.RoleCache},
 	pki.RoleCache:     {pki.RoleCache},

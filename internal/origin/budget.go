@@ -15,40 +15,7 @@ const (
 	// loweringDelay lets the reads of the previous budget leave the sliding second.
 	loweringDelay  = wire.BudgetWindow
 	saveRetryDelay = 5 * time.Millisecond
-
-	settingsFormatVersion = 1
 )
-
-// SettingsStore keeps one small record with the origin's data. Its methods block.
-type SettingsStore interface {
-	// LoadSettings returns nil before the first SaveSettings.
-	LoadSettings() ([]byte, error)
-	// SaveSettings returns once encoded is durable.
-	SaveSettings(encoded []byte) error
-}
-
-// settings is what one run of the origin leaves to the next.
-type settings struct {
-	// runID is random, and not 0, for each start.
-	runID uint64
-	// budget is the shard's part of the last one that was set, while Options.Budget was configuredBudget.
-	// That is the fleet's, so that any change of it ends the override in every shard.
-	budget, configuredBudget int
-	// ceiling is at least the budget in force.
-	ceiling int
-}
-
-// Code implements wire.Coder.
-func (s *settings) Code(c *wire.Codec) {
-	version := settingsFormatVersion
-	if wire.Int(c, &version); version != settingsFormatVersion {
-		c.Fail("format version is %d, expected %d", version, settingsFormatVersion)
-	}
-	wire.Int(c, &s.runID)
-	wire.Int(c, &s.budget)
-	wire.Int(c, &s.configuredBudget)
-	wire.Int(c, &s.ceiling)
-}
 
 // budgetState tracks changes of the budget. The shares sum to settings.budget.
 // Server.options.Budget becomes the shard's budget in force, which no sliding second that ends
@@ -68,8 +35,8 @@ func CheckBudget(budget int) error {
 	return nil
 }
 
-// checkFleetBudget is CheckBudget that also requires a permit for every shard.
-func checkFleetBudget(budget int, shardCount keyspace.ShardCount) error {
+// CheckFleetBudget is CheckBudget that also requires a permit for every shard.
+func CheckFleetBudget(budget int, shardCount keyspace.ShardCount) error {
 	if err := CheckBudget(budget); err != nil || budget >= int(shardCount) {
 		return err
 	}
@@ -79,15 +46,16 @@ func checkFleetBudget(budget int, shardCount keyspace.ShardCount) error {
 // startRun replaces the stored settings with this run's, and blocks meanwhile. It
 // returns the ID of the previous run, or 0.
 func (s *Server) startRun() (previousRunID uint64, err error) {
-	var previous settings
-	encoded, err := s.options.Settings.LoadSettings()
-	if err == nil && encoded != nil {
-		err = wire.Decode(encoded, &previous)
-	}
+	previous, err := loadSettings(s.options.Settings)
 	if err != nil {
 		return 0, err
 	}
 	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
+	if previous.configuredBudget == current.configuredBudget {
+		current.budgetHistory = previous.budgetHistory
+	} else if previous.configuredBudget != 0 && len(s.options.Peers) > 0 {
+		current.configuredRevision = s.newRevision(&previous)
+	}
 	if previous.configuredBudget == current.configuredBudget && previous.budget != current.budget {
 		current.budget = previous.budget
 		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
@@ -102,7 +70,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 // higher budget is in force by then. A lower one is in force one second after
 // every admission server has confirmed it or lost its session.
 func (s *Server) SetBudget(fleetBudget int, done func(error)) {
-	switch err := cmp.Or(checkFleetBudget(fleetBudget, s.options.Shard.GetCount()), s.failure); {
+	switch err := cmp.Or(CheckFleetBudget(fleetBudget, s.options.Shard.GetCount()), s.failure); {
 	case err != nil:
 		done(err)
 	case s.drain.isStarted:
@@ -110,16 +78,22 @@ func (s *Server) SetBudget(fleetBudget int, done func(error)) {
 	case s.budget.isSaving:
 		s.env.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
 	default:
-		next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
-		next.budget, next.ceiling = budget, max(budget, s.options.Budget)
-		s.saveSettings(next, func(err error) {
-			if err == nil {
-				s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", budget)
-				s.applySettings(next)
-			}
-			done(err)
-		})
+		s.changeBudget(fleetBudget, s.newRevision(&s.budget.settings), done)
 	}
+}
+
+// changeBudget must not overlap a call of saveSettings.
+func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)) {
+	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
+	next.budget, next.ceiling = budget, max(budget, s.options.Budget)
+	next.recordChange(s.options.Shard, fleetBudget, revision)
+	s.saveSettings(next, func(err error) {
+		if err == nil {
+			s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", budget)
+			s.applySettings(next)
+		}
+		done(err)
+	})
 }
 
 func (s *Server) saveSettings(next settings, done func(error)) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -29,6 +30,10 @@ type Options struct {
 	Shard keyspace.Shard
 	// Logs lists every log replica.
 	Logs []rpc.Address
+	// Peers lists the origins of the other shards.
+	Peers []rpc.Address
+	// StartWallTime is the wall-clock time of NewServer. It only orders changes of the budget among shards.
+	StartWallTime time.Time
 	// Budget is the fleet's number of read permits, of which the server takes Shard's part. A value
 	// from SetBudget overrides it, also after a restart, until a run starts with a different Budget.
 	Budget int
@@ -61,7 +66,7 @@ func (o *Options) Validate() error {
 	case !(o.SlowShare >= 0 && o.SlowShare <= 1):
 		return fmt.Errorf("slow share is %v, expected 0 to 1", o.SlowShare)
 	default:
-		return checkFleetBudget(o.Budget, o.Shard.GetCount())
+		return CheckFleetBudget(o.Budget, o.Shard.GetCount())
 	}
 }
 
@@ -91,6 +96,8 @@ type Server struct {
 	scanner     *scanner.Scanner
 	borrower    borrower
 	budget      budgetState
+	peers       *budgetPeers
+	startedAt   clock.Instant
 	drain       drain
 	writerConns connSet
 }
@@ -114,6 +121,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 		return nil, err
 	}
 	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
+	s.startedAt, s.peers = env.Now(), newBudgetPeers(s)
 	if s.shares.resumableRunID, err = s.startRun(); err != nil {
 		return nil, fmt.Errorf("update the origin's settings: %w", err)
 	}
@@ -159,8 +167,11 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 		s.scanner.HandleRequest(conn, message)
 	case *wire.PermitLoan:
 		s.borrower.handleLoan(conn, message)
+	case *wire.BudgetState:
+		s.peers.handleState(message)
+		conn.Send(s.peers.buildState())
 	case *wire.ShareQuery:
-		if s.CheckReady() == nil {
+		if s.CheckReady() == nil && !s.peers.isBudgetUnknown() {
 			s.shares.handleQuery(conn, message)
 		}
 	default:
@@ -182,6 +193,7 @@ func (s *Server) handleTick() {
 	s.reader.replyToWaitingReads()
 	s.shares.handleTick()
 	s.borrower.handleTick()
+	s.peers.handleTick()
 	s.advanceLowering()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))
 	s.metrics.sequencedIndex.Set(float64(s.publisher.sequenced))

@@ -21,6 +21,7 @@ const (
 	typeScanChunk
 	typePermitQuery
 	typePermitLoan
+	typeBudgetState
 )
 
 func newOriginMessage(messageType Type) Message {
@@ -45,6 +46,8 @@ func newOriginMessage(messageType Type) Message {
 		return new(PermitQuery)
 	case typePermitLoan:
 		return new(PermitLoan)
+	case typeBudgetState:
+		return new(BudgetState)
 	default:
 		return nil
 	}

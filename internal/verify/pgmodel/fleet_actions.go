@@ -168,7 +168,7 @@ func replaceLog(r *stepRun) error {
 	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, r.shard.origin), r.wipeProcesses(lost...)); err != nil {
 		return err
 	}
-	arguments := append([]string{"create-log"}, r.shard.flags...)
+	arguments := append([]string{"create-log", "--budget=40000"}, r.shard.flags...)
 	// An enclosing step may cancel the command's statement.
 	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.fleet.runCommand(r.ctx, arguments...) }); err != nil {
 		return err

@@ -113,9 +113,9 @@ func (o *scanOperator) listUnfinishedNodes() []string {
 
 // estimateScanDuration covers the rest of one pass and the whole of another, with each written key read twice.
 func (o *scanOperator) estimateScanDuration() time.Duration {
-	rowsPerSecond := o.request.RowsPerSecond
-	if rowsPerSecond == 0 {
-		rowsPerSecond = max(o.Budget-o.Admissions, 1)
+	rowsPerSecond := max(o.Budget-o.Admissions, 1)
+	if o.request.RowsPerSecond > 0 {
+		rowsPerSecond = min(rowsPerSecond, o.request.RowsPerSecond)
 	}
 	return time.Duration(4*o.Dataset.CountKeys()) * time.Second / time.Duration(rowsPerSecond)
 }
