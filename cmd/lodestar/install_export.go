@@ -18,7 +18,11 @@ type installExportCommand struct {
 }
 
 func (c *installExportCommand) Run() error {
-	if err := c.checkShard(); err != nil {
+	if err := snapshot.CheckExport(vfs.Default, c.Export); err != nil {
+		return err
+	}
+	missingPartitions, err := c.checkShard()
+	if err != nil {
 		return err
 	}
 	unlock, err := lockDataDirectory(c.DataDir)
@@ -26,14 +30,28 @@ func (c *installExportCommand) Run() error {
 		return err
 	}
 	defer unlock()
+	if err := c.checkSnapshotIsCovered(missingPartitions); err != nil {
+		return err
+	}
 	return snapshot.Link(vfs.Default, c.Export, c.DataDir)
 }
 
-// checkShard keeps the export of another shard from replacing a snapshot.
-func (c *installExportCommand) checkShard() error {
+// checkSnapshotIsCovered keeps a partly copied export from replacing a fuller snapshot.
+func (c *installExportCommand) checkSnapshotIsCovered(missingPartitions []keyspace.Partition) error {
+	directory := snapshot.GetDirectory(vfs.Default, c.DataDir)
+	isHeld, err := snapshot.ListPartitions(vfs.Default, directory)
+	lost := slices.DeleteFunc(missingPartitions, func(partition keyspace.Partition) bool { return !isHeld[partition] })
+	if len(lost) > 0 {
+		return fmt.Errorf("the export lacks %d of the partitions in the node's snapshot, such as %d: finish copying it or, to discard them, remove %s", len(lost), lost[0], directory)
+	}
+	return err
+}
+
+// checkShard keeps the export of another shard from replacing a snapshot. It returns the partitions of the export's shards that have no file.
+func (c *installExportCommand) checkShard() (missingPartitions []keyspace.Partition, _ error) {
 	partitions, err := snapshot.ListPartitions(vfs.Default, c.Export)
 	if err != nil || len(partitions) == 0 {
-		return err // snapshot.Link reports an empty export.
+		return nil, err // snapshot.Link reports an empty export.
 	}
 	var shard keyspace.Shard
 	var indexes []int
@@ -44,14 +62,16 @@ func (c *installExportCommand) checkShard() error {
 		}
 		reader, err := snapshot.Open(vfs.Default, c.Export, partition)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		_ = reader.Close() // It has only read.
 		shard = reader.Header.Offset.LogID.GetShard()
 		indexes, end = append(indexes, shard.GetIndex()), shard.GetPartitions(reader.Header.PartitionCount).End
+		all := shard.GetPartitions(reader.Header.PartitionCount).List()
+		missingPartitions = append(missingPartitions, slices.DeleteFunc(all, func(id keyspace.Partition) bool { return partitions[id] })...)
 	}
 	if len(indexes) == int(shard.GetCount()) || c.Shard != nil && slices.Contains(indexes, *c.Shard) {
-		return nil
+		return missingPartitions, nil
 	}
-	return fmt.Errorf("the export holds only the shards %v of %d, expected --shard to name one of them", indexes, shard.GetCount())
+	return nil, fmt.Errorf("the export holds only the shards %v of %d, expected --shard to name one of them", indexes, shard.GetCount())
 }

@@ -130,7 +130,7 @@ func (p *WarmProgress) String() string {
 		text = "Resumed an earlier scan. " + text
 	}
 	if p.evictionCount > 0 {
-		text += fmt.Sprintf(" They evicted %s entries meanwhile, so cache.memory does not hold every row.", humanize.Comma(int64(p.evictionCount)))
+		text += fmt.Sprintf(" They evicted or dropped %s entries meanwhile, so cache.memory does not hold every row.", humanize.Comma(int64(p.evictionCount)))
 	}
 	return text
 }

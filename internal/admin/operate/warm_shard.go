@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/format/wire"
 )
 
 var errEarlierRelease = errors.New("it runs a release without lodestar warm")
@@ -48,14 +49,25 @@ func (s *shardScan) startScan(ctx context.Context) (err error) {
 		return err
 	}
 	s.callNodes(ctx, http.MethodGet, nil)
-	unfinished := slices.DeleteFunc(s.nodes, func(node nodeScan) bool {
-		return node.ScanID == 0 || node.Family != s.request.Family || node.State == status.NodeScanComplete
-	})
-	if s.isResumed = len(unfinished) > 0; s.isResumed {
-		s.request.ScanID = slices.MaxFunc(unfinished, func(first, second nodeScan) int { return cmp.Compare(first.RowCount, second.RowCount) }).ScanID
-	}
-	s.nodes = nil
+	s.request.ScanID = findResumableScan(s.nodes, s.request.Family)
+	s.isResumed, s.nodes = s.request.ScanID != 0, nil
 	return s.renewAtOrigin(ctx)
+}
+
+// findResumableScan returns the scan of family that has come furthest, or 0. It omits one that any node has
+// completed, because a node that was silent meanwhile reports it as unfinished indefinitely.
+func findResumableScan(nodes []nodeScan, family string) wire.ScanID {
+	isCompleted := map[wire.ScanID]bool{}
+	for _, node := range nodes {
+		isCompleted[node.ScanID] = isCompleted[node.ScanID] || node.State == status.NodeScanComplete
+	}
+	unfinished := slices.DeleteFunc(slices.Clone(nodes), func(node nodeScan) bool {
+		return node.ScanID == 0 || node.Family != family || isCompleted[node.ScanID]
+	})
+	if len(unfinished) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(unfinished, func(first, second nodeScan) int { return cmp.Compare(first.RowCount, second.RowCount) }).ScanID
 }
 
 // renewScan returns an error only if repeating it cannot help.

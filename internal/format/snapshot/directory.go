@@ -86,6 +86,9 @@ func Link(fs vfs.FS, exportDirectory, dataDirectory string) error {
 }
 
 func linkExport(fs vfs.FS, exportDirectory, dataDirectory string) error {
+	if err := CheckExport(fs, exportDirectory); err != nil {
+		return err
+	}
 	names, err := fs.List(exportDirectory)
 	if err != nil {
 		return err

@@ -115,11 +115,14 @@ type ExportSource struct {
 	ScanEntries func(partition keyspace.Partition, visit func(*keyspace.Entry) error) error
 }
 
-// WriteExport writes a file for each partition. After a failure it removes them.
+// WriteExport writes a file for each partition. After a failure it removes them. After a crash snapshot.Link refuses them.
 func WriteExport(ctx context.Context, fs vfs.FS, options ExportOptions, source ExportSource) error {
+	partitions := options.ListPartitions()
+	if err := snapshot.BeginExport(fs, options.OutputDirectory, partitions[0]); err != nil {
+		return fmt.Errorf("begin the export to %s: %w", options.OutputDirectory, err)
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExportWorkers))
-	partitions := options.ListPartitions()
 	var progressMutex sync.Mutex // guards doneCount
 	doneCount := 0
 	for _, partition := range partitions {
@@ -135,16 +138,15 @@ func WriteExport(ctx context.Context, fs vfs.FS, options ExportOptions, source E
 		})
 	}
 	err := group.Wait()
-	if err == nil {
-		return nil
-	}
-	for _, partition := range partitions {
-		if removeErr := snapshot.Remove(fs, options.OutputDirectory, partition); removeErr != nil {
-			err = errors.Join(err, removeErr)
-			break
+	if err != nil {
+		err = fmt.Errorf("export to %s: %w", options.OutputDirectory, err)
+		for _, partition := range partitions {
+			if removeErr := snapshot.Remove(fs, options.OutputDirectory, partition); removeErr != nil {
+				return errors.Join(err, removeErr)
+			}
 		}
 	}
-	return fmt.Errorf("export to %s: %w", options.OutputDirectory, err)
+	return errors.Join(err, snapshot.EndExport(fs, options.OutputDirectory, partitions[0]))
 }
 
 func (s *ExportSource) writePartition(ctx context.Context, fs vfs.FS, options *ExportOptions, partition keyspace.Partition) error {

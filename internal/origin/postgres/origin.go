@@ -63,6 +63,7 @@ type backend struct {
 	scratchDirectory string
 	applier          *applier
 	permits          permitGate
+	scanOrder        scanOrder
 	history          markerHistory
 	readFailures     familyFailures
 	decodeFailures   familyFailures

@@ -13,21 +13,6 @@ import (
 	"example.com/lodestar/internal/origin/scanner"
 )
 
-// scanCursor is a position in the order of a scan: the families by name, and each table by its key's index.
-type scanCursor struct {
-	family string
-	// lastKey is nil, or holds the key columns of the last row that was read during generation.
-	generation generation
-	lastKey    []string
-}
-
-// Code implements wire.Coder.
-func (s *scanCursor) Code(c *wire.Codec) {
-	wire.String(c, &s.family)
-	s.generation.Code(c)
-	wire.TrailingSlice(c, &s.lastKey, wire.String)
-}
-
 // pageRequest is the query for one page of a table.
 type pageRequest struct {
 	family   *familyView
@@ -93,34 +78,31 @@ func (b *backend) countKeys() uint64 {
 
 // ScanPage implements scanner.Source. It follows the rules of ReadRows, so it needs no snapshot across pages.
 func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []byte, _ error) {
-	var cursor scanCursor
-	if err := query.DecodeCursor(&cursor); err != nil {
-		return nil, err
-	}
+	cursor := decodeScanCursor(&query)
 	s, err := b.awaitSession()
 	if err != nil {
 		return nil, err
 	}
 	views := b.getViews()
 	names, err := views.listFamilies(query.Family)
-	names = slices.DeleteFunc(names, func(name string) bool { return name < cursor.family })
+	names = slices.DeleteFunc(names, func(name string) bool { return cursor.getPosition(name).isFinished })
 	if len(names) == 0 {
 		return nil, err
 	}
-	request := &pageRequest{family: views[names[0]], rowCount: query.MaxRowCount, asOf: query.AsOf, done: make(chan struct{})}
-	if cursor.family == names[0] && cursor.generation == request.family.generation {
-		request.lastKey = cursor.lastKey // Another generation may have other key columns.
+	position := cursor.getPosition(b.scanOrder.selectFamily(names))
+	request := &pageRequest{family: views[position.family], rowCount: query.MaxRowCount, asOf: query.AsOf, done: make(chan struct{})}
+	if position.generation == request.family.generation {
+		request.lastKey = position.lastKey // Another generation may have other key columns.
 	}
-	switch err := s.readPage(request, page); {
-	case err != nil:
+	if err := s.readPage(request, page); err != nil {
+		b.scanOrder.recordFailure(position.family)
 		return nil, err
-	case request.lastKey != nil:
-		return wire.Append(nil, &scanCursor{family: names[0], generation: request.family.generation, lastKey: request.lastKey}), nil
-	case len(names) > 1:
-		return wire.Append(nil, &scanCursor{family: names[1]}), nil
-	default:
+	}
+	position.generation, position.lastKey, position.isFinished = request.family.generation, request.lastKey, request.lastKey == nil
+	if position.isFinished && len(names) == 1 {
 		return nil, nil
 	}
+	return wire.Append(nil, &cursor), nil
 }
 
 // readPage queries on a connection of the session, so that the session's marker shows that the rows are durable.
