@@ -24,13 +24,17 @@ func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
 		n.metrics.logGaps.Inc()
 		n.options.Logger.Warn("the origin reported a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
 	}
+	// From here on, install rejects every discarded value, whatever its source.
+	if n.store.DiscardFamily(record.Key, record.Version) {
+		n.env.After(discardSweepInterval, n.sweepDiscarded)
+	}
+	n.hotCopies.Decay(math.MaxInt64)
 	if len(record.Key) > 0 {
 		n.discardFamily(p, record)
 		return
 	}
 	state := p.GetState()
 	n.dropPartition(p)
-	n.hotCopies.Decay(math.MaxInt64)
 	p.SetState(state)
 	p.Floor = max(p.Floor, record.Index)
 	if state == coverage.StateVisible {
@@ -38,19 +42,12 @@ func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
 	}
 }
 
-// discardFamily invalidates the entries of one family that precede record, and keeps the others.
+// discardFamily keeps the other families' entries and fills, and the progress of the transfer.
 func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
-	isWarming := n.isWarming(p)
-	n.startEpoch(p)
+	n.handlePartitionGap(p)
 	p.Floor = max(p.Floor, record.Index)
-	n.hotCopies.Decay(math.MaxInt64)
-	if n.store.DiscardFamily(record.Key, record.Version) {
-		n.env.After(discardSweepInterval, n.sweepDiscarded)
-	}
+	n.recipient.AbandonChunk(p.ID) // It may carry a part of a filter that precedes the gap.
 	n.scan.HandleDiscard(p.ID, record.Key)
-	if isWarming {
-		n.startTransfer(p)
-	}
 }
 
 func (n *Node) sweepDiscarded() {

@@ -23,6 +23,14 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 	n.lease.CloseExpiredHits()
 	isCovered := guard.Epoch == p.Epoch && guard.Check(o.Version, o.AsOf) == fence.Admitted
 	f := n.fills.Find(p.ID, o.Key)
+	if floor := n.store.GetVersionFloor(o.Key); o.Version < floor {
+		// The origin has discarded the value (I7), so no entry, file, copy or waiter may get it.
+		o = new(*o)
+		o.Kind, o.Value = keyspace.KindInvalidated, nil
+		if f != nil {
+			f.Fence.Raise(floor, n.discardedThrough)
+		}
+	}
 	isFillAnswer := f != nil && o.Kind != keyspace.KindInvalidated && f.Fence.Check(o.Version, o.AsOf) == fence.Admitted
 	if isFillAnswer && f.Fence.Epoch == p.Epoch {
 		isCovered, mode = true, store.PutDemanded

@@ -140,6 +140,8 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 		p.WrittenAt.Store(0)
 	}
 	n.hotCopies.Decay(math.MaxInt64)
+	n.store.ClearVersionFloors() // In the new log, a key that was never written has version 0.
+	n.discardedThrough = 0
 	n.fills.RefuseAll(fill.ReasonLogReplaced)
 	n.logID.Store(uint64(head.LogID))
 }

@@ -174,7 +174,7 @@ func (n *Node) startRequest(request *frontend.Request) {
 		n.postponeRequest(request)
 	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):
 		n.refuseRequest(request, fill.ReasonNameInUse)
-	case request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.GetID():
+	case n.hasFloorOfOtherLog(request):
 		n.refuseRequest(request, fill.ReasonLogReplaced)
 	case request.IsFailover && !n.shedder.HasSpareCapacity(n.env.Now()):
 		n.refuseRequest(request, fill.ReasonOverloaded)
@@ -256,4 +256,8 @@ func (n *Node) locateKey(key []byte) *coverage.Partition {
 // makeOffset returns index as an offset of the current log.
 func (n *Node) makeOffset(index keyspace.Index) keyspace.Offset {
 	return keyspace.Offset{LogID: n.log.GetID(), Index: index}
+}
+
+func (n *Node) hasFloorOfOtherLog(request *frontend.Request) bool {
+	return request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.GetID()
 }

@@ -31,20 +31,20 @@ func (n *Node) followPartition(p *coverage.Partition, state coverage.State) {
 // the fills in flight from installing theirs (I4, I7).
 func (n *Node) dropPartition(p *coverage.Partition) {
 	p.EndProof()
-	n.startEpoch(p)
+	n.handlePartitionGap(p)
+	p.Floor = p.GetFloor()
+	p.Epoch++
+	n.recipient.StopTransfer(p.ID)
 	p.SetState(coverage.StateUnfollowed)
 	n.store.Drop(p.ID)
 	n.scan.HandleDiscard(p.ID, nil)
 	p.AsOf.Store(0)
 }
 
-// startEpoch ends whatever could bring back a discarded entry or deny a new key: fills in
-// flight, the transfer, the snapshot's changes and the existence filter.
-func (n *Node) startEpoch(p *coverage.Partition) {
+// handlePartitionGap ends whatever needs a record of every change: held invalidations,
+// the snapshot's changes and the existence filter.
+func (n *Node) handlePartitionGap(p *coverage.Partition) {
 	n.fills.ReleaseInvalidations(p.ID)
-	p.Floor = p.GetFloor()
-	p.Epoch++
 	n.snapshots.EndCoverage(p.ID)
-	n.recipient.StopTransfer(p.ID)
 	n.filters.DropFilter(p.ID)
 }

@@ -62,6 +62,10 @@ func (n *Node) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.
 // startStrictReads continues the strict reads that reply covers. Those of a lagging family wait for a later one.
 func (n *Node) startStrictReads(reply *wire.HeadReply) {
 	n.strictReads.TakeWhile(func(read strictRead) bool { return reply.ID >= read.firstQueryID }, func(read strictRead) {
+		if n.hasFloorOfOtherLog(read.Request) {
+			n.refuseRequest(read.Request, fill.ReasonLogReplaced)
+			return
+		}
 		if slices.Contains(reply.LaggingFamilies, string(keyspace.GetFamily(read.Request.Key))) {
 			n.deferStrictRead(read)
 			return

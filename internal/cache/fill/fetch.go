@@ -50,6 +50,10 @@ func (m *Manager) isExpired(sent *fetch) bool {
 
 func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	now := m.env.Now()
+	if p := f.partition; f.Fence.Epoch != p.Epoch {
+		// The fence is registered again. Otherwise a fill that always has a waiter would never store its value.
+		f.Fence.Floor, f.Fence.Epoch = p.GetFloor(), p.Epoch
+	}
 	sent := &f.storage.fetch
 	if sent.fill != nil {
 		sent = new(fetch)

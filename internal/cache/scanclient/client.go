@@ -173,11 +173,11 @@ func (c *Client) completePartition(id keyspace.Partition) {
 // GetFences returns the fences of the partition's chunk in flight, or nil.
 func (c *Client) GetFences(id keyspace.Partition) *fence.Set { return c.partitions[id].fences }
 
-// HandleDiscard reports that the partition has a new epoch, and has lost the entries of family, or all entries if that is empty.
+// HandleDiscard reports that the partition has lost the entries of family, or all entries if that is empty.
 func (c *Client) HandleDiscard(id keyspace.Partition, family []byte) {
 	p := &c.partitions[id]
 	if p.stream != nil {
-		c.endRequest(p.stream) // Its fences would admit nothing.
+		c.endRequest(p.stream) // Its rows may precede the gap.
 	}
 	if len(family) > 0 && c.progress.Family != "" && string(family) != c.progress.Family {
 		return

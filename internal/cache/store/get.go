@@ -76,12 +76,13 @@ func (s *Store) GetBatch(lookups []Lookup, buffer []byte) (count int, grown []by
 		}
 		return len(lookups), buffer
 	}
+	floors := s.getFamilyFloors() // before the entries, because ClearVersionFloors follows their Drop
 	if len(lookups) > groupSize {
 		count, grown = s.readLargeBatch(lookups, buffer)
 	} else {
 		count, grown = s.readGroups(lookups, buffer, probeGroup{make([]probe, groupSize), make([]prefetch.Range, groupSize)})
 	}
-	s.getFamilyFloors().invalidateDiscarded(lookups[:count])
+	floors.invalidateDiscarded(lookups[:count])
 	return count, grown
 }
 

@@ -141,10 +141,15 @@ func (r *Recipient) StartTransfer(partition keyspace.Partition) {
 // StopTransfer ends the partition's transfer, if it has one.
 func (r *Recipient) StopTransfer(partition keyspace.Partition) {
 	if t := r.byPartition[partition]; t != nil {
-		if t.request != nil {
-			r.endRequest(t.request)
-		}
+		r.AbandonChunk(partition)
 		t.phase, r.byPartition[partition] = phaseEnded, nil
+	}
+}
+
+// AbandonChunk ends the partition's request in flight, if it has one. Its transfer repeats it.
+func (r *Recipient) AbandonChunk(partition keyspace.Partition) {
+	if r.GetFences(partition) != nil {
+		r.endRequest(r.byPartition[partition].request)
 	}
 }
 

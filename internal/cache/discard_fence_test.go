@@ -1,0 +1,169 @@
+package cache
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/cache/fill"
+	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+// discardVersion is above every version that a test writes before its discard.
+const discardVersion keyspace.Version = 1000
+
+// truncateFamily removes the rows of family, or all rows if it is empty. The only records are discards.
+func (f *testFleet) truncateFamily(family string) {
+	b := f.backend
+	for slot := range keyspace.Slot(keyspace.SlotCount) {
+		entry := keyspace.Entry{Kind: keyspace.KindDiscarded, Key: []byte(family), Version: discardVersion}
+		b.records = append(b.records, keyspace.Record{Entry: entry, Index: b.getHead().Index + 1, Slot: slot})
+	}
+	for key, row := range b.rows {
+		if family == "" || family == string(keyspace.GetFamily(row.Key)) {
+			row.Kind, row.Value, row.Version, row.Index = keyspace.KindAbsent, nil, discardVersion, b.getHead().Index
+			b.rows[key] = row
+		}
+	}
+}
+
+func TestDiscardRejectsFillInFlight(t *testing.T) {
+	for _, family := range []string{"price", ""} {
+		t.Run("family="+family, func(t *testing.T) {
+			f := startFleet(t, 1)
+			owner := f.nodes["r0-0"]
+			f.writeUnseen(priceKey)
+			f.run(50 * time.Millisecond)
+			f.backend.originLatency = 300 * time.Millisecond
+			owner.get(priceKey)
+			f.run(50 * time.Millisecond)
+			f.truncateFamily(family)
+			f.run(50 * time.Millisecond)
+			owner.get(priceKey).expectAbsent(discardVersion)
+		})
+	}
+}
+
+func TestDiscardRejectsLateAcknowledgement(t *testing.T) {
+	f := startFleet(t, 1)
+	owner := f.nodes["r0-0"]
+	f.backend.isPlain, f.backend.originLatency, f.backend.writeDelay = true, 400*time.Millisecond, 200*time.Millisecond
+	owner.get(priceKey)
+	owner.setPrice()
+	f.run(50 * time.Millisecond)
+	f.truncateFamily("price")
+	f.run(50 * time.Millisecond)
+	owner.get(priceKey).expectAbsent(discardVersion)
+}
+
+func TestDiscardedValueDoesNotReachChangeFile(t *testing.T) {
+	f := startFleet(t, 1)
+	owner := f.nodes["r0-0"]
+	p := &owner.partitions[pricePartition]
+	f.writeUnseen(priceKey)
+	row, guard := f.backend.rows[priceKey], p.RegisterFence()
+	f.truncateFamily("price")
+	f.run(6 * time.Second) // The snapshot is rewritten at an offset past the discard.
+	owner.process.Do(func() {
+		late := fill.Observation{Entry: row.Entry, Hash: keyspace.HashKey(row.Key), WrittenAt: row.Index, AsOf: row.Index}
+		unswept := keyspace.Entry{Key: row.Key, Version: row.Version, Kind: keyspace.KindInvalidated}
+		owner.store.Put(p.ID, late.Hash, &unswept, store.PutDemanded)
+		owner.install(p, &late, guard, store.PutDemanded)
+	})
+	f.run(6 * time.Second)
+	restarted := f.startNode("r0-0", owner.disk)
+	f.waitUntil(5*time.Second, "the restored node", restarted.isWarm)
+	restarted.getPriceStrictly().expectAbsent(discardVersion)
+}
+
+func TestSnapshotLoadsNoDiscardedEntry(t *testing.T) {
+	f := startFleet(t, 1)
+	f.write(priceKey)
+	node := f.restartOnSlowDisk(f.exportPrice(f.backend.getHead()))
+	node.process.Do(func() { node.store.DiscardFamily([]byte("price"), discardVersion) })
+	node.waitUntilLoaded()
+	if entryCount := node.store.GetStats().EntryCount; entryCount != 0 {
+		t.Fatalf("entry count = %d, expected 0", entryCount)
+	}
+}
+
+func TestTransferContinuesAcrossFamilyDiscards(t *testing.T) {
+	f := startFleet(t, 2)
+	f.transferRate = 256 << 10
+	donor := f.startNode("r1-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "the donor", donor.isWarm)
+	const keyCount = 400
+	for index := range keyCount {
+		f.backend.commit(fmt.Sprint(priceKey, index), fmt.Append(nil, donor.process.Random().Perm(250)))
+	}
+	f.run(time.Second)
+	node := f.startNode("r0-0", vfs.NewMem())
+	for range 15 {
+		f.run(700 * time.Millisecond)
+		f.truncateFamily("banner")
+	}
+	if entryCount := node.store.GetStats().EntryCount; !node.isWarm() || entryCount != keyCount {
+		t.Fatalf("isWarm = %v with %d entries, expected true with %d", node.isWarm(), entryCount, keyCount)
+	}
+}
+
+func TestFamilyDiscardDropsFilterInFlight(t *testing.T) {
+	f := startFleet(t, 2)
+	f.waitUntil(time.Second, "the donor", f.startNode("r1-0", f.exportEmptyOrigin()).isWarm)
+	node := f.startNode("r0-0", vfs.NewMem())
+	node.waitForChunkRequest(true)
+	f.stopRecords("r1-0")
+	f.truncateFamily("price")
+	f.run(500 * time.Millisecond)
+	if node.filters.GetFilter(pricePartition) != nil {
+		t.Fatal("the node installed a filter that precedes the discard")
+	}
+}
+
+func TestDiscardDoesNotApplyToNextLog(t *testing.T) {
+	f := startFleet(t, 1)
+	f.truncateFamily("price")
+	f.run(time.Second)
+	f.backend.replaceLog()
+	f.assignToFirstNode()
+	f.run(time.Second)
+	for range 2 {
+		f.nodes["r0-0"].get(priceKey).expectAbsent(0)
+	}
+	f.expectOriginReads(1)
+}
+
+func TestOverlappingStrictReadsStopReadingOriginAfterDiscard(t *testing.T) {
+	for _, family := range []string{"banner", ""} {
+		f := startFleet(t, 1)
+		f.writeUnseen(priceKey)
+		f.backend.originLatency = 200 * time.Millisecond
+		for index := range 100 {
+			if index == 3 {
+				f.truncateFamily(family)
+			}
+			f.write(catalogKey)
+			f.nodes["r0-0"].getPriceStrictly()
+			f.run(30 * time.Millisecond)
+		}
+		if f.backend.originReadCount > 2 {
+			t.Errorf("family %q: origin reads = %d, expected at most 2", family, f.backend.originReadCount)
+		}
+	}
+}
+
+func TestStrictReadWithFloorOfReplacedLogIsRefused(t *testing.T) {
+	f := startFleet(t, 1)
+	f.write(priceKey)
+	f.run(time.Second)
+	floor := f.backend.getHead()
+	f.backend.replaceLog()
+	read := f.nodes["r0-0"].start(frontend.Request{Key: []byte(priceKey), IsStrict: true, Floor: floor})
+	if reason := read.expectStatus(frontend.StatusRefused).Reason; reason != fill.ReasonLogReplaced {
+		t.Fatalf("reason = %q, expected %q", reason, fill.ReasonLogReplaced)
+	}
+}
