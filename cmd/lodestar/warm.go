@@ -59,6 +59,6 @@ func handleNodeScans(process *daemon.Process, scans *scanclient.Client) {
 		reply(scans.RenewScan(*request))
 	})
 	daemon.HandleOperation(process, auth.AccessAdmin, "GET "+status.WarmPath, func(_ *struct{}, reply func(any, error)) {
-		reply(scans.GetProgress(), nil)
+		reply(scans.GetResumableProgress(), nil)
 	})
 }

@@ -47,4 +47,7 @@ func (h scanHost) StartCopy(partition keyspace.Partition) bool {
 
 func (h scanHost) HandleComplete(partition keyspace.Partition) { h.fills.RecordRestored(partition) }
 
-func (h scanHost) CountEvictions() uint64 { return uint64(h.store.GetStats().EvictionCount) }
+func (h scanHost) CountEvictions() uint64 {
+	stats := h.store.GetStats()
+	return uint64(stats.EvictionCount + stats.RejectionCount)
+}

@@ -74,7 +74,7 @@ type NodeScan struct {
 	State  NodeScanState `json:"state"`
 	// RowCount is the furthest row from which the node lets the origin resume.
 	RowCount uint64 `json:"row_count"`
-	// EvictionCount counts from the node's first request of the scan.
+	// EvictionCount includes the entries that found no room. It counts from the node's first request of the scan.
 	EvictionCount uint64 `json:"eviction_count"`
 }
 

@@ -135,6 +135,7 @@ func (s *Store) createEntry(partition keyspace.Partition, l *leaf, hash keyspace
 		defer s.updateResidentBytes()
 		l = s.prepareLeaf(partition, hash, &allocation{plan: plan, isSpeculative: mode == PutSpeculative})
 		if l == nil {
+			addRelease(&s.rejectionCount, 1)
 			return PutSkipped
 		}
 	}

@@ -53,6 +53,8 @@ type Stats struct {
 	// memory is reused and not returned to the operating system.
 	ResidentBytes int64
 	EvictionCount int64
+	// RejectionCount counts the entries that were not created for lack of memory.
+	RejectionCount int64
 }
 
 // Store is a memory-bounded map from keys to versioned entries.
@@ -76,7 +78,7 @@ type Store struct {
 	prefaultedBytes atomic.Int64
 
 	// Written by the writer, and read by GetStats.
-	entryCount, liveBytes, residentBytes, evictionCount atomic.Int64
+	entryCount, liveBytes, residentBytes, evictionCount, rejectionCount atomic.Int64
 
 	// Private to the writer.
 	arena          arena
@@ -133,10 +135,11 @@ func (s *Store) Close() {
 // fields may be from different instants.
 func (s *Store) GetStats() Stats {
 	return Stats{
-		EntryCount:    s.entryCount.Load(),
-		LiveBytes:     s.liveBytes.Load(),
-		ResidentBytes: s.residentBytes.Load(),
-		EvictionCount: s.evictionCount.Load(),
+		EntryCount:     s.entryCount.Load(),
+		LiveBytes:      s.liveBytes.Load(),
+		ResidentBytes:  s.residentBytes.Load(),
+		EvictionCount:  s.evictionCount.Load(),
+		RejectionCount: s.rejectionCount.Load(),
 	}
 }
 
