@@ -51,6 +51,8 @@ type permitPool struct {
 	shareCursor int
 	tokens      float64
 	updatedAt   clock.Instant
+	// activeSince is when activeCount last rose from 0.
+	activeSince clock.Instant
 }
 
 // setShares applies a ShareState. Nil revokes every share.
@@ -139,6 +141,9 @@ func (p *permitPool) advanceTime(now clock.Instant) {
 		p.cooldowns = p.cooldowns[1:]
 		p.addFreePermits(ended.share, ended.count)
 		if ended.isGrant {
+			if p.activeCount == 0 {
+				p.activeSince = ended.usableAt
+			}
 			ended.share.waitingCount -= ended.count
 			p.countPermits()
 			p.tokens += max(minBurst, burstFraction*float64(ended.count))

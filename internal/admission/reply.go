@@ -109,6 +109,9 @@ func (s *Server) refuseWaiter(refused *waiter, cause refusal, detail string) {
 
 // refuseLease refuses every waiter of a lease that is not in flight, and ends it.
 func (s *Server) refuseLease(lease *fillLease, cause refusal, detail string) {
+	if cause == refusalOverBudget && lease.queuedAt < s.permits.activeSince {
+		cause = refusalNoPermits // It spent its time waiting for the grant.
+	}
 	for len(lease.waiters) > 0 {
 		s.refuseWaiter(lease.waiters[len(lease.waiters)-1], cause, detail)
 	}

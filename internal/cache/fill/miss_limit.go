@@ -65,6 +65,9 @@ func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
 		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/MissTokenRate, MaxMissTokens)}
 	}
 	if refusal.Code == frontend.RefusalOverBudget {
+		if !l.isOverBudget(now) {
+			l.localCount, l.localPerRemote = 0, 0 // The refusals of an outage are no demand beyond the budget.
+		}
 		l.overBudgetUntil = now.Add(MissLimitDuration)
 	}
 	l.localPerRemote += (float64(l.localCount) - l.localPerRemote) / refusalSmoothing

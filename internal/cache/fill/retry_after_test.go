@@ -1,0 +1,20 @@
+package fill
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+)
+
+func TestRefusalsOfAnOutageDoNotExtendTheBudgetsRetryAfter(t *testing.T) {
+	var limit missLimit
+	limit.recordRefusal(1, frontend.Result{Reason: "origin is unavailable", RetryAfter: time.Second})
+	for range 5000 {
+		limit.admitMiss(1, 1)
+	}
+	limit.recordRefusal(2, frontend.Result{Code: frontend.RefusalOverBudget, Reason: frontend.ReasonOverBudget, RetryAfter: time.Second})
+	if mean := limit.getMeanRetryAfter(); mean != time.Second {
+		t.Errorf("the mean retry-after is %v, expected admission's 1s", mean)
+	}
+}
