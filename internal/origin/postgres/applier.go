@@ -45,7 +45,8 @@ type applier struct {
 	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
 	backlogWindowBytes int
 
-	// catalog and latest belong to the current session. The trackers have been checked against latest.
+	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
+	server  serverIdentity
 	catalog *catalogReader
 	latest  *observation
 
@@ -257,6 +258,11 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	}
 	if hasChanged {
 		a.publishViews()
+	}
+	if m.id == 1 {
+		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(s.server.serverIdentity) }); err != nil {
+			return err
+		}
 	}
 	a.completeMarker(m, t.position)
 	if isReplaced {

@@ -5,15 +5,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/lodestar/internal/clock"
 )
 
 func TestProgressNeedsADecodedMarker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		dialed := &dial{startedAt: clock.Now().Add(time.Hour), done: make(chan struct{})}
+		dialed := &dial{done: make(chan struct{})}
 		close(dialed.done)
-		s := &session{ctx: t.Context(), markers: newMarkerQueue(), dials: dialHistory{latest: dialed}}
+		s := &session{ctx: t.Context(), markers: newMarkerQueue(), dials: dialHistory{queued: dialed, isPaused: true}}
+		s.monitors.Store(new([]*endpointMonitor))
 		close(s.markers.requestMarker().committed)
 		if index, err := s.awaitEvidence(); !errors.Is(err, errBehind) {
 			t.Fatalf("awaitEvidence = %d, %v, expected errBehind for a marker that is only committed", index, err)

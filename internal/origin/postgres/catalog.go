@@ -56,7 +56,7 @@ type catalogReader struct {
 
 // loadSearchPath returns the schemas in which the role finds a table whose name is not qualified.
 func loadSearchPath(ctx context.Context, settings *config.Postgres) (string, error) {
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, nil, requirePrimary)
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, nil)
 	if err != nil {
 		return "", err
 	}

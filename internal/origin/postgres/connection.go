@@ -26,10 +26,13 @@ const (
 
 // SQLSTATEs.
 const (
+	codeInvalidPassword       = "28P01"
 	codeInsufficientPrivilege = "42501"
+	codeTooManyConnections    = "53300"
 	codeSlotInvalidated       = "55000"
 	codeObjectInUse           = "55006"
 	codeLockNotAvailable      = "55P03"
+	codeQueryCanceled         = "57014"
 	codeWALRemoved            = "58P01"
 )
 

@@ -1,33 +1,47 @@
 package postgres
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"example.com/lodestar/internal/clock"
 )
 
 func TestSlowServerGetsNoBacklogOfDials(t *testing.T) {
-	var history dialHistory
-	release := make(chan struct{})
-	requestedAt := map[*dial]clock.Instant{}
-	for range maxRunningDials + 3 {
-		now := clock.Now()
-		shared := history.shareDial(func() error {
-			<-release
-			return nil
-		})
-		requestedAt[shared] = now
-		time.Sleep(maxDialAge)
-	}
-	close(release)
-	if len(requestedAt) != maxRunningDials+1 {
-		t.Errorf("the requests made %d dials, expected %d running and 1 queued", len(requestedAt), maxRunningDials)
-	}
-	for shared, requested := range requestedAt {
-		<-shared.done
-		if age := requested.Sub(shared.startedAt); age >= maxDialAge {
-			t.Errorf("a dial started %v before its request, expected under %v", age, maxDialAge)
+	synctest.Test(t, func(t *testing.T) {
+		var history dialHistory
+		release := make(chan struct{})
+		dials := map[*dial]bool{}
+		for range maxRunningDials + 3 {
+			dials[history.shareDial(func() error {
+				<-release
+				return nil
+			})] = true
+			time.Sleep(2 * dialInterval)
 		}
-	}
+		close(release)
+		if len(dials) != maxRunningDials+1 {
+			t.Errorf("the requests made %d dials, expected %d running and 1 queued", len(dials), maxRunningDials)
+		}
+		for shared := range dials {
+			<-shared.done
+		}
+	})
+}
+
+func TestEachDialStartsAfterItsRequestAndIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var history dialHistory
+		var attemptCount atomic.Int32
+		startedAt := time.Now()
+		for range 3 {
+			<-history.shareDial(func() error {
+				attemptCount.Add(1)
+				return nil
+			}).done
+		}
+		if elapsed := time.Since(startedAt); attemptCount.Load() != 3 || elapsed != 2*dialInterval {
+			t.Errorf("3 requests made %d attempts in %v, expected 3 in %v", attemptCount.Load(), elapsed, 2*dialInterval)
+		}
+	})
 }

@@ -26,11 +26,15 @@ var (
 )
 
 // awaitProgress returns a published index, once it is known that:
-//   - the session's server takes writes, and new connections to the URL reach it;
+//   - the session's server takes writes, and a new connection to its endpoint, begun after the call, reaches it;
+//   - no other responsive endpoint of the URL leads to a later timeline or a second primary;
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
 //     Of the lagging families, that holds only for keys.
 func (s *session) awaitProgress(keys ...[]byte) (origin.Progress, error) {
 	marker, dialed := s.markers.requestMarker(keys...), s.requestDial()
+	if err := s.checkOtherEndpoints(); err != nil {
+		return origin.Progress{}, err
+	}
 	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {
 		return origin.Progress{}, err
 	}

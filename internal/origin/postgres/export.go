@@ -91,7 +91,7 @@ func (b *backend) export(ctx context.Context, options host.ExportOptions) (offse
 // connectToSource returns a connection to a server that has every transaction before the families' generations.
 func (e *exporter) connectToSource(ctx context.Context, b *backend) (*pgconn.PgConn, error) {
 	if e.options.Server != host.ServerStandby {
-		return connect(ctx, b.config, b.config.URL, exportApplicationName, querySettings, requirePrimary)
+		return connectToPrimary(ctx, b.config, exportApplicationName, querySettings)
 	}
 	var startLSN pglogrepl.LSN
 	for _, family := range e.families {

@@ -57,7 +57,11 @@ func (b *backend) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) 
 	if b.config.StandbyURL == "" {
 		return nil, errors.New("origin.postgres.standby_url is not set")
 	}
-	primary, primaryErr := b.identifyServer(ctx, b.config.URL, requirePrimary)
+	s, err := b.awaitSession()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", host.ErrUnavailable, err)
+	}
+	primary, primaryErr := b.identifyServer(ctx, b.config.URL, s.server.endpoint.restrictOptions, requirePrimary)
 	standby, standbyErr := b.identifyServer(ctx, b.config.StandbyURL)
 	switch {
 	case primaryErr != nil || standbyErr != nil:
@@ -74,11 +78,26 @@ func (b *backend) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) 
 	if err == nil && isCurrent != "t" {
 		err = fmt.Errorf("%w: standby_url is not a standby that has replayed past %v", host.ErrUnavailable, startLSN)
 	}
+	if err == nil {
+		err = b.checkStandbyRebuilt(ctx, conn)
+	}
 	if err != nil {
 		closeConnection(conn)
 		return nil, err
 	}
 	return conn, nil
+}
+
+// checkStandbyRebuilt precedes a scan. A later restore is a gap, which fails the export too.
+func (b *backend) checkStandbyRebuilt(ctx context.Context, conn *pgconn.PgConn) error {
+	comment, err := queryText(ctx, conn, publicationCommentQuery, b.config.GetSlot())
+	if err != nil {
+		return err
+	}
+	if err := b.lineage.runTransaction(func(l *lineage) error { return l.checkStandbysRebuilt(b.config.GetSlot(), comment) }); err != nil {
+		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
+	}
+	return nil
 }
 
 func (b *backend) identifyServer(ctx context.Context, serverURL string, adjustments ...func(*pgconn.Config)) (pglogrepl.IdentifySystemResult, error) {
@@ -91,7 +110,7 @@ func (b *backend) identifyServer(ctx context.Context, serverURL string, adjustme
 }
 
 // checkStandbyHistory returns nil once the last commit that the standby has replayed is one
-// of the origin's markers. All that it replayed before then belongs to the same history.
+// of the origin's markers.
 func (b *backend) checkStandbyHistory(ctx context.Context, conn *pgconn.PgConn) error {
 	const query = "SELECT (extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8 WHERE pg_is_in_recovery()"
 	// The standby may replay a marker before the origin has applied it.

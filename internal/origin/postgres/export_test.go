@@ -112,6 +112,8 @@ func TestExportFromAStandbyOfAnotherHistoryFails(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
 	f.backend.config.StandbyURL = standby.GetURL()
+	// The markers must expose the standby even after a mistaken confirmation.
+	f.requireNoError(f.backend.lineage.applyChange(func(l *lineage) { l.needsStandbyRebuild = false }))
 	if err := f.export("/export", host.ExportOptions{Server: host.ServerStandby}); !errors.Is(err, host.ErrUnavailable) {
 		t.Fatalf("export returned %v, expected a refusal", err)
 	}

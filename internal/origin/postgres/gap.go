@@ -98,6 +98,11 @@ func (a *applier) handleGaps(gaps []gap) error {
 
 // abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
 func (a *applier) abandonHistory(cause string) error {
+	if a.state.hasBeenReadable || a.GetCommitted() > 0 {
+		if err := a.lineage.applyChange(func(l *lineage) { l.recordDiscontinuity(a.server) }); err != nil {
+			return err
+		}
+	}
 	a.state.cursor, a.savedCursor, a.state.legacy = cursor{}, cursor{}, nil
 	a.unprintable = nil
 	a.history.clear()

@@ -52,7 +52,7 @@ func (m *metrics) getProgressAge() time.Duration { return time.Since(*m.markerAp
 // monitorSlot has a connection of its own, because the slot grows most while no session can run.
 func (b *backend) monitorSlot(ctx context.Context) {
 	for ctx.Err() == nil {
-		if conn, err := connect(ctx, b.config, b.config.URL, monitorApplicationName, querySettings, requirePrimary); err == nil {
+		if conn, err := connectToPrimary(ctx, b.config, monitorApplicationName, querySettings); err == nil {
 			// A new session may be on another server.
 			for s := b.session.Load(); err == nil && s == b.session.Load(); {
 				var slot struct {

@@ -10,5 +10,5 @@ import (
 
 // Connect opens a connection as the origin's role, for an operator's command. Its commits wait for synchronous standbys.
 func Connect(ctx context.Context, c *config.Postgres) (*pgconn.PgConn, error) {
-	return connect(ctx, c, c.URL, "lodestar-operator", map[string]string{"synchronous_commit": "on"})
+	return connectToPrimary(ctx, c, "lodestar-operator", map[string]string{"synchronous_commit": "on"})
 }

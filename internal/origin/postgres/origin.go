@@ -62,6 +62,7 @@ type backend struct {
 	// scratchDirectory holds large transactions and exports in progress.
 	scratchDirectory string
 	applier          *applier
+	lineage          *lineageStore
 	permits          permitGate
 	scanOrder        scanOrder
 	history          markerHistory
@@ -102,7 +103,10 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	b.lag.Store(new(error))
 	b.spillBytes.Store(maxTransactionBytes)
 	b.mappings.Store(newMappingSet(settings.Tables))
-	if b.applier, err = newApplier(b); err == nil {
+	if b.lineage, err = openLineageStore(store); err == nil {
+		b.applier, err = newApplier(b)
+	}
+	if err == nil {
 		err = b.fs.RemoveAll(b.scratchDirectory)
 	}
 	if err != nil {

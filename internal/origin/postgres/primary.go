@@ -9,17 +9,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"example.com/lodestar/internal/clock"
 )
 
 const (
-	// maxDialAge is how long a connection attempt shows where the URL leads. A cache node's evidence expires so much before the staleness bound.
-	maxDialAge = 100 * time.Millisecond
+	// dialInterval is the least time between the starts of two dials. Each costs the server a process.
+	dialInterval = markerInterval
 	// maxRunningDials keeps a slow server from getting a backlog of attempts. One that hangs delays no other.
 	maxRunningDials = 2
-	// otherHostTimeout bounds an attempt's wait for each reply of an address that precedes the session's.
-	otherHostTimeout = 250 * time.Millisecond
+	// loginRetryInterval is how long dials use only the cancelProbe after the server has rejected a login.
+	loginRetryInterval = time.Second
 	// maxDialOutage is how long attempts may fail before the session ends, so that the next one tries each address in full.
 	maxDialOutage = 3 * time.Second
 )
@@ -62,7 +60,6 @@ func (s *session) checkSameServer(ctx context.Context, conn *pgconn.PgConn) erro
 
 // dial is one attempt to reach the session's server by a new connection to the URL.
 type dial struct {
-	startedAt clock.Instant
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
@@ -71,15 +68,17 @@ type dial struct {
 // dialHistory shares dials among callers.
 type dialHistory struct {
 	mutex sync.Mutex // guards the fields below
-	// latest is the last dial to start. queued, unless nil, starts once a running one ends.
-	latest, queued *dial
-	runningCount   int
+	// queued, unless nil, starts once dialInterval has passed and a running one has ended.
+	queued       *dial
+	runningCount int
+	// isPaused is set for dialInterval after a start.
+	isPaused bool
 	// failure is that of the last dial to end. Dials have failed since failingSince.
 	failure      error
 	failingSince time.Time
 }
 
-// requestDial returns a dial that started at most maxDialAge ago, or starts later.
+// requestDial returns a dial that starts after the call.
 func (s *session) requestDial() *dial {
 	return s.dials.shareDial(func() error {
 		err := s.dialPrimary()
@@ -90,13 +89,10 @@ func (s *session) requestDial() *dial {
 	})
 }
 
-// shareDial queues a call of attempt, unless the latest dial is queued or recent.
+// shareDial queues a call of attempt, unless one is queued.
 func (h *dialHistory) shareDial(attempt func() error) *dial {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.queued == nil && h.latest != nil && clock.Now().Sub(h.latest.startedAt) < maxDialAge {
-		return h.latest
-	}
 	if h.queued == nil {
 		h.queued = &dial{done: make(chan struct{})}
 	}
@@ -106,13 +102,18 @@ func (h *dialHistory) shareDial(attempt func() error) *dial {
 }
 
 func (h *dialHistory) startQueuedLocked(attempt func() error) {
-	if h.queued == nil || h.runningCount == maxRunningDials {
+	if h.queued == nil || h.isPaused || h.runningCount == maxRunningDials {
 		return
 	}
 	started := h.queued
-	started.startedAt = clock.Now()
-	h.latest, h.queued = started, nil
+	h.queued, h.isPaused = nil, true
 	h.runningCount++
+	time.AfterFunc(dialInterval, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.isPaused = false
+		h.startQueuedLocked(attempt)
+	})
 	go func() {
 		started.err = attempt()
 		close(started.done)
@@ -124,12 +125,13 @@ func (h *dialHistory) startQueuedLocked(attempt func() error) {
 }
 
 func (s *session) dialPrimary() error {
-	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
-	defer cancel()
-	conn, err := connect(ctx, s.config, s.config.URL, "lodestar-probe", querySettings, requirePrimary, s.limitOtherHosts)
-	if err == nil {
-		err = s.checkSameServer(ctx, conn)
-		closeConnection(conn)
+	isRejected, err := s.attemptLogin()
+	if isRejected {
+		if probeErr := s.cancelProbe.checkAddress(s.ctx); probeErr != nil {
+			err = errors.Join(err, probeErr)
+		} else {
+			err = nil
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("check by a new connection that url still leads to the primary: %w", err)
@@ -137,41 +139,38 @@ func (s *session) dialPrimary() error {
 	return nil
 }
 
-// recordAddress sets serverAddress to the last address that a connection attempt tries.
-func (s *session) recordAddress(options *pgconn.Config) {
-	dialAddress := options.DialFunc
-	options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		s.serverAddress.Store(address)
-		return dialAddress(ctx, network, address)
-	}
+// loginRejection is a reply that says nothing about the identity of the server at the session's address.
+type loginRejection struct {
+	err        error
+	receivedAt time.Time
 }
 
-// limitOtherHosts keeps an unreachable former primary in the URL from delaying each dial by its whole timeout.
-func (s *session) limitOtherHosts(options *pgconn.Config) {
-	dialAddress := options.DialFunc
-	options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == s.serverAddress.Load() {
+// attemptLogin checks that a new connection reaches the session's server. isRejected is set if err is that of a loginRejection.
+func (s *session) attemptLogin() (isRejected bool, _ error) {
+	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
+	defer cancel()
+	last, isSameAddress := s.lastRejection.Load(), false
+	isSuspended := last != nil && time.Since(last.receivedAt) < loginRetryInterval
+	conn, err := s.connectToServer(ctx, probeApplicationName, querySettings, func(options *pgconn.Config) {
+		// The host's name is resolved even while logins are suspended.
+		dialAddress := options.DialFunc
+		options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isSameAddress = address == s.server.endpoint.String(); isSameAddress && isSuspended {
+				return nil, last.err
+			}
 			return dialAddress(ctx, network, address)
 		}
-		ctx, cancel := context.WithTimeout(ctx, otherHostTimeout)
-		defer cancel()
-		conn, err := dialAddress(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return &idleTimeoutConn{conn, time.AfterFunc(otherHostTimeout, func() { _ = conn.Close() })}, nil
+	})
+	if err == nil {
+		defer closeConnection(conn)
+		s.lastRejection.Store(nil)
+		return false, s.checkSameServer(ctx, conn)
 	}
-}
-
-// idleTimeoutConn is closed after otherHostTimeout without a reply. A host that keeps replying may be the new primary, however long its handshake takes.
-type idleTimeoutConn struct {
-	net.Conn
-	closeTimer *time.Timer
-}
-
-func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
-	defer c.closeTimer.Reset(otherHostTimeout)
-	return c.Conn.Read(buffer)
+	isRejected = isSameAddress && hasCode(err, codeTooManyConnections, codeInvalidPassword)
+	if isRejected && !isSuspended && s.lastRejection.Swap(&loginRejection{err, time.Now()}) == nil {
+		s.logger.Warn("PostgreSQL rejects new connections; the origin continues on its open ones, but could not reconnect", "error", err)
+	}
+	return isRejected, err
 }
 
 // recordResult returns for how long dials have failed.

@@ -151,7 +151,6 @@ func TestSwitchoverToADistantHost(t *testing.T) {
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
 	f.executeAt(standby, "SELECT pg_promote()")
-	time.Sleep(maxDialAge)
 	f.executeAt(standby, "UPDATE products SET price = 7 WHERE id = 1")
 	time.Sleep(2 * time.Second)
 	f.expectValueOrRefusal("price:{1}", "7.00")

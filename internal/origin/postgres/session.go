@@ -38,9 +38,14 @@ type session struct {
 	fail context.CancelCauseFunc
 	// token is the prefix of the session's logical messages. Any role can emit those, so it is random.
 	token string
-	// lockKey is that of the advisory lock that identifies the server, which is at serverAddress.
-	lockKey       string
-	serverAddress atomic.Value
+	// lockKey is that of the advisory lock that identifies server.
+	lockKey string
+	server  probeResult
+	// monitors has one element for each other endpoint of the URL.
+	monitors atomic.Pointer[[]*endpointMonitor]
+	// lastRejection is nil unless the last login of a dial was rejected.
+	lastRejection atomic.Pointer[loginRejection]
+	cancelProbe   cancelProbe
 	searchPath    string
 	markers       *markerQueue
 	dials         dialHistory
@@ -50,6 +55,10 @@ type session struct {
 
 	mutex       sync.Mutex // guards connections
 	connections []*pgconn.PgConn
+
+	// closeMutex guards isClosed. A monitor holds it while it uses the store, which may be closed after the session.
+	closeMutex sync.RWMutex
+	isClosed   bool
 }
 
 // runSession returns what ended the session.
@@ -59,8 +68,12 @@ func (b *backend) runSession(ctx context.Context) error {
 		markers: newMarkerQueue(), reads: make(chan *readRequest), pages: make(chan *pageRequest),
 	}
 	s.writer = newWriter(s)
+	s.monitors.Store(new([]*endpointMonitor))
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.close()
+	if err := s.selectServer(); err != nil {
+		return err
+	}
 	control, err := s.openControlConnection()
 	if err != nil {
 		return err
@@ -79,6 +92,9 @@ func (b *backend) runSession(ctx context.Context) error {
 
 func (s *session) close() {
 	s.fail(nil)
+	s.closeMutex.Lock()
+	s.isClosed = true
+	s.closeMutex.Unlock()
 	s.writer.close()
 	for _, conn := range s.connections {
 		closeConnection(conn)
@@ -87,13 +103,41 @@ func (s *session) close() {
 
 func (s *session) getApplicationName() string { return "lodestar " + s.config.GetSlot() }
 
-// openControlConnection opens the connection that selects the session's server, and later carries the markers.
+// selectServer sets s.server, and starts to monitor the other endpoints.
+func (s *session) selectServer() error {
+	endpoints, err := resolveEndpoints(s.ctx, s.config)
+	if err != nil {
+		return err
+	}
+	s.server, err = discoverPrimary(s.ctx, s.config, endpoints, func(results []probeResult) (primary probeResult, err error) {
+		err = s.lineage.runTransaction(func(l *lineage) error {
+			primary, err = l.selectPrimary(results, s.config.GetSlot())
+			return err
+		})
+		return primary, err
+	})
+	if err == nil {
+		s.applier.server = s.server.serverIdentity
+		s.updateMonitors(endpoints)
+	}
+	return err
+}
+
+// connectToServer opens a connection to the session's endpoint, which may lead to another server by now.
+func (s *session) connectToServer(ctx context.Context, applicationName string, settings map[string]string, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
+	return connect(ctx, s.config, s.config.URL, applicationName, settings, append(adjustments, s.server.endpoint.restrictOptions, requirePrimary)...)
+}
+
+// openControlConnection opens the connection that holds the session's lock, and later carries the markers.
 func (s *session) openControlConnection() (*pgconn.PgConn, error) {
-	conn, err := connect(s.ctx, s.config, s.config.URL, s.getApplicationName(), markerSettings, requirePrimary, s.recordAddress)
+	conn, err := s.connectToServer(s.ctx, s.getApplicationName(), markerSettings)
 	if err != nil {
 		return nil, err
 	}
 	s.connections = append(s.connections, conn)
+	if reached := queryIdentity(s.ctx, conn, s.server.endpoint); reached.serverIdentity != s.server.serverIdentity {
+		return nil, cmp.Or(reached.err, errOtherServer)
+	}
 	_, problems, err := checkServer(s.ctx, conn, s.config.GetSlot())
 	if err := cmp.Or(err, problems.OmitAdvisory().BuildError()); err != nil {
 		return nil, err
@@ -107,7 +151,7 @@ func (s *session) openControlConnection() (*pgconn.PgConn, error) {
 
 // openConnection opens another connection to the session's server.
 func (s *session) openConnection(applicationName string, settings map[string]string, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
-	conn, err := connect(s.ctx, s.config, s.config.URL, applicationName, settings, append(adjustments, requirePrimary)...)
+	conn, err := s.connectToServer(s.ctx, applicationName, settings, adjustments...)
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +195,10 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 		openCatalogReader(&readers[index], readSettings)
 	}
 	opening.Go(s.writer.open)
+	opening.Go(func() (err error) {
+		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), querySettings)
+		return err
+	})
 	markerCatalog, err := newCatalogReader(s.ctx, control, s.searchPath, s.config.GetSlot())
 	if err := cmp.Or(err, opening.Wait()); err != nil {
 		return err
@@ -161,6 +209,7 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 	markerCatalog.known = maps.Clone(applierCatalog.known) // The first marker must check the tables' types too.
 
 	var goroutines sync.WaitGroup
+	goroutines.Go(s.monitorEndpoints)
 	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
 	for _, reader := range readers {
 		goroutines.Go(func() { s.fail(s.serveReads(reader)) })

@@ -37,7 +37,7 @@ func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Probl
 	if err != nil {
 		return nil, err
 	}
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, querySettings, requirePrimary)
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Probl
 
 // checkReplicationLogin tries a connection, because managed services allow replication by other means than the role's attribute.
 func checkReplicationLogin(ctx context.Context, settings *config.Postgres, server *serverFacts, problems *mapping.Problems) {
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, replicationSettings, requirePrimary)
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, replicationSettings)
 	switch {
 	case err == nil:
 		closeConnection(conn)
@@ -143,7 +143,7 @@ func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL st
 		}
 	}
 	// A statement that waits for a table's lock blocks every later query of the table.
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, extendQuerySettings(map[string]string{"lock_timeout": "2s"}), requirePrimary)
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, extendQuerySettings(map[string]string{"lock_timeout": "2s"}))
 	if err != nil {
 		return err
 	}

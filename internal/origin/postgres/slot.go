@@ -72,7 +72,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 
 // DropSlot drops the origin's replication slot, if it exists. The origin creates another at its next start, after a gap.
 func DropSlot(ctx context.Context, settings *config.Postgres) error {
-	conn, err := connect(ctx, settings, settings.URL, setupApplicationName, querySettings, requirePrimary)
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ type stream struct {
 // followStreams decodes and applies changes from startLSN on, until the session must end.
 func (s *session) followStreams(startLSN pglogrepl.LSN) error {
 	for {
-		conn, err := connect(s.ctx, s.config, s.config.URL, s.getApplicationName(), replicationSettings, requirePrimary, coalesceSegments)
+		conn, err := s.connectToServer(s.ctx, s.getApplicationName(), replicationSettings, coalesceSegments)
 		if err != nil {
 			return fmt.Errorf("open a replication connection, which lodestar postgres-setup checks: %w", err)
 		}

@@ -116,7 +116,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 // cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
 func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
 	defer cancel()
-	conn, err := connect(ctx, w.session.config, w.session.config.URL, monitorApplicationName, querySettings, requirePrimary)
+	conn, err := w.session.connectToServer(ctx, monitorApplicationName, querySettings)
 	if err != nil {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 // formatVersion identifies this layout of Pebble keys and values:
 //
 //	"d"                      the descriptor
+//	"l"                      the lineage of an external database
 //	"m" + name               an index marker, as 8 bytes
 //	"o" + first + last       the records of one outbox batch
 //	"r" + slot + key         a written key's row: kind, index as a varint, value

@@ -1,0 +1,55 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// readOnlyDefaultQuery is true if ALTER DATABASE or ALTER ROLE ALL has made new connections read-only.
+const readOnlyDefaultQuery = `
+SELECT bool_or(split_part(setting, '=', 2)::boolean) FROM pg_db_role_setting, unnest(setconfig) setting
+WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+	AND split_part(setting, '=', 1) = 'default_transaction_read_only'`
+
+// cancelProbe identifies the server behind an address without a login. A cancel request travels on a new connection, needs
+// neither a password nor a connection slot, and interrupts a statement only on the server that issued its secret key.
+type cancelProbe struct {
+	mutex sync.Mutex // guards conn
+	// conn runs no other statement that a cancel request could interrupt.
+	conn *pgconn.PgConn
+}
+
+// checkAddress returns nil if a new connection to the address of p.conn reaches the same server, and could write after a login.
+func (p *cancelProbe) checkAddress(ctx context.Context) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	if isReadOnly, err := queryText(ctx, p.conn, readOnlyDefaultQuery); err != nil || isReadOnly == "t" {
+		return cmp.Or(err, errReadOnly)
+	}
+	statement, results := p.conn.Exec(ctx, "SELECT pg_sleep(1)"), make(chan error, 1)
+	go func() { results <- statement.Close() }()
+	// The server ignores a request that arrives before the statement.
+	for delay := pollInterval; ; delay *= 2 {
+		if err := cmp.Or(p.conn.CancelRequest(ctx), ctx.Err()); err != nil {
+			// The request may still arrive, and must not count for a later check.
+			err = errors.Join(err, <-results)
+			closeConnection(p.conn)
+			return err
+		}
+		select {
+		case err := <-results:
+			if hasCode(err, codeQueryCanceled) {
+				return nil
+			}
+			return cmp.Or(err, errOtherServer)
+		case <-time.After(delay):
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/clock"
+)
+
+const (
+	// otherHostTimeout bounds a request's wait for a query on the open connection to another endpoint.
+	otherHostTimeout = 250 * time.Millisecond
+	// otherHostLoginTimeout bounds its wait for a new connection, which only shows in addition that the endpoint has not moved.
+	otherHostLoginTimeout = 100 * time.Millisecond
+	// resolveInterval is the period at which the other hosts' names are resolved.
+	resolveInterval = 500 * time.Millisecond
+)
+
+// endpointMonitor checks that an endpoint other than the session's leads to no later timeline and no second primary.
+type endpointMonitor struct {
+	session  *session
+	endpoint endpoint
+	// ctx ends with the session, or when the URL no longer has the endpoint.
+	ctx             context.Context
+	cancel          context.CancelFunc
+	logins, queries timedCheck
+	// isAlias is set while the endpoint leads to the session's server. Only monitorEndpoints then checks it.
+	isAlias atomic.Bool
+
+	mutex sync.Mutex // guards conn
+	// conn, unless nil, is that of the last login. A query on it needs one round trip, no free connection slot and no password.
+	conn *pgconn.PgConn
+}
+
+// timedCheck is a check for which requests wait unless its last run exceeded timeout. Its result takes effect either way.
+type timedCheck struct {
+	run      func()
+	timeout  time.Duration
+	attempts dialHistory
+	isSlow   atomic.Bool
+}
+
+// requestRun returns a function that waits for a run that starts after the call.
+func (c *timedCheck) requestRun() (await func()) {
+	attempt := c.attempts.shareDial(func() error {
+		startedAt := time.Now()
+		c.run()
+		c.isSlow.Store(time.Since(startedAt) > c.timeout)
+		return nil
+	})
+	// The run may be queued behind another.
+	deadline := time.Now().Add(2 * c.timeout)
+	return func() {
+		if c.isSlow.Load() {
+			return
+		}
+		select {
+		case <-attempt.done:
+		case <-time.After(time.Until(deadline)):
+			c.isSlow.Store(true)
+		}
+	}
+}
+
+func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
+	m := &endpointMonitor{session: s, endpoint: target}
+	m.ctx, m.cancel = context.WithCancel(s.ctx)
+	m.logins.run, m.logins.timeout = m.checkNewConnection, otherHostLoginTimeout
+	m.queries.run, m.queries.timeout = m.checkOpenConnection, otherHostTimeout
+	context.AfterFunc(m.ctx, func() { m.replaceConnection(nil) })
+	return m
+}
+
+func (m *endpointMonitor) checkNewConnection() {
+	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint)
+	if err != nil {
+		return // A standby may be down.
+	}
+	if !m.checkIdentity(conn) {
+		closeConnection(conn)
+		return
+	}
+	m.replaceConnection(conn)
+	if m.ctx.Err() != nil {
+		m.replaceConnection(nil)
+	}
+}
+
+func (m *endpointMonitor) checkOpenConnection() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.conn != nil && !m.checkIdentity(m.conn) {
+		closeConnection(m.conn)
+		m.conn = nil
+	}
+}
+
+func (m *endpointMonitor) replaceConnection(conn *pgconn.PgConn) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.conn != nil {
+		closeConnection(m.conn)
+	}
+	m.conn = conn
+}
+
+// checkIdentity ends the session if the server on conn displaces its own. It reports whether conn should stay open.
+func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) bool {
+	s, result := m.session, queryIdentity(m.ctx, conn, m.endpoint)
+	if result.err != nil {
+		return false
+	}
+	m.isAlias.Store(result.serverIdentity == s.server.serverIdentity)
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
+		return false
+	}
+	err := s.lineage.runTransaction(func(l *lineage) error {
+		l.recordTimelines(result)
+		if l.isSuperseded(s.server.serverIdentity) {
+			return fmt.Errorf("%v: %w by %v", &s.server, errSuperseded, &result)
+		}
+		_, err := l.findPrimary([]probeResult{s.server, result})
+		return err
+	})
+	if err != nil {
+		s.fail(err)
+	}
+	return err == nil && !m.isAlias.Load()
+}
+
+// checkOtherEndpoints waits until each responsive endpoint has been checked after the call.
+func (s *session) checkOtherEndpoints() error {
+	var waits []func()
+	for _, m := range *s.monitors.Load() {
+		if !m.isAlias.Load() {
+			waits = append(waits, m.logins.requestRun(), m.queries.requestRun())
+		}
+	}
+	for _, wait := range waits {
+		wait()
+	}
+	if s.ctx.Err() != nil {
+		return errDisconnected
+	}
+	return nil
+}
+
+// monitorEndpoints keeps the monitors current until the session ends.
+func (s *session) monitorEndpoints() {
+	for clock.Sleep(s.ctx, resolveInterval) == nil {
+		// requestDial reports an error.
+		if endpoints, err := resolveEndpoints(s.ctx, s.config); err == nil {
+			s.updateMonitors(endpoints)
+		}
+	}
+}
+
+func (s *session) updateMonitors(endpoints []endpoint) {
+	var monitors []*endpointMonitor
+	for _, m := range *s.monitors.Load() {
+		if unresolved := (endpoint{host: m.endpoint.host, port: m.endpoint.port}); slices.Contains(endpoints, m.endpoint) || slices.Contains(endpoints, unresolved) {
+			monitors = append(monitors, m)
+		} else {
+			m.cancel()
+		}
+	}
+	for _, target := range endpoints {
+		if target != s.server.endpoint && !slices.ContainsFunc(monitors, func(m *endpointMonitor) bool { return m.endpoint == target }) {
+			monitors = append(monitors, newEndpointMonitor(s, target))
+		}
+	}
+	s.monitors.Store(&monitors)
+	for _, m := range monitors {
+		m.logins.requestRun()
+	}
+}

@@ -1,0 +1,235 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+)
+
+func formatMultiHostURL(socketDirectories ...string) string {
+	return "postgres:///postgres?user=postgres&host=" + url.QueryEscape(strings.Join(socketDirectories, ","))
+}
+
+// startListedStandby restarts the origin with a URL that lists the primary and then a new standby.
+func (f *testFleet) startListedStandby() *postgrestest.Server {
+	standby := f.startStandby()
+	f.stopOrigin()
+	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(standby))
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	return standby
+}
+
+func findConfirmationStatement(err error) string {
+	return regexp.MustCompile("COMMENT ON PUBLICATION .*'").FindString(fmt.Sprint(err))
+}
+
+func TestOriginNeverReturnsToASupersededPrimary(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startListedStandby()
+	f.requireNoError(f.server.Stop("immediate"))
+	f.executeAt(successor, "SELECT pg_promote()")
+	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
+	f.expectValue("price:{1}", "7.00")
+
+	f.requireNoError(f.server.Resume())
+	for _, price := range []string{"8.00", "9.00"} {
+		f.expectValue("price:{1}", "7.00")
+		f.write("price:{2}", price, frontend.StatusOK)
+		if stored := f.executeAt(successor, "SELECT price FROM products WHERE id = 2"); stored != price {
+			t.Fatalf("the successor has %s, expected the acknowledged %s", stored, price)
+		}
+		f.stopOrigin()
+		f.startOrigin()
+	}
+	conn, err := Connect(t.Context(), f.config)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	if price := f.executeOn(conn, "SELECT price FROM products WHERE id = 1"); price != "7.00" {
+		t.Fatalf("an operator's command reads %s, expected the successor's 7.00", price)
+	}
+
+	f.stopOrigin()
+	f.requireNoError(successor.Stop("immediate"))
+	f.startOrigin()
+	f.waitForStatus("superseded by timeline 2")
+	f.execute(findConfirmationStatement(f.backend.CheckAvailable()))
+	f.expectValue("price:{1}", "1.00")
+}
+
+func TestPromotionOfAListedStandbyEndsTheSession(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startListedStandby()
+	f.executeAt(successor, "SELECT pg_promote()")
+	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
+	f.waitForStatus("several servers that take writes")
+	if _, err := f.backend.AwaitProgress(); err == nil {
+		t.Fatal("AwaitProgress = nil, expected an error while both servers take writes")
+	}
+	f.requireNoError(f.server.Stop("immediate"))
+	f.expectValue("price:{1}", "7.00")
+}
+
+func TestProgressNeedsADialFromAfterTheRequest(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	proxy := f.startProxy()
+	standby := f.start(priceTable).startStandby()
+	for range 3 {
+		f.expectValue("price:{1}", "1.00")
+		proxy.target.Store(standby)
+		if _, err := f.backend.AwaitProgress(); err == nil {
+			t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
+		}
+		proxy.target.Store(f.server)
+	}
+}
+
+func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
+	for name, statement := range map[string]string{
+		"connection limit": "ALTER ROLE shop CONNECTION LIMIT 1", "changed password": "ALTER ROLE shop PASSWORD 'second'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, proxy := startFleetWithPassword(t)
+			other, initial := f.startStandby(), f.backend.session.Load()
+			f.execute(statement + "; UPDATE products SET price = 7")
+			f.expectValue("price:{1}", "7.00")
+			f.write("price:{2}", "8", frontend.StatusOK)
+			if f.backend.session.Load() != initial {
+				t.Fatal("the session ended, expected it to continue on its open connections")
+			}
+			// The other server rejects the login in the same way.
+			conn, err := connect(t.Context(), f.config, other.GetURLFor("shop"), "test", nil)
+			if err == nil {
+				defer closeConnection(conn)
+			}
+			f.waitUntil("the standby has the change", func() bool { return f.executeAt(other, "SELECT price FROM products WHERE id = 2") == "8.00" })
+			proxy.target.Store(other)
+			if _, err := f.backend.AwaitProgress(); err == nil {
+				t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
+			}
+		})
+	}
+}
+
+func TestReadOnlyDatabaseFencesWhileLoginsAreRejected(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	f.execute("ALTER ROLE shop PASSWORD 'second'; ALTER DATABASE postgres SET default_transaction_read_only = on")
+	if _, err := f.backend.AwaitProgress(); err == nil {
+		t.Fatal("AwaitProgress = nil, expected an error for a read-only database")
+	}
+}
+
+func startFleetWithPassword(t *testing.T) (*testFleet, *testProxy) {
+	f := newFleet(t, productsSchema+"; CREATE ROLE shop LOGIN PASSWORD 'first'; GRANT ALL ON products TO shop")
+	rules := "local all shop scram-sha-256\nlocal all all trust\nlocal replication all trust\n"
+	f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "pg_hba.conf"), []byte(rules), 0o600))
+	f.execute("SELECT pg_reload_conf()")
+	f.config.PasswordFile = filepath.Join(t.TempDir(), "password")
+	f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte("first"), 0o600))
+	proxy := f.startProxy()
+	f.config.URL = strings.Replace(f.config.URL, "postgres@", "shop@", 1)
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	return f, proxy
+}
+
+// A sequential attempt on the silent hosts would outlast evidenceTimeout.
+func TestSilentHostsDoNotStopRequests(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.stopOrigin()
+	var directories []string
+	for index := range 9 {
+		directory := filepath.Join(getSocketDirectory(f.server), fmt.Sprint("silent", index))
+		f.requireNoError(os.Mkdir(directory, 0o700))
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", filepath.Join(directory, ".s.PGSQL.5432"))
+		f.requireNoError(err)
+		t.Cleanup(func() { _ = listener.Close() })
+		directories = append(directories, directory)
+	}
+	f.config.URL = formatMultiHostURL(append(directories, getSocketDirectory(f.server))...)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.write("price:{1}", "7", frontend.StatusOK)
+}
+
+func TestRequestsWaitOnlyForAResponsiveEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		durations := make(chan time.Duration, 1)
+		check := &timedCheck{timeout: time.Second, run: func() { time.Sleep(<-durations) }}
+		for index, step := range []struct{ duration, expectedWait time.Duration }{
+			{time.Second, time.Second}, {time.Minute, 2 * time.Second}, {time.Minute, 0}, {time.Millisecond, 0}, {time.Millisecond, time.Millisecond},
+		} {
+			durations <- step.duration
+			startedAt := time.Now()
+			if check.requestRun()(); time.Since(startedAt) != step.expectedWait {
+				t.Errorf("request %d waited %v, expected %v", index, time.Since(startedAt), step.expectedWait)
+			}
+			time.Sleep(time.Hour)
+		}
+	})
+}
+
+func TestSelectPrimary(t *testing.T) {
+	newPrimary := func(systemID int64, timeline uint32, start int64) probeResult {
+		return probeResult{serverIdentity: serverIdentity{systemID, timeline, start}, IsWritable: true}
+	}
+	former, successor, sibling, upgraded := newPrimary(1, 1, 1), newPrimary(1, 2, 2), newPrimary(1, 2, 3), newPrimary(2, 1, 4)
+	standbyOfSuccessor := probeResult{serverIdentity: serverIdentity{1, 2, 5}}
+	for name, test := range map[string]struct {
+		followed, results []probeResult
+		expected          probeResult
+		expectedErr       error
+	}{
+		"two addresses of one server":   {results: []probeResult{former, former}, expected: former},
+		"successor listed first":        {followed: []probeResult{former}, results: []probeResult{successor, former}, expected: successor},
+		"successor listed second":       {followed: []probeResult{former}, results: []probeResult{former, successor}, expectedErr: errSeveralPrimaries},
+		"former primary returns":        {followed: []probeResult{former, successor}, results: []probeResult{former, successor}, expected: successor},
+		"two promotions":                {followed: []probeResult{successor}, results: []probeResult{successor, sibling}, expectedErr: errSeveralPrimaries},
+		"only a standby of a successor": {followed: []probeResult{former}, results: []probeResult{former, standbyOfSuccessor}, expectedErr: errSuperseded},
+		"major upgrade":                 {followed: []probeResult{successor}, results: []probeResult{upgraded}, expected: upgraded},
+		"replaced system returns":       {followed: []probeResult{successor, upgraded}, results: []probeResult{successor}, expectedErr: errSuperseded},
+	} {
+		var known lineage
+		for _, server := range test.followed {
+			known.recordTimelines(server)
+			known.recordFollowed(server.serverIdentity)
+		}
+		if selected, err := known.selectPrimary(test.results, "lodestar"); selected != test.expected || !errors.Is(err, test.expectedErr) {
+			t.Errorf("%s: selectPrimary = %v, %v, expected %v, %v", name, &selected, err, &test.expected, test.expectedErr)
+		}
+	}
+}
+
+func TestConfirmationOfARestoreIsValidOnce(t *testing.T) {
+	var known lineage
+	successor := probeResult{serverIdentity: serverIdentity{1, 2, 2}}
+	known.recordTimelines(successor)
+	restored := probeResult{serverIdentity: serverIdentity{1, 1, 1}, IsWritable: true, publicationComment: known.formatConfirmation(confirmationRestored)}
+	for _, expected := range []error{nil, errSuperseded} {
+		if _, err := known.selectPrimary([]probeResult{restored}, "lodestar"); !errors.Is(err, expected) {
+			t.Fatalf("selectPrimary = %v, expected %v", err, expected)
+		}
+		known.recordTimelines(successor)
+	}
+}
+
+func TestLineageOfFormatVersion1IsRead(t *testing.T) {
+	expected := lineage{followed: serverIdentity{7, 2, 9}, floors: []timelineFloor{{7, 3}}, token: "abc", needsStandbyRebuild: true}
+	var decoded lineage
+	encoded, err := os.ReadFile("testdata/lineage-v1.bin")
+	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
+	}
+}
