@@ -90,7 +90,7 @@ func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
 	database, now := startDatabase(t), time.Now()
 	replaceLog(t, database, t.TempDir(), now)
 	erased := replaceLog(t, database, t.TempDir(), now.Add(-time.Minute))
-	runSQL(t, database, "SELECT lo_unlink(max(oid)) FROM pg_largeobject_metadata")
+	runSQL(t, database, "SELECT lo_unlink(oid) FROM (SELECT oid FROM pg_largeobject_metadata ORDER BY oid DESC LIMIT 2) newest")
 	minimum := erased + keyspace.Index(time.Hour.Microseconds())
 	if start := replaceLog(t, database, t.TempDir(), now.Add(time.Hour)); start < minimum {
 		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)

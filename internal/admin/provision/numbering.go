@@ -3,7 +3,6 @@ package provision
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"time"
 
 	"example.com/lodestar/internal/config"
@@ -15,21 +14,64 @@ const (
 	// maxVersionsPerLog exceeds what one log assigns: it is 14 years of 150,000 writes/s.
 	maxVersionsPerLog = 1 << 46
 	reserveTimeout    = 30 * time.Second
+	// clockOffset is added to the Unix time in microseconds. It exceeds the 2^47 that each of 31 runs of an earlier release added.
+	clockOffset = 1 << 52
+	// maxClockStart keeps a log's versions below 2^53, above which JavaScript rounds integers.
+	maxClockStart = 1<<53 - maxVersionsPerLog
+	// maxClockDisagreement is how much the two clocks may differ about the time since the last reservation.
+	maxClockDisagreement = 30 * time.Second
+	// minWALBytesPerVersion is below the size of a row's change.
+	minWALBytesPerVersion = 16
 )
 
-// reserveStatement records each start in a large object, which any role may create, and which standbys, backups and dumps keep.
-//
-// The first argument of greatest suffices while the database has the previous record, whatever the clock says. The second
-// suffices if a restore has erased that record and the clock is right: no origin assigns a version per microsecond.
-// Its step is twice the first's, so that it is the greater one whenever the clock is about right.
-const reserveStatement = `
-WITH records AS MATERIALIZED (
-	SELECT oid FROM pg_largeobject_metadata WHERE lomowner = (SELECT oid FROM pg_roles WHERE rolname = current_user)),
-earlier AS (SELECT substring(encode(lo_get(oid, 0, 64), 'escape') FROM '^' || $1::text || '([0-9]+)$')::bigint AS start FROM records),
-next AS (SELECT greatest(max(start) + $2::bigint, $3::bigint + (count(start) + 1) * 2 * $2::bigint) AS start FROM earlier)
-SELECT start, lo_from_bytea(0, convert_to($1::text || start, 'UTF8')) FROM next`
+// Each reservation is recorded in large objects, which any role may create, and which standbys, backups and dumps keep.
+const (
+	recordPrefix = "lodestar versions start after "
+	// timedRecordFormat has the fields of a reservation. Earlier releases read and write a record with only the first.
+	timedRecordFormat = recordPrefix + "%d at %d %d %d"
+)
 
-const recordPrefix = "lodestar versions start after "
+// recordsQuery returns the text of each record. It reads no large object of another role, which would be an error.
+const recordsQuery = `
+WITH owned AS MATERIALIZED (
+	SELECT oid FROM pg_largeobject_metadata WHERE lomowner = (SELECT oid FROM pg_roles WHERE rolname = current_user))
+SELECT record FROM owned, encode(lo_get(oid, 0, 128), 'escape') record WHERE starts_with(record, '` + recordPrefix + `')`
+
+const databaseClockQuery = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8 || ' ' || pg_current_wal_lsn() - '0/0'"
+
+// reservation is the start of a log, with the readings of three counters at that time. They are 0 in a record without them.
+type reservation struct {
+	start, localUnixMicro, databaseUnixMicro, walBytes int64
+}
+
+// computeStart returns an index above the versions of the logs up to last, which is zero if there is no record.
+//
+// No origin assigns a version per microsecond, so starts advance with the clock. While it is right they thus do not
+// depend on the records, which vacuumlo, a restore or a change of the role can hide, nor on the number of logs.
+func computeStart(last, now reservation) int64 {
+	advance := int64(maxVersionsPerLog)
+	if last.databaseUnixMicro != 0 {
+		local, database := now.localUnixMicro-last.localUnixMicro, now.databaseUnixMicro-last.databaseUnixMicro
+		// The WAL covers two clocks that were set back together.
+		advance = max(local, database, (now.walBytes-last.walBytes)/minWALBytesPerVersion, 0)
+		if shorter := min(local, database); shorter <= 0 || max(local, database)-shorter > maxClockDisagreement.Microseconds() {
+			advance += max(shorter, 0) + maxVersionsPerLog // Either clock may be wrong.
+		}
+	}
+	return max(last.start+advance, clockOffset+max(now.localUnixMicro, now.databaseUnixMicro))
+}
+
+// findLastReservation returns the record with the highest start, in its most complete form.
+func findLastReservation(rows [][][]byte) (last reservation) {
+	for _, row := range rows {
+		var r reservation
+		_, err := fmt.Sscanf(string(row[0]), timedRecordFormat, &r.start, &r.localUnixMicro, &r.databaseUnixMicro, &r.walBytes)
+		if r.start > last.start || r.start == last.start && err == nil {
+			last = r
+		}
+	}
+	return last
+}
 
 // reserveVersions returns an index above every version that an earlier log of this database has assigned.
 func reserveVersions(ctx context.Context, database *config.Postgres, now time.Time) (keyspace.Index, error) {
@@ -40,11 +82,20 @@ func reserveVersions(ctx context.Context, database *config.Postgres, now time.Ti
 		return 0, err
 	}
 	defer conn.Close(ctx)
-	arguments := [][]byte{[]byte(recordPrefix), fmt.Append(nil, maxVersionsPerLog), fmt.Append(nil, now.UnixMicro())}
-	result := conn.ExecParams(ctx, reserveStatement, arguments, nil, nil, nil).Read()
-	if result.Err != nil {
-		return 0, result.Err
+	results, err := conn.Exec(ctx, recordsQuery+";"+databaseClockQuery).ReadAll()
+	if err != nil {
+		return 0, err
 	}
-	start, err := strconv.ParseUint(string(result.Rows[0][0]), 10, 64)
-	return keyspace.Index(start), err
+	next := reservation{localUnixMicro: now.UnixMicro()}
+	if _, err := fmt.Sscan(string(results[1].Rows[0][0]), &next.databaseUnixMicro, &next.walBytes); err != nil {
+		return 0, err
+	}
+	if clockOffset+max(next.localUnixMicro, next.databaseUnixMicro) > maxClockStart {
+		return 0, fmt.Errorf("the time is %v here and %v in PostgreSQL, expected both before %v: correct the clock",
+			now.UTC(), time.UnixMicro(next.databaseUnixMicro).UTC(), time.UnixMicro(maxClockStart-clockOffset).UTC())
+	}
+	next.start = computeStart(findLastReservation(results[0].Rows), next)
+	records := [][]byte{fmt.Append(nil, recordPrefix, next.start), fmt.Appendf(nil, timedRecordFormat, next.start, next.localUnixMicro, next.databaseUnixMicro, next.walBytes)}
+	_, err = conn.ExecParams(ctx, "SELECT lo_from_bytea(0, $1), lo_from_bytea(0, $2)", records, nil, nil, nil).Close()
+	return keyspace.Index(next.start), err
 }
