@@ -18,6 +18,8 @@ import (
 const (
 	// commitInterval is how long decoded transactions wait for more, unless a marker follows them.
 	commitInterval = 5 * time.Millisecond
+	// visibilityPollInterval is the period of observations while commits are invisible. They can fill the queue, so that no marker arrives.
+	visibilityPollInterval = 100 * time.Millisecond
 	// saveInterval is the longest that the cursor stays unsaved while no key changes.
 	saveInterval = 500 * time.Millisecond
 )
@@ -132,6 +134,8 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 	a.streamLSN = startLSN
 	defer a.dropUnsaved()
 	var commitTimer, backlogTimer <-chan time.Time
+	visibilityTicker := time.NewTicker(visibilityPollInterval)
+	defer visibilityTicker.Stop()
 	for err == nil {
 		if backlogTimer == nil && a.hasMarker && len(a.backlog) > 0 {
 			backlogTimer = time.After(0)
@@ -153,6 +157,10 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 			commitTimer = nil
 			// Queued transactions go into one group, until a marker or its size ends that.
 			if len(transactions) == 0 {
+				err = a.observeAndApply(s)
+			}
+		case <-visibilityTicker.C:
+			if len(a.pending) > 0 && a.unobservedBytes == 0 {
 				err = a.observeAndApply(s)
 			}
 		case t := <-input:

@@ -40,7 +40,7 @@ const (
 // end a session. They also reach the defaults and triggers of a write, which must store what they do in an ordinary session.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "array_nulls": "on", "jit": "off", "client_min_messages": "warning",
-	"idle_session_timeout": "0", "statement_timeout": "0",
+	"idle_session_timeout": "0", "statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
 }
 
 // querySettings are for all connections but the writer's. No object that another role can create is on their path. They make
@@ -82,7 +82,17 @@ func parseURL(c *config.Postgres, serverURL, applicationName string, settings ma
 	maps.Copy(parsed.RuntimeParams, settings)
 	parsed.RuntimeParams["application_name"] = applicationName
 	parsed.ConnectTimeout = cmp.Or(parsed.ConnectTimeout, defaultHostTimeout)
+	parsed.AfterConnect = disableTransactionTimeout
 	return parsed, nil
+}
+
+// disableTransactionTimeout is not in sessionSettings, because a server rejects a parameter that it lacks.
+func disableTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	const firstVersion = 17
+	if getMajorVersion(conn) < firstVersion {
+		return nil
+	}
+	return conn.Exec(ctx, "SET transaction_timeout = 0").Close()
 }
 
 // connect opens a connection to serverURL, after each of adjustments has changed its options.

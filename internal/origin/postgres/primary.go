@@ -152,6 +152,7 @@ func (s *session) attemptLogin() (isRejected bool, _ error) {
 	last, isSameAddress := s.lastRejection.Load(), false
 	isSuspended := last != nil && time.Since(last.receivedAt) < loginRetryInterval
 	conn, err := s.connectToServer(ctx, probeApplicationName, querySettings, func(options *pgconn.Config) {
+		options.AfterConnect = nil // It would add a round trip to each request.
 		// The host's name is resolved even while logins are suspended.
 		dialAddress := options.DialFunc
 		options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {

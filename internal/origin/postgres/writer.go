@@ -42,6 +42,8 @@ type writer struct {
 	lockedUntil map[string]time.Time
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
 	standbyCommitMode string
+	// isExclusive is set once the writers of earlier sessions have exited.
+	isExclusive bool
 	// warningCount counts the server's notices.
 	warningCount int
 }
@@ -58,6 +60,9 @@ func (w *writer) open() (err error) {
 		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { w.warningCount++ }
 	})
 	if err != nil {
+		return err
+	}
+	if err := w.terminateEarlierWriters(w.session.ctx); err != nil {
 		return err
 	}
 	w.standbyCommitMode, err = queryText(w.session.ctx, w.conn, "SHOW synchronous_commit")
@@ -98,6 +103,12 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	defer cancel()
 	processID := w.conn.PID()
 	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
+	if err := w.terminateEarlierWriters(ctx); err != nil || !w.isExclusive {
+		for _, write := range writes {
+			write.reject(wire.WriteRefused, errEarlierWriter)
+		}
+		return err
+	}
 	defer w.recordLockedKeys(writes)
 	var accepted []*pendingWrite
 	probedFamilies := map[*familyView]bool{}
