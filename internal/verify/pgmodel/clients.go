@@ -28,12 +28,9 @@ func dialKeyServer(process *localcluster.Process) keyServer {
 
 // client reads and writes through the fleet, and reports the outcomes to the oracle.
 type client struct {
-	servers []keyServer
-	oracle  *oracle
-	tokens  *tokenSource
-	// unfencedUntil ends the period in which Lodestar may still use a former primary that accepts writes.
-	// It promises only the staleness bound then, so clients send no write, and STRICT is not checked.
-	unfencedUntil     atomic.Pointer[time.Time]
+	servers           []keyServer
+	oracle            *oracle
+	tokens            *tokenSource
 	acknowledgedCount atomic.Int64
 }
 
@@ -55,11 +52,6 @@ func (c *client) close() (err error) {
 	return err
 }
 
-func (c *client) isUnfenced() bool {
-	until := c.unfencedUntil.Load()
-	return until != nil && time.Now().Before(*until)
-}
-
 // readKeys records the fresh replies, and returns the first error among the others.
 func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, isStrict bool) error {
 	_, err := c.fetchReads(ctx, server, keys, isStrict)
@@ -77,11 +69,9 @@ func (c *client) fetchReads(ctx context.Context, server keyServer, keys []string
 		}
 		commands[index] = pipeline.Do(ctx, arguments...)
 	}
-	isStrict = isStrict && !c.isUnfenced()
 	sentAt := time.Now()
 	_, _ = pipeline.Exec(ctx) // Each command has its own error.
 	repliedAt := time.Now()
-	isStrict = isStrict && !c.isUnfenced()
 	for index, command := range commands {
 		r := read{server: server.name, key: keys[index], isStrict: isStrict, sentAt: sentAt, repliedAt: repliedAt}
 		if err := r.parseReply(command); err != nil {
@@ -142,9 +132,6 @@ func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) erro
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c.isUnfenced() {
-		return errors.New("the former primary is not fenced")
-	}
 	if err := t.sampleCommittedLocked(ctx); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
 func newOperatorAction(name string, weight int, run func(*stepRun) error, related ...string) action {
@@ -41,7 +42,7 @@ func switchOver(r *stepRun) error {
 		return err
 	}
 	fence := pickOne(r.random, fenceByStop, fenceByReadOnly, fenceByReadOnly)
-	// Nothing could show the move of an unfenced primary to a URL that lists both servers.
+	// With a URL that lists both servers, Lodestar may refuse until one is fenced.
 	isUnfenced := r.random.IntN(3) == 0 && c.sessionAttributes == ""
 	if isUnfenced {
 		fence = func(*stepRun) error { return c.waitForReplay(r.ctx) }
@@ -55,9 +56,6 @@ func switchOver(r *stepRun) error {
 		return err
 	}
 	r.logger.Info("promoted the standby", "is_unfenced", isUnfenced)
-	if isUnfenced {
-		r.client.unfencedUntil.Store(new(time.Now().Add(stalenessBound)))
-	}
 	if err := r.sampleNewPrimary(false); err != nil {
 		return err
 	}
@@ -138,6 +136,7 @@ func fenceByReadOnly(r *stepRun) error {
 }
 
 // failOver crashes the primary and promotes the standby, which loses what the standby has not received.
+// If the URL lists both servers, the former primary then restarts, and takes writes.
 func failOver(r *stepRun) error {
 	c := r.cluster
 	if c.standbyState != standbyStopped {
@@ -151,6 +150,7 @@ func failOver(r *stepRun) error {
 	if r.cancellerCount == 0 {
 		c.erasedSince.Store(new(c.blockedSince))
 	}
+	former := c.primary.Load()
 	err := r.replacePrimary(!c.isSynchronous, func() error {
 		c.erasedSince.Store(nil)
 		return r.promoteStandby(false)
@@ -158,7 +158,30 @@ func failOver(r *stepRun) error {
 	if err != nil {
 		return err
 	}
-	return c.restoreStandby(r.ctx)
+	if err := c.restoreStandby(r.ctx); err != nil || c.sessionAttributes == "" || !r.isOnlyStep || r.options.IsFirstRelease {
+		return err
+	}
+	return r.restartFormerPrimary(former)
+}
+
+// restartFormerPrimary gives former the standby's host in the URL for a while, after the origins have followed the new primary.
+func (r *stepRun) restartFormerPrimary(former *postgrestest.Server) error {
+	c := r.cluster
+	if err := errors.Join(r.checkRecovery(), former.Resume()); err != nil {
+		return err
+	}
+	r.logger.Info("restarted the former primary")
+	for _, endpoint := range c.endpoints {
+		endpoint.target.CompareAndSwap(c.standby, former)
+		defer endpoint.target.CompareAndSwap(former, c.standby)
+	}
+	r.runSQL("{update}")
+	r.sleepPastBound()
+	if err := errors.Join(killProcesses(r.ctx, r.shard.origin), r.fleet.startProcesses(r.shard.origin)); err != nil {
+		return err
+	}
+	r.options.Statistics.addCheckCount("recoveries beside a former primary", 1)
+	return r.checkRecovery()
 }
 
 // replacePrimary crashes the primary, and calls startNext while the application is paused.
@@ -205,7 +228,8 @@ func restartDatabase(r *stepRun) error {
 // restoreBackup takes a backup, calls diverge, and replaces the primary by the backup on the same timeline. The standby keeps the lost history.
 func (r *stepRun) restoreBackup(diverge func() error) error {
 	c := r.cluster
-	backup, err := c.primary.Load().TakeBackup()
+	source := c.primary.Load()
+	backup, err := source.TakeBackup()
 	if err != nil {
 		return err
 	}
@@ -218,16 +242,46 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 	if err := diverge(); err != nil {
 		return err
 	}
+	lastTimeline, err := runQuery(r.ctx, c.primary.Load(), timelineQuery)
+	if err != nil {
+		return err
+	}
 	return r.replacePrimary(true, func() error {
 		restored, err := backup.StartCopy()
 		if err != nil {
 			return err
 		}
 		c.servers = append(c.servers, restored)
+		if c.primary.Load() != source {
+			if err := advanceTimeline(r.ctx, restored, lastTimeline); err != nil {
+				return err
+			}
+		}
 		c.standbyState = standbyDiverged
 		c.setPrimary(restored)
 		return nil
 	})
+}
+
+// timelineQuery returns 8 hexadecimal digits.
+const timelineQuery = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+
+// advanceTimeline puts a backup from before a failover on a timeline after lastTimeline, as a recovery from a WAL archive does.
+func advanceTimeline(ctx context.Context, server *postgrestest.Server, lastTimeline string) error {
+	for {
+		if timeline, err := runQuery(ctx, server, timelineQuery); err != nil || timeline > lastTimeline {
+			return err
+		}
+		if _, err := runQuery(ctx, server, "ALTER SYSTEM RESET primary_conninfo"); err != nil {
+			return err
+		}
+		if err := errors.Join(server.Stop("fast"), server.Run("touch", "data/standby.signal"), server.Resume()); err != nil {
+			return err
+		}
+		if _, err := runQuery(ctx, server, "SELECT pg_promote()"); err != nil {
+			return err
+		}
+	}
 }
 
 func restoreAfterNested(r *stepRun) error {
