@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -87,6 +88,8 @@ func (a *applier) restoreTrackers(families []savedFamily) {
 		t := &tracker{name: saved.name, phase: phaseBlocked, generation: saved.generation, definition: saved.definition}
 		if saved.isReadable {
 			t.phase = phaseReadable
+		} else if saved.definition.Layout != (mapping.Layout{}) {
+			t.phase, t.scope = phaseRestarted, scopeTable
 		}
 		a.trackers = append(a.trackers, t)
 	}
@@ -242,7 +245,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	if err := a.applyVisible(s); err != nil {
 		return err
 	}
-	if err := a.expediteKeys(m.keys); err != nil {
+	if err := a.expediteMarkerKeys(m); err != nil {
 		return err
 	}
 	a.state.cursor.anchor, a.hasMarker = t.position, true

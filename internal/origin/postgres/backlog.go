@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxBacklogTransactions is the size of the backlog above which the stream waits for it.
 	maxBacklogTransactions = 16
+	// maxExpediteDuration bounds one marker's lookups in the backlog, for which every head and the backlog itself wait.
+	maxExpediteDuration = 10 * time.Millisecond
 	// defaultBacklogWindowBytes bounds the backlog's unsequenced records, which each head waits for.
 	defaultBacklogWindowBytes = 2 << 20
 )
@@ -107,6 +110,26 @@ func (a *applier) advanceBacklog(s *session) error {
 		}
 	}
 	return a.commitChanges(s)
+}
+
+// expediteMarkerKeys calls expediteKeys for as many keys of m as fit in maxExpediteDuration, and defers the others.
+func (a *applier) expediteMarkerKeys(m *marker) error {
+	if len(a.backlog) == 0 {
+		return nil
+	}
+	m.deferredKeys = map[string]bool{}
+	deadline := time.Now().Add(maxExpediteDuration)
+	for index, key := range m.keys {
+		if !a.isLagging(string(keyspace.GetFamily(key))) {
+			continue
+		}
+		if time.Now().After(deadline) {
+			m.deferredKeys[string(key)] = true
+		} else if err := a.expediteKeys(m.keys[index : index+1]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // expediteKeys applies the backlog's changes of keys ahead of its others.

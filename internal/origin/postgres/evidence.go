@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -31,7 +32,22 @@ var (
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
 //     Of the lagging families, that holds only for keys.
 func (s *session) awaitProgress(keys ...[]byte) (origin.Progress, error) {
-	marker, dialed := s.markers.requestMarker(keys...), s.requestDial()
+	for deadline := time.Now().Add(evidenceTimeout); time.Now().Before(deadline); {
+		m := s.markers.requestMarker(keys...)
+		progress, err := s.awaitMarker(m)
+		if err != nil {
+			return progress, err
+		}
+		if keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !m.deferredKeys[string(key)] }); len(keys) == 0 {
+			return progress, nil
+		}
+	}
+	return origin.Progress{}, errLagging
+}
+
+// awaitMarker checks the endpoints, and returns the progress of a marker that the caller has just requested.
+func (s *session) awaitMarker(marker *marker) (origin.Progress, error) {
+	dialed := s.requestDial()
 	if err := s.checkOtherEndpoints(); err != nil {
 		return origin.Progress{}, err
 	}

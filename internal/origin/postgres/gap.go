@@ -137,10 +137,12 @@ func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.L
 			a.publishViews()
 		}
 	}
-	if len(a.backlog) > 0 {
-		return false, nil // Its changes may precede some that were dropped.
-	}
 	for _, t := range a.trackers {
+		// The backlog's changes may precede some that were dropped. After a gap of scopePublication,
+		// a new stream may find changes of the family in a transaction that now has none.
+		if a.isLagging(t.name) || len(a.backlog) > 0 && t.scope == scopePublication {
+			continue
+		}
 		previous := t.phase
 		if t.advanceRecovery(m, markerLSN, a.streamLSN) {
 			t.phase, t.generation = phaseReadable, generation{baseIndex: a.state.discardIndex, startLSN: markerLSN}

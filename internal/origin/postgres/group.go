@@ -139,6 +139,8 @@ func (a *applier) encodeState() []byte {
 		saved := savedFamily{name: t.name}
 		if t.phase == phaseReadable {
 			saved = savedFamily{name: t.name, isReadable: true, generation: t.generation, definition: t.definition}
+		} else if t.phase >= phaseRestarted && t.scope == scopeTable {
+			saved.definition = t.definition
 		}
 		a.state.families = append(a.state.families, saved)
 	}

@@ -45,6 +45,8 @@ type marker struct {
 	progress           origin.Progress
 	// progress covers keys even if their families lag.
 	keys [][]byte
+	// deferredKeys is set with progress, and holds the exceptions.
+	deferredKeys map[string]bool
 }
 
 func newMarker(id uint64) *marker {

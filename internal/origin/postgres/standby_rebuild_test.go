@@ -2,9 +2,11 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestStandbyExportAfterARestoreNeedsAConfirmation(t *testing.T) {
@@ -33,4 +35,35 @@ func TestStandbyExportAfterARestoreNeedsAConfirmation(t *testing.T) {
 		return f.executeAt(standby, "SELECT obj_description(oid, 'pg_publication') FROM pg_publication") != ""
 	})
 	f.requireNoError(f.export("/export", options))
+}
+
+// The origin's position precedes the restored copy, so it sees no discontinuity. A base backup ends both histories at one LSN.
+func TestStandbyExportAfterAnUnobservedRestore(t *testing.T) {
+	f := newFleet(t, productsSchema, "wal_keep_size = 256MB", "autovacuum = off").start(priceTable)
+	standby := f.startStandby()
+	endSegment := func() {
+		backup, err := f.server.TakeBackup()
+		f.requireNoError(err)
+		f.requireNoError(backup.Close())
+	}
+	f.stopOrigin()
+	f.execute("VACUUM FREEZE products") // A later hint bit would send the standby an image of the page.
+	f.createBackup()
+	f.execute("UPDATE products SET price = 999 WHERE id = 1")
+	endSegment()
+	end := f.execute("SELECT pg_current_wal_flush_lsn()")
+	f.waitUntil("the standby has the update", func() bool { return f.executeAt(standby, "SELECT pg_last_wal_replay_lsn() >= '"+end+"'") == "t" })
+	f.requireNoError(standby.Stop("fast"))
+	f.restoreBackup()
+	endSegment()
+	f.requireNoError(standby.Resume())
+	f.config.StandbyURL = standby.GetURL()
+	f.startOrigin()
+	f.expectValue("price:{2}", "2.00")
+	var symptom error
+	err := f.export("/export", host.ExportOptions{Server: host.ServerStandby})
+	if price := f.executeAt(standby, "SELECT price FROM products WHERE id = 1"); err == nil && price != "1.00" {
+		symptom = fmt.Errorf("the export succeeded with the price %s, expected 1.00", price)
+	}
+	knownissue.ExpectIntermittentFailure(t, symptom)
 }

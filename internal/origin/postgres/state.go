@@ -89,7 +89,7 @@ type state struct {
 
 type savedFamily struct {
 	name string
-	// generation and definition are zero unless isReadable is set.
+	// generation is zero unless isReadable is set. So is definition, except during a recovery of scopeTable.
 	isReadable bool
 	generation generation
 	definition mapping.Definition

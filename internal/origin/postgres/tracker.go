@@ -100,7 +100,7 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 	case !family.Definition.IsPublishedLike(&t.definition):
 		return &gap{t, scopePublication, "the publication or the partitions of " + family.TableName + " changed"}
 	case !family.Definition.Continues(&t.definition):
-		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, or its mapping or mapped columns changed"}
+		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, lost a partition, or its mapping or mapped columns changed"}
 	}
 	layout := t.definition.Layout
 	t.definition = family.Definition

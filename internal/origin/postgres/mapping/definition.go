@@ -94,11 +94,14 @@ func (d *Definition) Continues(earlier *Definition) bool {
 		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.content == second.content })
 }
 
-// IsPublishedLike reports whether no existing table has joined or left the family's publication since earlier.
+// IsPublishedLike reports whether no existing table can have joined the family's publication since earlier.
 func (d *Definition) IsPublishedLike(earlier *Definition) bool {
 	hasSameRow := slices.ContainsFunc(d.rowVersions, func(version uint64) bool { return slices.Contains(earlier.rowVersions, version) })
+	retained := &Definition{members: slices.DeleteFunc(slices.Clone(earlier.members), func(former memberDefinition) bool {
+		return !slices.ContainsFunc(d.members, func(member memberDefinition) bool { return member.id == former.id })
+	})}
 	return d.publication == earlier.publication && hasSameRow &&
-		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.link == second.link })
+		d.hasMembersOf(retained, func(first, second memberDefinition) bool { return first.link == second.link })
 }
 
 // AcceptsIndexes reports whether the columns that had the fields' names, at tupleIndexes, in a change made since
