@@ -1,0 +1,23 @@
+# The origin followed a former primary
+
+**Found by** an independent model tester of the documented limits.
+
+**Symptom.** With two writable hosts in `url`, `STRICT` returned old rows and acknowledged writes were lost. After a failover, the origin went back to the restarted former primary.
+
+**Cause.** The first writable host was taken for the primary.
+
+**Fix.** The origin probes every address for its system and timeline, and stores the latest timeline before it acts on it. Each request also waits for a query of
+every other responsive address. A superseded server is followed again only after an operator puts a single-use token in a comment on its publication.
+Operators' commands select the latest timeline too.
+
+**Tests.** `TestOriginNeverReturnsToASupersededPrimary`, `TestPromotionOfAListedStandbyEndsTheSession`, `TestSelectPrimary`, and the model's `fail-over` action.
+
+**Rejected, not built.** Always following the later timeline: after a mistaken promotion, applications with the same URL still write to the first host. The origin refuses then.
+
+**Cost.** A miss or write waits a round trip to the most distant listed standby, up to 250 ms. A silent host delays each selection by 750 ms. A restore to an earlier
+timeline needs one SQL statement. The store has one more key, which earlier releases ignore.
+
+**What cannot be decided.** Take two runs in which a listed host is silent: in one it is a standby that is off, in the other it was promoted behind a network partition.
+The former primary is told of neither, so the origin receives the same bytes in both. Refusing in the second means refusing whenever a standby is down. The same holds for a
+primary that `url` does not list. Two copies on one timeline that are never up together look like successive restores, and each is followed after a gap.
+The record is lost with the origin's disk.

@@ -1,0 +1,16 @@
+# Rejected logins stopped a healthy session
+
+**Found by** an independent model tester of the documented limits.
+
+**Symptom.** At `max_connections`, or after a password change, every cached key was refused and the origin closed its working connections.
+
+**Cause.** Only a login could show that the address still led to the session's server.
+
+**Fix.** After SQLSTATE 53300 or 28P01, the origin starts `pg_sleep` on an open connection and sends its cancel request to the address. That needs no login, and only the
+server that issued the secret key interrupts the statement. A query checks that the database was not made read-only for new sessions.
+
+**Tests.** `TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves`, `TestReadOnlyDatabaseFencesWhileLoginsAreRejected`.
+
+**Rejected, not built.** Trusting the rejection itself: a new primary at the same address can be full too.
+
+**Cost.** One more connection. While logins are rejected, the server logs a cancelled statement for each check.
