@@ -137,7 +137,8 @@ func TestNewStreamWithAnotherMonetaryLocaleIsAGap(t *testing.T) {
 		itemTable, config.PostgresTable{Keys: "fee:*", Table: "fees", KeyColumn: "id", ValueColumn: "value"})
 	before := f.expectValue("fee:1", "$1.00")
 	f.execute("ALTER DATABASE postgres SET lc_monetary = 'POSIX'")
-	f.execute("DROP TABLE low")
+	f.execute("CREATE TABLE high (LIKE items)")
+	f.execute("DROP TABLE low; ALTER TABLE items ATTACH PARTITION high DEFAULT")
 	f.expectValue("item:1", absent)
 	if after := f.expectValue("fee:1", "$1.00"); after.Version == before.Version {
 		t.Fatalf("version is still %d, expected that of a new generation", after.Version)
