@@ -213,6 +213,7 @@ func (f *operatedFleet) checkBudget() {
 
 func (f *operatedFleet) checkExport() {
 	output := filepath.Join(f.TempDir(), "export")
+	f.expectResult(true, "", "budget", "40000") // Each row takes a permit.
 	f.waitForOutput("The export is in", "export", "--output", output)
 	if files, err := os.ReadDir(output); err != nil || len(files) != 8 {
 		f.Fatalf("the export has %d files (%v), expected 8", len(files), err)
