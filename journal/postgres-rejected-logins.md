@@ -9,7 +9,7 @@
 **Fix.** After SQLSTATE 53300 or 28P01, the origin starts `pg_sleep` on an open connection and sends its cancel request to the address. That needs no login, and only the
 server that issued the secret key interrupts the statement. A query checks that the database was not made read-only for new sessions.
 
-**Tests.** `TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves`, `TestReadOnlyDatabaseFencesWhileLoginsAreRejected`.
+**Tests.** `TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves`, `TestReadOnlyDatabaseFencesTheOnlyHost`.
 
 **Rejected, not built.** Trusting the rejection itself: a new primary at the same address can be full too.
 

@@ -124,11 +124,15 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 	}
 }
 
-func TestReadOnlyDatabaseFencesWhileLoginsAreRejected(t *testing.T) {
-	f, _ := startFleetWithPassword(t)
-	f.execute("ALTER ROLE shop PASSWORD 'second'; ALTER DATABASE postgres SET default_transaction_read_only = on")
-	if _, err := f.backend.AwaitProgress(); err == nil {
-		t.Fatal("AwaitProgress = nil, expected an error for a read-only database")
+func TestReadOnlyDatabaseFencesTheOnlyHost(t *testing.T) {
+	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := startFleetWithPassword(t)
+			f.execute("ALTER ROLE shop PASSWORD '" + password + "'; ALTER DATABASE postgres SET default_transaction_read_only = on")
+			if _, err := f.backend.AwaitProgress(); err == nil {
+				t.Fatal("AwaitProgress = nil, expected an error for a read-only database")
+			}
+		})
 	}
 }
 
