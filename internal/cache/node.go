@@ -107,7 +107,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	transferHost{n}.connect()
 	n.snapshots = n.newSnapshotWriter()
 	n.scan = n.newScanClient()
-	n.origin = writelink.New(env, rpc.NewLinkGroup(env), options.Origin, writelink.Callbacks{OnSequenced: n.acknowledgeWrite, OnFailure: n.failWrite})
+	n.origin = writelink.New(env, rpc.NewLinkGroup(env), options.Origin, n.options.RequestTimeout, writelink.Callbacks{OnSequenced: n.acknowledgeWrite, OnFailure: n.failWrite})
 	for _, address := range options.Admissions {
 		n.admissions = append(n.admissions, n.connectPeer(address))
 	}

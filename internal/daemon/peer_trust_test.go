@@ -76,9 +76,11 @@ func TestRemovedAuthorityKeepsOnlyReauthenticatedConnections(t *testing.T) {
 				_, _ = conn.Write(wire.AppendFrame([]byte(preamble), &wire.Ping{}))
 				reply := []byte(preamble)
 				if preamble != "" {
-					reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
+					for range wire.LatestVersion - wire.Version1 {
+						reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
+					}
 				}
-				_, err := io.ReadFull(conn, wire.AppendFrame(reply, &wire.Pong{}))
+				_, err := io.ReadFull(conn, wire.AppendFrameOfVersion(reply, &wire.Pong{}, wire.Version1))
 				return err
 			}
 			requireNoError(t, exchangePing(wire.Preamble))

@@ -16,6 +16,7 @@ type relay struct {
 	router   Router
 	history  *history
 	outcomes *outcomes
+	guard    *writelink.Guard
 	queues   map[relayKey]*relayQueue
 	// pendingCount is also read outside the router's turns.
 	pendingCount atomic.Int64
@@ -56,6 +57,10 @@ func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 
 func (q *relayQueue) sendFirst(now clock.Instant) {
 	request := q.requests[0]
+	if refusal := q.relay.guard.CheckWrite(now, request); refusal != nil {
+		q.HandleOutcome(&router.Outcome{Result: makeRefusal(refusal.Code, refusal.Reason, request.ReceivedAt)})
+		return
+	}
 	q.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: q.relay.outcomes.getDeadline(request), Handler: q}
 	q.relay.router.Submit(now, &q.Operation)
 }
@@ -64,6 +69,10 @@ func (q *relayQueue) sendFirst(now clock.Instant) {
 func (q *relayQueue) HandleOutcome(outcome *router.Outcome) {
 	r, request := q.relay, q.takeFirst()
 	now := r.router.GetNow()
+	if outcome.Status == frontend.StatusUnknown {
+		// The node's timeout starts when it reads the write, which a pause can delay by another timeout.
+		r.guard.RecordUnknown(request, r.outcomes.getDeadline(request).Add(r.outcomes.timeout))
+	}
 	if outcome.Status == frontend.StatusOK {
 		acknowledgeWrite(now, r.history, r.outcomes, &acknowledgement{Write: writelink.Write{Request: request}, result: outcome.Result})
 	} else {

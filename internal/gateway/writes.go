@@ -27,6 +27,7 @@ type writer struct {
 	origin   *writelink.Link
 	outcomes *outcomes
 	relay    *relay
+	expiry   rpc.Pacer
 
 	// lastIDs indexes the pending writes. It is nil until a write is to be relayed, and again after each send.
 	lastIDs map[relayKey]uint64
@@ -36,10 +37,11 @@ type writer struct {
 
 func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
 	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o, queues: map[relayKey]*relayQueue{}}}
-	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, writelink.Callbacks{
+	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, options.RequestTimeout, writelink.Callbacks{
 		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
 	w.origin.SetMinBatchInterval(writeBatchInterval)
+	w.relay.guard, w.expiry = w.origin.Guard, rpc.NewPacer(env, flow.WheelResolution, w.expireWrites)
 	return w
 }
 
@@ -95,6 +97,7 @@ func (w *writer) startWrite(request *frontend.Request) {
 func (w *writer) sendWrite(request *frontend.Request, deadline clock.Instant) {
 	w.lastIDs = nil
 	w.origin.StartWrite(request, deadline)
+	w.expiry.Request()
 	if w.origin.GetPendingCount() < minBatchedWriteCount {
 		w.origin.SendBatch()
 	}
@@ -158,5 +161,11 @@ func (w *writer) completeAcknowledged(now clock.Instant) {
 func (w *writer) handleTick() {
 	// An idle link is probed too, so that a rare write is not sent into a partition.
 	w.origin.Probe()
-	w.origin.HandleTick(w.env.Now().Add(tickInterval))
+}
+
+func (w *writer) expireWrites() {
+	w.origin.HandleTick(w.env.Now())
+	if w.origin.GetPendingCount() > 0 {
+		w.expiry.Request()
+	}
 }

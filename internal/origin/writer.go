@@ -28,7 +28,10 @@ const (
 	writeRetryAfter = 200 * time.Millisecond
 )
 
-var errLeaderless = errors.New("the log has no leader")
+var (
+	errLeaderless   = errors.New("the log has no leader")
+	errWriteExpired = errors.New("the write reached the origin after its deadline")
+)
 
 // requester identifies a request for its reply.
 type requester struct {
@@ -114,6 +117,9 @@ func (s *Server) refuseWrite(client requester, reason string) {
 func (s *Server) checkWrite(request *wire.Write) error {
 	if err := cmp.Or(s.checkKey(request.Key), keyspace.CheckValueSize(len(request.Value)), s.checkWritable()); err != nil {
 		return err
+	}
+	if request.Deadline != 0 && s.env.Now() >= clock.Instant(request.Deadline) {
+		return errWriteExpired
 	}
 	if s.publisher.isLeaderless() {
 		return errLeaderless

@@ -29,13 +29,20 @@ func (*Ping) Type() Type { return typePing }
 func (*Ping) Code(*Codec) {}
 
 // Pong answers a Ping.
-type Pong struct{}
+type Pong struct {
+	// SentAt, from Version3, is a reading of the sender's clock.
+	SentAt int64
+}
 
 // Type implements Message.
 func (*Pong) Type() Type { return typePong }
 
 // Code implements Coder.
-func (*Pong) Code(*Codec) {}
+func (m *Pong) Code(c *Codec) {
+	if c.HasFieldsOf(Version3) {
+		Int(c, &m.SentAt)
+	}
+}
 
 // Hello states the latest Version that its sender knows.
 type Hello struct{ Version Version }

@@ -75,6 +75,8 @@ type Write struct {
 	Key      []byte
 	Value    []byte
 	IsDelete bool
+	// Deadline, from Version3, is the reading of the origin's clock from which it refuses the write, or 0.
+	Deadline int64
 }
 
 // Type implements Message.
@@ -86,6 +88,9 @@ func (m *Write) Code(c *Codec) {
 	Bytes(c, &m.Key)
 	Bytes(c, &m.Value)
 	Bool(c, &m.IsDelete)
+	if c.HasFieldsOf(Version3) {
+		Int(c, &m.Deadline)
+	}
 }
 
 // NoWriteID is the ID of a WriteReply that only announces IsClosing. Version1 ignores it.

@@ -24,14 +24,14 @@ const (
 	stateSending state = iota
 	// stateAwaitingExit: the origin is shutting down, and its exit would leave a write unknown.
 	stateAwaitingExit
-	// stateAwaitingStart: the origin is disconnected, or has refused the last trial.
+	// stateAwaitingStart: the origin is disconnected, or has not accepted the last trial.
 	stateAwaitingStart
 	// stateTrial: the first write is in flight alone. A starting origin could refuse it and accept the next.
 	stateTrial
 )
 
-// IsHolding reports whether writes are waiting for the origin's restart.
-func (l *Link) IsHolding() bool { return l.state != stateSending && l.GetPendingCount() > 0 }
+// IsHolding reports whether writes wait for the origin's restart.
+func (l *Link) IsHolding() bool { return l.state != stateSending && l.env.Now() < l.holdEndsAt }
 
 func (l *Link) awaitExit() {
 	l.state, l.holdEndsAt = stateAwaitingExit, l.env.Now().Add(maxRestartDuration)
@@ -89,9 +89,10 @@ func (l *Link) endHold() {
 	}
 }
 
-// sendHeldWrite refuses a write that would follow a later one, or whose acknowledgement would probably be late.
+// sendHeldWrite refuses a write that would follow a later one, or that the hold has left too little of its time.
 func (l *Link) sendHeldWrite(held Write) bool {
-	if held.id < l.minSendableID || held.deadline.Sub(l.env.Now()) < l.GetRoundTrip()+flow.LatencyTarget {
+	now := l.env.Now()
+	if held.id < l.minSendableID || held.deadline.Sub(now) < min(l.GetRoundTrip()+flow.LatencyTarget, now.Sub(held.startedAt)) {
 		l.failWrite(held.id, noOriginRefusal)
 		return false
 	}

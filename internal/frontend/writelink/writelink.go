@@ -1,10 +1,12 @@
 // Package writelink sends the writes of a cache node or a gateway to an origin. They share
 // one connection, so they apply in order. Only a write that the origin has refused is
-// sent again (I1), and never after a later one that may have applied.
+// sent again (I1), and never after a later one that may have applied. Each carries its
+// deadline, so a delayed one cannot overtake a successor that took another connection.
 package writelink
 
 import (
 	"iter"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -28,9 +30,9 @@ var noOriginRefusal = frontend.Result{Status: frontend.StatusRefused, Code: fron
 type Write struct {
 	Request *frontend.Request
 	// SentAt is clock.Never while the write is held.
-	SentAt   clock.Instant
-	id       uint64
-	deadline clock.Instant
+	SentAt              clock.Instant
+	id                  uint64
+	startedAt, deadline clock.Instant
 }
 
 func (w Write) isHeld() bool { return w.SentAt == clock.Never }
@@ -45,6 +47,8 @@ type Callbacks struct {
 // Link is a connection to an origin, with its pending writes. Its methods run in turns.
 type Link struct {
 	*rpc.Link
+	// Guard also covers the writes that the caller sends by another route.
+	Guard        *Guard
 	env          rpc.Env
 	callbacks    Callbacks
 	pending      flow.DeadlineQueue[Write]
@@ -58,9 +62,15 @@ type Link struct {
 }
 
 // New starts connecting to origin, in group.
-func New(env rpc.Env, group *rpc.LinkGroup, origin rpc.Address, callbacks Callbacks) *Link {
+func New(env rpc.Env, group *rpc.LinkGroup, origin rpc.Address, requestTimeout time.Duration, callbacks Callbacks) *Link {
 	l := &Link{env: env, callbacks: callbacks}
+	l.Guard = &Guard{requestTimeout: requestTimeout, advancedAt: env.Now(), unknownUntil: map[*frontend.Session]clock.Instant{}}
 	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnConnect: l.sendTrial, OnMessage: l.handleReply, OnDisconnect: l.handleDisconnect})
+	l.FollowClock()
+	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, func() {
+		l.Guard.advance(env.Now())
+		l.ProbeClock()
+	})
 	return l
 }
 
@@ -85,16 +95,17 @@ func (l *Link) GetUnsentBytes() int {
 func (l *Link) StartWrite(request *frontend.Request, deadline clock.Instant) {
 	l.endExpiredHold()
 	id := l.pending.GetNextID()
-	l.pending.Push(Write{Request: request, SentAt: clock.Never, id: id, deadline: deadline}, deadline)
+	l.pending.Push(Write{Request: request, SentAt: clock.Never, id: id, startedAt: l.env.Now(), deadline: deadline}, deadline)
 	l.pendingBytes += len(request.Value)
 	if l.state == stateSending {
 		l.sendWrite(id)
 	}
+	l.sendTrial()
 }
 
-// HandleTick ends the writes whose deadlines are at or before limit, and continues a hold.
-func (l *Link) HandleTick(limit clock.Instant) {
-	l.pending.TakeExpired(limit, func(write Write) { l.abandonWrite(write, reasonTimeout) })
+// HandleTick ends the writes whose deadlines have passed, and continues a hold.
+func (l *Link) HandleTick(now clock.Instant) {
+	l.pending.TakeExpired(now, func(write Write) { l.abandonWrite(write, reasonTimeout) })
 	l.endExpiredHold()
 	l.sendTrial()
 }
@@ -109,7 +120,14 @@ func (l *Link) isOriginSilent() bool {
 func (l *Link) sendWrite(id uint64) bool {
 	write := l.pending.Find(id)
 	request := write.Request
-	message := &wire.Write{ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete}
+	if refusal := l.Guard.CheckWrite(l.env.Now(), request); refusal != nil {
+		l.failWrite(id, *refusal)
+		return false
+	}
+	message := &wire.Write{
+		ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete,
+		Deadline: int64(l.ConvertDeadline(write.deadline)),
+	}
 	if l.isOriginSilent() || !l.SendBatched(message) {
 		l.failWrite(id, noOriginRefusal)
 		return false
@@ -139,6 +157,10 @@ func (l *Link) abandonWrite(write Write, reason string) {
 		return
 	}
 	l.minSendableID = max(l.minSendableID, write.id+1)
+	l.Guard.RecordUnknown(write.Request, write.deadline)
+	if l.state == stateTrial {
+		l.state = stateAwaitingStart
+	}
 	l.SendBatch() // It refers to the request's key and value, which the callback releases.
 	l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
 }
@@ -150,6 +172,10 @@ func (l *Link) handleReply(message wire.Message) {
 	}
 	if reply.IsClosing {
 		l.awaitExit()
+	}
+	// Even a late reply shows that the origin has started.
+	if reply.Status != wire.WriteRefused && l.state >= stateAwaitingStart {
+		defer l.endHold()
 	}
 	if l.pending.Find(reply.ID) == nil {
 		return
@@ -166,8 +192,5 @@ func (l *Link) handleReply(message wire.Message) {
 		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})
 	default:
 		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusUnknown, Reason: reply.Reason})
-	}
-	if l.state == stateTrial {
-		l.endHold()
 	}
 }

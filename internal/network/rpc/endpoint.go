@@ -1,6 +1,9 @@
 package rpc
 
-import "example.com/lodestar/internal/format/wire"
+import (
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
+)
 
 // Endpoint is the part of a Conn that every Env shares: it answers pings, and agrees
 // on a version without a round trip of its own.
@@ -22,10 +25,10 @@ type Endpoint struct {
 func (e *Endpoint) GetVersion() wire.Version { return max(e.version, wire.Version1) }
 
 // Deliver handles a message that has arrived on conn, or passes it to handler.
-func (e *Endpoint) Deliver(conn Conn, message wire.Message, handler Handler) {
+func (e *Endpoint) Deliver(now clock.Instant, conn Conn, message wire.Message, handler Handler) {
 	switch message := message.(type) {
 	case *wire.Ping:
-		e.answerPing(conn)
+		e.answerPing(now, conn)
 	case *wire.Hello:
 		e.version = min(message.Version, wire.LatestVersion)
 		if e.IsAccepted {
@@ -40,7 +43,7 @@ func (e *Endpoint) Deliver(conn Conn, message wire.Message, handler Handler) {
 	}
 }
 
-func (e *Endpoint) answerPing(conn Conn) {
+func (e *Endpoint) answerPing(now clock.Instant, conn Conn) {
 	isFirst := !e.hasOffered && !e.IsVersion1
 	e.hasOffered = true
 	switch {
@@ -55,5 +58,5 @@ func (e *Endpoint) answerPing(conn Conn) {
 			conn.Send(&wire.Ping{})
 		}
 	}
-	conn.Send(&wire.Pong{})
+	conn.Send(&wire.Pong{SentAt: int64(now)})
 }

@@ -75,6 +75,8 @@ type Link struct {
 	isDialQueued bool
 	hasTimedOut  bool
 	batch        linkBatch
+	followsClock bool
+	clockSample  clockSample
 
 	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
 	expectedSilence time.Duration
@@ -229,10 +231,10 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 		l.core.SetStalled(false)
 		l.group.scheduleCheck(l.core.GetOverdueAt())
 	}
-	if _, isPong := message.(*wire.Pong); isPong {
-		l.handlePong()
-	} else {
+	if pong, isPong := message.(*wire.Pong); !isPong {
 		l.callbacks.OnMessage(message)
+	} else if l.recordClock(pong) {
+		l.handlePong()
 	}
 }
 

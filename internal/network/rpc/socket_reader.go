@@ -131,7 +131,7 @@ func (s *socket) deliverBatch(batch *inputBatch) {
 	deliverMessages := func() {
 		for _, message := range messages {
 			if !s.isClosed {
-				s.Deliver(s, message, s.handler)
+				s.Deliver(s.loop.Now(), s, message, s.handler)
 			}
 		}
 	}

@@ -118,7 +118,7 @@ func (c *conn) deliverFrames() {
 			world.OnDeliver(c.peer.process.address, c.process.address, data, message)
 		}
 		if len(rpc.AnswerFetches(c.handler, c.process.Now(), []wire.Message{message}, c)) > 0 {
-			c.Deliver(c, message, c.handler)
+			c.Deliver(c.process.Now(), c, message, c.handler)
 		}
 		clear(data) // exposes a handler that retains the message's bytes
 	}
