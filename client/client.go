@@ -53,8 +53,11 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
 	c.callPool.New, c.limiter.waitForTurn = c.newCall, func() { c.driver.PostAndWait(func(clock.Instant) {}) }
 	c.operationSetPool.New = func() any { return new(operationSet) }
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	startupDeadline, _ := ctx.Deadline()
 	c.driver = router.NewDriver(router.Config{
-		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways,
+		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways, StartupTimeout: time.Until(startupDeadline),
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},
 		Timeout:     options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
 	}, router.DriverOptions{Dial: options.Dial, GetTLSConfig: func() *tls.Config { return options.TLSConfig }, Now: c.readClock})
@@ -69,8 +72,6 @@ func (c *Client) readClock() clock.Instant { return clock.Instant(time.Since(c.s
 
 // waitForStartup waits for the first connection attempts, so that the first requests go to their owners.
 func (c *Client) waitForStartup(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
 	var hasEnded, hasPlacement bool
 	for !hasEnded && ctx.Err() == nil {
 		time.Sleep(startupPollInterval)

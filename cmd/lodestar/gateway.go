@@ -67,7 +67,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			},
 		})
 		server.attachNode(node, resp.Options{Shedder: shedder, GetEndpoints: node.GetEndpoints})
-		server.native.GetGateways = node.GetGateways
+		server.native.GetGateways, server.native.GetShardPlacement = node.GetGateways, node.GetShardPlacement
 	})
 	process.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {
 		node.SetLogReplicas(shardIndex, addresses)

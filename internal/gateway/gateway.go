@@ -171,8 +171,16 @@ func (g *Gateway) GetMember() wire.Member {
 	return member
 }
 
-// GetPlacement implements frontend.Node. A gateway's clients need no map.
+// GetPlacement implements frontend.Node. A gateway belongs to no shard.
 func (g *Gateway) GetPlacement() *placement.Map { return nil }
+
+// GetShardPlacement returns a shard's map, by which clients fall back to the nodes, or nil. It is safe for concurrent use.
+func (g *Gateway) GetShardPlacement(shardIndex int) *placement.Map {
+	if shardIndex >= len(g.shards) {
+		return nil
+	}
+	return g.shards[shardIndex].log.latestMap.Load()
+}
 
 // GetWarmingPartitions implements frontend.Node.
 func (g *Gateway) GetWarmingPartitions() frontend.PartitionSet { return "" }

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/placement/follower"
 )
 
@@ -25,6 +27,7 @@ type logClient struct {
 	lastQueryID, adoptedQueryID uint64
 	isStopping                  bool
 	maps                        follower.Sequence
+	latestMap                   atomic.Pointer[placement.Map]
 }
 
 func newLogClient(env rpc.Env, options *Options, h *history, shardIndex int) *logClient {
@@ -52,6 +55,7 @@ func (c *logClient) handleMessage(message wire.Message) {
 		if next, err := c.maps.DecodeNewer(c.shard, message); err != nil {
 			c.options.Logger.Error("cannot use a placement map", "error", err)
 		} else if next != nil {
+			c.latestMap.Store(next)
 			c.options.RunRouterTurn(func(now clock.Instant) { c.options.Router.SetPlacement(now, next) })
 		}
 	}

@@ -54,6 +54,9 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 			data, err = c.consumeLine(data)
 		}
 	}
+	if c.link.servesOtherShard {
+		c.router.updateHealth(c.link)
+	}
 	if err != nil {
 		c.HandleClose(now, err)
 	} else if c.link.attempts.countInFlight() == 0 && c.link.attempts.countUnsent() > 0 {

@@ -44,7 +44,17 @@ func (r *Router) CheckStartup() (hasEnded bool, err error) {
 		return r.discovery.err != nil, r.discovery.err
 	}
 	r.resumeTicks()
-	return !slices.ContainsFunc(r.links, (*link).isStarting) || r.now.Sub(r.discovery.seededAt) >= startupGrace, nil
+	r.linkSeedGateway()
+	isWaiting := slices.ContainsFunc(r.links, (*link).isStarting) || slices.ContainsFunc(r.shards[:r.shardCount], r.expectsMap)
+	return !isWaiting || r.now.Sub(r.discovery.seededAt) >= r.getStartupGrace(), nil
+}
+
+// getStartupGrace leaves time within Config.StartupTimeout to wait for a seed, and then for the first connections.
+func (r *Router) getStartupGrace() time.Duration { return min(startupGrace, r.config.StartupTimeout/3) }
+
+// expectsMap reports whether the router has only just begun to ask for the first map of s.
+func (r *Router) expectsMap(s *shard) bool {
+	return s.placement == nil && r.gateways.mode == modeNodes && r.now.Sub(max(r.discovery.seededAt, r.gateways.modeChangedAt)) < startupGrace && r.discovery.err == nil
 }
 
 // discover asks the seeds while no link is connected, because every node may have changed its address.
@@ -70,6 +80,8 @@ func (r *Router) discover() {
 func (r *Router) querySeed(l *link) {
 	if l.status.MapEpoch > 0 {
 		r.sendControl(l, native.TypeMapQuery, nil)
+	} else if l.connection.handshake.Version >= native.Version2 {
+		r.sendControl(l, native.TypeShardMapQuery, &native.ShardMapQuery{}) // A gateway has no map of its own.
 	}
 	if l.status.DirectoryDigest != 0 {
 		r.sendControl(l, native.TypeDirectoryQuery, nil)
@@ -106,7 +118,7 @@ func (r *Router) selectSeed() {
 			return
 		case l.connectError != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", l.member.RESPAddr, l.connectError))
-		case r.now.Sub(d.seededAt) < startupGrace:
+		case r.now.Sub(d.seededAt) < r.getStartupGrace():
 			return
 		}
 	}
@@ -128,13 +140,17 @@ func (r *Router) applySeed(answer *seed) error {
 	hasNode := slices.ContainsFunc(answer.placement.Nodes, func(node placement.Node) bool { return node.Region == region })
 	switch {
 	case r.HasPlacement() && answer.placement.Epoch == 0:
-		return nil
+		answer.placement = new(placement.Map) // The router keeps its maps.
 	case region == "":
 		r.region = seedRegion
 	case !r.HasPlacement() && region != seedRegion && !hasNode && len(answer.placement.Regions) > 0 && answer.placement.FindRegion(region) == nil:
 		return fmt.Errorf("Options.Region is %q, expected a region of the fleet, such as %q", region, seedRegion)
 	}
 	r.setDirectory(answer.directory)
+	if member := *answer.link.peer; r.config.UsesGateways && r.gateways.isListed(member) {
+		member.RESPAddr = answer.link.member.RESPAddr
+		r.gateways.seed = member
+	}
 	r.SetPlacement(r.now, answer.placement)
 	return nil
 }

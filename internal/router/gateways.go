@@ -48,9 +48,15 @@ const (
 // gatewayTable selects the gateway for a page.
 type gatewayTable struct {
 	// choices holds the links of health level that take pages, local ones if there are any.
-	choices []*link
-	level   health
-	mode    mode
+	choices       []*link
+	level         health
+	mode          mode
+	modeChangedAt clock.Instant
+	// seed is the gateway that answered a query of the seeds, at the seed's address, which may be a load balancer's.
+	seed wire.Member
+
+	// seedLink leads to seed. It is opened once no other link can connect.
+	seedLink *link
 
 	directory native.Directory
 	digest    uint32
@@ -219,7 +225,8 @@ func (r *Router) updateGateways() {
 	t.isLarge = t.isLarge || r.now.Sub(t.exceededAt) >= largeLoadDuration
 	local, remote := r.countGateways(true), r.countGateways(false)
 	r.addLocalGateways(&local)
-	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration
+	// A local gateway that answers, even if it is not ready, keeps the router from the nodes.
+	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration || t.mode == modeGateways && local.connected > local.stalled
 	isRemoteDue := usesRemote && (local.connected == 0 || r.now.Sub(t.localReadyAt) >= t.remoteDelay)
 	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
 		remote.starting++
@@ -229,7 +236,7 @@ func (r *Router) updateGateways() {
 	}
 	isSettled := local.ready > 0 && r.now.Sub(t.localUnreadyAt) >= fallbackLinger
 	for _, l := range r.links {
-		if l.role == roleGateway && (isSettled || !usesRemote) && (l.member.Region != r.region || !l.IsConnected() && !t.isListed(l.member)) {
+		if l.role == roleGateway && (isSettled || !usesRemote && l != t.seedLink) && (l.member.Region != r.region || !l.IsConnected() && !t.isListed(l.member)) {
 			l.duty = dutyRetired
 		}
 	}
@@ -241,6 +248,17 @@ func (r *Router) updateGateways() {
 		r.setMode(modeGateways)
 	case t.level == healthUnusable && (!isWaiting || r.now.Sub(t.responsiveAt) >= nodeFallbackDelay):
 		r.setMode(modeNodes)
+		r.linkSeedGateway()
+	}
+}
+
+func (r *Router) linkSeedGateway() {
+	t := &r.gateways
+	isSufficient := func(l *link) bool {
+		return l.role != roleSeed && l.duty != dutyRetired && (l.IsConnected() || l.isStarting() || l.member == t.seed)
+	}
+	if t.seed.RESPAddr != "" && !slices.ContainsFunc(r.links, isSufficient) {
+		t.seedLink = r.addLink(roleGateway, t.seed)
 	}
 }
 
@@ -316,7 +334,7 @@ func (r *Router) setMode(next mode) {
 	if r.gateways.mode == next || !r.HasPlacement() {
 		return
 	}
-	r.gateways.mode = next
+	r.gateways.mode, r.gateways.modeChangedAt = next, r.now
 	for _, s := range r.shards {
 		if s.placement != nil {
 			r.linkNodes(s, s.placement)

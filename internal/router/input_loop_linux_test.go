@@ -42,7 +42,7 @@ func startWideFixture(t *testing.T) *wideFixture {
 	go func() { _ = server.Serve(ctx, listener) }()
 	placementMap := &placement.Map{Epoch: 1, PartitionCount: wideNodeCount, Regions: []placement.Region{{Name: "r0"}}}
 	for index := range wideNodeCount {
-		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: wire.Member{Name: fmt.Sprint(index), Region: "r0", RESPAddr: listener.Addr().String()}})
+		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: wire.Member{RPCAddr: fmt.Sprint(index), Region: "r0", RESPAddr: listener.Addr().String()}})
 		placementMap.Regions[0].Owners = append(placementMap.Regions[0].Owners, placement.NodeIndex(index))
 		node.Put(fmt.Sprint(index), fmt.Sprint(index))
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -91,6 +92,8 @@ type link struct {
 	peer       *wire.Member
 	connection *Connection
 	routing.Link
+	// servesOtherShard is set once the connected process, which has the node's name, has refused a key of its shard as foreign.
+	servesOtherShard bool
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
 	connectError error
 	// replyDelay is the smoothed time that a gateway takes to answer a read.
@@ -119,7 +122,7 @@ func (l *link) computeHealth() health {
 	switch {
 	case l.GetState() != routing.StateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
 		return healthUnusable
-	case l.status.IsReady:
+	case l.status.IsReady && !l.servesOtherShard:
 		return healthReady
 	default:
 		return healthResponsive
@@ -144,11 +147,19 @@ func (r *Router) dial(l *link) {
 	r.resumeTicks()
 }
 
+// requiresName is false for a link to a seed's address, behind which a load balancer may choose any process.
+func (r *Router) requiresName(l *link) bool {
+	return l.role == roleGateway && l != r.gateways.seedLink || l.role == roleNode && l.shard.getEpoch() > 0
+}
+
 func (r *Router) handleHello(l *link, hello *native.Hello) error {
 	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
 		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
 	}
-	l.peer, l.connectError = &hello.Member, nil
+	if r.requiresName(l) && hello.Member.Name != l.member.Name {
+		return fmt.Errorf("the process at %s is %q, expected %q", l.member.RESPAddr, hello.Member.Name, l.member.Name)
+	}
+	l.peer, l.connectError, l.servesOtherShard = &hello.Member, nil, false
 	l.setStatus(hello.Status)
 	l.residentPausedUntil = r.now.Add(residentDelay)
 	if l.duty == dutyRotating {

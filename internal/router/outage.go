@@ -18,7 +18,7 @@ func (e *RejectionError) Error() string { return e.Reason }
 // would take longer than operations take to arrive.
 type outage struct {
 	isCurrent bool
-	// expectsLink is true if a link is stalled, or is making its first attempt to connect.
+	// expectsLink is true if a link is stalled, or is making its first attempt to connect, or if the first map is due.
 	expectsLink bool
 	// cause is a *RejectionError, or nil.
 	cause  error
@@ -36,7 +36,7 @@ func (r *Router) getOutage(s *shard) *outage {
 	if o.isCurrent {
 		return o
 	}
-	*o = outage{isCurrent: true, reason: "no cache node is reachable"}
+	*o = outage{isCurrent: true, expectsLink: r.expectsMap(s), reason: "no cache node is reachable"}
 	if r.shardCount > 1 {
 		o.reason = "no cache node of the key's shard is reachable"
 	}

@@ -16,6 +16,8 @@ const (
 	// mapSourceDuration is how long one node is asked for other shards' maps. It
 	// ignores the queries that arrive while it connects to those shards' logs.
 	mapSourceDuration = 3 * rediscoveryInterval
+	// unusedMapQueryInterval is the period with which a client of gateways updates the nodes' addresses, for its fallback.
+	unusedMapQueryInterval = 5 * time.Minute
 )
 
 // queries is the state of the queries that follow the seeds' answer.
@@ -50,7 +52,7 @@ func (r *Router) queryMap(shardIndex int) {
 	s, hasSeeds := r.shards[shardIndex], len(r.config.Seeds) > 0
 	var newest *link
 	for _, l := range s.nodeLinks {
-		if l.health == healthUnusable {
+		if l.health == healthUnusable || l.servesOtherShard && s.hasLink(healthReady) {
 			continue
 		}
 		if newest == nil || l.status.MapEpoch > newest.status.MapEpoch || l.status.MapEpoch == newest.status.MapEpoch && l.isNearerThan(newest) {
@@ -59,7 +61,7 @@ func (r *Router) queryMap(shardIndex int) {
 	}
 	if newest == nil {
 		// A router that uses only gateways needs no more of the maps than an address at which to ask for them.
-		if hasSeeds && r.gateways.mode == modeNodes && r.shardCount > 1 {
+		if hasSeeds && (r.gateways.mode == modeNodes || s.placement != nil) {
 			r.queryOtherShard(shardIndex)
 		}
 		return
@@ -73,23 +75,29 @@ func (r *Router) queryMap(shardIndex int) {
 // queryOtherShard asks for the map of a shard whose nodes are unknown, or may all have changed their addresses.
 func (r *Router) queryOtherShard(shardIndex int) {
 	s := r.shards[shardIndex]
-	if s.placement != nil && r.now < s.requeryAt {
-		r.tickAt = min(r.tickAt, s.requeryAt)
+	interval := rediscoveryInterval
+	if r.gateways.mode == modeGateways {
+		interval = unusedMapQueryInterval
+	}
+	if dueAt := s.mapQueriedAt.Add(interval); s.placement != nil && r.now < dueAt {
+		r.tickAt = min(r.tickAt, dueAt)
 		return
 	}
 	if source := r.selectMapSource(); source != nil && r.takeQuery(queryInterval) {
-		s.requeryAt = r.now.Add(rediscoveryInterval)
+		s.mapQueriedAt = r.now
 		r.sendControl(source, native.TypeShardMapQuery, &native.ShardMapQuery{ShardIndex: uint8(shardIndex)})
 	}
 }
 
-// selectMapSource returns nil if no node is usable.
+// selectMapSource returns nil if no node or gateway is usable.
 func (r *Router) selectMapSource() *link {
 	q := &r.queries
 	if q.mapSource != nil && q.mapSource.health != healthUnusable && r.now < q.mapSourceEndsAt {
 		return q.mapSource
 	}
-	usable := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return l.role != roleNode || l.health == healthUnusable })
+	usable := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool {
+		return l.health == healthUnusable || l.connection.handshake.Version < native.Version2
+	})
 	if len(usable) == 0 {
 		return nil
 	}

@@ -103,6 +103,8 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 		s := r.locateShard(operation)
 		s.recordNoOrigin(l, r.now)
 		return s.selectWriteLink(operation.slot, r.now)
+	case reply.Code == frontend.RefusalWrongShard:
+		l.servesOtherShard = true
 	case reply.Code == frontend.RefusalOverloaded:
 		return r.selectOverflowTarget(operation, l)
 	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:

@@ -42,6 +42,8 @@ type Config struct {
 	// Timeout bounds each operation, to within TickInterval.
 	Timeout                              time.Duration
 	MaxPendingKeys, MaxPendingWriteBytes int
+	// StartupTimeout is how long the caller waits for CheckStartup. The default is DefaultTimeout.
+	StartupTimeout time.Duration
 	// NeedsEvidence asks for each answer's evidence. Nodes of native.Version1 are then unusable.
 	NeedsEvidence bool
 	// UsesGateways sends pages to the region's gateways, if it has any.
@@ -97,6 +99,7 @@ type Router struct {
 // New returns a router that starts to connect at its first Advance.
 func New(now clock.Instant, config Config, transport Transport) *Router {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.StartupTimeout = cmp.Or(config.StartupTimeout, DefaultTimeout)
 	config.MaxPendingKeys = cmp.Or(config.MaxPendingKeys, DefaultMaxPendingKeys)
 	config.MaxPendingWriteBytes = cmp.Or(config.MaxPendingWriteBytes, DefaultMaxPendingWriteBytes)
 	if config.Random == nil {
@@ -105,7 +108,7 @@ func New(now clock.Instant, config Config, transport Transport) *Router {
 	r := &Router{
 		config: config, transport: transport, now: now, tickAt: now,
 		region: config.Region, regions: map[string]*region{}, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
-		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, exceededAt: forever, lacksSpareSince: forever,
+		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, modeChangedAt: clock.Never, exceededAt: forever, lacksSpareSince: forever,
 			remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
 	}
 	r.batches.expedited = flow.NewTokenBucket(expediteSpacing, expediteBurstCount)

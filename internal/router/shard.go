@@ -21,8 +21,8 @@ type shard struct {
 	// uncreditedCount counts the operations of the current Submit.
 	uncreditedCount int
 	pending         pendingCounts
-	// requeryAt is when a node of another shard may next be asked for a newer map.
-	requeryAt clock.Instant
+	// mapQueriedAt is when the map last arrived, or a process outside the shard was asked for it.
+	mapQueriedAt clock.Instant
 }
 
 func (s *shard) creditBudgets(now clock.Instant) {
@@ -63,7 +63,9 @@ func (r *Router) SetPlacement(now clock.Instant, placementMap *placement.Map) {
 	if count := placementMap.Shard.GetCount(); count != r.shardCount {
 		r.setShardCount(count)
 	}
-	r.linkNodes(r.shards[placementMap.Shard.GetIndex()], placementMap)
+	s := r.shards[placementMap.Shard.GetIndex()]
+	s.mapQueriedAt = now
+	r.linkNodes(s, placementMap)
 	r.indexLinks()
 	r.updateHealth(r.links...)
 }

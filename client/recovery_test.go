@@ -1,0 +1,123 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/placement"
+)
+
+// startFleetWithMaplessGateways has gateways that, like real ones, give a map only for a shard map query.
+func startFleetWithMaplessGateways(t *testing.T) *gatewayFleet {
+	fleet := startGatewayFleet(t)
+	for _, gateway := range fleet.gateways {
+		gateway.SetPlacement(nil)
+		gateway.server.GetShardPlacement = func(int) *placement.Map { return fleet.nodes[0].GetPlacement() }
+	}
+	return fleet
+}
+
+func crashAll(nodes []*testNode) {
+	for _, node := range nodes {
+		node.crash()
+	}
+}
+
+func TestGatewayAddressLeadsToTheCurrentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleetWithMaplessGateways(t)
+		fleet.addNode("r0", 2)
+		client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+		fleet.nodes[0].SetPlacement(newPlacement(2, fleet.nodes[8:]))
+		crashAll(fleet.nodes[:4])
+		time.Sleep(6 * time.Minute)
+		crashAll(fleet.gateways[:3])
+		time.Sleep(2 * time.Minute)
+		requireAnswerFrom(t, client, fleet.keys[0], "r0-2")
+	})
+}
+
+func TestClientThatReachesOnlyALoadBalancerUsesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleetWithMaplessGateways(t)
+		fleet.byAddress.Clear()
+		fleet.byAddress.Store("balancer:7400", fleet.gateways[0])
+		client := fleet.connectClient(Options{Addrs: []string{"balancer:7400"}})
+		for range 3 {
+			requireAnswerFrom(t, client, fleet.keys[0], "r0-10")
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestUnreadyLocalGatewaysDoNotKeepTheClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startGatewayFleet(t)
+		client := fleet.connectClient(Options{})
+		for _, gateway := range fleet.gateways[:3] {
+			gateway.SetReady(false)
+		}
+		time.Sleep(2 * time.Minute)
+		fleet.requireServers(client, "r1-1")
+		laterClient := fleet.connectClient(Options{})
+		time.Sleep(settleTime)
+		fleet.requireServers(laterClient, "r1-1")
+	})
+}
+
+func TestClientWithoutConnectionsUsesAGatewayInAddrs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleetWithMaplessGateways(t)
+		crashAll(fleet.nodes)
+		fleet.gateways[0].start()
+		client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400", "r0-11:7400"}})
+		fleet.gateways[0].crash()
+		fleet.nodes[0].SetPlacement(nil)
+		fleet.gateways[1].start()
+		time.Sleep(2 * settleTime)
+		requireAnswerFrom(t, client, fleet.keys[0], "r0-11")
+	})
+}
+
+func TestProcessAtADeadNodesAddressIsNotItsOwner(t *testing.T) {
+	for _, name := range []string{"other", "r0-1"} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet := startFleet(t, 1, 2)
+			key, member := fleet.putKey("price", fleet.nodes[1], "1"), fleet.nodes[1].GetMember()
+			client := fleet.connectClient(Options{})
+			member.Name = name
+			foreign := newTestNode(member)
+			defer foreign.crash()
+			refuseAll(foreign, nil, frontend.RefusalWrongShard)
+			fleet.byAddress.Store(member.RESPAddr, foreign)
+			fleet.nodes[1].crash()
+			time.Sleep(settleTime)
+			for range 3 {
+				requireAnswerFrom(t, client, key, "r0-0")
+			}
+			if count := foreign.GetCounts().SubmittedRequests; count > 1 || name == "other" && count > 0 {
+				t.Errorf("process %q got %d requests, expected none, or one if it has the node's name", name, count)
+			}
+		})
+	}
+}
+
+func TestNewWaitsForTheMapsOfOtherShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		delayed := fleet.maps[1].Swap(nil)
+		time.AfterFunc(300*time.Millisecond, func() { fleet.maps[1].Store(delayed) })
+		requireAnswerFrom(t, fleet.connectClient(Options{}), fleet.keys[1], "r0-1")
+	})
+}
+
+func TestNewSucceedsBesideASilentAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 2)
+		fleet.nodes[0].isPaused.Store(true)
+		client := fleet.connectClient(Options{Addrs: []string{"r0-0:7400", "r0-1:7400"}, Timeout: 300 * time.Millisecond})
+		requireAnswerFrom(t, client, fleet.putKey("price", fleet.nodes[1], "1"), "r0-1")
+	})
+}
