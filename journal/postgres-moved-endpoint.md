@@ -11,4 +11,5 @@
 **Tests.** `TestProgressNeedsADialFromAfterTheRequest`, `TestEachDialStartsAfterItsRequestAndIsPaced`.
 
 **Cost.** Under steady misses, writes or `STRICT` reads, each origin opens up to 100 connections a second to each listed server instead of 10, two at a time.
-Each such request takes at least one handshake.
+Each such request takes at least one handshake. In one 5 s run of consecutive progress requests, on loopback with SCRAM, the server counted 477 sessions
+instead of 52, and a request took 10.5 ms, against 10.6 ms before.

@@ -105,6 +105,7 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 			f, proxy := startFleetWithPassword(t)
 			other, initial := f.startStandby(), f.backend.session.Load()
 			f.execute(statement + "; UPDATE products SET price = 7")
+			time.Sleep(loginRetryInterval) // The requests then follow a rejected login, and overlap its retry.
 			f.expectValue("price:{1}", "7.00")
 			f.write("price:{2}", "8", frontend.StatusOK)
 			if f.backend.session.Load() != initial {

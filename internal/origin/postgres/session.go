@@ -96,6 +96,9 @@ func (s *session) close() {
 	s.isClosed = true
 	s.closeMutex.Unlock()
 	s.writer.close()
+	// A dial can outlast the session.
+	s.cancelProbe.mutex.Lock()
+	defer s.cancelProbe.mutex.Unlock()
 	for _, conn := range s.connections {
 		closeConnection(conn)
 	}
