@@ -30,6 +30,7 @@ var roleRequests = map[pki.Role][]struct {
 	senders []pki.Role
 }{
 	pki.RoleOrigin: {
+		{&wire.BudgetState{}, []pki.Role{pki.RoleOrigin}},
 		{&wire.Write{Key: []byte("intruder")}, []pki.Role{pki.RoleCache, pki.RoleGateway}},
 		{&wire.OriginRead{}, []pki.Role{pki.RoleAdmission}},
 		{&wire.ShareQuery{}, []pki.Role{pki.RoleAdmission}},

@@ -141,6 +141,7 @@ func (m *model) checkContents() {
 	}
 	stats := m.store.GetStats()
 	expected.EvictionCount, expected.ResidentBytes = m.observedCount, min(stats.ResidentBytes, m.memoryLimit)
+	expected.RejectionCount = stats.RejectionCount // The model has no admission policy.
 	if stats != expected {
 		m.t.Fatalf("stats = %+v, expected %+v", stats, expected)
 	}
