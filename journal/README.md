@@ -71,3 +71,59 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [new-user-trial.md](new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](audit.md) | Independent reviews of the promises |
 | [postgres-audit.md](postgres-audit.md) | Outside checks of the PostgreSQL origin, and the faults that they found |
+
+## Bugs
+
+| File | Subject |
+| --- | --- |
+| [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
+| [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
+| [budget-lost-with-the-origin-directory.md](budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
+| [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |
+| [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
+| [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
+| [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
+| [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
+| [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
+| [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
+| [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
+| [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
+| [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
+| [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
+| [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
+| [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
+| [late-writes.md](late-writes.md) | An unknown write overtook a later one |
+| [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
+| [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
+| [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
+| [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
+| [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
+| [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
+| [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |
+| [postgres-gap-recovery-scope.md](postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
+| [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
+| [postgres-misses-starve-backlog.md](postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |
+| [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
+| [postgres-rejected-logins.md](postgres-rejected-logins.md) | Rejected logins stopped a healthy session |
+| [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
+| [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
+| [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
+| [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
+| [repeated-queries-share-one-permit.md](repeated-queries-share-one-permit.md) | One permit paid for three queries |
+| [retry-after-with-unused-budget.md](retry-after-with-unused-budget.md) | A long retry-after blamed an unused budget |
+| [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
+| [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
+| [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
+| [set-overrides-identity.md](set-overrides-identity.md) | SET overrode an identity column |
+| [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
+| [skipped-delete-acknowledged.md](skipped-delete-acknowledged.md) | A skipped DELETE was acknowledged |
+| [skipped-update-inserts.md](skipped-update-inserts.md) | A skipped UPDATE went on to INSERT |
+| [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
+| [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
+| [timestamp-offset-dropped.md](timestamp-offset-dropped.md) | A timestamp's offset was dropped |
+| [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
+| [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
+| [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [write-back-changes-json.md](write-back-changes-json.md) | Writing back changed JSON text |
+| [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
+| [write-session-settings.md](write-session-settings.md) | Triggers ran in UTC |
