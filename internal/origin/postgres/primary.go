@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -149,14 +150,14 @@ type loginRejection struct {
 func (s *session) attemptLogin() (isRejected bool, _ error) {
 	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
 	defer cancel()
-	last, isSameAddress := s.lastRejection.Load(), false
+	last, isSameAddress := s.lastRejection.Load(), new(atomic.Bool) // pgconn also dials in the background, to cancel.
 	isSuspended := last != nil && time.Since(last.receivedAt) < loginRetryInterval
 	conn, err := s.connectToServer(ctx, probeApplicationName, querySettings, func(options *pgconn.Config) {
 		options.AfterConnect = nil // It would add a round trip to each request.
 		// The host's name is resolved even while logins are suspended.
 		dialAddress := options.DialFunc
 		options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if isSameAddress = address == s.server.endpoint.String(); isSameAddress && isSuspended {
+			if isSameAddress.Store(address == s.server.endpoint.String()); isSameAddress.Load() && isSuspended {
 				return nil, last.err
 			}
 			return dialAddress(ctx, network, address)
@@ -167,7 +168,7 @@ func (s *session) attemptLogin() (isRejected bool, _ error) {
 		s.lastRejection.Store(nil)
 		return false, s.checkSameServer(ctx, conn)
 	}
-	isRejected = isSameAddress && hasCode(err, codeTooManyConnections, codeInvalidPassword)
+	isRejected = isSameAddress.Load() && hasCode(err, codeTooManyConnections, codeInvalidPassword)
 	if isRejected && !isSuspended && s.lastRejection.Swap(&loginRejection{err, time.Now()}) == nil {
 		s.logger.Warn("PostgreSQL rejects new connections; the origin continues on its open ones, but could not reconnect", "error", err)
 	}
