@@ -64,7 +64,7 @@ func (r *raftDriver) CheckReady() error {
 	case r.storage.LogID == 0:
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case !r.recovery.isVerified() && r.findReplacedPeer() != nil:
-		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or empty its directory to move back", r.findReplacedPeer().status.HostPort)
+		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or start it on an empty directory and run lodestar replace-log", r.findReplacedPeer().status.HostPort)
 	case !r.recovery.isVerified():
 		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
 	case r.node.BasicStatus().Lead == raft.None:

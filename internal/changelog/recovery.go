@@ -33,6 +33,8 @@ type recovery struct {
 	runID uint64
 	// confirmedPosition is the leader's last position in a Confirmation, or nil.
 	confirmedPosition *storage.LogPosition
+	// isListAnnounced is true once the operator has confirmed Options.Replicas in this run (SetLogReplicas).
+	isListAnnounced bool
 }
 
 func (r *recovery) isVerified() bool { return r.phase != phaseUnverified }

@@ -18,6 +18,7 @@ func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 	}
 	previous := r.options.Replicas
 	r.options.Replicas = slices.Clone(addresses)
+	r.recovery.isListAnnounced = true
 	for _, p := range r.peers {
 		if previous[p.rank].HostPort != addresses[p.rank].HostPort {
 			p.status = nil // It came from the replaced host.
@@ -46,10 +47,11 @@ func (r *raftDriver) doPeersShareList() bool {
 
 // findReplacedPeer returns a peer that is a former member at a former address, by
 // this replica's own disk, or nil. That shows a replaced host even if every config
-// file is old. Such a peer lacks its replacement's acknowledgements (I8).
+// file is old. Such a peer lacks its replacement's acknowledgements (I8). A peer
+// that is no voter of this log may instead be a new host, which only the operator knows.
 func (r *raftDriver) findReplacedPeer() *peer {
 	for _, p := range r.peers {
-		if p.status == nil || p.status.LogID != r.storage.LogID || !p.status.IsVoter {
+		if p.status == nil || r.recovery.isListAnnounced && (p.status.LogID != r.storage.LogID || !p.status.IsVoter) {
 			continue
 		}
 		if current := r.storage.Applied.Members[p.rank].ID; current != storage.MemberID(p.status.MemberID) && current.HasJoinedElsewhere(p.status.HostPort) {
