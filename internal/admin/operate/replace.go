@@ -56,6 +56,9 @@ func (o *Operator) waitWithText(ctx context.Context, check func() (string, error
 // replaced, and that no replica at a replaced address still runs (I8).
 func (o *Operator) checkSurvivors(fleet *status.Fleet, replaced status.Member) (waitReason string, err error) {
 	name, configured := replaced.Name, o.listReplicas(replaced.Shard)
+	hasLeader := slices.ContainsFunc(fleet.GetProcesses(pki.RoleLog), func(replica status.Process) bool {
+		return replica.Shard == replaced.Shard && replica.Log != nil && replica.Log.IsLeader
+	})
 	for _, replica := range fleet.GetProcesses(pki.RoleLog) {
 		if replica.Name == name || replica.Shard != replaced.Shard {
 			continue
@@ -74,7 +77,8 @@ func (o *Operator) checkSurvivors(fleet *status.Fleet, replaced status.Member) (
 				waitReason = fmt.Sprintf("%s still runs at %s; stop it", name, peer.RPCAddr)
 			}
 		}
-		if replica.State != status.StateReady {
+		// Without a leader, a voter cannot become ready until it hears the new replica.
+		if replica.State != status.StateReady && (hasLeader || !replica.Log.IsVoter) {
 			waitReason = describeState(&replica)
 		}
 	}
