@@ -24,6 +24,10 @@ import (
 // reloadInterval is the period at which the files of a role's directory are compared.
 const reloadInterval = time.Second
 
+// maxCredentialFailureCount is the number of consecutive failed loads at which the previous
+// credentials expire. It outlasts a copy in progress, and bounds the life of a removed credential.
+const maxCredentialFailureCount = int(time.Minute / reloadInterval)
+
 // Credentials follows the certificates and client credentials in a role's directory.
 type Credentials struct {
 	Authenticator *auth.Authenticator
@@ -36,6 +40,8 @@ type Credentials struct {
 	reloadErrorCount atomic.Uint64
 	// loadedDigest identifies the files that were last loaded without an error.
 	loadedDigest xxh3.Uint128
+	// credentialFailureCount is the number of consecutive failed loads of auth.FileName.
+	credentialFailureCount int
 }
 
 // LoadCredentials reads the directory of role. Watch keeps the result current.
@@ -65,7 +71,8 @@ func (c *Credentials) GetClientTLSConfig() *tls.Config {
 	return c.identity.Load().ClientServer
 }
 
-// Watch loads changed files until ctx ends. While a file is invalid, its previous content stays in force.
+// Watch loads changed files until ctx ends. While a file is invalid, its previous content stays in force,
+// for credentials only until maxCredentialFailureCount.
 func (c *Credentials) Watch(ctx context.Context) {
 	var loggedDigest xxh3.Uint128
 	for clock.Sleep(ctx, reloadInterval) == nil {
@@ -108,7 +115,11 @@ func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 		credentialError = fmt.Errorf("%s has no credential, expected at least one: see lodestar credentials add", path)
 	}
 	if credentialError == nil {
+		c.credentialFailureCount = 0
 		c.Authenticator.SetCredentials(credentials)
+	} else if c.credentialFailureCount++; c.credentialFailureCount == maxCredentialFailureCount {
+		c.Authenticator.SetCredentials(nil)
+		c.logger.Error("the previous credentials have expired; every credential is rejected until the file is valid", "error", credentialError)
 	}
 	err := errors.Join(identityError, credentialError)
 	if c.loadedDigest = digest; err != nil {

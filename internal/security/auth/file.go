@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -30,7 +31,7 @@ func LoadCredentials(path string) ([]Credential, error) {
 		return nil, err
 	}
 	var file credentialFile
-	if err := json.Unmarshal(content, &file); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if file.FormatVersion != fileFormatVersion {
