@@ -2,8 +2,9 @@
 
 - **Found by:** an independent model tester.
 - **Symptom:** a removed token was accepted after the node got a truncated file, no file, or the right file with a BOM.
-- **Cause:** the previous list had no expiry, and the reader rejected a BOM.
-- **Fix:** a BOM is ignored. After a minute of failed loads, every credential is rejected until the file is valid.
-- **Test:** `TestCredentialsExpireWhileFileIsInvalid`, which failed without the fix.
-- **Failed attempts:** none.
-- **Cost:** a file that stays invalid locks out all authenticated clients of the process, operators and monitoring included. A removed credential still works during that minute.
+- **Cause:** an invalid file was ignored as a whole, for ever, and the reader rejected a BOM.
+- **Fix:** a BOM is ignored. Once the file has been invalid for a minute, which outlasts a copy, a credential works only while its digest is in the file's text. An invalid file grants nothing new.
+- **Test:** `TestInvalidFileRevokesOnlyRemovedCredentials`, which failed without the fix.
+- **Failed attempts:** rejecting every credential after that minute. One stray comma, or a wrong file owner, then locked every client out of the fleet.
+- **Cost:** a file that stays truncated locks out the users after the cut. A removed credential works during that minute, and while the file is missing or unreadable:
+  the process has then not been told of any removal, as on a machine that was left out of the distribution. The reload errors have an alert.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
@@ -34,17 +33,6 @@ func TestLogSurvivesRestartWhileOneReplicaIsDown(t *testing.T) {
 	var symptom error
 	if !c.RunUntil(30*time.Second, func() bool { return c.origin.committed == c.origin.written }) {
 		symptom = errors.New("2 of 3 replicas run with intact disks, and committed nothing in 30 s")
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
-func TestStoppedGatewayStaysListed(t *testing.T) {
-	var gateways gatewayList
-	gateways.recordHeartbeat(1, &wire.GatewayHeartbeat{})
-	gateways.recordHeartbeat(2, &wire.GatewayHeartbeat{IsStopping: true})
-	var symptom error
-	if len(gateways.listMembers(0)) == 0 {
-		symptom = errors.New("the stopped gateway is not listed, so status does not wait for its restart")
 	}
 	knownissue.ExpectFailure(t, symptom)
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +26,8 @@ import (
 // reloadInterval is the period at which the files of a role's directory are compared.
 const reloadInterval = time.Second
 
-// maxCredentialFailureCount is the number of consecutive failed loads at which the previous
-// credentials expire. It outlasts a copy in progress, and bounds the life of a removed credential.
-const maxCredentialFailureCount = int(time.Minute / reloadInterval)
+// maxCopyDuration is how long an invalid credentials file is taken for a copy in progress.
+const maxCopyDuration = time.Minute
 
 // Credentials follows the certificates and client credentials in a role's directory.
 type Credentials struct {
@@ -40,8 +41,10 @@ type Credentials struct {
 	reloadErrorCount atomic.Uint64
 	// loadedDigest identifies the files that were last loaded without an error.
 	loadedDigest xxh3.Uint128
-	// credentialFailureCount is the number of consecutive failed loads of auth.FileName.
-	credentialFailureCount int
+	// validCredentials is the last valid content of auth.FileName.
+	validCredentials []auth.Credential
+	// invalidLoadCount is the number of loads that found invalid content in auth.FileName since then.
+	invalidLoadCount int
 }
 
 // LoadCredentials reads the directory of role. Watch keeps the result current.
@@ -72,7 +75,7 @@ func (c *Credentials) GetClientTLSConfig() *tls.Config {
 }
 
 // Watch loads changed files until ctx ends. While a file is invalid, its previous content stays in force,
-// for credentials only until maxCredentialFailureCount.
+// except for removed credentials (loadCredentialFile).
 func (c *Credentials) Watch(ctx context.Context) {
 	var loggedDigest xxh3.Uint128
 	for clock.Sleep(ctx, reloadInterval) == nil {
@@ -88,7 +91,7 @@ func (c *Credentials) Watch(ctx context.Context) {
 		c.reloadErrorCount.Add(1)
 		if digest != loggedDigest {
 			loggedDigest = digest
-			c.logger.Error("cannot load certificates or credentials; the previous ones stay in force", "error", err)
+			c.logger.Error("cannot load certificates or credentials; the previous ones stay in force, except credentials that the file omits for a minute", "error", err)
 		}
 	}
 }
@@ -109,23 +112,37 @@ func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 	if identityError == nil {
 		c.identity.Store(identity)
 	}
-	path := filepath.Join(c.directory, auth.FileName)
-	credentials, credentialError := auth.LoadCredentials(path)
-	if credentialError == nil && len(credentials) == 0 {
-		credentialError = fmt.Errorf("%s has no credential, expected at least one: see lodestar credentials add", path)
-	}
-	if credentialError == nil {
-		c.credentialFailureCount = 0
-		c.Authenticator.SetCredentials(credentials)
-	} else if c.credentialFailureCount++; c.credentialFailureCount == maxCredentialFailureCount {
-		c.Authenticator.SetCredentials(nil)
-		c.logger.Error("the previous credentials have expired; every credential is rejected until the file is valid", "error", credentialError)
-	}
-	err := errors.Join(identityError, credentialError)
+	err := errors.Join(identityError, c.loadCredentialFile())
 	if c.loadedDigest = digest; err != nil {
 		c.loadedDigest = xxh3.Uint128{}
 	}
 	return err
+}
+
+// loadCredentialFile applies a valid file. An invalid one grants nothing new, and after
+// maxCopyDuration it revokes the credentials whose digests are absent from its text.
+// A file that cannot be read shows no removal, and changes nothing.
+func (c *Credentials) loadCredentialFile() error {
+	path := filepath.Join(c.directory, auth.FileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	credentials, err := auth.DecodeCredentials(content)
+	if err == nil && len(credentials) == 0 {
+		err = errors.New("it has no credential, expected at least one: see lodestar credentials add")
+	}
+	if err == nil {
+		c.validCredentials, c.invalidLoadCount = credentials, 0
+		c.Authenticator.SetCredentials(credentials)
+		return nil
+	}
+	if c.invalidLoadCount++; c.invalidLoadCount >= int(maxCopyDuration/reloadInterval) {
+		c.Authenticator.SetCredentials(slices.DeleteFunc(slices.Clone(c.validCredentials), func(credential auth.Credential) bool {
+			return !bytes.Contains(content, []byte(credential.Digest))
+		}))
+	}
+	return fmt.Errorf("%s: %w", path, err)
 }
 
 func (c *Credentials) registerMetrics(registerer prometheus.Registerer) {

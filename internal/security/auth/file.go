@@ -30,15 +30,24 @@ func LoadCredentials(path string) ([]Credential, error) {
 	if err != nil {
 		return nil, err
 	}
+	credentials, err := DecodeCredentials(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+// DecodeCredentials parses the content of a credentials file.
+func DecodeCredentials(content []byte) ([]Credential, error) {
 	var file credentialFile
 	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	if file.FormatVersion != fileFormatVersion {
-		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, file.FormatVersion, fileFormatVersion)
+		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, fileFormatVersion)
 	}
 	if err := checkCredentials(file.Credentials); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	return file.Credentials, nil
 }
