@@ -79,8 +79,10 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
 | [budget-lost-with-the-origin-directory.md](budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
+| [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
 | [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
+| [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
 | [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
@@ -110,6 +112,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
 | [repeated-queries-share-one-permit.md](repeated-queries-share-one-permit.md) | One permit paid for three queries |
+| [replace-log-without-leader.md](replace-log-without-leader.md) | `replace-log` waited for a leader that only it could bring back |
 | [retry-after-with-unused-budget.md](retry-after-with-unused-budget.md) | A long retry-after blamed an unused budget |
 | [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
 | [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
