@@ -12,9 +12,13 @@ Operators' commands select the latest timeline too.
 
 **Tests.** `TestOriginNeverReturnsToASupersededPrimary`, `TestPromotionOfAListedStandbyEndsTheSession`, `TestSelectPrimary`, and the model's `fail-over` action.
 
+**A fault of the first fix.** `TestSwitchoverToADistantHost` failed once on a loaded machine. Two queries of one host overlapped on its connection, so each
+took two round trips, and a host 125 ms away counted as slow and was not awaited. Queries now run one at a time, and a host is slow only after a wait has
+expired. `TestConcurrentRequestsWaitForADistantEndpoint` failed before that.
+
 **Rejected, not built.** Always following the later timeline: after a mistaken promotion, applications with the same URL still write to the first host. The origin refuses then.
 
-**Cost.** A miss or write waits a round trip to the most distant listed standby, up to 250 ms. A silent host delays each selection by 750 ms. A restore to an earlier
+**Cost.** A miss or write waits one to two round trips to the most distant listed standby, up to 500 ms. A silent host delays each selection by 750 ms. A restore to an earlier
 timeline needs one SQL statement. The store has one more key, which earlier releases ignore.
 
 **What cannot be decided.** Take two runs in which a listed host is silent: in one it is a standby that is off, in the other it was promoted behind a network partition.

@@ -38,7 +38,7 @@ type endpointMonitor struct {
 	conn *pgconn.PgConn
 }
 
-// timedCheck is a check for which requests wait unless its last run exceeded timeout. Its result takes effect either way.
+// timedCheck is a check for which requests wait, except from an expired wait until a run takes at most timeout. Its result takes effect either way.
 type timedCheck struct {
 	run      func()
 	timeout  time.Duration
@@ -51,7 +51,9 @@ func (c *timedCheck) requestRun() (await func()) {
 	attempt := c.attempts.shareDial(func() error {
 		startedAt := time.Now()
 		c.run()
-		c.isSlow.Store(time.Since(startedAt) > c.timeout)
+		if time.Since(startedAt) <= c.timeout {
+			c.isSlow.Store(false)
+		}
 		return nil
 	})
 	// The run may be queued behind another.
@@ -72,7 +74,7 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 	m := &endpointMonitor{session: s, endpoint: target}
 	m.ctx, m.cancel = context.WithCancel(s.ctx)
 	m.logins.run, m.logins.timeout = m.checkNewConnection, otherHostLoginTimeout
-	m.queries.run, m.queries.timeout = m.checkOpenConnection, otherHostTimeout
+	m.queries.run, m.queries.timeout, m.queries.attempts.isSerial = m.checkOpenConnection, otherHostTimeout, true
 	context.AfterFunc(m.ctx, func() { m.replaceConnection(nil) })
 	return m
 }

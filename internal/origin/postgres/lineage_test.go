@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -183,6 +185,35 @@ func TestRequestsWaitOnlyForAResponsiveEndpoint(t *testing.T) {
 			}
 			time.Sleep(time.Hour)
 		}
+	})
+}
+
+// Queries share one connection, so overlapping runs would each take two round trips.
+func TestConcurrentRequestsWaitForADistantEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = otherHostTimeout * 9 / 10
+		connection := make(chan struct{}, 1)
+		check := &newEndpointMonitor(&session{ctx: t.Context()}, endpoint{}).queries
+		check.run = func() {
+			connection <- struct{}{}
+			time.Sleep(roundTrip)
+			<-connection
+		}
+		var requests sync.WaitGroup
+		var skippedCount atomic.Int64
+		for range 200 {
+			requests.Go(func() {
+				startedAt := time.Now()
+				if check.requestRun()(); time.Since(startedAt) < roundTrip {
+					skippedCount.Add(1)
+				}
+			})
+			time.Sleep(dialInterval)
+		}
+		if requests.Wait(); skippedCount.Load() > 0 {
+			t.Errorf("%d requests waited less than the round trip of %v, expected 0", skippedCount.Load(), roundTrip)
+		}
+		time.Sleep(time.Minute)
 	})
 }
 

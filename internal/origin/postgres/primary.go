@@ -68,7 +68,9 @@ type dial struct {
 
 // dialHistory shares dials among callers.
 type dialHistory struct {
-	mutex sync.Mutex // guards the fields below
+	// isSerial is set if the attempts share a connection, on which one would wait for the other.
+	isSerial bool
+	mutex    sync.Mutex // guards the fields below
 	// queued, unless nil, starts once dialInterval has passed and a running one has ended.
 	queued       *dial
 	runningCount int
@@ -103,7 +105,7 @@ func (h *dialHistory) shareDial(attempt func() error) *dial {
 }
 
 func (h *dialHistory) startQueuedLocked(attempt func() error) {
-	if h.queued == nil || h.isPaused || h.runningCount == maxRunningDials {
+	if h.queued == nil || h.isPaused || h.runningCount == maxRunningDials || h.isSerial && h.runningCount > 0 {
 		return
 	}
 	started := h.queued
