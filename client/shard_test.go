@@ -9,6 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 )
@@ -176,5 +179,25 @@ func TestReadInFlightEndsSoonAfterItsShardGoesSilent(t *testing.T) {
 		defer cancel()
 		_, err := client.Get(ctx, fleet.keys[1])
 		_ = requireErrorType[*RefusedError](t, err)
+	})
+}
+
+// A node waits for a fresh answer until the deadline that it is sent.
+func TestMarkedStaleReplyOfAnUnreadyShardArrivesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		client := fleet.connectClient(Options{})
+		for _, node := range fleet.listNodes(1) {
+			node.SetReady(false)
+			node.Evict(fleet.keys[1])
+			node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+				time.Sleep(request.Deadline.Sub(clock.Now()) + flow.WheelResolution)
+				return frontend.Result{Status: frontend.StatusOK, IsStale: true}, true
+			})
+		}
+		time.Sleep(settleTime)
+		if result, err := client.Get(t.Context(), fleet.keys[1], AllowStale()); err != nil || !result.IsStale {
+			t.Errorf("Get = %+v, %v, expected a marked-stale result", result, err)
+		}
 	})
 }

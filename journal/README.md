@@ -83,6 +83,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
+| [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
 | [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
@@ -96,6 +97,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
+| [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |

@@ -19,6 +19,8 @@ const (
 	// maxBatchOperations and maxBatchBytes bound one socket write. A full batch does not wait.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10
+	// staleReplyMargin covers the server's tick and its batching of replies.
+	staleReplyMargin = 3 * flow.WheelResolution
 )
 
 // linkBatch is a link's part of the schedule.
@@ -73,7 +75,7 @@ func (s *linkSender) GetOutput() routing.Output {
 	switch l := s.link; {
 	case !l.hasOutput():
 		return routing.OutputNone
-	case l.attempts.countUnsent() >= maxBatchOperations:
+	case l.countSendable() >= maxBatchOperations:
 		return routing.OutputFull
 	case l.attempts.countInFlight() == 0:
 		return routing.OutputAwaited
@@ -95,7 +97,7 @@ func (s *linkSender) SendOutput(isRound bool) {
 }
 
 func (l *link) hasOutput() bool {
-	return l.IsConnected() && (l.attempts.countUnsent() > 0 || l.batch.needsPing || len(l.batch.control) > 0)
+	return l.IsConnected() && (l.countSendable() > 0 || l.batch.needsPing || len(l.batch.control) > 0)
 }
 
 // sendQueued writes l's output, or as much as keeps the socket's backlog bounded.
@@ -112,11 +114,14 @@ func (r *Router) sendQueued(l *link) {
 			frames = r.appendAnnouncement(frames, l)
 			frames = native.AppendFrame(frames, native.TypePing, nil)
 			l.RecordPing(r.now)
+			l.window.pingedID = l.attempts.unsentID
 		}
 		l.batch.control, l.batch.needsPing = nil, false
-		if !isBlocked && l.attempts.countUnsent() > 0 {
+		if !isBlocked && l.countSendable() > 0 {
 			l.batch.requestedAt = r.now
+			firstID := l.attempts.unsentID
 			frames = r.appendOperations(frames, l)
+			l.window.recordBatch(sentBatch{firstID, l.attempts.unsentID, r.now})
 		}
 		r.batches.frames = frames
 		if len(frames) > 0 {
@@ -130,7 +135,7 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 	attempts, isRemote := &l.attempts, l.member.Region != r.region
 	encoder := batchEncoder{version: l.connection.handshake.Version, frames: frames, reads: native.ReadsEncoder{IsPage: l.role == roleGateway}}
 	// The reads from sharedID onwards can share a reply.
-	sharedID, endID := attempts.unsentID, min(attempts.nextID, attempts.unsentID+maxBatchOperations)
+	sharedID, endID := attempts.unsentID, attempts.unsentID+uint64(min(l.countSendable(), maxBatchOperations))
 	r.hotKeys.batchCount += min(attempts.countUnsent(), 1)
 	attempts.prefetchRange(attempts.unsentID, attempts.unsentID+prefetchDistance)
 	var currentPage *page
@@ -159,12 +164,21 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 		}
 		encoder.appendRequest(&native.Request{
 			ID: id, Operation: operation.Kind, Key: operation.Key, ReadOptions: operation.ReadOptions, Floor: operation.Floor,
-			Timeout: max(operation.deadline.Sub(r.now), 1), IsFailover: isRemote || operation.IsFailover, IsLowPriority: operation.IsLowPriority,
+			Timeout: r.getServerTimeout(operation, l), IsFailover: isRemote || operation.IsFailover, IsLowPriority: operation.IsLowPriority,
 			IsResidentOnly: attempts.getSlot(id).isResidentOnly,
 		}, operation)
 	}
 	encoder.reads.FinishFrame(encoder.frames)
 	return encoder.frames
+}
+
+// getServerTimeout leaves time for a marked-stale reply, which a server sends only at its deadline.
+func (r *Router) getServerTimeout(operation *Operation, l *link) time.Duration {
+	timeout := operation.deadline.Sub(r.now)
+	if operation.AllowsStale {
+		timeout -= min(l.GetRoundTrip()+staleReplyMargin, timeout/2)
+	}
+	return max(timeout, 1)
 }
 
 // batchEncoder encodes requests for a connection's version.

@@ -46,6 +46,7 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 	if c.link.region != nil {
 		c.link.region.silentSince = now
 	}
+	wasWindowFull := c.link.isWindowFull()
 	var err error
 	for len(data) > 0 && err == nil && c.isOpen() {
 		if c.handshake.IsDone() {
@@ -59,7 +60,7 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 	}
 	if err != nil {
 		c.HandleClose(now, err)
-	} else if c.link.attempts.countInFlight() == 0 && c.link.attempts.countUnsent() > 0 {
+	} else if wasWindowFull || c.link.attempts.countInFlight() == 0 && c.link.attempts.countUnsent() > 0 {
 		c.router.batches.request(c.link)
 	}
 }

@@ -81,6 +81,7 @@ type link struct {
 	isOutlier bool
 	batch     linkBatch
 	attempts  attemptTable
+	window    replyWindow
 	throttle  flow.Throttle
 	status    native.Status
 
@@ -186,7 +187,7 @@ func (r *Router) disconnect(l *link, cause error) {
 	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.GetState() == routing.StateConnecting && !isRejected {
 		l.duty = dutyActive
 	}
-	l.connection, l.connectError = nil, cause
+	l.connection, l.connectError, l.window = nil, cause, replyWindow{}
 	l.batch.control, l.batch.needsPing = nil, false
 	l.RecordDisconnect(r.now, r.config.Random, r.getMaxRedialDelay(l))
 	r.invalidateOutages()

@@ -82,6 +82,7 @@ func (r *Router) requestPing(l *link, interval time.Duration) {
 
 func (r *Router) handlePong(l *link) {
 	l.RecordPong(r.now)
+	l.window.acknowledgeBefore(l.window.pingedID)
 	r.updateHealth(l)
 	if l.role == roleSeed {
 		r.finishSeed(l)

@@ -85,6 +85,7 @@ func (r *Router) maintainLink(l *link) clock.Instant {
 		r.rerouteSent(l)
 		r.limitSentWaits(l)
 		r.handleSlowAttempts(l)
+		r.maintainWindow(l)
 		r.expireAttempts(l)
 		return r.probe(l)
 	}

@@ -1,0 +1,91 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
+)
+
+// slowLink answers the requests of a fixture's first socket in order, repliesPerTick at a time.
+type slowLink struct {
+	*fixture
+	value          []byte
+	repliesPerTick int
+	readCount      int
+}
+
+func (s *slowLink) serveRequests(t *testing.T) {
+	socket := s.sockets[0]
+	for replyCount := 0; replyCount < s.repliesPerTick && len(socket.output) > 0; {
+		frame, rest, err := native.SplitFrame(socket.output, wire.MaxFrameBytes)
+		socket.output = rest
+		var request native.Request
+		switch frame.Type {
+		case native.TypePing:
+			socket.connection.HandleInput(s.now, native.AppendFrame(nil, native.TypePong, nil))
+		case native.TypeRequest:
+			replyCount, err = replyCount+1, wire.Decode(frame.Body, &request)
+			reply := native.Reply{ID: request.ID, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Value: s.value}}
+			socket.connection.HandleInput(s.now, native.AppendFrame(nil, native.TypeReply, &reply))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// offerReads returns the numbers of reads that were answered and that failed during duration.
+func (s *slowLink) offerReads(t *testing.T, readsPerTick int, duration time.Duration) (answeredCount, failedCount int) {
+	s.outcomes = nil
+	for range duration / TickInterval {
+		for range readsPerTick {
+			s.readCount++
+			s.start(Operation{Key: fmt.Append(nil, s.readCount)})
+		}
+		s.serveRequests(t)
+		s.runFor(TickInterval, 1)
+	}
+	for _, outcome := range s.outcomes {
+		if outcome.Status == frontend.StatusOK {
+			answeredCount++
+		}
+	}
+	return answeredCount, len(s.outcomes) - answeredCount
+}
+
+func newSlowLink(valueBytes, repliesPerTick int) *slowLink {
+	s := &slowLink{fixture: newFixture(Config{}), value: make([]byte, valueBytes), repliesPerTick: repliesPerTick}
+	s.sockets[0].output = nil
+	return s
+}
+
+func TestRepliesToExpiredReadsDoNotOutlastASpike(t *testing.T) {
+	const repliesPerSecond = 1000
+	for _, valueBytes := range []int{100, 4 << 10, 64 << 10} {
+		for _, readsPerTick := range []int{20, 50, 100} {
+			s := newSlowLink(valueBytes, repliesPerSecond/int(time.Second/TickInterval))
+			s.offerReads(t, 5, time.Second)
+			s.offerReads(t, readsPerTick, 3*time.Second)
+			if answeredCount, _ := s.offerReads(t, readsPerTick, 3*time.Second); answeredCount < 3*repliesPerSecond*9/10 {
+				t.Errorf("%d bytes, %d reads per tick: %d reads were answered in 3 s of the spike, expected 90%% of the link's capacity", valueBytes, readsPerTick, answeredCount)
+			}
+			s.offerReads(t, 5, 2*time.Second)
+			if _, failedCount := s.offerReads(t, 5, 3*time.Second); failedCount > 0 {
+				t.Errorf("%d bytes, %d reads per tick: %d reads failed from 2 s after the spike, expected 0", valueBytes, readsPerTick, failedCount)
+			}
+		}
+	}
+}
+
+func TestWindowRefusesNoBurstThatTheLinkCarriesInTime(t *testing.T) {
+	s := newSlowLink(64<<10, 20)
+	s.offerReads(t, 1, time.Second)
+	s.offerReads(t, 1000, TickInterval)
+	if _, failedCount := s.offerReads(t, 1, 2*time.Second); failedCount > 0 {
+		t.Errorf("%d reads failed after a burst that takes half of the timeout, expected 0", failedCount)
+	}
+}
