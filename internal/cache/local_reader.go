@@ -166,7 +166,15 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 // isNeverWritten reports whether the partition's existence filter excludes the key.
 func (n *Node) isNeverWritten(p *coverage.Partition, hash keyspace.Hash, key []byte) bool {
 	filter := n.filters.GetFilter(p.ID)
-	return filter != nil && !filter.MayContain(hash) && (n.options.IsCanonicalKey == nil || n.options.IsCanonicalKey(key))
+	switch {
+	case filter == nil || filter.MayContain(hash):
+		return false
+	case filter.Scope == nil:
+		// Only the simulated origin's filters cover every key. Of any other, the families are unknown.
+		return !keyspace.LogID(n.logID.Load()).NeedsProgress()
+	default:
+		return filter.Scope.ContainsKey(key)
+	}
 }
 
 // observeLocal returns what the partition's entries say about key, fresh or not.

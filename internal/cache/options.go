@@ -33,9 +33,7 @@ type Options struct {
 	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
 	MaxStaleByFamily map[string]time.Duration
 	// OnHeapGrowth, unless nil, reports memory that has moved from Memory.StoreBytes to Memory.HeapBytes.
-	OnHeapGrowth func(addedBytes int64)
-	// IsCanonicalKey, unless nil, selects the keys that an existence filter may answer. The origin may reject the others as invalid.
-	IsCanonicalKey func(key []byte) bool
+	OnHeapGrowth   func(addedBytes int64)
 	RequestTimeout time.Duration
 	// TransferRate is the most bytes per second that the node sends as a donor.
 	TransferRate int64

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/keyspace/keytemplate"
 )
 
@@ -92,19 +91,4 @@ func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 	checkChoice("writes", t.Writes, WritesNone, WritesUpdate, WritesAll)
 	checkChoice("array_format", t.ArrayFormat, FormatPostgres, FormatJSON)
 	checkChoice("time_format", t.TimeFormat, FormatPostgres, FormatRFC3339)
-}
-
-// BuildKeyCheck returns a function that is true only for keys that the origin cannot reject as invalid. It returns nil if c is nil.
-func (c *Postgres) BuildKeyCheck() func(key []byte) bool {
-	if c == nil {
-		return nil
-	}
-	templates := map[string]*keytemplate.Template{}
-	for _, table := range c.Tables {
-		templates[table.GetFamily()], _ = table.ParseKeys() // CheckSettings reports the error.
-	}
-	return func(key []byte) bool {
-		template := templates[string(keyspace.GetFamily(key))]
-		return template != nil && template.IsCanonicalKey(key)
-	}
 }

@@ -177,7 +177,8 @@ func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest) {
 	if isVersion1 {
 		chunk.compressed = convertToVersion1(&chunk.TransferChunk, chunk.compressed)
 	}
-	if filter := d.Filters.GetFilter(request.Partition); filter != nil && (!isVersion1 || !filter.HasGrown()) {
+	canParseScope := request.conn.GetVersion() >= wire.Version3
+	if filter := d.Filters.GetFilter(request.Partition); filter != nil && (!isVersion1 || !filter.HasGrown()) && (canParseScope || filter.Scope == nil) {
 		chunk.FilterBytes = uint32(min(filter.GetBytes(), existence.MaxBytes))
 		if first := existence.Cursor(request.FilterCursor); chunk.FilterBytes <= request.MaxFilterBytes && first < existence.EndCursor {
 			chunk.Filter, _ = filter.AppendPart(nil, first, existence.MaxBytes)

@@ -29,6 +29,9 @@ const (
 // Filter is a scalable Bloom filter over key hashes. Add and MayContain are safe
 // for concurrent use with any method. One goroutine calls Grow and Merge.
 type Filter struct {
+	// Scope is nil if the filter does not record its families. It is set before the filter is shared.
+	Scope *Scope
+
 	layers atomic.Pointer[[]layer]
 	// setBitCount is that of the last layer.
 	setBitCount atomic.Int64

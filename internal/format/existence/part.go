@@ -29,6 +29,7 @@ const EndCursor Cursor = 1 << 16
 type Part struct {
 	First, End Cursor
 
+	scope                       *Scope
 	firstBlockCount, layerCount int
 	filterBytes                 int
 	blocks                      []byte
@@ -51,7 +52,11 @@ func (p *Part) getFormat() int {
 func (p *Part) GetFilterBytes() int { return p.filterBytes }
 
 // NewFilter returns an incomplete filter that can merge the part if its First is 0.
-func (p *Part) NewFilter() *Filter { return newIncomplete(p.firstBlockCount) }
+func (p *Part) NewFilter() *Filter {
+	filter := newIncomplete(p.firstBlockCount)
+	filter.Scope = p.scope
+	return filter
+}
 
 // AppendPart appends the part of about maxBytes that starts at first, and returns its end.
 // The part contains every hash of its range whose Add returned before the call.
@@ -63,7 +68,7 @@ func (f *Filter) AppendPart(destination []byte, first Cursor, maxBytes int) (_ [
 	if part.getFormat() == partFormat {
 		header = []uint32{partFormat, uint32(len(layers[0])), uint32(len(layers)), uint32(part.First), uint32(part.End)}
 	}
-	destination = slices.Grow(destination, partHeaderBytes+min(maxBytes, size))
+	destination = slices.Grow(appendScope(destination, f.Scope), partHeaderBytes+min(maxBytes, size))
 	for _, number := range header {
 		destination = binary.LittleEndian.AppendUint32(destination, number)
 	}
@@ -87,6 +92,10 @@ func (f *Filter) HasGrown() bool { return len(*f.layers.Load()) > 1 }
 
 // ParsePart decodes the output of AppendPart. The part aliases data.
 func ParsePart(data []byte) (*Part, error) {
+	scope, data, err := cutScope(data)
+	if err != nil {
+		return nil, err
+	}
 	getNumber := func(index int) int { return int(binary.LittleEndian.Uint32(data[4*index:])) }
 	var p Part
 	switch {
@@ -118,6 +127,7 @@ func ParsePart(data []byte) (*Part, error) {
 	if len(p.blocks) != expectedBytes {
 		return nil, fmt.Errorf("existence filter has %d bytes of blocks, expected %d", len(p.blocks), expectedBytes)
 	}
+	p.scope = scope
 	return &p, nil
 }
 
@@ -127,9 +137,9 @@ func (f *Filter) GetMergedEnd() Cursor { return Cursor(f.mergedEnd.Load()) }
 // IsComplete reports whether the filter has all of its parts. Until then it excludes no key.
 func (f *Filter) IsComplete() bool { return f.GetMergedEnd() == EndCursor }
 
-// CanMerge reports whether p is the next part, and of a filter whose layers have the same sizes.
+// CanMerge reports whether p is the next part, and of a filter with the same scope and layer sizes.
 func (f *Filter) CanMerge(p *Part) bool {
-	return p.First == f.GetMergedEnd() && p.firstBlockCount == len((*f.layers.Load())[0])
+	return p.First == f.GetMergedEnd() && p.firstBlockCount == len((*f.layers.Load())[0]) && f.Scope.isEqual(p.scope)
 }
 
 // Merge adds the hashes of p, and grows the filter to at least p.GetFilterBytes. It requires CanMerge.

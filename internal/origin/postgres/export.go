@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -201,10 +202,13 @@ func (e *exporter) scanEntries(ctx context.Context, partition keyspace.Partition
 // buildFilter returns nil after a gap: a filter answers with version 0, which is below the version that
 // an absent key then has. It also does for times in keys, whose misspellings cache nodes cannot recognize.
 func (e *exporter) buildFilter(partition keyspace.Partition) ([]byte, error) {
-	for _, family := range e.families {
+	var patterns []existence.KeyPattern
+	for _, name := range slices.Sorted(maps.Keys(e.families)) {
+		family := e.families[name]
 		if family.generation.baseIndex != 0 || family.HasTimeKey() {
 			return nil, nil
 		}
+		patterns = append(patterns, existence.KeyPattern{Keys: family.Settings.Keys, KeyColumn: family.Settings.KeyColumn})
 	}
 	var hashes []keyspace.Hash
 	err := e.scanKeys(partition, func(key []byte, _ origin.Row, _ bool) error {
@@ -217,6 +221,9 @@ func (e *exporter) buildFilter(partition keyspace.Partition) ([]byte, error) {
 		return nil, err
 	}
 	filter := existence.New(len(hashes))
+	if filter.Scope, err = existence.NewScope(patterns); err != nil {
+		return nil, err
+	}
 	for _, hash := range hashes {
 		filter.Add(hash)
 	}

@@ -195,7 +195,7 @@ func (f *testFleet) startNode() {
 				Member: wire.Member{Name: "cache", Region: address.Region, RPCAddr: address.HostPort}, PartitionCount: testPartitionCount,
 				Origin: originAddress, Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
 				// The timeout lets a write finish on a busy machine.
-				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache", IsCanonicalKey: f.config.BuildKeyCheck(),
+				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
 				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
 			})
 		})
