@@ -1,0 +1,118 @@
+package cache
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/verify/knownissue"
+)
+
+func (c *call) checkAnswered() error {
+	if c.wait().Status != frontend.StatusOK {
+		return fmt.Errorf("the read of %s was refused: %s", c.key, c.Reason)
+	}
+	return nil
+}
+
+func (c *call) checkCached() error {
+	if c.expectStatus(frontend.StatusOK).Source == frontend.SourceOrigin {
+		return fmt.Errorf("%s was read from the origin, expected a cached entry", c.key)
+	}
+	return nil
+}
+
+func TestTransferFinishesDuringWriteBurst(t *testing.T) {
+	f := startFleetWithProduct(t, 2)
+	node := f.startNode("r0-0", vfs.NewMem())
+	for range 150 {
+		for index := range 4200 {
+			f.writeUnseen(fmt.Sprint(priceKey, index))
+		}
+		f.run(10 * time.Millisecond)
+	}
+	var symptom error
+	if !node.isWarm() {
+		symptom = fmt.Errorf("transfer count = %d, expected 0", node.recipient.CountTransfers())
+	}
+	knownissue.ExpectFailure(t, symptom)
+	f.waitUntil(time.Second, "the node is warm after the burst", node.isWarm)
+}
+
+func TestRefilledNodeDonatesWhileThirdOwnerIsDown(t *testing.T) {
+	f := startFleet(t, 3)
+	f.blockInput("r2-0")
+	f.assignToFirstNode()
+	f.backend.placement.Nodes[f.backend.placement.FindNode("r2-0")].IsAlive = false
+	f.startNode("r0-0", vfs.NewMem())
+	f.startNode("r1-0", vfs.NewMem())
+	f.run(20 * time.Second)
+	f.write(priceKey)
+	for _, name := range []string{"r0-0", "r1-0"} {
+		f.startNode(name, vfs.NewMem())
+		f.run(20 * time.Second)
+	}
+	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkCached())
+}
+
+func TestConstantlyWrittenKeyIsReadableWithSlowOrigin(t *testing.T) {
+	f := startFleet(t, 1)
+	f.backend.originLatency = 400 * time.Millisecond
+	rpc.Repeat(f.backend.env, 20*time.Millisecond, func() { f.writeUnseen(priceKey) })
+	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkAnswered())
+}
+
+func TestRegionBypassesOwnerWithoutLog(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.backend.withoutHeads = []string{"r0-0"}
+	f.run(15 * time.Second)
+	knownissue.ExpectFailure(t, f.nodes["r0-1"].get(priceKey).checkAnswered())
+}
+
+func TestNodeLoadsExportOfPartitionGainedAfterStart(t *testing.T) {
+	f := startFleet(t, 1)
+	f.writeUnseen(priceKey)
+	node := f.startNode("r0-1", f.exportPrice(f.backend.getHead()))
+	f.run(time.Second)
+	f.assign(1, placement.NoNode)
+	f.run(time.Second)
+	knownissue.ExpectFailure(t, node.get(priceKey).checkCached())
+}
+
+func TestInlineRecordBehindAcknowledgementOfOtherKeyIsCached(t *testing.T) {
+	f := startFleet(t, 1)
+	f.stopRecords("r0-0")
+	f.write(catalogKey)
+	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
+	f.deliverThrough(f.backend.getHead().Index)
+	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(catalogKey).checkCached())
+}
+
+// Admission can apply a family's weight only to the misses that it receives.
+func TestMissLimitPassesMissesOfSmallFamilyToAdmission(t *testing.T) {
+	f := startFleet(t, 1)
+	f.backend.budget = 500
+	const priceReadCount = 200
+	receivedCount := 0
+	for index := range priceReadCount {
+		for offset := range 100 {
+			f.nodes["r0-0"].get(fmt.Sprint(catalogKey, 100*index+offset))
+		}
+		key := fmt.Sprint(priceKey, index)
+		f.nodes["r0-0"].get(key)
+		f.run(10 * time.Millisecond)
+		if string(f.backend.lastFetch.Key) == key {
+			receivedCount++
+		}
+	}
+	var symptom error
+	if receivedCount < priceReadCount*9/10 {
+		symptom = fmt.Errorf("admission received %d of %d price misses, expected at least 90%%", receivedCount, priceReadCount)
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
