@@ -78,7 +78,7 @@ func BenchmarkBulk(b *testing.B) {
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		installData := func() {
-			if err := n.installEntries(p, data, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
+			if err := n.installEntries(p, data, false, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
 				b.Fatal(err)
 			}
 			data = data[:0]

@@ -91,7 +91,9 @@ func (n *Node) installRecord(p *coverage.Partition, hash keyspace.Hash, entry *k
 // installBatch installs entries that share the evidence in template. Those that have
 // a frequency are in demand, and may evict others.
 func (n *Node) installBatch(p *coverage.Partition, batch *transfer.Batch, template fill.Observation, fences *fence.Set) {
-	n.store.Presplit(p.ID, batch.FirstHash, batch.LastHash, batch.CountEntries())
+	if !batch.MayRepeatKeys {
+		n.store.Presplit(p.ID, batch.FirstHash, batch.LastHash, batch.CountEntries())
+	}
 	o := template
 	for index := range batch.CountEntries() {
 		var frequency wire.Frequency
@@ -101,9 +103,10 @@ func (n *Node) installBatch(p *coverage.Partition, batch *transfer.Batch, templa
 }
 
 // installEntries is installBatch for a packed sequence of entries. After an error it has installed nothing.
-func (n *Node) installEntries(p *coverage.Partition, entries []byte, template fill.Observation, fences *fence.Set) error {
+func (n *Node) installEntries(p *coverage.Partition, entries []byte, mayRepeatKeys bool, template fill.Observation, fences *fence.Set) error {
 	err := n.batch.Parse(entries, p.ID, n.options.PartitionCount)
 	if err == nil {
+		n.batch.MayRepeatKeys = mayRepeatKeys
 		n.installBatch(p, &n.batch, template, fences)
 	}
 	return err

@@ -114,7 +114,7 @@ func (n *Node) classifyLookup(w *fill.Waiter, key []byte) (wire.FetchStatus, fil
 			return wire.FetchRefillMiss, o
 		}
 		return wire.FetchWarmMiss, o
-	case !isResident:
+	case !isResident || p.IsFamilyLagging(key, w.ReceivedAt):
 		return wire.FetchMiss, o
 	case freshness.IsFresh(o.ValidAt, w.ReceivedAt) && n.env.Now() < w.Deadline:
 		return 0, o

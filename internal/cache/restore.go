@@ -65,10 +65,10 @@ func (n *Node) newHidingFences(p *coverage.Partition) *fence.Set {
 	return fence.NewSet(p.GetFloor()+1, p.Epoch)
 }
 
-func (n diskHost) LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index) error {
+func (n diskHost) LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index, isChange bool) error {
 	p := &n.partitions[id]
 	template := fill.Observation{WrittenAt: through, AsOf: p.Start, ValidAt: clock.Never, IsReplayed: true}
-	if err := n.installEntries(p, entries, template, n.newHidingFences(p)); err != nil {
+	if err := n.installEntries(p, entries, isChange, template, n.newHidingFences(p)); err != nil {
 		return err
 	}
 	p.Start = through

@@ -33,7 +33,7 @@ func (h scanHost) ListPartitions() (followed []keyspace.Partition, isReady bool)
 }
 
 func (h scanHost) InstallRows(partition keyspace.Partition, entries []byte, evidence wire.Evidence, fences *fence.Set) error {
-	return h.installEntries(&h.partitions[partition], entries, makeChunkTemplate(evidence), fences)
+	return h.installEntries(&h.partitions[partition], entries, false, makeChunkTemplate(evidence), fences)
 }
 
 func (h scanHost) StartCopy(partition keyspace.Partition) bool {

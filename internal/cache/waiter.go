@@ -38,7 +38,7 @@ func (n *Node) answerWaiter(w *fill.Waiter, a *fill.Answer) {
 		return
 	}
 	if a.Source == frontend.SourceOrigin {
-		w.Request.Session.RecordOriginRead(a.Version != 0)
+		w.Request.Session.RecordOriginRead(a.Kind == keyspace.KindValue)
 	}
 	n.countFreshRead(w.Request, a.Source)
 	w.Request.Done(a.MakeResult(n.log.GetID(), w.ReceivedAt))

@@ -79,7 +79,12 @@ func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
 	if !l.isInForce(now) {
 		return true
 	}
-	if l.tokens.GetTokens(now)-1 < MaxMissTokens/2/float64(max(missCount, 1)) {
+	reservedTokens := MaxMissTokens / 2 / float64(max(missCount, 1))
+	if strings.HasPrefix(l.refusal.Reason, frontend.ReasonOriginRefused) {
+		// A key that misses repeatedly is one that the origin refuses, so the last tokens go to the others.
+		reservedTokens = MaxMissTokens/2 - reservedTokens
+	}
+	if l.tokens.GetTokens(now)-1 < reservedTokens {
 		l.localCount++
 		return false
 	}

@@ -67,6 +67,8 @@ type Consumer struct {
 	retention time.Duration
 
 	subscriptionID uint64
+	// replayDeadline is replayTimeout after the latest records.
+	replayDeadline clock.Instant
 	// through is the index through which the subscription has been applied.
 	through keyspace.Index
 
@@ -172,6 +174,9 @@ func (l *Consumer) applyRecords(message *wire.Records) {
 		l.options.Logger.Error("a log replica sent a malformed record", "replica", l.GetSource(), "error", err)
 		l.source.link.Reset()
 		return
+	}
+	if len(message.Records) > 0 {
+		l.replayDeadline = l.env.Now().Add(replayTimeout)
 	}
 	l.through = max(l.through, message.Through)
 	l.host.HandleProgress()

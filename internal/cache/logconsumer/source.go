@@ -3,6 +3,7 @@ package logconsumer
 import (
 	"time"
 
+	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
@@ -13,6 +14,8 @@ const (
 	OutageDuration = 3 * time.Second
 	// FallbackTimeout is how long after an outage the node waits for a head from its fallback.
 	FallbackTimeout = time.Second
+	// replayTimeout is the time without records after which a replay counts as stopped.
+	replayTimeout = time.Second
 )
 
 // recordHeadReceipt draws a fallback if the head ends an outage. The leader answers
@@ -36,9 +39,18 @@ func (l *Consumer) shouldSwitchSource(from *replica, sentAt clock.Instant) bool 
 	case l.isSupplyingHeads(l.source):
 		// A replica that is catching up answers old queries before it answers current ones.
 		return from == l.nearest && l.headSentAt.Sub(sentAt) <= headQueryInterval
+	case l.isReplayingBacklog():
+		return false
 	default:
 		return from == l.nearest || from == l.fallback || l.env.Now() >= l.fallbackUntil
 	}
+}
+
+// isReplayingBacklog reports whether the source's heads may be queued behind records that the node
+// needs for a proof. A switch would discard the records in transit, and request them again.
+func (l *Consumer) isReplayingBacklog() bool {
+	now, proofs := l.env.Now(), l.GetProofs(l.through)
+	return now < l.replayDeadline && now.Sub(l.source.headReceivedAt) < OutageDuration && !freshness.IsFresh(max(proofs.Complete, proofs.Partial), now)
 }
 
 // switchSource moves the subscription to another replica.

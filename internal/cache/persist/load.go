@@ -19,8 +19,8 @@ type Loader interface {
 	IsLoading(id keyspace.Partition) bool
 	// BeginLoad precedes the entries of a snapshot whose changes end at through.
 	BeginLoad(id keyspace.Partition, header snapshot.Header, through keyspace.Index, filter []byte) error
-	// LoadEntries installs entries, after which the partition is current through this index.
-	LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index) error
+	// LoadEntries installs entries, after which the partition is current through this index. A change may repeat keys.
+	LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index, isChange bool) error
 	// CompleteLoad follows the last entry of a snapshot that holds the whole partition.
 	CompleteLoad(id keyspace.Partition)
 }
@@ -103,7 +103,7 @@ func (l *load) loadBlock() {
 			return
 		}
 		if err == nil {
-			err = l.loader.LoadEntries(l.getID(), l.buffer, l.through)
+			err = l.loader.LoadEntries(l.getID(), l.buffer, l.through, false)
 		}
 		l.snapshotBytes += len(l.buffer)
 		if err == nil {
@@ -123,7 +123,7 @@ func (l *load) loadChange() {
 		case !l.loader.IsLoading(l.getID()):
 			l.finish(nil)
 		case isValid:
-			if err := l.loader.LoadEntries(l.getID(), change.Entries, change.Through); err != nil {
+			if err := l.loader.LoadEntries(l.getID(), change.Entries, change.Through, true); err != nil {
 				l.finish(err)
 				return
 			}

@@ -13,6 +13,8 @@ import (
 type Batch struct {
 	// FirstHash and LastHash are the least and the greatest hash of a batch that has entries.
 	FirstHash, LastHash keyspace.Hash
+	// MayRepeatKeys is set, after Parse, if the number of entries does not show the density of keys.
+	MayRepeatKeys bool
 
 	data    []byte
 	entries []batchEntry
