@@ -167,3 +167,17 @@ func TestStrictReadWithFloorOfReplacedLogIsRefused(t *testing.T) {
 		t.Fatalf("reason = %q, expected %q", reason, fill.ReasonLogReplaced)
 	}
 }
+
+func TestReadWithFloorOfReplacedLogIsRefused(t *testing.T) {
+	f := startFleet(t, 1)
+	f.write(priceKey)
+	floor := f.backend.getHead()
+	f.backend.replaceLog()
+	f.run(time.Second)
+	f.write(priceKey)
+	f.run(time.Second)
+	read := f.nodes["r0-0"].start(frontend.Request{Key: []byte(priceKey), Floor: floor})
+	if reason := read.expectStatus(frontend.StatusRefused).Reason; reason != fill.ReasonLogReplaced {
+		t.Fatalf("reason = %q, expected %q", reason, fill.ReasonLogReplaced)
+	}
+}

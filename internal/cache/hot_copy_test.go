@@ -48,3 +48,15 @@ func TestWarmingPartitionsAreReportedUntilWarm(t *testing.T) {
 		}
 	}
 }
+
+func TestHotCopyIsRefreshedAfterRequestKeyIsRecycled(t *testing.T) {
+	f := startFleet(t, 1)
+	f.write(priceKey)
+	node, key := f.nodes["r0-1"], []byte(priceKey)
+	node.startHotReads().expectValue(1, false)
+	f.run(copyRefreshAge)
+	node.Submit(&frontend.Request{Key: key, ReceivedAt: node.process.Now(), Done: func(frontend.Result) { clear(key) }})
+	if node.fills.Find(pricePartition, []byte(priceKey)) == nil {
+		t.Fatalf("no fill of %q after a read of its expiring copy, expected a refresh", priceKey)
+	}
+}

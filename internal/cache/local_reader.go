@@ -171,7 +171,8 @@ func (n *Node) isNeverWritten(p *coverage.Partition, hash keyspace.Hash, key []b
 		return false
 	case filter.Scope == nil:
 		// Only the simulated origin's filters cover every key. Of any other, the families are unknown.
-		return !keyspace.LogID(n.logID.Load()).NeedsProgress()
+		logID := keyspace.LogID(n.logID.Load())
+		return logID != 0 && !logID.NeedsProgress()
 	default:
 		return filter.Scope.ContainsKey(key)
 	}

@@ -54,7 +54,7 @@ func (n *Node) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.
 	}
 	n.answerWaiter(w, &fill.Answer{Observation: o, IsValueOwned: true})
 	if n.env.Now() >= held.RefreshAt && w.Request != nil {
-		n.fills.RefreshCopy(key, copyRefreshAge)
+		n.fills.RefreshCopy(held.Key, copyRefreshAge) // Done may have recycled key.
 	}
 	return true
 }

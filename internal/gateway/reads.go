@@ -145,7 +145,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 			continue
 		}
 		if result.Status == frontend.StatusOK && result.Source == frontend.SourceOrigin {
-			request.Session.RecordOriginRead(result.Version != 0)
+			request.Session.RecordOriginRead(result.Exists)
 		}
 		r.sampleWait(now, request)
 		r.outcomes.complete(request, &result)

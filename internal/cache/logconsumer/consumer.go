@@ -69,6 +69,8 @@ type Consumer struct {
 	subscriptionID uint64
 	// replayDeadline is replayTimeout after the latest records.
 	replayDeadline clock.Instant
+	// replaySwitchCount is the number of sources that were left during a replay since the last fresh proof.
+	replaySwitchCount int
 	// through is the index through which the subscription has been applied.
 	through keyspace.Index
 

@@ -52,7 +52,9 @@ func (l *Consumer) handleHead(from *replica, reply *wire.HeadReply) {
 	l.tracker.HandleHead(reply.ID, reply.Head.Index, reply.LaggingFamilies)
 	l.head, l.headSentAt = max(l.head, reply.Head.Index), max(l.headSentAt, sentAt)
 	l.trimPoint, l.retention = reply.TrimPoint, reply.Retention
-	if l.shouldSwitchSource(from, sentAt) {
+	isSwitching := l.shouldSwitchSource(from, sentAt)
+	l.countReplaySwitch(isSwitching)
+	if isSwitching {
 		l.switchSource(from)
 	}
 	if isNewLog || l.refollowQueryID != 0 && reply.ID >= l.refollowQueryID {

@@ -16,6 +16,8 @@ const (
 	FallbackTimeout = time.Second
 	// replayTimeout is the time without records after which a replay counts as stopped.
 	replayTimeout = time.Second
+	// maxReplaySwitchCount bounds the wait for a replaying source's head at about three minutes.
+	maxReplaySwitchCount = 6
 )
 
 // recordHeadReceipt draws a fallback if the head ends an outage. The leader answers
@@ -47,10 +49,25 @@ func (l *Consumer) shouldSwitchSource(from *replica, sentAt clock.Instant) bool 
 }
 
 // isReplayingBacklog reports whether the source's heads may be queued behind records that the node
-// needs for a proof. A switch would discard the records in transit, and request them again.
+// needs for a proof. A switch would discard the records in transit, and request them again. The wait
+// for a head doubles with each switch, so that it comes to exceed the queue of a link of any speed.
 func (l *Consumer) isReplayingBacklog() bool {
-	now, proofs := l.env.Now(), l.GetProofs(l.through)
-	return now < l.replayDeadline && now.Sub(l.source.headReceivedAt) < OutageDuration && !freshness.IsFresh(max(proofs.Complete, proofs.Partial), now)
+	now := l.env.Now()
+	return now < l.replayDeadline && now.Sub(l.source.headReceivedAt) < OutageDuration<<l.replaySwitchCount && !l.hasFreshProof()
+}
+
+func (l *Consumer) hasFreshProof() bool {
+	proofs := l.GetProofs(l.through)
+	return freshness.IsFresh(max(proofs.Complete, proofs.Partial), l.env.Now())
+}
+
+// countReplaySwitch follows each decision of shouldSwitchSource.
+func (l *Consumer) countReplaySwitch(isSwitching bool) {
+	if l.hasFreshProof() {
+		l.replaySwitchCount = 0
+	} else if isSwitching && l.env.Now() < l.replayDeadline {
+		l.replaySwitchCount = min(l.replaySwitchCount+1, maxReplaySwitchCount)
+	}
 }
 
 // switchSource moves the subscription to another replica.

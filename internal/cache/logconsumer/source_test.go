@@ -34,4 +34,6 @@ func TestSourceStaysWhileItReplaysBacklog(t *testing.T) {
 	world.Run(OutageDuration)
 	consumer.applyRecords(&wire.Records{Records: []byte{0}})
 	expectSwitch("after OutageDuration without a head", true)
+	consumer.countReplaySwitch(true)
+	expectSwitch("after the same time with the next source", false)
 }
