@@ -79,6 +79,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
 | [budget-lost-with-the-origin-directory.md](budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
+| [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
 | [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
@@ -87,16 +88,20 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
 | [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
+| [filter-answers-unmapped-family.md](filter-answers-unmapped-family.md) | An existence filter answered for a family that it was not built from |
 | [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
+| [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
+| [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
+| [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
@@ -112,7 +117,9 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
+| [refused-keys-block-family-misses.md](refused-keys-block-family-misses.md) | Refused keys blocked the other misses of their family |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
+| [repeated-changes-evict-at-restart.md](repeated-changes-evict-at-restart.md) | Repeated writes of one key caused evictions at a restart |
 | [repeated-queries-share-one-permit.md](repeated-queries-share-one-permit.md) | One permit paid for three queries |
 | [replace-log-without-leader.md](replace-log-without-leader.md) | `replace-log` waited for a leader that only it could bring back |
 | [retry-after-with-unused-budget.md](retry-after-with-unused-budget.md) | A long retry-after blamed an unused budget |
