@@ -78,7 +78,9 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | --- | --- |
 | [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
+| [blocked-standard-error.md](blocked-standard-error.md) | A full or closed standard error hung or killed a process |
 | [budget-lost-with-the-origin-directory.md](budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
+| [certs-issue-during-rotation.md](certs-issue-during-rotation.md) | Step 1 of a CA rotation cut off machines with their own keys |
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
 | [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |

@@ -19,7 +19,7 @@ type certsCommand struct {
 
 	Renew       renewCertsCommand  `cmd:"" help:"Give every role new keys and certificates, for the hosts that the config file names."`
 	Issue       issueCertsCommand  `cmd:"" help:"Write a role's directory for one machine, with its own keys and further hosts."`
-	AddCA       addCACommand       `cmd:"" name:"add-ca" help:"Create a CA that signs from now on. The earlier ones stay trusted."`
+	AddCA       addCACommand       `cmd:"" name:"add-ca" help:"Create a CA that signs from the next renewal on. The earlier ones stay trusted."`
 	RemoveOldCA removeOldCACommand `cmd:"" name:"remove-old-ca" help:"Trust only the newest CA, which also ends the open connections of any other."`
 }
 

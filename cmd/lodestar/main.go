@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"example.com/lodestar/internal/daemon/logging"
 )
 
 type commandLine struct {
@@ -58,9 +60,16 @@ type commandLine struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	defer logging.Stderr.Flush()
 	hostname, _ := os.Hostname() // Without one, a cache node asks for --name and --host.
 	parsed := kong.Parse(new(commandLine), kong.Name("lodestar"), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Writers(os.Stdout, logging.Stderr), kong.Exit(flushAndExit),
 		kong.Vars{"hostname": hostname, "version": getVersionLine()},
 		kong.Description("A read-through cache fleet with bounded staleness and a hard origin budget."))
 	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func flushAndExit(code int) {
+	logging.Stderr.Flush()
+	os.Exit(code)
 }

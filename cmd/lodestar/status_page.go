@@ -41,7 +41,7 @@ func (c *statusPageCommand) Run(ctx context.Context) error {
 
 // listenForViewers prints the page's address, and returns the function that serves it until its context ends.
 func (c *statusPageCommand) listenForViewers(operator *config.Operator, flagName string) (func(context.Context) error, error) {
-	logger := logging.New(os.Stderr, c.Options, nil).With("process", "status-page")
+	logger := logging.NewServerLogger(c.Options, nil).With("process", "status-page")
 	credentials, err := daemon.LoadCredentials(operator.Fleet, c.Role, logger)
 	if err != nil {
 		return nil, err

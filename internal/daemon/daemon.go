@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -99,7 +98,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 		peers:         peerConnections{accepted: map[connectionID]*peerConnection{}, dialed: map[connectionID]*peerConnection{}},
 		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
 	}
-	p.Logger = logging.New(os.Stderr, options.Options, p.Registry).With("process", self.Name)
+	p.Logger = logging.NewServerLogger(options.Options, p.Registry).With("process", self.Name)
 	if p.credentials, err = LoadCredentials(fleet, self.Role, p.Logger); err != nil {
 		return nil, err
 	}

@@ -18,12 +18,16 @@ func (d Directory) RenewCertificates(hosts Hosts, validity time.Duration) error 
 		if err := d.prepareGateway(); err != nil {
 			return err
 		}
+		authority, err := d.loadAuthority()
+		if err != nil {
+			return err
+		}
 		for _, role := range pki.Roles {
-			if err := d.writeCertificates(role, hosts[role], validity, d.GetRolePath(role)); err != nil {
+			if err := writeCertificates(authority, role, hosts[role], validity, d.GetRolePath(role)); err != nil {
 				return err
 			}
 		}
-		return nil
+		return os.RemoveAll(d.getPath(authorityDirectoryName, previousKeyFileName))
 	})
 }
 
@@ -32,13 +36,32 @@ func (d Directory) GetSigner() (name string, needsRenewal bool, err error) {
 	err = d.runLocked(func() error {
 		authority, err := d.loadAuthority()
 		if err == nil {
-			// An expired certificate gives another error: it must be renewable while it keeps the fleet unreachable.
-			_, needsRenewal = errors.AsType[x509.UnknownAuthorityError](d.checkSigner(authority))
-			name = authority.GetName()
+			name, needsRenewal = authority.GetName(), d.hasOtherSigner(authority)
 		}
 		return err
 	})
 	return name, needsRenewal, err
+}
+
+// hasOtherSigner reports whether a role's certificate is from another authority.
+func (d Directory) hasOtherSigner(authority *pki.Authority) bool {
+	// An expired certificate gives another error: it must be renewable while it keeps the fleet unreachable.
+	_, isUnknown := errors.AsType[x509.UnknownAuthorityError](d.checkSigner(authority))
+	return isUnknown
+}
+
+// loadActiveAuthority returns the authority that the whole fleet trusts: the previous
+// one between AddAuthority and RenewCertificates, and otherwise the newest.
+func (d Directory) loadActiveAuthority() (*pki.Authority, error) {
+	newest, err := d.loadAuthority()
+	if err != nil || !d.hasOtherSigner(newest) {
+		return newest, err
+	}
+	previous, err := readAuthority(d.getPath(authorityDirectoryName, previousKeyFileName))
+	if err != nil {
+		return nil, fmt.Errorf("the fleet may not trust the new CA yet; run lodestar certs renew first: %w", err)
+	}
+	return previous, nil
 }
 
 // checkSigner returns an error if a role's certificate is not a valid one of authority.
@@ -53,15 +76,31 @@ func (d Directory) checkSigner(authority *pki.Authority) error {
 	return nil
 }
 
-// AddAuthority creates an authority that signs from now on. The earlier ones stay trusted.
+// AddAuthority creates an authority that signs from the next RenewCertificates on. The earlier ones stay trusted.
 func (d Directory) AddAuthority() error {
 	return d.runLocked(func() error {
 		trusted, err := os.ReadFile(d.getPath(authorityDirectoryName, pki.TrustFileName))
 		if err != nil {
 			return err
 		}
+		if err := d.savePreviousKey(); err != nil {
+			return err
+		}
 		return d.replaceAuthority(trusted)
 	})
+}
+
+// savePreviousKey keeps the signing key for loadActiveAuthority, unless it has not come into use.
+// A key that cannot be read is not kept, since AddAuthority is the way to replace it.
+func (d Directory) savePreviousKey() error {
+	if authority, _ := d.loadAuthority(); authority == nil || d.hasOtherSigner(authority) {
+		return nil
+	}
+	content, err := os.ReadFile(d.getPath(authorityDirectoryName, signingKeyFileName))
+	if err != nil {
+		return err
+	}
+	return fileutil.WriteFile(d.getPath(authorityDirectoryName, previousKeyFileName), content)
 }
 
 // RemoveOldAuthorities leaves only the newest authority trusted. It fails while
@@ -96,7 +135,10 @@ func (d Directory) replaceAuthority(alsoTrusted []byte) error {
 }
 
 func (d Directory) loadAuthority() (*pki.Authority, error) {
-	path := d.getPath(authorityDirectoryName, signingKeyFileName)
+	return readAuthority(d.getPath(authorityDirectoryName, signingKeyFileName))
+}
+
+func readAuthority(path string) (*pki.Authority, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -108,11 +150,7 @@ func (d Directory) loadAuthority() (*pki.Authority, error) {
 	return authority, nil
 }
 
-func (d Directory) writeCertificates(role pki.Role, hosts []string, validity time.Duration, outputDirectory string) error {
-	authority, err := d.loadAuthority()
-	if err != nil {
-		return err
-	}
+func writeCertificates(authority *pki.Authority, role pki.Role, hosts []string, validity time.Duration, outputDirectory string) error {
 	roleCertificate, err := authority.IssueRoleCertificate(role, validity)
 	if err != nil {
 		return err

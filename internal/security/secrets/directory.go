@@ -28,6 +28,7 @@ const (
 	authorityDirectoryName = "authority"
 	operatorDirectoryName  = "operator"
 	signingKeyFileName     = "signing-key.pem"
+	previousKeyFileName    = "previous-signing-key.pem"
 	tokenFileName          = "token"
 )
 
@@ -79,9 +80,13 @@ func (d Directory) Create(hosts Hosts) error {
 }
 
 // IssueRoleDirectory writes a complete directory for one machine of role to
-// outputDirectory, with its own keys.
+// outputDirectory, with its own keys, from the authority of the roles' shared certificates.
 func (d Directory) IssueRoleDirectory(role pki.Role, hosts []string, validity time.Duration, outputDirectory string) error {
 	return d.runLocked(func() error {
+		authority, err := d.loadActiveAuthority()
+		if err != nil {
+			return err
+		}
 		if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 			return err
 		}
@@ -101,7 +106,7 @@ func (d Directory) IssueRoleDirectory(role pki.Role, hosts []string, validity ti
 				return err
 			}
 		}
-		return d.writeCertificates(role, hosts, validity, outputDirectory)
+		return writeCertificates(authority, role, hosts, validity, outputDirectory)
 	})
 }
 

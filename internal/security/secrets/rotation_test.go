@@ -7,20 +7,36 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/security/pki"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
-func TestDirectoryIssuedBeforeRenewalIsTrustedByOldPeers(t *testing.T) {
+func TestIssuedDirectoryFollowsStepsOfRotation(t *testing.T) {
 	directory, outputDirectory := createDirectory(t), t.TempDir()
-	content, err := os.ReadFile(directory.GetTrustPath())
-	expectError(t, err, "")
-	oldTrust := x509.NewCertPool()
-	oldTrust.AppendCertsFromPEM(content)
-	expectError(t, directory.AddAuthority(), "")
-	expectError(t, directory.IssueRoleDirectory(pki.RoleCache, nil, time.Hour, outputDirectory), "")
-	_, symptom := pki.LoadIdentityWithTrust(outputDirectory, pki.RoleCache, oldTrust)
-	if symptom != nil {
-		expectError(t, symptom, "unknown authority")
+	readTrust := func() *x509.CertPool {
+		content, err := os.ReadFile(directory.GetTrustPath())
+		expectError(t, err, "")
+		trust := x509.NewCertPool()
+		trust.AppendCertsFromPEM(content)
+		return trust
 	}
-	knownissue.ExpectFailure(t, symptom)
+	issueAndVerify := func(trust *x509.CertPool) error {
+		expectError(t, directory.IssueRoleDirectory(pki.RoleCache, nil, time.Hour, outputDirectory), "")
+		_, err := pki.LoadIdentityWithTrust(outputDirectory, pki.RoleCache, trust)
+		return err
+	}
+	for range 2 {
+		oldTrust := readTrust()
+		for range 2 {
+			expectError(t, directory.AddAuthority(), "")
+			expectError(t, issueAndVerify(oldTrust), "")
+		}
+		expectError(t, directory.RenewCertificates(nil, time.Hour), "")
+		expectError(t, issueAndVerify(oldTrust), "unknown authority")
+		expectError(t, directory.RemoveOldAuthorities(), "")
+		expectError(t, issueAndVerify(readTrust()), "")
+	}
+
+	// The first release's add-ca kept no previous key.
+	expectError(t, directory.AddAuthority(), "")
+	expectError(t, os.Remove(directory.getPath(authorityDirectoryName, previousKeyFileName)), "")
+	expectError(t, directory.IssueRoleDirectory(pki.RoleCache, nil, time.Hour, outputDirectory), "certs renew")
 }
