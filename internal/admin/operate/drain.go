@@ -64,7 +64,7 @@ func (o *Operator) CancelDrain(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := o.Client.Call(ctx, http.MethodDelete, node.HTTPAddr, status.DrainPath, nil, new(struct{})); err != nil {
+	if err := o.Client.CallMember(ctx, http.MethodDelete, node, status.DrainPath, nil, new(struct{})); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

@@ -109,7 +109,7 @@ func (s *shardScan) callNodes(ctx context.Context, method string, body any) {
 }
 
 func (s *shardScan) callProcess(ctx context.Context, member status.Member, method string, body, result any) error {
-	err := s.Client.Call(ctx, method, member.HTTPAddr, status.WarmPath, body, result)
+	err := s.Client.CallMember(ctx, method, member, status.WarmPath, body, result)
 	if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode == http.StatusNotFound {
 		return errEarlierRelease
 	}

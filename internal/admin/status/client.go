@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"example.com/lodestar/internal/security/pki"
 )
 
 const (
@@ -94,8 +96,41 @@ func (c *Client) Call(ctx context.Context, method, httpAddr, path string, body, 
 	return err
 }
 
-// FetchProcess returns the status of member, which is StateUnreachable after any error.
+// CallMember is Call, after a check that the process at member's address is member.
+func (c *Client) CallMember(ctx context.Context, method string, member Member, path string, body, result any) error {
+	if process := c.FetchProcess(ctx, member, false); process.State == StateUnreachable {
+		return errors.New(process.Reason)
+	}
+	return c.Call(ctx, method, member.HTTPAddr, path, body, result)
+}
+
+// FetchProcess returns the status of member, which is StateUnreachable after any error, or if another process has its address.
 func (c *Client) FetchProcess(ctx context.Context, member Member, needsPlacement bool) Process {
+	process := c.fetchAtAddress(ctx, member, needsPlacement)
+	if !member.matchesProcess(&process) {
+		return newDisplacedProcess(member, &process)
+	}
+	return process
+}
+
+// matchesProcess reports whether process has m's identity. A member without a name matches any process.
+func (m Member) matchesProcess(process *Process) bool {
+	// The other roles are named by the reader's config file.
+	hasOwnName := m.Role == pki.RoleCache || m.Role == pki.RoleGateway
+	return m.Name == "" || m.Role == process.Role && m.Shard == process.Shard && (!hasOwnName || m.Name == process.Name)
+}
+
+// newDisplacedProcess returns the status of member, whose address belongs to actual.
+func newDisplacedProcess(member Member, actual *Process) Process {
+	reason := fmt.Sprintf("its address %s belongs to %s (role %s, shard %d)", member.HTTPAddr, actual.Name, actual.Role, actual.Shard)
+	if actual.State == StateUnreachable {
+		reason = actual.Reason
+	}
+	return Process{FormatVersion: FormatVersion, Member: member, State: StateUnreachable, Reason: reason}
+}
+
+// fetchAtAddress returns the status of the process at member's address, or member as unreachable.
+func (c *Client) fetchAtAddress(ctx context.Context, member Member, needsPlacement bool) Process {
 	var process Process
 	err := c.Call(ctx, http.MethodGet, member.HTTPAddr, fmt.Sprintf("%s?placement=%t", Path, needsPlacement), nil, &process)
 	if err == nil && process.FormatVersion != FormatVersion {

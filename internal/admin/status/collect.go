@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/security/pki"
@@ -24,7 +25,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			members[member.HTTPAddr] = member
 		}
 		if !isKnown {
-			go func() { results <- client.FetchProcess(ctx, member, needsPlacement) }()
+			go func() { results <- client.fetchAtAddress(ctx, member, needsPlacement) }()
 		}
 	}
 	cacheSeedCounts := map[int]int{}
@@ -35,6 +36,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 		startFetch(seed, seed.Role != pki.RoleCache || cacheSeedCounts[seed.Shard] <= maxPlacementCacheSeeds)
 	}
 	var processes []Process
+	expectedMembers := slices.Clone(client.Seeds)
 	latestByShard := map[int]Placement{}
 	for len(processes) < len(members) {
 		process := <-results
@@ -45,6 +47,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			}
 		}
 		if process.Placement != nil {
+			expectedMembers = append(expectedMembers, process.Placement.Gateways...)
 			for _, gateway := range process.Placement.Gateways {
 				startFetch(gateway, false)
 			}
@@ -58,7 +61,13 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 		if process.State == StateUnreachable && members[process.HTTPAddr].Name != "" {
 			process.Member = members[process.HTTPAddr]
 		}
-		if process.Role == pki.RoleCache {
+	}
+	for _, latest := range latestByShard {
+		expectedMembers = append(expectedMembers, latest.Nodes...)
+	}
+	processes = appendDisplacedProcesses(processes, expectedMembers)
+	for index := range processes {
+		if process := &processes[index]; process.Role == pki.RoleCache {
 			process.AssignedPartitions = latestByShard[process.Shard].OwnedPartitions[process.Name]
 		}
 	}
@@ -67,4 +76,20 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 		fleet.LostNodes = append(fleet.LostNodes, latestByShard[shard.Index].Lost...)
 	}
 	return fleet
+}
+
+// appendDisplacedProcesses adds the members whose address belongs to another of processes.
+func appendDisplacedProcesses(processes []Process, members []Member) []Process {
+	indexesByAddress := map[string][]int{}
+	for index, process := range processes {
+		indexesByAddress[process.HTTPAddr] = []int{index}
+	}
+	for _, member := range members {
+		indexes := indexesByAddress[member.HTTPAddr]
+		if !slices.ContainsFunc(indexes, func(index int) bool { return member.matchesProcess(&processes[index]) }) {
+			indexesByAddress[member.HTTPAddr] = append(indexes, len(processes))
+			processes = append(processes, newDisplacedProcess(member, &processes[indexes[0]]))
+		}
+	}
+	return processes
 }
