@@ -31,7 +31,7 @@ type membership struct {
 	self     placement.NodeIndex
 	// region is nil until a map assigns this node's region.
 	region *placement.Region
-	// peers is indexed like the map's nodes. This node's element is nil.
+	// peers is indexed like the map's nodes. The elements with this node's address are nil.
 	peers  []*fill.Peer
 	owners routing.Owners[fill.Peer]
 	// peerLinks holds the links to the other nodes.
@@ -88,7 +88,7 @@ func (n *Node) confirmName() {
 		return
 	}
 	for _, index := range n.env.Random().Perm(len(n.membership.peers)) {
-		if peer := n.membership.peers[index]; peer != nil && n.lease.QueryWitness(peer.Link) {
+		if peer := n.membership.peers[index]; peer != nil && n.lease.QueryWitness(n.GetPlacement().Nodes[index].Member, peer.Link) {
 			return
 		}
 	}
@@ -125,9 +125,9 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 		return
 	}
 	m.mapLogID, m.region, m.self = message.LogID, region, next.FindNode(n.options.Member.Name)
-	n.placement.Store(next)
+	previous := n.placement.Swap(next)
 	n.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
-	n.connectNodes(next.Nodes)
+	n.connectNodes(previous, next.Nodes)
 	m.owners = routing.NewOwners(next, region.Name, m.peers)
 	n.connectOtherOwners(next)
 	n.followPlacement()
@@ -138,24 +138,24 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 
 // connectNodes keeps a link to every other node, so that failover needs no dial.
 // In a large fleet most of them connect in the background, or when first needed.
-func (n *Node) connectNodes(nodes []placement.Node) {
+func (n *Node) connectNodes(previous *placement.Map, nodes []placement.Node) {
 	m := &n.membership
-	previous := slices.DeleteFunc(m.peers, func(p *fill.Peer) bool { return p == nil })
-	unused := make(map[rpc.Address]*fill.Peer, len(previous))
-	for _, p := range previous {
-		unused[p.Link.GetAddress()] = p
+	previousPeers := m.peers
+	unused := make(map[wire.Member]*fill.Peer, len(previousPeers))
+	for index, p := range previousPeers {
+		unused[previous.Nodes[index].Member] = p
 	}
 	m.peers = make([]*fill.Peer, len(nodes))
 	for _, index := range listDialOrder(nodes, n.options.Member.Region, n.env.Random()) {
-		node := &nodes[index]
-		address := rpc.Address{Region: node.Region, HostPort: node.RPCAddr}
-		if m.peers[index] = unused[address]; m.peers[index] == nil && index != int(m.self) {
-			m.peers[index] = n.connectPeer(address)
+		node := nodes[index].Member
+		// The map may list a dead node at this node's address.
+		if m.peers[index] = unused[node]; m.peers[index] == nil && node.RPCAddr != n.options.Member.RPCAddr {
+			m.peers[index] = n.connectPeer(rpc.Address{Region: node.Region, HostPort: node.RPCAddr})
 		}
-		delete(unused, address)
+		delete(unused, node)
 	}
-	for _, p := range previous {
-		if unused[p.Link.GetAddress()] == p {
+	for index, p := range previousPeers {
+		if unused[previous.Nodes[index].Member] != nil {
 			p.Link.Close()
 		}
 	}

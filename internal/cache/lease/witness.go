@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -40,13 +41,13 @@ func (l *Lease) NeedsConfirmation() bool {
 	return len(l.options.MaxStaleByFamily) > 0 && !l.isWitnessedWithin(witnessQueryAge)
 }
 
-// QueryWitness asks the node at the end of link if that is a reachable witness, and reports whether it did.
-func (l *Lease) QueryWitness(link *rpc.Link) bool {
-	if link.GetState() != rpc.LinkUp || link.GetVersion() < wire.Version2 || !l.witnesses.aliveMap.IsAliveAt(link.GetAddress().HostPort) {
+// QueryWitness asks peer, through link, if that is a reachable witness, and reports whether it did.
+func (l *Lease) QueryWitness(peer wire.Member, link *rpc.Link) bool {
+	if link.GetState() != rpc.LinkUp || link.GetVersion() < wire.Version2 || !slices.Contains(l.witnesses.aliveMap.Nodes, placement.Node{Member: peer, IsAlive: true}) {
 		return false
 	}
 	own := l.options.Member
-	return link.Send(&wire.NameQuery{Name: own.Name, RPCAddr: own.RPCAddr, SentAt: int64(l.env.Now())})
+	return link.Send(&wire.NameQuery{Name: own.Name, RPCAddr: own.RPCAddr, SentAt: int64(l.env.Now()), WitnessName: peer.Name, LogID: l.witnesses.logID})
 }
 
 // HandleConfirmation extends the lease of the families that allow marked-stale replies.
@@ -57,7 +58,8 @@ func (l *Lease) HandleConfirmation(confirmation *wire.NameConfirmation) {
 // HandleQuery confirms another node's name. Before its first lease, this process may
 // have an older map than its predecessor at this address has reported.
 func (l *Lease) HandleQuery(conn rpc.Conn, query *wire.NameQuery) {
-	if l.listedAt == clock.Never {
+	isForOtherNode := query.WitnessName != "" && (query.WitnessName != l.options.Member.Name || query.LogID.GetShard() != l.mapLogID.GetShard())
+	if l.listedAt == clock.Never || isForOtherNode {
 		return
 	}
 	if index := l.latestMap.FindNode(query.Name); index != placement.NoNode && l.latestMap.Nodes[index].RPCAddr == query.RPCAddr {
