@@ -77,7 +77,7 @@ func (f *testFleet) run(duration time.Duration) {
 func (f *testFleet) sendHeartbeats() {
 	for _, node := range f.nodes {
 		heartbeat := &wire.Heartbeat{Member: node.Member, IsLeaving: node.isLeaving, Lock: node.lock}
-		if node.reportsAliveEpoch && f.current != nil && f.current.IsAliveAt(node.RPCAddr) {
+		if node.reportsAliveEpoch && f.current != nil && f.current.IsAlive(node.Member) {
 			heartbeat.AliveEpoch = f.current.Epoch
 		}
 		if !node.isCold {

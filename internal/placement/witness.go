@@ -17,9 +17,9 @@ func (m *Map) NeedsWitness(node wire.Member) bool {
 	return slices.ContainsFunc(m.Nodes, func(other Node) bool { return other.IsAlive && other.Region == node.Region && other.Name != node.Name })
 }
 
-// IsAliveAt reports whether a live node has this RPC address.
-func (m *Map) IsAliveAt(rpcAddr string) bool {
-	return slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.IsAlive && node.RPCAddr == rpcAddr })
+// IsAlive reports whether the map lists member as alive.
+func (m *Map) IsAlive(member wire.Member) bool {
+	return slices.Contains(m.Nodes, Node{Member: member, IsAlive: true})
 }
 
 func (c *Controller) recordUnwitnessedNodes(built *Map) {

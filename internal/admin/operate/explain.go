@@ -105,7 +105,7 @@ func (e *explainer) fetchView(ctx context.Context, name string, request status.E
 	}
 	request.Key = e.key
 	view := new(status.KeyView)
-	if err := e.Client.Call(ctx, http.MethodPost, node.HTTPAddr, status.ExplainPath, request, view); err != nil {
+	if err := e.Client.CallMember(ctx, http.MethodPost, node, status.ExplainPath, request, view); err != nil {
 		return nil, err
 	}
 	return view, nil
@@ -190,7 +190,7 @@ func (e *explainer) askAdmission(ctx context.Context, nodeName, rpcAddress strin
 		if e.RPCAddresses[server.Name] == rpcAddress {
 			decision := status.Step{Process: server.Name}
 			request := status.ExplainRequest{Key: e.key, Region: node.Region}
-			if err := e.Client.Call(ctx, http.MethodPost, server.HTTPAddr, status.ExplainPath, request, &decision); err != nil {
+			if err := e.Client.CallMember(ctx, http.MethodPost, server, status.ExplainPath, request, &decision); err != nil {
 				return newUnreachableStep(server.Name, err.Error())
 			}
 			return decision

@@ -1,12 +1,14 @@
 package operate
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"example.com/lodestar/internal/admin/progress"
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -36,7 +38,7 @@ func startMockLeader(t *testing.T, getPlacement func() *status.Placement, handle
 		process.Name, process.Log, process.Placement = "log-0", &status.Log{IsLeader: true}, getPlacement()
 		return process
 	}, handle)
-	return &Operator{Client: &status.Client{HTTP: http.DefaultClient, Seeds: []status.Member{{Name: "log-0", Role: pki.RoleLog, HTTPAddr: address}}}}
+	return &Operator{Progress: progress.NewReporter(io.Discard), Client: &status.Client{HTTP: http.DefaultClient, Seeds: []status.Member{{Name: "log-0", Role: pki.RoleLog, HTTPAddr: address}}}}
 }
 
 func TestProcessAtDeadNodeAddressIsNotTakenForIt(t *testing.T) {
@@ -64,8 +66,10 @@ func TestProcessAtDeadNodeAddressIsNotTakenForIt(t *testing.T) {
 			}
 			scan := operator.newShardScan(status.Member{}, status.WarmRequest{})
 			scan.placement = placement
-			if scan.callNodes(t.Context(), http.MethodPost, scan.request); requestCount.Load() != 0 {
-				t.Errorf("the other process got %d scan requests, expected 0", requestCount.Load())
+			scan.callNodes(t.Context(), http.MethodPost, scan.request)
+			_, _ = (&explainer{Operator: operator, placement: placement}).fetchView(t.Context(), dead.Name, status.ExplainRequest{})
+			if requestCount.Load() != 0 {
+				t.Errorf("the other process got %d requests of warm or explain, expected 0", requestCount.Load())
 			}
 		})
 	}

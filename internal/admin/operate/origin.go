@@ -55,7 +55,7 @@ func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, e
 func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget int) error {
 	client := *o.Client
 	client.Timeout = saveTimeout
-	err := client.Call(ctx, http.MethodPut, member.HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
+	err := client.CallMember(ctx, http.MethodPut, member, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
 	if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
 		return fmt.Errorf("%s: %w", member.Name, err)
 	} else if err != nil {

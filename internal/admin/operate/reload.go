@@ -37,7 +37,7 @@ func (o *Operator) ReloadMappings(ctx context.Context) (map[string]*Mappings, er
 func (o *Operator) reloadOrigin(ctx context.Context, origin status.Member, reply *Mappings) error {
 	client := *o.Client
 	client.Timeout = ReloadTimeout + saveTimeout
-	err := client.Call(ctx, http.MethodPost, origin.HTTPAddr, ReloadPath, struct{}{}, reply)
+	err := client.CallMember(ctx, http.MethodPost, origin, ReloadPath, struct{}{}, reply)
 	if refusal, isRefusal := errors.AsType[*status.ReplyError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
 		return fmt.Errorf("%s has no mappings to reload, expected a PostgreSQL origin of this version", origin.Name)
 	}

@@ -35,7 +35,7 @@ func (o *Operator) WarmFleet(ctx context.Context, options WarmOptions) (*WarmPro
 	if err := runOnShards(ctx, scans, (*shardScan).startScan); err != nil {
 		return nil, err
 	}
-	progress, changedAt := summarizeScans(scans), time.Now()
+	progress, timer := summarizeScans(scans), newProgressTimer(time.Now())
 	for {
 		err := runOnShards(ctx, scans, (*shardScan).renewScan)
 		if ctx.Err() != nil {
@@ -43,14 +43,12 @@ func (o *Operator) WarmFleet(ctx context.Context, options WarmOptions) (*WarmPro
 		} else if err != nil {
 			return nil, err
 		}
-		previous := progress.warmCounts
-		if progress = summarizeScans(scans); progress.warmCounts != previous {
-			changedAt = time.Now()
-		}
+		progress = summarizeScans(scans)
+		idleTime := timer.observeCounts(time.Now(), progress.warmCounts)
 		switch {
 		case len(progress.unfinishedNodes) == 0:
 			return progress, progress.checkUpgraded()
-		case options.Timeout > 0 && time.Since(changedAt) > options.Timeout:
+		case options.Timeout > 0 && idleTime > options.Timeout:
 			return nil, progress.explainStop(fmt.Errorf("no progress for %v", options.Timeout))
 		}
 		progress.report(o.Progress)
