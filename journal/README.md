@@ -107,6 +107,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
+| [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
@@ -133,6 +134,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [skipped-delete-acknowledged.md](skipped-delete-acknowledged.md) | A skipped DELETE was acknowledged |
 | [skipped-update-inserts.md](skipped-update-inserts.md) | A skipped UPDATE went on to INSERT |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
+| [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [timestamp-offset-dropped.md](timestamp-offset-dropped.md) | A timestamp's offset was dropped |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |

@@ -38,7 +38,7 @@ func TestRepeatedPassIsProgressUnlessItIsLost(t *testing.T) {
 	timer := newProgressTimer(start)
 	for index, step := range []struct {
 		counts          warmCounts
-		expectedMinutes time.Duration
+		expectedMinutes float64
 	}{
 		{warmCounts{RowCount: 100}, 0},
 		{warmCounts{RestartCount: 1}, 1},
@@ -49,8 +49,8 @@ func TestRepeatedPassIsProgressUnlessItIsLost(t *testing.T) {
 		{warmCounts{RestartCount: 2, RowCount: 100, savingNodeCount: 1}, 0},
 		{warmCounts{RestartCount: 2, RowCount: 100, savingNodeCount: 1}, 1},
 	} {
-		if idleTime := timer.observeCounts(start.Add(time.Duration(index)*time.Minute), step.counts); idleTime != step.expectedMinutes*time.Minute {
-			t.Errorf("step %d: time without progress is %v, expected %v", index, idleTime, step.expectedMinutes*time.Minute)
+		if idleTime := timer.observeCounts(start.Add(time.Duration(index)*time.Minute), step.counts); idleTime.Minutes() != step.expectedMinutes {
+			t.Errorf("step %d: time without progress is %v, expected %v minutes", index, idleTime, step.expectedMinutes)
 		}
 	}
 }
