@@ -83,7 +83,6 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [certs-issue-during-rotation.md](certs-issue-during-rotation.md) | Step 1 of a CA rotation cut off machines with their own keys |
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
-| [delete-after-migration.md](delete-after-migration.md) | DEL after a migration deleted other data |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
@@ -110,15 +109,32 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
+| [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |
+| [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
+| [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
+| [postgres-config-panics.md](postgres-config-panics.md) | Two config files ended the origin |
+| [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
 | [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |
 | [postgres-gap-recovery-scope.md](postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
+| [postgres-identity-override.md](postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
+| [postgres-json-default.md](postgres-json-default.md) | A json default stopped every family |
+| [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
+| [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses scanned whole tables |
+| [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
 | [postgres-misses-starve-backlog.md](postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |
 | [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
+| [postgres-nested-array.md](postgres-nested-array.md) | A deeply nested array exhausted the origin |
 | [postgres-rejected-logins.md](postgres-rejected-logins.md) | Rejected logins stopped a healthy session |
+| [postgres-reload-search-path.md](postgres-reload-search-path.md) | Reload checked one table and served another |
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
+| [postgres-skipped-update-inserted.md](postgres-skipped-update-inserted.md) | A skipped UPDATE ran an INSERT |
+| [postgres-skipped-write-acknowledged.md](postgres-skipped-write-acknowledged.md) | A write that a trigger undid was acknowledged |
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
+| [postgres-write-after-migration.md](postgres-write-after-migration.md) | A DEL after a migration deleted other data |
+| [postgres-write-back.md](postgres-write-back.md) | Writing a value back changed json and xml text |
+| [postgres-writer-settings.md](postgres-writer-settings.md) | Triggers ran with the origin's output settings |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [refused-keys-block-family-misses.md](refused-keys-block-family-misses.md) | Refused keys blocked the other misses of their family |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
@@ -129,17 +145,11 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
 | [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
-| [set-overrides-identity.md](set-overrides-identity.md) | SET overrode an identity column |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
-| [skipped-delete-acknowledged.md](skipped-delete-acknowledged.md) | A skipped DELETE was acknowledged |
-| [skipped-update-inserts.md](skipped-update-inserts.md) | A skipped UPDATE went on to INSERT |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
-| [timestamp-offset-dropped.md](timestamp-offset-dropped.md) | A timestamp's offset was dropped |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
-| [write-back-changes-json.md](write-back-changes-json.md) | Writing back changed JSON text |
 | [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
-| [write-session-settings.md](write-session-settings.md) | Triggers ran in UTC |

@@ -46,6 +46,9 @@ func reloadMappings(origin *postgres.Origin, files *config.FileFlags, shardIndex
 	if err != nil {
 		return nil, err
 	}
+	if shard.Origin.Postgres == nil {
+		return nil, fmt.Errorf("%s has no [origin.postgres] table; nothing was reloaded", path)
+	}
 	mappings := &operate.Mappings{ConfigPath: path}
 	for _, table := range shard.Origin.Postgres.Tables {
 		mappings.Families = append(mappings.Families, table.GetFamily())

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/lodestar/internal/keyspace"
 )
 
 const (
@@ -34,6 +36,21 @@ type Postgres struct {
 
 	// otherShardCount is the number of other shards that have the same URL.
 	otherShardCount int
+	// foreignShards lists the shards that have another URL.
+	foreignShards []keyspace.Shard
+}
+
+// HasForeignShards reports whether any shard has another database.
+func (c *Postgres) HasForeignShards() bool { return len(c.foreignShards) > 0 }
+
+// FindForeignShard returns the shard of key if that has another database.
+func (c *Postgres) FindForeignShard(key []byte) (shard keyspace.Shard, isFound bool) {
+	for _, foreign := range c.foreignShards {
+		if foreign.ContainsKey(key) {
+			return foreign, true
+		}
+	}
+	return shard, false
 }
 
 // CountShards returns the number of shards whose keys the database holds.

@@ -26,6 +26,9 @@ const (
 	FormatRFC3339  = "rfc3339"
 )
 
+// maxFamilyBytes keeps a family's discard, which repeats its name for each of 16,384 slots, within a frame of 8 MiB.
+const maxFamilyBytes = 448
+
 // PostgresTable maps one key family to a table.
 type PostgresTable struct {
 	// Keys is the family's keys, with <name> for each key column's value, or * for that of KeyColumn.
@@ -73,6 +76,9 @@ func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 		report("keys", fmt.Sprintf("is %q, %v", t.Keys, err))
 	} else if slices.Contains(template.Columns, t.ValueColumn) {
 		report("value_column", fmt.Sprintf("is %q, expected a column other than the key's", t.ValueColumn))
+	}
+	if size := len(t.GetFamily()); size > maxFamilyBytes {
+		report("keys", fmt.Sprintf("has a family name of %d bytes, expected at most %d", size, maxFamilyBytes))
 	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(t.Columns))))
 	switch {

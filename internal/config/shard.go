@@ -83,6 +83,8 @@ func (c *Postgres) buildView(shard keyspace.Shard, shards []Shard) *Postgres {
 	for index, other := range shards {
 		if index != shard.GetIndex() && cmp.Or(other.Postgres, &ShardDatabase{URL: c.URL}).URL == view.URL {
 			view.otherShardCount++
+		} else if index != shard.GetIndex() {
+			view.foreignShards = append(view.foreignShards, shard.GetCount().GetShard(index))
 		}
 	}
 	return &view

@@ -2,11 +2,11 @@ package postgres
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
 
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -19,6 +19,8 @@ type binding struct {
 	*familyView
 	// indexes is parallel to the family's fields, or nil if the relation lacks one of them.
 	indexes []int
+	// sendsAddedDefaults is false if a NULL in a tuple can stand for a default that ADD COLUMN set.
+	sendsAddedDefaults bool
 	// These are reused for each row.
 	oldTexts, newTexts [][]byte
 }
@@ -29,6 +31,15 @@ type bindingTable struct {
 	// byRelation caches the bindings of relations to views.
 	byRelation map[uint32][]*binding
 	views      *familyViews
+	// sendsAddedDefaults holds for tables without partitions. The server converts a partition's tuples by other code.
+	sendsAddedDefaults bool
+}
+
+// sendsAddedDefaults reports whether a server_version is known to send the defaults of the columns that a stored row predates.
+func sendsAddedDefaults(version string) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // A prerelease has no minor version.
+	return major >= 17 || major == 16 && minor >= 2 || major == 15 && minor >= 6 || major == 14 && minor >= 11
 }
 
 // setRelation serves streamed transactions too: pgoutput describes a relation again whenever its view of it has changed.
@@ -47,7 +58,9 @@ func (t *bindingTable) getBindings(relationID uint32, views *familyViews) []*bin
 	}
 	for _, view := range *views {
 		if view.Family != nil && view.Table.ID == relationID {
-			bindings = append(bindings, &binding{familyView: view, indexes: findTupleIndexes(view, t.relations[relationID])})
+			bindings = append(bindings, &binding{
+				familyView: view, indexes: findTupleIndexes(view, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && len(view.Table.Members) == 1,
+			})
 		}
 	}
 	t.byRelation[relationID] = bindings
@@ -71,7 +84,7 @@ func findTupleIndexes(view *familyView, relation *pglogrepl.RelationMessage) (in
 //
 // The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
 // stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
-func (b *binding) addRow(t *transaction, row *rowMessage, shard keyspace.Shard) {
+func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
 	addOnce(&t.evidence.bindings, b)
 	if b.indexes == nil {
 		return
@@ -83,6 +96,10 @@ func (b *binding) addRow(t *transaction, row *rowMessage, shard keyspace.Shard) 
 	}
 	keyCount := len(b.GetKeyFields())
 	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
+	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {
+		owner.checkRowPlacement(b.Family, b.BuildKey(b.newTexts))
+	}
+	shard := owner.GetLogID().GetShard()
 	isInShard := func(texts [][]byte) bool { return shard.IsWhole() || shard.ContainsKey(b.BuildKey(texts)) }
 	if isKeyRemoved && isInShard(b.oldTexts) {
 		t.addChange(origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}, row.subtransactionID)
@@ -112,7 +129,7 @@ const (
 	valueKnown valueState = iota
 	// valueOmitted: the new tuple omits an unchanged TOAST value that the old one lacks too.
 	valueOmitted
-	// valueUnconverted: a column is in a binary format that the origin cannot convert.
+	// valueUnconverted: a column is in a binary format that the origin cannot convert, or its NULL may stand for a default.
 	valueUnconverted
 )
 
@@ -122,13 +139,14 @@ func (b *binding) loadTexts(row *rowMessage) (hasKeys bool, value valueState) {
 	hasKeys = true
 	for fieldIndex, tupleIndex := range b.indexes {
 		field, isKey := &b.Fields[fieldIndex], fieldIndex < len(b.GetKeyFields())
+		isNullAmbiguous := field.HasAddedDefault && !b.sendsAddedDefaults
 		var oldText []byte
 		if len(row.oldTuple) > 0 {
 			old := &row.oldTuple[tupleIndex]
 			var isConverted bool
 			oldText, isConverted = old.getText(field)
 			b.oldTexts = append(b.oldTexts, oldText)
-			if isKey && oldText == nil && (!isConverted || old.isUnchanged || field.IsNotNull || field.HasAddedDefault) {
+			if isKey && oldText == nil && (!isConverted || old.isUnchanged || field.IsNotNull || isNullAmbiguous) {
 				hasKeys = false
 			}
 		}
@@ -136,6 +154,9 @@ func (b *binding) loadTexts(row *rowMessage) (hasKeys bool, value valueState) {
 			continue
 		}
 		text, state := row.newTuple[tupleIndex].getNewText(field, oldText)
+		if text == nil && state == valueKnown && isNullAmbiguous {
+			state = valueUnconverted
+		}
 		b.newTexts = append(b.newTexts, text)
 		hasKeys = hasKeys && (state == valueKnown || !isKey)
 		value = max(value, state)

@@ -82,8 +82,17 @@ func parseURL(c *config.Postgres, serverURL, applicationName string, settings ma
 	maps.Copy(parsed.RuntimeParams, settings)
 	parsed.RuntimeParams["application_name"] = applicationName
 	parsed.ConnectTimeout = cmp.Or(parsed.ConnectTimeout, defaultHostTimeout)
-	parsed.AfterConnect = disableTransactionTimeout
+	parsed.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		return errors.Join(restoreSettings(ctx, conn, settings), disableTransactionTimeout(ctx, conn))
+	}
 	return parsed, nil
+}
+
+// restoreSettings returns sessionSettings and settings to their startup values, which a login trigger can have overridden.
+func restoreSettings(ctx context.Context, conn *pgconn.PgConn, settings map[string]string) error {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(sessionSettings)), maps.Keys(settings))
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "replication" })
+	return conn.Exec(ctx, "RESET "+strings.Join(names, "; RESET ")).Close()
 }
 
 // disableTransactionTimeout is not in sessionSettings, because a server rejects a parameter that it lacks.

@@ -44,7 +44,10 @@ type decoder struct {
 func newDecoder(s *session, resumed cursor, transactions chan<- *transaction) *decoder {
 	return &decoder{
 		session: s, resumed: resumed, unprintable: s.applier.unprintable, transactions: transactions, queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
-		bindings: bindingTable{relations: map[uint32]*pglogrepl.RelationMessage{}}, streams: map[transactionID]*transaction{},
+		bindings: bindingTable{
+			relations: map[uint32]*pglogrepl.RelationMessage{}, sendsAddedDefaults: sendsAddedDefaults(s.applier.catalog.conn.ParameterStatus("server_version")),
+		},
+		streams: map[transactionID]*transaction{},
 	}
 }
 
@@ -112,7 +115,7 @@ func (d *decoder) addRow() error {
 		if d.unprintable != nil && d.unprintable.transactionID == t.id {
 			_ = d.session.decodeFailures.recordFailure(bound.familyView, d.unprintable) // Only the status shows it.
 		}
-		bound.addRow(t, &d.row, d.session.GetLogID().GetShard())
+		bound.addRow(t, &d.row, d.session.backend)
 	}
 	if int64(t.byteCount) >= d.session.spillBytes.Load() {
 		return t.spillChanges(d.session.backend)

@@ -146,6 +146,7 @@ func (e *exporter) scanPage(ctx context.Context, catalog *catalogReader, family 
 			lastKey[index] = string(texts[index])
 		}
 		write := family.BuildWrite(texts)
+		e.backend.checkRowPlacement(family.Family, write.Key)
 		write.Index = keyspace.Index(e.rowCounts[family])
 		e.rowCounts[family]++
 		if write.Key != nil && !write.IsDelete {

@@ -23,6 +23,7 @@ SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_s
 
 type metrics struct {
 	decodedRows, queriedKeys, gaps prometheus.Counter
+	misplacedRows                  prometheus.Counter
 	slotLagBytes                   prometheus.Gauge
 	markerAppliedAt                atomic.Pointer[time.Time]
 }
@@ -34,10 +35,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
 	m := &metrics{
-		decodedRows:  newCounter("decoded_rows_total", "Row changes received from the replication slot."),
-		queriedKeys:  newCounter("queried_keys_total", "Keys read from the database, exports excluded."),
-		gaps:         newCounter("gaps_total", "Gaps in the database's changes. Each discards the cached entries of one or more families."),
-		slotLagBytes: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
+		decodedRows:   newCounter("decoded_rows_total", "Row changes received from the replication slot."),
+		queriedKeys:   newCounter("queried_keys_total", "Keys read from the database, exports excluded."),
+		gaps:          newCounter("gaps_total", "Gaps in the database's changes. Each discards the cached entries of one or more families."),
+		misplacedRows: newCounter("misplaced_rows_total", "Decoded or scanned rows that are not served, because the shard of their key has another database."),
+		slotLagBytes:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
 	}
 	m.recordMarker()
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "progress_age_seconds", Help: "Time since a progress marker was last decoded."},

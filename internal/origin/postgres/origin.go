@@ -70,6 +70,8 @@ type backend struct {
 	decodeFailures   familyFailures
 	writeFailures    familyFailures
 
+	// misplacedRowLogTimes maps the name of a table to the time.Time of its last warning.
+	misplacedRowLogTimes sync.Map
 	// session is nil while there is none.
 	session atomic.Pointer[session]
 	// mappings replaces config.Tables.

@@ -18,8 +18,8 @@ const (
 	maxQueryKeys = 512
 )
 
-// A query that waits for its table's lock delays the other families' keys in its batch.
-var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms"})
+// A query that waits for its table's lock delays the other families' keys in its batch. A permit pays for one row, whatever the statistics say.
+var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms", "enable_seqscan": "off"})
 
 var errReadTimeout = errors.New("PostgreSQL's read connections are busy")
 

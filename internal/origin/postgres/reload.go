@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 )
 
@@ -24,9 +25,31 @@ func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres)
 	if err := CheckReady(ctx, settings); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
+	if err := b.refreshSearchPath(ctx); err != nil {
+		return fmt.Errorf("%w; nothing was reloaded", err)
+	}
 	b.mappings.Store(newMappingSet(settings.Tables))
 	if _, err := b.AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
+	}
+	return nil
+}
+
+// refreshSearchPath replaces the session if it looks for tables in other schemas than a new connection, such as the set-up's.
+func (b *backend) refreshSearchPath(ctx context.Context) error {
+	s, err := b.awaitSession()
+	if err != nil {
+		return err
+	}
+	searchPath, err := loadSearchPath(ctx, b.config)
+	if err != nil || searchPath == s.searchPath {
+		return err
+	}
+	s.fail(fmt.Errorf("the schemas of search_path changed from %s to %s", s.searchPath, searchPath))
+	for current := s; current == s || current == nil; current = b.session.Load() {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("reconnect with the schemas %s: %w", searchPath, err)
+		}
 	}
 	return nil
 }

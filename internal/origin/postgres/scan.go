@@ -171,6 +171,7 @@ func (s *session) queryPage(catalog *catalogReader, request *pageRequest) error 
 			lastKey[index] = string(texts[index])
 		}
 		if state := f.BuildWrite(texts); state.Key != nil {
+			s.checkRowPlacement(f, state.Key)
 			request.states = append(request.states, state)
 			byteCount += len(state.Key) + len(state.Value)
 		}

@@ -80,6 +80,12 @@ func DropSlot(ctx context.Context, settings *config.Postgres) error {
 	const dropQuery = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput'"
 	if _, err = queryText(ctx, conn, dropQuery, settings.GetSlot()); hasCode(err, codeObjectInUse) {
 		return fmt.Errorf("%w: stop the origin first", err)
+	} else if err != nil {
+		return err
+	}
+	database, err := queryText(ctx, conn, "SELECT database FROM pg_replication_slots WHERE slot_name = $1", settings.GetSlot())
+	if database != "" {
+		return fmt.Errorf("slot %s was not dropped: it is in database %q, expected a pgoutput slot in the database of url", settings.GetSlot(), database)
 	}
 	return err
 }

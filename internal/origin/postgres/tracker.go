@@ -37,7 +37,8 @@ const (
 	scopeTable gapScope = iota
 	// scopePublication is for a table that may have joined the publication, which waits for no transaction.
 	// It waits for all open writers, and then for a new stream: some releases of PostgreSQL that have
-	// decoded an earlier change of such a table go on omitting it.
+	// decoded an earlier change of such a table go on omitting it. ALTER TYPE needs the same, because
+	// those releases go on printing the type as the earlier change of any table saw it.
 	scopePublication
 )
 
@@ -99,6 +100,8 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		return &gap{t, scopePublication, "the family is new or repaired"}
 	case !family.Definition.IsPublishedLike(&t.definition):
 		return &gap{t, scopePublication, "the publication or the partitions of " + family.TableName + " changed"}
+	case family.MayHaveAlteredType(&t.definition):
+		return &gap{t, scopePublication, "the mapping, the mapped columns or their types changed in " + family.TableName}
 	case !family.Definition.Continues(&t.definition):
 		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, lost a partition, or its mapping or mapped columns changed"}
 	}

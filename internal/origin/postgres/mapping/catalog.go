@@ -92,12 +92,20 @@ const indexesQuery = `
 SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary,
 	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
-	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns
+	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
+	(SELECT json_object_agg(attname, collation_id::regcollation::text) FROM unnest(indkey::int2[], indcollation::oid[]) AS part(number, collation_id), pg_attribute
+		WHERE attrelid = indrelid AND attnum = part.number AND attcollation <> collation_id) AS collations
 FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
+
+// columnObject is a column's catalog row. A json default can hold escapes and numbers that jsonb rejects, so one that may is taken as text.
+const columnObject = `CASE WHEN attmissingval::text ~* '\\u(0000|d[89a-f])|[0-9]e[-+]?[0-9]{4}|([0-9]{250}){4}'
+	AND (SELECT typcategory IN ('U', 'A', 'C') AND oid NOT IN ('uuid'::regtype, 'bytea'::regtype) FROM pg_type WHERE oid = atttypid)
+	THEN jsonb_build_object('fields', ROW(attrelid, attname, atttypid, attnum, atttypmod, attcollation, attgenerated, attinhcount, attmissingval::text)::text)
+	ELSE to_jsonb(a) END`
 
 const columnsQuery = `
 SELECT attname AS name, attnum AS number, xmin::text::int8 AS version, atttypid::int8 AS typeID, atttypmod AS modifier, format_type(atttypid, atttypmod) AS typeName,
-	attgenerated AS generation, attnotnull AS isNotNull, attidentity = 'a' AS isAlwaysIdentity, (to_jsonb(a) - ` + harmlessColumnFields + `)::text AS definition,
+	attgenerated AS generation, attnotnull AS isNotNull, attidentity = 'a' AS isAlwaysIdentity, (` + columnObject + ` - ` + harmlessColumnFields + `)::text AS definition,
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (members.ids) AND attname = a.attname AND atthasmissing) AS hasAddedDefault,
 	coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS isDeterministic
 FROM pg_attribute a WHERE attrelid = root.id AND attnum > 0 AND NOT attisdropped`

@@ -94,6 +94,11 @@ func (d *Definition) Continues(earlier *Definition) bool {
 		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.content == second.content })
 }
 
+// MayHaveAlteredType reports whether a field's enum or composite type may have another text than at earlier.
+func (f *Family) MayHaveAlteredType(earlier *Definition) bool {
+	return f.Definition.content != earlier.content && slices.ContainsFunc(f.ListTypes(), func(t *Type) bool { return t.isEnum() || t.Output == "record_out" })
+}
+
 // IsPublishedLike reports whether no existing table can have joined the family's publication since earlier.
 func (d *Definition) IsPublishedLike(earlier *Definition) bool {
 	hasSameRow := slices.ContainsFunc(d.rowVersions, func(version uint64) bool { return slices.Contains(earlier.rowVersions, version) })

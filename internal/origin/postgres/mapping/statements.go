@@ -30,7 +30,15 @@ func (f *Family) addKey(s *Statement, keyTexts []string) (placeholders []string)
 }
 
 func (f *Family) buildSelect(condition string) string {
-	return "SELECT " + QuoteIdentifiers(ListNames(f.Fields)) + " FROM " + f.TableName + " WHERE " + condition
+	return "SELECT " + QuoteIdentifiers(ListNames(f.Fields)) + " FROM " + f.TableName + " AS target WHERE " + condition
+}
+
+// buildOperand returns a column of the index with the collation that a comparison needs to use the index.
+func (i *Index) buildOperand(column string) string {
+	if collation := i.Collations[column]; collation != "" {
+		return QuoteIdentifier(column) + " COLLATE " + collation
+	}
+	return QuoteIdentifier(column)
 }
 
 // BuildLookup returns a query for the Fields of the rows with keys, each of which is a result of ParseKey.
@@ -42,11 +50,16 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 		}
 		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
 	})
-	format := "(%s) IN (SELECT * FROM unnest(%s))"
+	index := f.findKeyIndex()
 	if len(f.template.Columns) == 1 {
-		format = "%s = ANY (%s)"
+		s.Text = f.buildSelect(index.buildOperand(f.template.Columns[0]) + " = ANY (" + arrays + ")")
+		return s
 	}
-	s.Text = f.buildSelect(fmt.Sprintf(format, QuoteIdentifiers(f.template.Columns), arrays))
+	condition := joinFormatted(f.template.Columns, " AND ", func(_ int, name string) string {
+		return index.buildOperand(name) + " = requested." + QuoteIdentifier(name)
+	})
+	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
+	s.Text = fmt.Sprintf("SELECT found.* FROM unnest(%s) AS requested(%s), LATERAL (%s OFFSET 0) found", arrays, QuoteIdentifiers(f.template.Columns), f.buildSelect(condition))
 	return s
 }
 

@@ -55,6 +55,8 @@ type Index struct {
 	Name                  string
 	IsPrimary, IsIdentity bool
 	Columns               []string
+	// Collations holds the quoted name of each collation that differs from that of its column.
+	Collations map[string]string
 }
 
 // Column is a column of a table.

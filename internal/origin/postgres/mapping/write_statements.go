@@ -132,7 +132,12 @@ func (f *Family) buildSet(s *Statement, key []string, fields []Field) string {
 	values := make([]string, len(fields))
 	assignments := joinFormatted(fields, ", ", func(index int, field Field) string {
 		name := QuoteIdentifier(field.Name)
-		values[index] = s.addArgument(nil, field.baseType.ID)
+		if field.baseType.Output == "interval_out" {
+			// A parameter has no modifier, and that of an interval is the unit of a bare number.
+			values[index] = fmt.Sprintf("pg_catalog.interval_in(pg_catalog.textout(%s), 0::pg_catalog.oid, %d)", s.AddText(), field.modifier)
+		} else {
+			values[index] = s.addArgument(nil, field.baseType.ID)
+		}
 		if !f.hasLossyOutput(&field) {
 			return name + " = " + values[index]
 		}

@@ -1,0 +1,102 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
+)
+
+// Only old minor releases print the former text, so this checks the recovery that they need.
+func TestAlteredTypeNeedsANewStream(t *testing.T) {
+	f := newFleet(t, `CREATE TYPE tier AS ENUM ('old'); CREATE TYPE offer AS (tiers tier[], note text); CREATE TABLE items (id int PRIMARY KEY, value offer)`)
+	f.config.Tables = []config.PostgresTable{itemTable}
+	f.setUpDatabase()
+	catalog, err := newCatalogReader(t.Context(), f.connect(), "{public}", f.config.GetSlot())
+	f.requireNoError(err)
+	var family tracker
+	for _, step := range []struct {
+		statement     string
+		expectedScope gapScope
+	}{
+		{"SELECT 1", scopePublication}, {"ALTER TYPE tier RENAME VALUE 'old' TO 'new'", scopePublication},
+		{"ALTER TYPE offer DROP ATTRIBUTE note", scopePublication}, {"TRUNCATE items", scopeTable},
+	} {
+		f.execute(step.statement)
+		seen, _, err := catalog.observeTables(t.Context(), newMappingSet(f.config.Tables), nil)
+		f.requireNoError(err)
+		if found := family.checkTable(&itemTable, seen.tables["items"], f.config.GetSlot()); found == nil || found.scope != step.expectedScope {
+			t.Errorf("the gap after %s is %+v, expected scope %d", step.statement, found, step.expectedScope)
+		}
+		family.phase, family.definition = phaseReadable, family.family.Definition
+	}
+}
+
+func TestReloadUsesTheCurrentSearchPath(t *testing.T) {
+	f := startFleet(t, productsSchema+"; ALTER DATABASE postgres SET search_path = inventory, public", priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("CREATE SCHEMA inventory; CREATE TABLE inventory.products (id int PRIMARY KEY, price int); INSERT INTO inventory.products VALUES (1, 150)")
+	f.setUpDatabase()
+	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.expectValue("price:{1}", "150")
+}
+
+func TestLookupUsesTheKeyIndex(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE prices (id int, currency text, price int, PRIMARY KEY (id, currency)) PARTITION BY HASH (id);
+		CREATE TABLE even PARTITION OF prices FOR VALUES WITH (modulus 2, remainder 0); CREATE TABLE odd PARTITION OF prices FOR VALUES WITH (modulus 2, remainder 1);
+		INSERT INTO prices SELECT id, 'EUR', id FROM generate_series(1, 3000) id;
+		CREATE TABLE users (name text NOT NULL, age int); CREATE UNIQUE INDEX ON users (name COLLATE "POSIX");
+		INSERT INTO users SELECT id, id FROM generate_series(1, 3000) id; ANALYZE`,
+		config.PostgresTable{Keys: "price:<id>:<currency>", Table: "prices", ValueColumn: "price"}, config.PostgresTable{Keys: "age:<name>", Table: "users", ValueColumn: "age"})
+	f.expectValue("price:7:EUR", "7")
+	f.expectValue("age:7", "7")
+	conn, err := connectToPrimary(t.Context(), f.config, "test", readSettings)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	for name, family := range f.backend.getViews() {
+		keys := make([][]string, maxQueryKeys)
+		for index := range keys {
+			keys[index] = []string{fmt.Sprint(5 * index), "EUR"}[:len(family.GetKeyFields())]
+		}
+		query := family.BuildLookup(keys)
+		result := conn.ExecParams(t.Context(), "EXPLAIN (FORMAT JSON) "+query.Text, query.Arguments, query.Types, nil, nil).Read()
+		f.requireNoError(result.Err)
+		if plan := string(result.Rows[0][0]); strings.Count(plan, `"Index Cond"`) != strings.Count(plan, `"Relation Name"`) {
+			t.Errorf("the plan of family %s is %.200s, expected an index condition for each table", name, plan)
+		}
+	}
+}
+
+func TestDefaultThatJSONBRejectsIsNoGap(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable, catalogTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute(`ALTER TABLE products ADD options json DEFAULT '"\u0000"'`)
+	f.requireNoError(CheckReady(t.Context(), f.config))
+	f.expectValue("catalog:{1}", `{"id":1,"price":1.00,"name":"item 1","options":"\u0000"}`)
+	f.expectCached("price:{1}")
+}
+
+func TestLoginTriggerDoesNotChangeValues(t *testing.T) {
+	f := newFleetAtLeast(t, 17, `CREATE TABLE files (at timestamptz PRIMARY KEY, content bytea); INSERT INTO files VALUES ('2024-02-29 10:00+00', 'old');
+		CREATE FUNCTION set_formats() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN SET timezone = 'Asia/Tokyo'; SET datestyle = German; SET bytea_output = escape; END$$;
+		CREATE EVENT TRIGGER set_formats ON login EXECUTE FUNCTION set_formats()`).start(config.PostgresTable{Keys: "file:<at>", Table: "files", ValueColumn: "content"})
+	f.expectValue("file:2024-02-29 10:00:00+00", "old")
+	f.execute("UPDATE files SET content = 'new'")
+	f.expectValue("file:2024-02-29 10:00:00+00", "new")
+}
+
+func TestIntervalIsReadInItsColumnsUnit(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE products (id int PRIMARY KEY, price interval day)", priceTable)
+	f.write("price:{1}", "30", frontend.StatusOK)
+	f.expectValue("price:{1}", "30 days")
+}
+
+func TestDropSlotReportsASlotOfAnotherDatabase(t *testing.T) {
+	f := newFleet(t, "CREATE DATABASE other")
+	f.execute("SELECT pg_create_logical_replication_slot('lodestar', 'pgoutput')")
+	if err := DropSlot(t.Context(), &config.Postgres{URL: f.config.URL + "&dbname=other"}); !strings.Contains(fmt.Sprint(err), `database "postgres"`) {
+		t.Fatalf("error is %v, expected it to name the slot's database", err)
+	}
+}

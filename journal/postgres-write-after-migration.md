@@ -1,0 +1,8 @@
+# A DEL after a migration deleted other data
+
+- **Found by** an independent model tester of the PostgreSQL origin.
+- **Symptom.** `DEL` just after `ADD COLUMN` deleted the whole row.
+- **Cause.** The statements came from the last observed definition, and the transaction never checked it.
+- **Fix.** A last statement compares the table, its mapped columns, its key index and its column count, and rolls back on a difference. An `ERR` from an outdated definition becomes a refusal. The fill's stamp was not reused: it changes on harmless DDL and visits every partition.
+- **Test.** TestWriteChecksTheDefinitionInItsTransaction, TestDefinitionCheckRejectsAnOutdatedSnapshot.
+- **Cost.** A third statement for each write. The rate was not measured again.
