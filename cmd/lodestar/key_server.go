@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/httpapi"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -105,7 +106,10 @@ func (s *keyServer) openClientPort() {
 // attachNode creates the servers. options has what is particular to the role.
 func (s *keyServer) attachNode(node frontend.Node, options resp.Options) {
 	p, budget := s.process, s.flags.ClientBudget
-	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder})
+	options.Connections = quota.NewConnectionTable(budget, p.Fleet.GetMaxConnections(p.Self.Role))
+	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{
+		Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
+	})
 	s.native = native.NewServer(node, budget, p.Logger)
 	s.native.Shedder = options.Shedder
 	options.Node, options.Budget, options.AdoptNative = node, budget, s.native.Adopt

@@ -41,7 +41,7 @@ type Options struct {
 	ListenHost       string `env:"LODESTAR_LISTEN_HOST" placeholder:"HOST" help:"Address to listen on. The default is every interface or, if the process's host is a loopback address, that address."`
 	logging.Options  `embed:""`
 
-	// ClientBudget, if not nil, bounds the memory of the TLS connections of clients.
+	// ClientBudget, if not nil, sets the limit on the TLS handshakes of clients.
 	ClientBudget *frontend.BufferBudget `kong:"-"`
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"time"
 
@@ -73,11 +74,16 @@ func (p *Process) listenRPC() (net.Listener, error) {
 	}), nil
 }
 
+// getMaxClientSocketCount exceeds max_connections, which the protocols' servers apply, by the sockets that they are refusing or evicting.
+func (p *Process) getMaxClientSocketCount() int {
+	return min(p.Fleet.GetMaxConnections(p.Self.Role), math.MaxInt32) + 4*maxHandshakeCount
+}
+
 // listenHTTP sets no idle timeout, because the HTTP server has its own.
 func (p *Process) listenHTTP() (net.Listener, error) {
 	options := transport.Options{MaxConnectionCount: maxAdminConnectionCount, PlaintextReply: httpPlaintextReply}
 	if p.Self.Role.ServesKeys() {
-		options.MaxConnectionCount = p.Fleet.GetMaxConnections(p.Self.Role)
+		options.MaxConnectionCount = p.getMaxClientSocketCount()
 	}
 	return p.listenForClients("http", p.Self.HTTPAddr, options)
 }
@@ -85,7 +91,7 @@ func (p *Process) listenHTTP() (net.Listener, error) {
 // ListenRESP returns the listener of the RESP port that is advertised as address.
 func (p *Process) ListenRESP(address string) (net.Listener, error) {
 	return p.listenForClients("resp", address, transport.Options{
-		MaxConnectionCount: p.Fleet.GetMaxConnections(p.Self.Role), IdleTimeout: p.Fleet.Clients.IdleTimeout.Duration, PlaintextReply: respPlaintextReply,
+		MaxConnectionCount: p.getMaxClientSocketCount(), IdleTimeout: p.Fleet.Clients.IdleTimeout.Duration, PlaintextReply: respPlaintextReply,
 	})
 }
 
@@ -95,7 +101,7 @@ func (p *Process) listenForClients(portName, address string, options transport.O
 		return nil, fmt.Errorf("%s port: %w", portName, err)
 	}
 	if p.Fleet.Clients.TLS {
-		options.GetTLSConfig, options.Handshaker, options.Budget = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBudget
+		options.GetTLSConfig, options.Handshaker, options.HasBufferBudget = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBudget != nil
 	}
 	return p.newListener(portName, tcp, options), nil
 }

@@ -4,6 +4,7 @@ package httpapi
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -24,12 +25,14 @@ const (
 	readerBytes = 64 << 10
 )
 
-// Options configures the key routes. All fields are required.
+// Options configures the key routes. All fields but Connections are required.
 type Options struct {
 	Node          frontend.Node
 	Budget        *frontend.BufferBudget
 	Authenticator *auth.Authenticator
 	Shedder       *flow.Shedder
+	// Connections is shared by the process's servers. If it is nil, the server has its own.
+	Connections *quota.ConnectionTable
 }
 
 type handler struct {
@@ -45,7 +48,10 @@ type handler struct {
 func Attach(server *http.Server, mux *http.ServeMux, listener net.Listener, options Options) net.Listener {
 	registerRoutes(mux, options)
 	server.Handler, server.ConnContext, server.ConnState = markRequestStart(rejectAmbiguousFraming(preserveKeyPaths(mux))), addConnectionToContext, markRequestEnd
-	return newLimitedListener(listener, options.Budget)
+	if options.Connections == nil {
+		options.Connections = quota.NewConnectionTable(options.Budget, math.MaxInt)
+	}
+	return newLimitedListener(listener, options.Budget, options.Connections)
 }
 
 func registerRoutes(mux *http.ServeMux, options Options) {
@@ -57,7 +63,7 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
-	reads, writes := authenticator.Require(auth.AccessRead, h), authenticator.Require(auth.AccessWrite, h)
+	reads, writes := authenticator.Require(auth.AccessRead, refuseOverflow(h.ServeHTTP)), authenticator.Require(auth.AccessWrite, refuseOverflow(h.ServeHTTP))
 	mux.HandleFunc(keysPath, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet || request.Method == http.MethodHead {
 			reads.ServeHTTP(writer, request)
@@ -65,7 +71,7 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 			writes.ServeHTTP(writer, request)
 		}
 	})
-	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, http.HandlerFunc(h.serveBatch)))
+	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, refuseOverflow(h.serveBatch)))
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
 	})

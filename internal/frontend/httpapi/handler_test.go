@@ -2,19 +2,21 @@ package httpapi
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -31,6 +33,8 @@ type fixture struct {
 	node     *frontendtest.Node
 	budget   *frontend.BufferBudget
 	listener *limitedListener
+	// fixedTime, unless 0, is the clock of the connection table.
+	fixedTime atomic.Int64
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -46,6 +50,7 @@ func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, lim
 	server := httptest.NewUnstartedServer(nil)
 	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{Node: f.node, Budget: f.budget, Authenticator: authenticator, Shedder: new(flow.Shedder)})
 	f.listener = server.Listener.(*limitedListener)
+	f.listener.port.Table.ReadClock = func() clock.Instant { return cmp.Or(clock.Instant(f.fixedTime.Load()), clock.Now()) }
 	idleBytes := f.budget.GetUsedBytes()
 	server.Start()
 	t.Cleanup(func() {
@@ -229,26 +234,27 @@ func TestLargestValueNeedsMemory(t *testing.T) {
 
 func TestConnectionLimit(t *testing.T) {
 	f := startFixture(t)
+	f.fixedTime.Store(int64(time.Hour))
 	read := exchange{request: "GET /v1/keys/k", expectedStatus: 404}
-	clients := make([]*testClient, f.listener.maxConnectionCount)
+	clients := make([]*testClient, f.listener.port.GetMaxCount(connectionBytes))
 	for index := range clients {
 		clients[index] = f.connect()
 		clients[index].run(read)
 	}
-	setActivity := func(getTime func(isFirst bool) int64) {
-		f.listener.mutex.Lock()
-		defer f.listener.mutex.Unlock()
-		for connection := range f.listener.connections {
-			connection.activeAt.Store(getTime(connection.RemoteAddr().String() == clients[0].socket.LocalAddr().String()))
-		}
-	}
-	setActivity(func(bool) int64 { return math.MaxInt64 })
-	f.connect().expect(exchange{request: "GET", expectedStatus: 503, expectedBody: fmt.Sprint("at most ", len(clients))})
+	f.connect().run(exchange{request: "GET /v1/keys/k", expectedStatus: 503, expectedBody: fmt.Sprint("at most ", len(clients))})
 
-	setActivity(func(isFirst bool) int64 { return map[bool]int64{true: math.MinInt64, false: 0}[isFirst] })
+	// All become evictable. The second one is idle longest, so the order of admission does not select it.
+	others := append([]*testClient{clients[0]}, clients[2:]...)
+	f.fixedTime.Add(int64(time.Second))
+	for _, client := range others {
+		client.run(read)
+	}
+	f.fixedTime.Add(int64(minEvictionIdleTime))
 	f.connect().run(read)
-	clients[1].run(read)
-	if _, err := clients[0].reader.ReadByte(); !errors.Is(err, io.EOF) {
+	for _, client := range others {
+		client.run(read)
+	}
+	if _, err := clients[1].reader.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("read on the connection that was idle longest: error = %v, expected EOF", err)
 	}
 }
@@ -261,6 +267,8 @@ func TestHTTP10BodyNeedsContentLength(t *testing.T) {
 	}{
 		{"PUT /v1/keys/k", "Content-Length: 3\r\n\r\nold", 200},
 		{"PUT /v1/keys/k", "Transfer-Encoding: chunked\r\nConnection: keep-alive\r\n\r\n" + encodeChunked("new"), 411},
+		{"PUT /v1/keys/k", "\r\nnew", 411},
+		{"POST /v1/batch", formHeader + "\r\n\r\nkey=k", 411},
 		{"POST /v1/batch", formHeader + "\r\nTransfer-Encoding: chunked\r\n\r\n" + encodeChunked("key=k"), 411},
 	} {
 		client := f.connect()
@@ -277,7 +285,7 @@ func TestConnectionWithRequestInFlightIsNotEvicted(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.node.SetHolding(true)
-	clients := make([]*testClient, f.listener.maxConnectionCount)
+	clients := make([]*testClient, f.listener.port.GetMaxCount(connectionBytes))
 	for index := range clients {
 		clients[index] = f.connect()
 		_, _ = io.WriteString(clients[index].socket, "DELETE /v1/keys/k HTTP/1.1\r\nHost: node\r\n\r\n")

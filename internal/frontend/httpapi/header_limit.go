@@ -16,14 +16,14 @@ const (
 	maxBufferedReadBytes = 512
 )
 
-// readWithinHeaderLimit answers 431 once a header is incomplete after maxHeaderLines lines.
+// Read answers 431 once a header is incomplete after maxHeaderLines lines.
 // It checks the lines of earlier reads only: those are all
 // header lines if net/http reads again before it calls the handler.
-func (c *limitedConn) readWithinHeaderLimit(destination []byte) (int, error) {
+func (c *limitedConn) Read(destination []byte) (int, error) {
 	// net/http starts a read of one byte, to detect a disconnect, just before the handler.
 	isInHeader := !c.isInRequest.Load() && len(destination) > 1
 	if lineCount := c.headerLineCount.Load(); isInHeader && lineCount > maxHeaderLines {
-		writeRejection(c.Conn, http.StatusRequestHeaderFieldsTooLarge, "",
+		writeRejection(c.Conn, http.StatusRequestHeaderFieldsTooLarge,
 			fmt.Sprintf("request header has at least %d lines, expected at most %d\n", lineCount, maxHeaderLines))
 		_ = c.CloseWrite()
 		return 0, io.EOF

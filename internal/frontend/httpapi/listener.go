@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/auth"
 )
 
 const (
@@ -21,84 +23,79 @@ const (
 	// minEvictionIdleTime is the silence after which a connection without a request can be closed for a new one.
 	minEvictionIdleTime = 2 * time.Second
 	rejectionTimeout    = 50 * time.Millisecond
+	// maxOverflowCount connections past the limit get one request each, so that health checks and metrics still work.
+	maxOverflowCount = 16
 )
-
-// processStart is the origin of activity times. Unlike clock.Now, time.Since needs no system call.
-var processStart = time.Now()
 
 type limitedListener struct {
 	net.Listener
-	account            quota.Account
-	maxConnectionCount int
-
-	mutex       sync.Mutex
-	connections map[*limitedConn]struct{}
+	port quota.Port
+	// overflow is oldest first. Only Accept uses it.
+	overflow []*limitedConn
 }
 
-// newLimitedListener reserves each connection's memory in budget, up to half of it.
-// Past that, a new connection replaces the one that has been idle longest, or gets a 503.
-func newLimitedListener(listener net.Listener, budget *frontend.BufferBudget) *limitedListener {
-	return &limitedListener{
-		Listener: listener, account: quota.Account{Budget: budget.ForConnections()},
-		maxConnectionCount: int(budget.GetLimitBytes() / 2 / connectionBytes), connections: map[*limitedConn]struct{}{},
-	}
+// newLimitedListener admits connections through table, up to half of budget.
+func newLimitedListener(listener net.Listener, budget *frontend.BufferBudget, table *quota.ConnectionTable) *limitedListener {
+	return &limitedListener{Listener: listener, port: quota.Port{Table: table, MaxBytes: int(budget.GetLimitBytes() / 2), MinIdleTime: minEvictionIdleTime}}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		socket, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes)}
+	if c.slot = l.port.Admit(c.getFixedBytes(), c.startClose); c.slot == nil {
+		l.addOverflow(c)
+	} else {
+		transport.ObserveTLSGrowth(socket, c.slot.AddTLSBytes)
+	}
+	return c, nil
+}
+
+// addOverflow waits until an overflow connection has ended, or until the oldest has had its grace and can be closed.
+func (l *limitedListener) addOverflow(added *limitedConn) {
+	for ; ; time.Sleep(quota.PollInterval) {
+		l.overflow = slices.DeleteFunc(l.overflow, func(c *limitedConn) bool { return c.isClosed.Load() })
+		if len(l.overflow) == maxOverflowCount && time.Since(l.overflow[0].overflowedAt) >= quota.AuthenticationGrace {
+			l.overflow[0].startClose()
+			l.overflow = slices.Delete(l.overflow, 0, 1)
 		}
-		connection := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes)}
-		connection.recordActivity()
-		if l.admitConnection(connection) || l.evictIdleConnection() && l.admitConnection(connection) {
-			return connection, nil
+		if len(l.overflow) < maxOverflowCount {
+			added.overflowedAt, l.overflow = time.Now(), append(l.overflow, added)
+			return
 		}
-		writeRejection(socket, http.StatusServiceUnavailable, "Retry-After: 1\r\nLodestar-Retry-After-Ms: 1000\r\n",
-			fmt.Sprintf("too many connections: this node's buffer memory allows at most %d\n", l.maxConnectionCount))
-		_ = socket.Close()
 	}
 }
 
-// writeRejection sends a response outside net/http. Each line of extraHeader ends with CRLF.
-func writeRejection(socket net.Conn, status int, extraHeader, body string) {
+// refuseOverflow answers 503 on a connection past the limit.
+func refuseOverflow(next http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		c := getConnection(request)
+		if c.slot != nil {
+			next(writer, request)
+			return
+		}
+		writeFailure(writer, &frontend.Result{Status: frontend.StatusRefused, RetryAfter: time.Second, Reason: fmt.Sprintf(
+			"too many connections: this node's buffer memory and max_connections allow at most %d", c.listener.port.GetMaxCount(c.getFixedBytes()))})
+	}
+}
+
+// writeRejection sends a response outside net/http.
+func writeRejection(socket net.Conn, status int, body string) {
 	_ = socket.SetDeadline(time.Now().Add(rejectionTimeout))
-	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\n%sCache-Control: no-store\r\nContent-Type: text/plain; charset=utf-8\r\n"+
-		"Content-Length: %d\r\nConnection: close\r\n\r\n%s", status, http.StatusText(status), extraHeader, len(body), body)
-}
-
-func (l *limitedListener) admitConnection(connection *limitedConn) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.connections) >= l.maxConnectionCount || !l.account.Reserve(connectionBytes) {
-		return false
-	}
-	l.connections[connection] = struct{}{}
-	return true
-}
-
-func (l *limitedListener) evictIdleConnection() bool {
-	var oldest *limitedConn
-	oldestActiveAt := int64(time.Since(processStart) - minEvictionIdleTime)
-	l.mutex.Lock()
-	for connection := range l.connections {
-		if activeAt := connection.activeAt.Load(); activeAt < oldestActiveAt && !connection.isInRequest.Load() {
-			oldest, oldestActiveAt = connection, activeAt
-		}
-	}
-	l.mutex.Unlock()
-	if oldest != nil {
-		_ = oldest.Close()
-	}
-	return oldest != nil
+	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\nCache-Control: no-store\r\nContent-Type: text/plain; charset=utf-8\r\n"+
+		"Content-Length: %d\r\nConnection: close\r\n\r\n%s", status, http.StatusText(status), len(body), body)
 }
 
 type limitedConn struct {
 	net.Conn
 	listener *limitedListener
-	activeAt atomic.Int64
-	session  frontend.Session
+	// slot is nil for an overflow connection, which has overflowedAt instead.
+	slot         *quota.Slot
+	overflowedAt time.Time
+	isClosed     atomic.Bool
+	session      frontend.Session
 	// isInRequest is true from the start of a handler until its response has been sent.
 	isInRequest atomic.Bool
 	// headerLineCount counts the lines received since then.
@@ -112,20 +109,7 @@ type limitedConn struct {
 	linePrefixBytes int
 }
 
-func (c *limitedConn) recordActivity() { c.activeAt.Store(int64(time.Since(processStart))) }
-
-func (c *limitedConn) Read(destination []byte) (int, error) {
-	size, err := c.readWithinHeaderLimit(destination)
-	if size > 0 {
-		c.recordActivity()
-	}
-	return size, err
-}
-
-func (c *limitedConn) Write(data []byte) (int, error) {
-	c.recordActivity()
-	return c.Conn.Write(data)
-}
+func (c *limitedConn) getFixedBytes() int { return connectionBytes + transport.GetTLSBytes(c.Conn) }
 
 // CloseWrite lets net/http send FIN before it closes a connection with an unread body.
 func (c *limitedConn) CloseWrite() error {
@@ -136,19 +120,22 @@ func (c *limitedConn) CloseWrite() error {
 }
 
 func (c *limitedConn) Close() error {
-	l := c.listener
-	l.mutex.Lock()
-	if _, isOpen := l.connections[c]; isOpen {
-		delete(l.connections, c)
-		l.account.Release(connectionBytes)
+	c.isClosed.Store(true)
+	if c.slot != nil {
+		c.slot.Release()
 	}
-	l.mutex.Unlock()
 	return c.Conn.Close()
 }
+
+// startClose does not wait for the alert that ends TLS.
+func (c *limitedConn) startClose() { go func() { _ = c.Close() }() }
 
 type connectionKey struct{}
 
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	if slot := connection.(*limitedConn).slot; slot != nil {
+		ctx = auth.WithAccessObserver(ctx, slot.MarkAuthenticated)
+	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
@@ -160,7 +147,13 @@ func getSession(request *http.Request) *frontend.Session { return &getConnection
 
 func markRequestStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		getConnection(request).isInRequest.Store(true)
+		c := getConnection(request)
+		c.isInRequest.Store(true)
+		if c.slot != nil {
+			c.slot.MarkBusy()
+		} else {
+			response.Header().Set("Connection", "close")
+		}
 		next.ServeHTTP(response, request)
 	})
 }
@@ -171,5 +164,8 @@ func markRequestEnd(socket net.Conn, state http.ConnState) {
 		connection.headerLineCount.Store(0)
 		connection.hasTransferEncoding.Store(false)
 		connection.isInRequest.Store(false)
+		if connection.slot != nil {
+			connection.slot.MarkIdle(connection.listener.port.Table.ReadClock())
+		}
 	}
 }

@@ -99,9 +99,10 @@ func (c *connection) serveTurn(now time.Time) {
 
 func (c *connection) advancePhase(now time.Time) error {
 	if c.phase == phaseNew {
-		if !c.idleMemory.ReserveOptional(connectionBytes) {
+		if c.server.budget.GetAvailableConnectionBytes() < connectionBytes {
 			return errNoMemory
 		}
+		c.idleMemory.Overdraw(connectionBytes)
 		c.phase, c.receivedAt, c.writtenAt = phaseOpen, c.server.ReadClock(), now
 		c.sentStatus = c.getStatus(now)
 		if err := c.stream.Write(AppendFrame(nil, TypeHello, &Hello{Member: c.server.node.GetMember(), Status: c.sentStatus})); err != nil {

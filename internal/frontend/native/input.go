@@ -210,7 +210,7 @@ func (in *input) handleNextFrame() (hasFrame bool, err error) {
 		return false, newFrameError(frame)
 	}
 	in.unread, in.large = nil, Frame{Type: frame.Type, MissingBytes: frame.MissingBytes}
-	if size := len(frame.Body) + frame.MissingBytes; in.writeMemory.ReserveOptional(size) {
+	if size := len(frame.Body) + frame.MissingBytes; in.writeMemory.ReserveRequest(size) {
 		in.large.Body = make([]byte, size)
 		copy(in.large.Body, frame.Body)
 	} else {

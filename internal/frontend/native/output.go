@@ -131,7 +131,7 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) {
 		reservedBytes = requestBytes
 		o.memory.Overdraw(reservedBytes)
 	}
-	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveOptional(size) {
+	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveRequest(size) {
 		reservedBytes += size
 	} else if s.Operation == frontend.OperationRead {
 		result = &quota.Refusal

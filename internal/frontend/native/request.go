@@ -121,7 +121,7 @@ func (in *input) addSubmission(request *Request) {
 		memory = &in.writeMemory
 	}
 	reservedBytes := requestBytes + keySize + len(request.Value)
-	if !memory.ReserveOptional(reservedBytes) {
+	if !memory.ReserveRequest(reservedBytes) {
 		in.output.addReply(request.ID, &quota.Refusal, in.now)
 		return
 	}

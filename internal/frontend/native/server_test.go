@@ -246,7 +246,13 @@ func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {
 	client.send(encodeRequests(newRead(6, "hit")))
 	client.requireReply(6, frontend.StatusOK)
 	second := connectClient(t, server)
-	second.requireFailure(quota.Refusal.Reason)
+	second.send(encodeRequests(newRead(7, "hit")))
+	second.requireReply(7, frontend.StatusOK)
+	second.close()
+	otherConnections := quota.Account{Budget: server.budget.ForConnections()}
+	otherConnections.Overdraw(int(server.budget.GetAvailableConnectionBytes()))
+	connectClient(t, server).requireFailure(quota.Refusal.Reason)
+	otherConnections.ReleaseAll()
 
 	client.close()
 	server.budget.Release(foreignBytes)

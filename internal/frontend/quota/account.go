@@ -15,10 +15,9 @@ const (
 	// PollInterval is the time between attempts during that wait.
 	PollInterval = 2 * time.Millisecond
 
-	// The last 1/headroomDivisor of the budget is only for reservations of up to
+	// The last half of a class's reserve is only for reservations of up to
 	// smallBytes, so that large requests cannot starve small ones.
-	headroomDivisor = 16
-	smallBytes      = 16 << 10
+	smallBytes = 16 << 10
 )
 
 // Refusal is the result of a request for which no memory became available.
@@ -44,6 +43,15 @@ func (a *Account) Reserve(size int) bool {
 // at least as much free as the account then holds.
 func (a *Account) ReserveOptional(size int) bool {
 	return a.reserveLeaving(size, max(a.GetUsedBytes()+size, a.getHeadroomBytes()))
+}
+
+// ReserveRequest takes the memory of one of a client's concurrent requests. That is
+// required while the account holds less than size, so a sole request needs no spare room.
+func (a *Account) ReserveRequest(size int) bool {
+	if a.GetUsedBytes() < size {
+		return a.Reserve(size)
+	}
+	return a.ReserveOptional(size)
 }
 
 // ReserveWaiting retries Reserve for up to MaxWait.
@@ -74,7 +82,7 @@ func (a *Account) ReleaseAll() { a.Budget.Release(int(a.usedBytes.Swap(0))) }
 // GetUsedBytes returns the bytes that the account holds.
 func (a *Account) GetUsedBytes() int { return int(a.usedBytes.Load()) }
 
-func (a *Account) getHeadroomBytes() int { return int(a.Budget.GetLimitBytes() / headroomDivisor) }
+func (a *Account) getHeadroomBytes() int { return int(a.Budget.GetReserveBytes() / 2) }
 
 func (a *Account) reserveLeaving(size, freeBytes int) bool {
 	if int64(size+freeBytes) > a.Budget.GetAvailableBytes() || !a.Budget.Reserve(size) {

@@ -156,5 +156,6 @@ func (c *connection) checkCredential(user, secret []byte) (grant *auth.Grant, er
 
 func (c *connection) setGrant(grant *auth.Grant) {
 	c.authentication.grant = grant
+	c.slot.MarkAuthenticated()
 	c.stopAuthenticationTimer()
 }

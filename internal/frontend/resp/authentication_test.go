@@ -132,7 +132,8 @@ func TestAuthenticationTimeout(t *testing.T) {
 	client := startSecuredFixture(t, func(options *Options) { options.AuthenticationTimeout = 20 * time.Millisecond }).connect()
 	client.expectEOF()
 
-	c := newConnection(newLoop(startSecuredFixture(t).server), new(memoryStream))
+	c := startSecuredFixture(t).server.NewHandler(new(memoryStream)).(soleConnection)
+	defer c.closeStream()
 	timer := c.authentication.timer
 	if c.handleAuth([][]byte{[]byte("secret-r")}); timer.Stop() {
 		t.Error("the timer is active after AUTH, expected it to be stopped")

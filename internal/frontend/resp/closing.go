@@ -64,6 +64,7 @@ func (c *connection) linger() {
 }
 
 func (c *connection) closeStream() {
+	c.slot.Release()
 	c.stream.Close()
 	c.release()
 }

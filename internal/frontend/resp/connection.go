@@ -33,6 +33,7 @@ type connection struct {
 	server   *Server
 	loop     *loop
 	stream   multiplex.Stream
+	slot     *connectionSlot
 	phase    phase
 	memory   memory
 	input    input
@@ -57,14 +58,15 @@ type connection struct {
 	transaction *transaction
 }
 
-func newConnection(l *loop, stream multiplex.Stream) *connection {
-	c := &connection{server: l.server, loop: l, stream: stream, id: l.server.lastConnectionID.Add(1), protocol: resp2}
+func newConnection(l *loop, stream multiplex.Stream, slot *connectionSlot) *connection {
+	c := &connection{server: l.server, loop: l, stream: stream, slot: slot, id: l.server.lastConnectionID.Add(1), protocol: resp2}
 	c.memory.initialize(c.server.options.Budget)
 	c.input.stream, c.input.memory, c.input.buffer = stream, &c.memory, c.input.inlineBuffer[:0]
 	c.output.stream, c.output.account = stream, &c.memory.reads
 	c.pipeline.loop, c.pipeline.memory = l, &c.memory
 	c.pipeline.mailbox.stream, c.pipeline.mailbox.account = stream, &c.memory.reads
 	c.startAuthentication()
+	slot.connection.Store(c)
 	return c
 }
 
@@ -75,6 +77,7 @@ func (c *connection) ServeStream() {
 		return
 	}
 	c.output.checkUnsent()
+	c.applyEviction()
 	c.applyShutdown()
 	if c.phase == phaseLingering {
 		c.linger()

@@ -17,14 +17,14 @@ func (c *connection) handleInfo(arguments [][]byte) []byte {
 	sections := []struct{ name, fields string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:lodestar\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\n",
 			compatibleVersion, os.Getpid(), int(time.Since(server.startedAt).Seconds()))},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.connectionCount.Load(), server.maxConnectionCount)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.connectionCount.Load(), server.getMaxConnectionCount(c.stream.GetConn()))},
 		// A cold node serves by forwarding, so clients must never wait for loading to end.
 		{"Persistence", "loading:0\n"},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
-		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\n",
+		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\ntls_buffer_bytes:%d\n",
 			removeLineBreaks(member.Name), removeLineBreaks(member.Region), isReady,
-			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes())},
+			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes(), server.options.Budget.GetTLSBytes())},
 	}
 	isRequested := func(name string) bool {
 		return slices.ContainsFunc(arguments, func(argument []byte) bool { return isKeyword(argument, name) })

@@ -223,7 +223,7 @@ func TestVanishedClientReleasesMemory(t *testing.T) {
 
 func TestConnectionLimit(t *testing.T) {
 	f := startFixture(t, smallestBudgetBytes)
-	clients := make([]*testClient, f.server.maxConnectionCount)
+	clients := make([]*testClient, f.server.getMaxConnectionCount(nil))
 	for index := range clients {
 		clients[index] = f.connect()
 		clients[index].send("PING")

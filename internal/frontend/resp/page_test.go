@@ -229,7 +229,7 @@ func TestConnectionClosesWhileTheGroupHoldsTheLoopsInput(t *testing.T) {
 	other := &memoryStream{input: []byte("GET a\nECHO " + value + "\n"), readBytes: loopReadBytes}
 	first := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(closing).(soleConnection)
 	first.connection.ServeStream()
-	newConnection(first.loop, other).ServeStream()
+	newConnection(first.loop, other, first.server.admitConnection(0)).ServeStream()
 	if replies, expected := closing.output.String(), "$1\r\n1\r\n+OK\r\n"; replies != expected || !closing.isClosed {
 		t.Errorf("replies = %q and isClosed = %v, expected %q and true", replies, closing.isClosed, expected)
 	}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
 )
 
@@ -35,9 +37,6 @@ const (
 	defaultStallTimeout = 10 * time.Second
 	defaultDrainTimeout = 2 * time.Second
 	acceptRetryDelay    = 50 * time.Millisecond
-
-	// connectionBytes is the cost of an idle connection: its socket, its stream and the connection struct.
-	connectionBytes = 2 << 10
 )
 
 // Options configure a Server. Node and Budget are required.
@@ -56,6 +55,8 @@ type Options struct {
 	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
 	// Shedder is shared by the process's servers. If it is nil, the server has its own.
 	Shedder *flow.Shedder
+	// Connections is shared likewise.
+	Connections *quota.ConnectionTable
 	// GetEndpoints, if not nil, replaces the node's placement map in the CLUSTER
 	// replies. epoch rises when the endpoints change. It must not block.
 	GetEndpoints func() (epoch uint64, endpoints []frontend.Endpoint)
@@ -74,15 +75,13 @@ type Server struct {
 	options                    Options
 	startedAt                  time.Time
 	loopCount, loopOutputBytes int
-	// account holds connectionBytes for each of connections.
-	account     quota.Account
-	connections sync.WaitGroup
-	stage       atomic.Int32
+	port                       quota.Port
+	connections                sync.WaitGroup
+	stage                      atomic.Int32
 	// startNative hands a connection's stream over.
-	startNative        func(*connection)
-	maxConnectionCount int64
-	connectionCount    atomic.Int64
-	lastConnectionID   atomic.Int64
+	startNative      func(*connection)
+	connectionCount  atomic.Int64
+	lastConnectionID atomic.Int64
 	// shedCount is the number of connections that ShedConnections has yet to close.
 	shedCount atomic.Int64
 
@@ -111,6 +110,9 @@ func NewServer(options Options) *Server {
 	if options.Shedder == nil {
 		options.Shedder = new(flow.Shedder)
 	}
+	if options.Connections == nil {
+		options.Connections = quota.NewConnectionTable(options.Budget, math.MaxInt)
+	}
 	limitBytes := options.Budget.GetLimitBytes()
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/loopBytes)))
 	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
@@ -119,9 +121,9 @@ func NewServer(options Options) *Server {
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
-		options: options, startedAt: time.Now(), account: quota.Account{Budget: options.Budget.ForConnections()},
+		options: options, startedAt: time.Now(),
 		loopCount: loopCount, loopOutputBytes: loopOutputBytes,
-		maxConnectionCount: options.Budget.ForConnections().GetAvailableBytes() / connectionBytes,
+		port: quota.Port{Table: options.Connections, MaxBytes: int(options.Budget.GetAvailableConnectionBytes()), MinIdleTime: minEvictionIdleTime},
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
 		}),
@@ -148,10 +150,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.startNative = func(c *connection) {
-		c.stream.SetHandler(s.options.AdoptNative(ctx, c.stream, c.authentication.grant, c.nativeVersion))
+		c.stream.SetHandler(s.options.AdoptNative(ctx, c.detachStream(), c.authentication.grant, c.nativeVersion))
 	}
 	var loops []*multiplex.Loop
-	var attachers []func(net.Conn)
+	var attachers []func(net.Conn, *connectionSlot)
 	defer func() {
 		cancel()
 		s.shutDown(loops)
@@ -163,22 +165,26 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 		shared := newLoop(s)
 		shared.maxReplyDelay = flow.LatencyTarget / 2
-		newHandler := func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream) }
-		loops, attachers = append(loops, multiplexer), append(attachers, func(socket net.Conn) { multiplexer.Attach(socket, newHandler) })
+		loops, attachers = append(loops, multiplexer), append(attachers, func(socket net.Conn, slot *connectionSlot) {
+			multiplexer.Attach(socket, func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream, slot) })
+		})
 		running.Go(func() { multiplexer.Run(shared.finishRound) })
 	}
 	return s.acceptConnections(ctx, listener, attachers)
 }
 
 // acceptConnections passes the connections of listener to each of attachers in turn.
-func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, attachers []func(net.Conn)) error {
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, attachers []func(net.Conn, *connectionSlot)) error {
 	for index := 0; ; index++ {
 		socket, err := listener.Accept()
 		switch {
-		case err == nil && s.admitConnection():
-			attachers[index%len(attachers)](socket)
 		case err == nil:
-			s.rejectConnection(socket)
+			if slot := s.admitConnection(transport.GetTLSBytes(socket)); slot != nil {
+				transport.ObserveTLSGrowth(socket, slot.AddTLSBytes)
+				attachers[index%len(attachers)](socket, slot)
+			} else {
+				s.rejectConnection(socket)
+			}
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -208,10 +214,11 @@ func (s *Server) shutDown(loops []*multiplex.Loop) {
 // NewHandler returns one connection whose caller runs its turns, as a simulation does,
 // or nil at the connection limit. It shares no loop, and does not offer the native protocol.
 func (s *Server) NewHandler(stream multiplex.Stream) multiplex.Handler {
-	if !s.admitConnection() {
+	slot := s.admitConnection(0)
+	if slot == nil {
 		return nil
 	}
-	return soleConnection{newConnection(newLoop(s), stream)}
+	return soleConnection{newConnection(newLoop(s), stream, slot)}
 }
 
 // soleConnection makes each turn a round.
@@ -220,30 +227,6 @@ type soleConnection struct{ *connection }
 func (c soleConnection) ServeStream() {
 	c.connection.ServeStream()
 	c.loop.finishRound()
-}
-
-// admitConnection reserves a connection's memory, or returns false.
-func (s *Server) admitConnection() bool {
-	if !s.account.Reserve(connectionBytes) {
-		return false
-	}
-	s.connectionCount.Add(1)
-	s.connections.Add(1)
-	return true
-}
-
-func (s *Server) removeConnection() {
-	s.connectionCount.Add(-1)
-	s.account.Release(connectionBytes)
-	s.connections.Done()
-}
-
-func (s *Server) rejectConnection(socket net.Conn) {
-	s.closeCounters.WithLabelValues("limit").Inc()
-	_ = socket.SetDeadline(time.Now().Add(acceptRetryDelay))
-	_, _ = socket.Write(appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory allows at most %d",
-		s.connectionCount.Load(), s.maxConnectionCount))
-	_ = socket.Close()
 }
 
 // GetConnectionCount returns the number of open RESP connections.

@@ -44,8 +44,8 @@ func TestRepliesDoNotDependOnInputSplits(t *testing.T) {
 			node.Put("price", "2000")
 			node.Put("other", "1")
 			shared := newLoop(NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}))
-			shared.server.admitConnection()
-			return func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream) }, shared.finishRound
+			slot := shared.server.admitConnection(0)
+			return func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream, slot) }, shared.finishRound
 		},
 		CheckOutput: func(t *testing.T, output io.Reader) {
 			(&testClient{t: t, reader: bufio.NewReader(output)}).expect(expected...)

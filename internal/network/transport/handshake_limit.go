@@ -27,6 +27,11 @@ func (l *Listener) addHandshake(s *socket) bool {
 	defer l.mutex.Unlock()
 	if len(l.handshakes) < l.options.MaxHandshakeCount {
 		l.handshakes[s] = 0
+		s.isAwaitingPeer.Store(true)
+		if !rawsocket.HasInput(s.TCPConn) {
+			// Silence in the kernel's queue counts, or each full set of silent peers would delay a client once more.
+			l.handshakes[s] = rawsocket.GetInputAge(s.TCPConn)
+		}
 		return true
 	}
 	for other, silence := range l.handshakes {

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
 )
 
@@ -20,8 +18,6 @@ const (
 	// a process that was paused read its sockets before it judges its peers.
 	idleChecksPerTimeout = 8
 	acceptRetryDelay     = 50 * time.Millisecond
-	// A connection is admitted while 1/tlsGrowthDivisor of the budget is available, for input buffers to grow into.
-	tlsGrowthDivisor = 4
 )
 
 // The reasons for which a listener closes a connection.
@@ -50,8 +46,8 @@ type Options struct {
 	MaxHandshakeCount int
 	// PlaintextReply is sent to a client that does not speak TLS.
 	PlaintextReply string
-	// Budget, if not nil, is charged for the memory of TLS.
-	Budget *frontend.BufferBudget
+	// HasBufferBudget keeps connections from batching writes, whose buffers no budget counts.
+	HasBufferBudget bool
 }
 
 // Listener is a net.Listener. With TLS, Accept returns a *TLSConn.
@@ -59,7 +55,6 @@ type Listener struct {
 	*Queue
 	tcp     *net.TCPListener
 	options Options
-	account quota.Account
 
 	mutex   sync.Mutex // guards the fields below
 	sockets map[*socket]struct{}
@@ -70,9 +65,6 @@ type Listener struct {
 // NewListener takes over tcp.
 func NewListener(tcp *net.TCPListener, options Options) *Listener {
 	l := &Listener{Queue: NewQueue(tcp.Addr()), tcp: tcp, options: options, sockets: map[*socket]struct{}{}, handshakes: map[*socket]time.Duration{}}
-	if options.Budget != nil {
-		l.account.Budget = options.Budget.ForConnections()
-	}
 	go l.acceptSockets()
 	if options.IdleTimeout > 0 {
 		go l.closeIdleSockets()
@@ -82,10 +74,6 @@ func NewListener(tcp *net.TCPListener, options Options) *Listener {
 
 // Close stops accepting. The connections that Accept has returned stay open.
 func (l *Listener) Close() error { return errors.Join(l.tcp.Close(), l.Queue.Close()) }
-
-func (l *Listener) isChargingTLS() bool {
-	return l.options.Budget != nil && l.options.GetTLSConfig != nil
-}
 
 func (l *Listener) acceptSockets() {
 	for {
@@ -117,13 +105,6 @@ func (l *Listener) admitSocket(s *socket) error {
 	if len(l.sockets) >= l.options.MaxConnectionCount {
 		return fmt.Errorf("%d connections are open, which is the limit", len(l.sockets))
 	}
-	if l.isChargingTLS() {
-		budget := l.account.Budget
-		if budget.GetAvailableBytes() < budget.GetLimitBytes()/tlsGrowthDivisor || !l.account.Reserve(tlsStateBytes) {
-			return fmt.Errorf("%d connections are open: %w", len(l.sockets), errBudgetExhausted)
-		}
-		s.reservedBytes = tlsStateBytes
-	}
 	l.sockets[s] = struct{}{}
 	return nil
 }
@@ -134,13 +115,13 @@ func (l *Listener) secureSocket(s *socket) {
 	s.isInHandshake = true
 	conn, err := l.options.Handshaker.performHandshake(ctx, s, l.options.GetTLSConfig(), tls.Server)
 	s.isInHandshake = false
-	l.removeHandshake(s)
+	defer l.removeHandshake(s) // The limit also bounds the connections that await Accept.
 	if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {
 		_, _ = io.WriteString(s, l.options.PlaintextReply)
 	}
 	switch {
 	case err == nil:
-		conn.canBatch = l.options.Budget == nil
+		conn.canBatch = !l.options.HasBufferBudget
 		l.Push(conn)
 	case errors.Is(err, io.EOF): // A load balancer's TCP check.
 		_ = s.Close()

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
 )
@@ -157,26 +156,4 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 func TestIdleConnectionIsClosed(t *testing.T) {
 	server := startEchoServer(t, func(options *Options) { options.IdleTimeout, options.GetTLSConfig = 20*time.Millisecond, nil })
 	server.expectDrop(server.dialTCP(), DropIdle, "")
-}
-
-func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
-	budget := frontend.NewBufferBudget(300 << 10)
-	server := startEchoServer(t, func(options *Options) { options.Budget = budget })
-	var conns []net.Conn
-	for budget.ForConnections().GetAvailableBytes() >= budget.GetLimitBytes()/tlsGrowthDivisor {
-		conns = append(conns, server.expectEcho(64<<10))
-	}
-	if bytesPerConnection := int(budget.GetUsedBytes()) / len(conns); bytesPerConnection < 16<<10 {
-		t.Fatalf("each connection is charged %d bytes, expected at least one record", bytesPerConnection)
-	}
-	server.expectDrop(server.dialTCP(), DropLimit, "")
-	for _, conn := range conns {
-		_ = conn.Close()
-	}
-	for deadline := time.Now().Add(time.Minute); budget.GetUsedBytes() != 0; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are reserved, expected 0", budget.GetUsedBytes())
-		}
-	}
-	server.expectEcho(1)
 }

@@ -64,6 +64,7 @@ type recordStream struct {
 	net.Conn
 	// handshake is nil once the handshake has ended.
 	handshake *handshake
+	input     inputEstimate
 
 	// mutex orders a batch and the alerts that a concurrent Read or Close sends.
 	mutex sync.Mutex
@@ -88,6 +89,7 @@ func (s *recordStream) sendBatch() error {
 func (s *recordStream) NetConn() net.Conn { return s.Conn }
 
 func (s *recordStream) Read(destination []byte) (int, error) {
+	s.input.recordRead(len(destination))
 	if s.handshake == nil {
 		return s.Conn.Read(destination)
 	}

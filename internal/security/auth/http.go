@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -32,6 +33,9 @@ func (a *Authenticator) Require(access Access, handler http.Handler) http.Handle
 		grant := a.GetRequestGrant(request)
 		switch granted := grant.GetAccess(); {
 		case granted >= access:
+			if observe, hasObserver := request.Context().Value(accessObserverKey{}).(func()); hasObserver {
+				observe()
+			}
 			handler.ServeHTTP(writer, request)
 		case granted == AccessNone || grant == a.anonymous:
 			writer.Header()["Www-Authenticate"] = []string{`Basic realm="lodestar"`, `Bearer realm="lodestar"`}
@@ -42,4 +46,11 @@ func (a *Authenticator) Require(access Access, handler http.Handler) http.Handle
 			http.Error(writer, fmt.Sprintf("user %q has %v access, expected %v", grant.user, granted, access), http.StatusForbidden)
 		}
 	})
+}
+
+type accessObserverKey struct{}
+
+// WithAccessObserver makes Require call observe before it serves a request of ctx that needs access.
+func WithAccessObserver(ctx context.Context, observe func()) context.Context {
+	return context.WithValue(ctx, accessObserverKey{}, observe)
 }
