@@ -1,3 +1,11 @@
-# A batch status was outside the schema
+# A batch key's status was outside the schema
 
-An independent model tester of the protocols got status 400 for a key of a batch, which `api/openapi.yaml` omitted. The schema now lists it, at no cost.
+**Found by** an independent model tester of the protocols. A key that the origin rejects had status 400.
+
+**Cause.** The OpenAPI file and the manual omitted that status.
+
+**Fix.** Both list it.
+
+**Test.** `TestOpenAPIDescribesEveryResponse` has such a key, and failed without the fix.
+
+**Cost.** None.

@@ -1,8 +1,11 @@
-# MOVED put an IPv6 host in brackets
+# MOVED had brackets around an IPv6 host
 
-- **Found by** an independent model tester of field cases.
-- **Symptom.** `valkey-cli -c` could not follow it.
-- **Cause.** The address had Go's format.
-- **Fix.** The host has no brackets.
-- **Tests.** `TestRedirectHasNoBracketsAroundAnIPv6Host`.
-- **Cost.** None measured.
+**Found by** an independent model tester of field reports. `valkey-cli -c` could not follow the redirect.
+
+**Cause.** The reply contained the address as Go dials it.
+
+**Fix.** It has the host and the port without brackets.
+
+**Test.** `TestRedirectHasNoBracketsAroundAnIPv6Host`.
+
+**Cost.** None known. Only valkey-cli was run against the new form.

@@ -71,7 +71,7 @@ func (s *echoServer) dialTLS() (net.Conn, error) {
 	return NewHandshaker().SecureClient(s.t.Context(), s.dialTCP(), s.identity.RPCClients[pki.RoleCache])
 }
 
-func (s *echoServer) expectEcho(size int) net.Conn {
+func (s *echoServer) expectEcho(size int) {
 	s.t.Helper()
 	conn, err := s.dialTLS()
 	requireNoError(s.t, err)
@@ -81,7 +81,6 @@ func (s *echoServer) expectEcho(size int) net.Conn {
 	if _, err := io.ReadFull(conn, received); err != nil || !bytes.Equal(sent, received) {
 		s.t.Fatalf("the echo of %d bytes differs, with error %v", size, err)
 	}
-	return conn
 }
 
 func (s *echoServer) expectDrop(conn net.Conn, expectedReason, expectedReply string) {
