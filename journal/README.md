@@ -84,6 +84,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [connection-admission.md](connection-admission.md) | Idle connections locked out clients and writes |
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
+| [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
@@ -136,6 +137,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-write-after-migration.md](postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](postgres-write-back.md) | Writing a value back changed json and xml text |
 | [postgres-writer-settings.md](postgres-writer-settings.md) | Triggers ran with the origin's output settings |
+| [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md) | A redis-py cluster pipeline resent writes |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [refused-keys-block-family-misses.md](refused-keys-block-family-misses.md) | Refused keys blocked the other misses of their family |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
@@ -145,6 +147,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [retry-after-with-unused-budget.md](retry-after-with-unused-budget.md) | A long retry-after blamed an unused budget |
 | [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
 | [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
+| [rueidis-shared-read.md](rueidis-shared-read.md) | A late DoCache got a replaced value |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |

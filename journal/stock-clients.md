@@ -29,6 +29,8 @@ Concurrent `DoCache` calls in rueidis share one request, so a late caller can ge
 
 No server can order a caller that sent nothing, so it can still miss a write that returned on another connection during the shared request.
 
+These reads have since been made errors: see [rueidis-shared-read.md](rueidis-shared-read.md).
+
 ## Authentication on RESP
 
 | Option | Result |

@@ -2,11 +2,12 @@
 
 import os
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 from redis import Redis, RedisCluster
 from redis.backoff import NoBackoff
-from redis.cluster import ClusterNode
+from redis.cluster import ClusterNode, ClusterPipeline
+from redis.exceptions import ConnectionError as RedisConnectionError
 from redis.retry import Retry
 
 # This exceeds the node's request timeout of 1 s.
@@ -25,6 +26,21 @@ class Settings:
     ca_file: str | None = None
 
 
+def refuse_resend(name: str, *_arguments: object, **_options: object) -> NoReturn:
+    raise RedisConnectionError(f"pipelined {name} failed and was not sent again; a write may have been applied")
+
+
+class NoResendCluster(RedisCluster):
+    """RedisCluster's pipelines resend each command after a connection error, whatever retry is. These do not."""
+
+    def pipeline(self, transaction: bool | None = None, shard_hint: None = None) -> ClusterPipeline:
+        pipeline: ClusterPipeline = super().pipeline(transaction, shard_hint)  # type: ignore[no-untyped-call]
+        pipeline.parent_execute_command = refuse_resend
+        # The resend would have refreshed the slot map.
+        pipeline.reinitialize_steps = 1
+        return pipeline
+
+
 def read_settings() -> Settings:
     """Reads the LODESTAR_ environment variables."""
     return Settings(
@@ -39,6 +55,7 @@ def create_client(settings: Settings) -> Redis | RedisCluster:
     """Returns a client with the settings that Lodestar needs."""
     return create_client_with_options(
         settings,
+        NoResendCluster,
         retry=Retry(NoBackoff(), retries=0),
         socket_timeout=TIMEOUT_SECONDS,
         socket_connect_timeout=TIMEOUT_SECONDS,
@@ -47,7 +64,9 @@ def create_client(settings: Settings) -> Redis | RedisCluster:
     )
 
 
-def create_client_with_options(settings: Settings, **options: Any) -> Redis | RedisCluster:
+def create_client_with_options(
+    settings: Settings, cluster_class: type[RedisCluster] = RedisCluster, **options: Any
+) -> Redis | RedisCluster:
     """Returns a client that has redis-py's defaults, except for options."""
     options |= {"protocol": settings.protocol, "username": settings.username, "password": settings.password}
     if settings.ca_file:
@@ -55,4 +74,4 @@ def create_client_with_options(settings: Settings, **options: Any) -> Redis | Re
     seeds = [(host, int(port)) for host, port in (address.rsplit(":", 1) for address in settings.addresses)]
     if not settings.is_cluster:
         return Redis(*seeds[0], **options)
-    return RedisCluster(startup_nodes=[ClusterNode(*seed) for seed in seeds], **options)
+    return cluster_class(startup_nodes=[ClusterNode(*seed) for seed in seeds], **options)

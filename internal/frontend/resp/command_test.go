@@ -78,8 +78,10 @@ var commandScripts = map[string][]string{
 	},
 	"tracking": {
 		"CLIENT CACHING YES", "-ERR ...", "CLIENT TRACKING ON", "-ERR ...", "CLIENT TRACKING ON OPTIN NOLOOP", "-ERR ...",
-		"CLIENT TRACKING ON OPTIN", "+OK", "CLIENT CACHING YES", "+OK", "GET hit", "-ERR CLIENT CACHING YES must be followed by MULTI...",
-		"GET hit", "h", "CLIENT CACHING YES", "+OK", "MULTI", "+OK", "PTTL hit", "+QUEUED", "GET hit", "+QUEUED", "EXEC", "[:0 h]",
+		"CLIENT TRACKING ON OPTIN", "+OK", "CLIENT CACHING YES", "+OK", "GET hit", "-ERR reads after CLIENT CACHING YES...",
+		"GET hit", "h", "CLIENT CACHING YES", "+OK", "MULTI", "+OK", "PTTL hit", "-ERR reads after CLIENT CACHING YES...",
+		"GET hit", "-ERR reads after CLIENT CACHING YES...", "EXEC", "-EXECABORT ...",
+		"MULTI", "+OK", "PTTL hit", "+QUEUED", "GET hit", "+QUEUED", "EXEC", "[:0 h]",
 	},
 }
 

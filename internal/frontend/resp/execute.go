@@ -146,7 +146,7 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 	case definition.isWrite() && !c.canWrite():
 		return c.rejectCommand(size, c.explainReadOnly(definition))
 	case c.expectsMulti && definition.name != "multi":
-		return c.rejectCommand(size, []byte(cachingWithoutMultiReply))
+		return c.rejectCommand(size, []byte(cachingReply))
 	case definition.format != 0 && c.server.hasForeignKey(definition.getKeys(arguments)):
 		return c.redirectCommand(definition.getKeys(arguments), size)
 	case definition.name == "cluster" && c.server.isLoadingPlacements():
@@ -198,7 +198,7 @@ func (c *connection) executeRemotely(definition *command, arguments [][]byte, op
 		r.reservedBytes += c.input.detach()
 		size = 0
 	}
-	c.pipeline.startReply(r, r, &c.loop.workspace.lookup)
+	c.pipeline.startReply(r, &c.loop.workspace.lookup)
 	return c.finishCommand(size)
 }
 

@@ -35,7 +35,7 @@ func (o *operation) deliverResult(result frontend.Result) {
 		o.result.Value = bytes.Clone(o.result.Value)
 	}
 	o.nextCompleted, m.completed = m.completed, o
-	if o.reply.group.awaitedCount.Add(-1) == 0 {
+	if o.reply.awaitedCount.Add(-1) == 0 {
 		m.stream.Wake()
 	}
 }

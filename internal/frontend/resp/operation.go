@@ -90,7 +90,7 @@ func (p *pipeline) linkOperation(o *operation) (predecessor *operation) {
 func (p *pipeline) submitOperation(o *operation) {
 	o.state = stateSubmitted
 	o.request.ReceivedAt = max(o.request.ReceivedAt, p.reloadedAt)
-	o.reply.group.awaitedCount.Add(1)
+	o.reply.awaitedCount.Add(1)
 	p.inFlightCount++
 	p.loop.requests = append(p.loop.requests, &o.request)
 }
@@ -118,7 +118,7 @@ func (p *pipeline) recordBlockingFailure(o *operation) {
 
 func (p *pipeline) finishOperation(o *operation) {
 	o.state = stateFinished
-	o.reply.group.pendingCount--
+	o.reply.pendingCount--
 	p.settleChain(o)
 }
 
@@ -193,7 +193,7 @@ func (p *pipeline) abort() {
 		p.linkOperation(o)
 	}
 	p.inFlightCount, p.deferred = 0, nil
-	for o := range p.replies.head.iterateOperations(nil) {
+	for o := range p.replies.head.iterateOperations() {
 		if o.state > stateSubmitted {
 			continue
 		}
@@ -202,9 +202,9 @@ func (p *pipeline) abort() {
 			o.result.Status = frontend.StatusUnknown
 		}
 		o.state = stateFinished
-		o.reply.group.pendingCount--
+		o.reply.pendingCount--
 	}
-	for o := range p.replies.head.iterateOperations(nil) {
+	for o := range p.replies.head.iterateOperations() {
 		p.settleChain(o)
 	}
 }

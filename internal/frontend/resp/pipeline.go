@@ -34,7 +34,7 @@ func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
 func (p *pipeline) isBackpressured() bool { return p.backpressureCount > 0 || len(p.deferred) > 0 }
 
 // pushEncoded adds a short reply. It cannot fail: a connection's fixed cost covers one.
-func (p *pipeline) pushEncoded(encoded []byte) *reply {
+func (p *pipeline) pushEncoded(encoded []byte) {
 	r := &reply{encoded: encoded, account: p.memory.current}
 	p.replies.push(r)
 	if size := replyBytes + cap(encoded); r.account.ReserveOptional(size) {
@@ -42,15 +42,13 @@ func (p *pipeline) pushEncoded(encoded []byte) *reply {
 	} else {
 		p.backpressureCount = p.replies.count
 	}
-	return r
 }
 
-// startReply queues r as the last reply of group, and starts its operations. lookup has the
+// startReply queues r, and starts its operations. lookup has the
 // time at which the command was received and, if r can use them, its keys' local results.
-func (p *pipeline) startReply(r, group *reply, lookup *localLookup) {
+func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 	p.replies.push(r)
-	r.group, r.mailbox, group.lastInGroup = group, &p.mailbox, r
-	group.pendingCount += len(r.operations)
+	r.mailbox, r.pendingCount = &p.mailbox, len(r.operations)
 	for index := range r.operations {
 		o := &r.operations[index]
 		o.request.ReceivedAt, o.request.Session = lookup.receivedAt, &p.session

@@ -123,7 +123,7 @@ func (c *connection) queueRead(read *batchedRead, keys [][]byte, encoded []byte,
 		return c.deferOrRefuse(outcome, read.size)
 	}
 	r.existingCount = existingCount
-	c.pipeline.startReply(r, r, lookup)
+	c.pipeline.startReply(r, lookup)
 	c.finishCommand(read.size)
 	switch {
 	case c.pipeline.isBackpressured():

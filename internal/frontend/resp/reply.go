@@ -26,15 +26,12 @@ var replyPools [maxPooledKeyCount + 1]sync.Pool
 
 // reply is a command's entry in the reply queue. Its bytes are encoded, then the
 // results of operations.
-//
-// A group is a run of replies that one failure replaces as a whole: a single
-// command, or a caching EXEC with its queued commands. Its first reply represents it.
 type reply struct {
-	next, group *reply
-	mailbox     *mailbox
-	encoded     []byte
-	definition  *command
-	operations  []operation
+	next       *reply
+	mailbox    *mailbox
+	encoded    []byte
+	definition *command
+	operations []operation
 	// storage never grows. It is reused after the reply has been sent.
 	storage []byte
 	// sentCount is how many operations have been written to the output.
@@ -45,14 +42,13 @@ type reply struct {
 	protocol      protocolVersion
 	isStarted     bool
 
-	// The remaining fields are those of a group that has operations.
+	// The remaining fields are those of a reply that has operations.
 
 	hasReloaded bool
-	// awaitedCount is the number of the group's operations that the node has.
+	// awaitedCount is the number of its operations that the node has.
 	awaitedCount atomic.Int32
 	// pendingCount is the number of those whose result the pipeline has not collected.
 	pendingCount int
-	lastInGroup  *reply
 }
 
 // getStorageBytes returns the storage of a reply whose keys and encoded bytes take requiredBytes.
@@ -143,17 +139,14 @@ func (q *replyQueue) pop() *reply {
 	return r
 }
 
-// iterateOperations yields the unsent operations from r through last, or through the end of the queue if last is nil.
-func (r *reply) iterateOperations(last *reply) iter.Seq[*operation] {
+// iterateOperations yields the unsent operations of r and of the replies behind it.
+func (r *reply) iterateOperations() iter.Seq[*operation] {
 	return func(yield func(*operation) bool) {
 		for current := r; current != nil; current = current.next {
 			for index := current.sentCount; index < len(current.operations); index++ {
 				if !yield(&current.operations[index]) {
 					return
 				}
-			}
-			if current == last {
-				return
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/lodestar/internal/frontend/quota"
 )
 
-// smallReplyBytes of a group's dropped values are read again before any of it is sent.
+// smallReplyBytes of a reply's dropped values are read again before any of it is sent.
 const smallReplyBytes = 128 << 10
 
 // advance writes every reply that is ready to out. It returns statusContinue if the
@@ -37,13 +37,13 @@ func (p *pipeline) sendHead(out *output) executionStatus {
 	if r.pendingCount > 0 && !r.isStarted || out.isBlocked() {
 		return statusBlocked
 	}
-	if !r.isStarted && r.lastInGroup != nil && !isReady(r) {
+	if !r.isStarted && !isReady(r) {
 		if failure := findFailure(r); failure != nil {
 			out.writeFailure(failure)
-			p.abandonGroup(r)
+			p.abandonReply(r)
 			return statusContinue
 		}
-		// Read dropped values before anything is sent, while a refusal can still replace the group.
+		// Read dropped values before anything is sent, while a refusal can still replace the reply.
 		if !r.hasReloaded && hasDroppedValue(r) {
 			status := p.reloadValues()
 			r.hasReloaded = status == statusContinue
@@ -102,9 +102,10 @@ func (p *pipeline) releaseValue(o *operation) {
 	o.result.Value, o.earlier, o.reservedBytes, o.earlierBytes = nil, nil, 0, 0
 }
 
-// isReady reports whether all of a group's operations have succeeded and settled, as most do.
-func isReady(group *reply) bool {
-	for o := range group.iterateOperations(group.lastInGroup) {
+// isReady reports whether all of a reply's operations have succeeded and settled, as most do.
+func isReady(r *reply) bool {
+	for index := range r.operations {
+		o := &r.operations[index]
 		if o.state != stateSettled || o.result.Status != frontend.StatusOK {
 			return false
 		}
@@ -112,14 +113,15 @@ func isReady(group *reply) bool {
 	return true
 }
 
-// findFailure returns the error that replaces the whole group, or nil.
-func findFailure(group *reply) *frontend.Result {
-	if definition := group.definition; definition != nil && definition.hasErrorPerKey() {
+// findFailure returns the error that replaces the whole reply, or nil.
+func findFailure(r *reply) *frontend.Result {
+	if definition := r.definition; definition != nil && definition.hasErrorPerKey() {
 		return nil
 	}
 	var failure *frontend.Result
 	appliedCount := 0
-	for o := range group.iterateOperations(group.lastInGroup) {
+	for index := range r.operations {
+		o := &r.operations[index]
 		switch result := &o.result; {
 		case result.Status == frontend.StatusUnknown:
 			return result
@@ -132,14 +134,15 @@ func findFailure(group *reply) *frontend.Result {
 	if failure != nil && appliedCount > 0 {
 		return &frontend.Result{
 			Status: frontend.StatusUnknown,
-			Reason: fmt.Sprintf("only %d of %d deletes were applied: %s", appliedCount, len(group.operations), failure.Reason),
+			Reason: fmt.Sprintf("only %d of %d deletes were applied: %s", appliedCount, len(r.operations), failure.Reason),
 		}
 	}
 	return failure
 }
 
-func hasDroppedValue(group *reply) bool {
-	for o := range group.iterateOperations(group.lastInGroup) {
+func hasDroppedValue(r *reply) bool {
+	for index := range r.operations {
+		o := &r.operations[index]
 		if o.state == stateDropped {
 			return true
 		}
@@ -147,21 +150,21 @@ func hasDroppedValue(group *reply) bool {
 	return false
 }
 
-// abandonGroup removes the first group, whose operations all have results, without sending it.
-func (p *pipeline) abandonGroup(group *reply) {
-	for o := range group.iterateOperations(group.lastInGroup) {
+// abandonReply removes the first reply, whose operations all have results, without sending it.
+func (p *pipeline) abandonReply(r *reply) {
+	for index := range r.operations {
+		o := &r.operations[index]
 		o.needsValue = false
 	}
-	for o := range group.iterateOperations(group.lastInGroup) {
+	for index := range r.operations {
+		o := &r.operations[index]
 		if o.state == stateDropped {
 			o.state = stateFinished
 			p.settleChain(o)
 		}
 		p.releaseValue(o)
 	}
-	for end := group.lastInGroup.next; p.replies.head != end; {
-		p.popReply()
-	}
+	p.popReply()
 }
 
 // reloadValues reads dropped values again, into memory that it reserves first.
@@ -172,7 +175,7 @@ func (p *pipeline) abandonGroup(group *reply) {
 func (p *pipeline) reloadValues() executionStatus {
 	head, windowBytes := p.replies.head, 0
 	p.reloadedAt = p.loop.readClock()
-	for o := range head.iterateOperations(nil) {
+	for o := range head.iterateOperations() {
 		if o.state != stateDropped {
 			continue
 		}
@@ -183,7 +186,7 @@ func (p *pipeline) reloadValues() executionStatus {
 		case p.mailbox.isClosed:
 			p.refuseDropped(o, &shutdownRefusal)
 			continue
-		case isNext || o.reply.group == head && !head.isStarted && windowBytes <= smallReplyBytes:
+		case isNext || o.reply == head && !head.isStarted && windowBytes <= smallReplyBytes:
 			if outcome := p.memory.reserveRequired(&p.memory.reads, extraBytes); outcome == reservationStarved {
 				return statusStarved
 			} else if outcome != reservationGranted {
@@ -194,7 +197,7 @@ func (p *pipeline) reloadValues() executionStatus {
 			return statusContinue
 		}
 		o.reservedBytes += extraBytes
-		o.reply.group.pendingCount++
+		o.reply.pendingCount++
 		p.submitOperation(o)
 	}
 	return statusContinue

@@ -12,8 +12,10 @@ const (
 	compatibleVersion  = "7.2.4"
 	maxClientNameBytes = 128
 
-	cachingWithoutMultiReply = "-ERR CLIENT CACHING YES must be followed by MULTI, with a PTTL for each key: " +
-		"Lodestar sends no invalidations, so a client must not keep a value for a TTL of its own\r\n"
+	// cachingReply rejects each read after CLIENT CACHING YES. Such a client gives the reply to callers that
+	// arrive after the request, however late, so no reply is known to be fresh for them.
+	cachingReply = "-ERR reads after CLIENT CACHING YES are not supported, because a cached or shared reply can be stale; " +
+		"disable client-side caching (in rueidis and valkey-go, set DisableCache)\r\n"
 )
 
 var pongReply = []byte("+PONG\r\n")
@@ -125,7 +127,7 @@ func (c *connection) handleClient(arguments [][]byte) []byte {
 	return explainSubcommand("CLIENT", subcommand, "ID, GETNAME, SETNAME, SETINFO, TRACKING or CACHING")
 }
 
-// handleTracking accepts only the mode in which PTTL can stop a client from caching.
+// handleTracking accepts only the mode in which a client announces each read that it would cache.
 func (c *connection) handleTracking(arguments [][]byte) []byte {
 	switch {
 	case len(arguments) == 1 && isKeyword(arguments[0], "OFF"):

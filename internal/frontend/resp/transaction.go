@@ -15,8 +15,7 @@ type transaction struct {
 	replies       replyQueue
 	reservedBytes int
 	hasFailed     bool
-	// isCaching follows CLIENT CACHING YES. Such a client also gives the reply to callers
-	// that arrive after the request, so a value may not have aged before it: reads are strict.
+	// isCaching follows CLIENT CACHING YES, and rejects each command.
 	isCaching bool
 }
 
@@ -62,13 +61,15 @@ func (c *connection) failTransaction() {
 }
 
 func (c *connection) queueInTransaction(definition *command, arguments [][]byte, options readOptions, size int) executionStatus {
+	if c.transaction.isCaching {
+		return c.rejectCommand(size, []byte(cachingReply))
+	}
 	if !definition.isRead() && definition.name != "ping" && definition.name != "echo" {
 		return c.rejectCommand(size, appendErrorf(nil,
 			"ERR MULTI accepts only reads, because Lodestar has no transactions; send '%s' in a plain pipeline (in redis-py, pipeline(transaction=False))",
 			definition.name))
 	}
 	if !c.transaction.hasFailed {
-		options.isStrict = options.isStrict || c.transaction.isCaching
 		r, outcome := c.newQueuedReply(definition, arguments, options)
 		if outcome != reservationGranted {
 			return c.deferOrRefuse(outcome, size)
@@ -98,9 +99,8 @@ func (c *connection) newQueuedReply(definition *command, arguments [][]byte, opt
 }
 
 // executeTransaction starts the queued commands. As in Redis, a command's error is its element of the reply.
-// A caching transaction is one group instead: rueidis releases the callers that wait for an MGET only if EXEC itself fails.
 func (c *connection) executeTransaction(w *workspace) {
-	header := c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
+	c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
 	for queued := &c.transaction.replies; queued.head != nil; {
 		r := queued.pop()
 		w.keys = w.keys[:0]
@@ -108,11 +108,7 @@ func (c *connection) executeTransaction(w *workspace) {
 			w.keys = append(w.keys, r.operations[index].request.Key)
 		}
 		w.lookup.reset(w.lookup.receivedAt, w.keys)
-		group := r
-		if c.transaction.isCaching {
-			group = header
-		}
-		c.pipeline.startReply(r, group, &w.lookup)
+		c.pipeline.startReply(r, &w.lookup)
 	}
 	c.transaction = nil
 }

@@ -9,8 +9,10 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
 
-	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/examples/go/connect"
 )
+
+const cachingError = "set DisableCache"
 
 // checkNothingIsCached changes a key between reads. Each read must return its current
 // value, or an error that contains allowedError if that is not empty.
@@ -47,7 +49,7 @@ func TestScriptingClientsCacheNothing(t *testing.T) {
 func TestGoRedisCachesNothing(t *testing.T) {
 	isCacheable := func(string, []string) bool { return true }
 	for mode, allowedError := range map[redis.TrackingMode]string{
-		redis.TrackingModePlain: "", redis.TrackingModeOptOut: "", redis.TrackingModeOptIn: "must be followed by MULTI",
+		redis.TrackingModePlain: "", redis.TrackingModeOptOut: "", redis.TrackingModeOptIn: cachingError,
 	} {
 		server, config := startFaultyServer(t, false), &redis.ClientSideCacheConfig{MaxEntries: 10}
 		addresses := server.endpoint.Addresses
@@ -75,15 +77,21 @@ func TestRueidisCachesNothing(t *testing.T) {
 		requireNoError(t, err)
 		defer client.Close()
 		buildGet := func() rueidis.Cacheable { return client.B().Get().Key("key").Cache() }
-		checkNothingIsCached(t, server, "", func() (any, error) { return client.DoCache(ctx, buildGet(), time.Hour).ToAny() })
-		checkNothingIsCached(t, server, "", func() (any, error) { return client.DoMultiCache(ctx, rueidis.CT(buildGet(), time.Hour))[0].ToAny() })
-		checkNothingIsCached(t, server, "", func() (any, error) {
+		checkNothingIsCached(t, server, cachingError, func() (any, error) { return client.DoCache(ctx, buildGet(), time.Hour).ToAny() })
+		checkNothingIsCached(t, server, cachingError, func() (any, error) { return client.DoMultiCache(ctx, rueidis.CT(buildGet(), time.Hour))[0].ToAny() })
+		checkNothingIsCached(t, server, cachingError, func() (any, error) {
 			values, err := client.DoCache(ctx, client.B().Mget().Key("key", "{key}absent").Cache(), time.Hour).AsStrSlice()
 			return strings.Join(values, ""), err
 		})
-		checkNothingIsCached(t, server, "must be followed by MULTI", func() (any, error) {
+		checkNothingIsCached(t, server, cachingError, func() (any, error) {
 			return client.DoCache(ctx, buildGet().ToStaticTTL(), time.Hour).ToAny()
 		})
+
+		documented, err := connect.NewRueidis(makeSettings(t, variant{IsCluster: isCluster, Protocol: 3}, server.endpoint))
+		requireNoError(t, err)
+		defer documented.Close()
+		checkNothingIsCached(t, server, "", func() (any, error) { return documented.DoCache(ctx, buildGet(), time.Hour).ToAny() })
+		checkNothingIsCached(t, server, "", func() (any, error) { return client.Do(ctx, client.B().Get().Key("key").Build()).ToAny() })
 
 		option.ClientTrackingOptions = []string{"BCAST"}
 		if _, err := rueidis.NewClient(option); err == nil || !strings.Contains(err.Error(), "disable client-side caching") {
@@ -92,21 +100,28 @@ func TestRueidisCachesNothing(t *testing.T) {
 	}
 }
 
-// Concurrent DoCache calls share a request, so a value that was almost 2 s old at
-// the first call would be too old for the last.
-func TestRueidisSharedReadStartsFromACurrentValue(t *testing.T) {
+// rueidis gives the reply of one DoCache to each caller that arrives before that reply, however late it is.
+func TestRueidisLateCallerGetsNoReplacedValue(t *testing.T) {
 	server, ctx := startFaultyServer(t, false), t.Context()
-	server.node.Put("key", "replaced")
-	server.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
-		return frontend.Result{Status: frontend.StatusOK, Exists: true, Version: 2, Value: []byte("current")}, request.IsStrict
-	})
+	server.node.Put("key", delayedValue)
 	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: server.endpoint.Addresses})
 	requireNoError(t, err)
 	defer client.Close()
-	if value, err := client.DoCache(ctx, client.B().Get().Key("key").Cache(), time.Hour).ToString(); value != "current" {
-		t.Errorf("GET = %q with error %v, expected the value of a strict read", value, err)
+	read := func() (string, error) {
+		return client.DoCache(ctx, client.B().Get().Key("key").Cache(), time.Hour).ToString()
 	}
-	if values, err := client.DoCache(ctx, client.B().Mget().Key("key").Cache(), time.Hour).AsStrSlice(); strings.Join(values, "") != "current" {
-		t.Errorf("MGET = %q with error %v, expected the value of a strict read", values, err)
+	firstEnded := make(chan struct{})
+	go func() {
+		defer close(firstEnded)
+		_, _ = read() // Only the later call is judged.
+	}()
+	select {
+	case <-server.delayStarted:
+	case <-firstEnded:
+	}
+	server.node.Put("key", "current")
+	time.Sleep(2 * time.Second)
+	if value, err := read(); value != "current" && (err == nil || !strings.Contains(err.Error(), cachingError)) {
+		t.Errorf("DoCache 2 s after the write = %q with error %v, expected the current value or an error that names DisableCache", value, err)
 	}
 }

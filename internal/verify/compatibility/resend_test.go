@@ -3,19 +3,27 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
-const faultyValue = "faulty-value"
+const (
+	faultyValue = "faulty-value"
+	// A reply that contains delayedValue is sent after replyDelay.
+	delayedValue = "delayed-value"
+	replyDelay   = 3 * time.Second
+)
 
 // faultyServer is the RESP server over a fake node. It applies the first write of
 // faultyValue, and then closes that connection or sends nothing more on it.
@@ -26,6 +34,7 @@ type faultyServer struct {
 	isHanging          bool
 	writeCount         atomic.Int64
 	hasFired, hasRESP3 atomic.Bool
+	delayStarted       chan struct{}
 }
 
 func startFaultyServer(t *testing.T, isHanging bool) *faultyServer {
@@ -33,7 +42,7 @@ func startFaultyServer(t *testing.T, isHanging bool) *faultyServer {
 	requireNoError(t, err)
 	address := listener.Addr().String()
 	s := &faultyServer{
-		Listener: listener, isHanging: isHanging, endpoint: endpoint{Addresses: []string{address}},
+		Listener: listener, delayStarted: make(chan struct{}, 1), isHanging: isHanging, endpoint: endpoint{Addresses: []string{address}},
 		node: frontendtest.NewNode(wire.Member{Name: "node", Region: "r0", RESPAddr: address}),
 	}
 	s.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
@@ -68,6 +77,10 @@ func (c *faultyConn) Write(data []byte) (int, error) {
 	if c.server.writeCount.Load() > 0 && bytes.Contains(data, []byte("+OK")) && !c.server.hasFired.Swap(true) {
 		c.isFaulty.Store(true)
 	}
+	if bytes.Contains(data, []byte(delayedValue)) {
+		c.server.delayStarted <- struct{}{}
+		time.Sleep(replyDelay)
+	}
 	if bytes.Contains(data, []byte("proto\r\n:3")) {
 		c.server.hasRESP3.Store(true)
 	}
@@ -81,16 +94,20 @@ func (c *faultyConn) Write(data []byte) (int, error) {
 }
 
 // countWrites returns how often a write whose reply is lost was applied, and the error that its caller got.
-func countWrites(t *testing.T, v variant, isHanging bool) (int64, error) {
+func countWrites(t *testing.T, v variant, isHanging, isPipelined bool) (int64, error) {
 	server := startFaultyServer(t, isHanging)
 	client := startDriver(t, v, server.endpoint)
 	client.expectReply(t, "OK", "set", "key", "first")
 	if hasRESP3 := server.hasRESP3.Load(); hasRESP3 != (v.Protocol == 3) {
 		t.Errorf("RESP3 was negotiated = %v, expected protocol %d", hasRESP3, v.Protocol)
 	}
-	_, err := client("set", "key", faultyValue)
+	operation, arguments := "set", []string{faultyValue, faultyValue}
+	if isPipelined {
+		operation, arguments = "pipeline", []string{faultyValue, "{" + faultyValue + "}other"}
+	}
+	_, err := client(operation, arguments...)
 	// A client may resend when it reconnects, so the count follows two more operations.
-	client.expectReply(t, faultyValue, "get", "key")
+	client.expectReply(t, faultyValue, "get", faultyValue)
 	client.expectReply(t, "OK", "set", "key", "last")
 	return server.writeCount.Load(), err
 }
@@ -99,7 +116,7 @@ func TestDocumentedSettingsNeverResendAWrite(t *testing.T) {
 	for name, isHanging := range map[string]bool{"disconnect": false, "hang": true} {
 		t.Run(name, func(t *testing.T) {
 			runConcurrently(t, listVariants(allClients, profileDocumented), func(t *testing.T, v variant) {
-				if writeCount, err := countWrites(t, v, isHanging); writeCount != 1 || err == nil {
+				if writeCount, err := countWrites(t, v, isHanging, false); writeCount != 1 || err == nil {
 					t.Errorf("write count = %d with error %v, expected 1 with an error", writeCount, err)
 				}
 			})
@@ -107,11 +124,41 @@ func TestDocumentedSettingsNeverResendAWrite(t *testing.T) {
 	}
 }
 
-// TestDefaultSettingsResendAWrite shows that the documented settings are needed.
+func TestDocumentedSettingsNeverResendAPipeline(t *testing.T) {
+	for name, isHanging := range map[string]bool{"disconnect": false, "hang": true} {
+		t.Run(name, func(t *testing.T) {
+			runConcurrently(t, listVariants(libraries, profileDocumented), func(t *testing.T, v variant) {
+				if writeCount, err := countWrites(t, v, isHanging, true); writeCount != 1 || err == nil {
+					t.Errorf("write count = %d with error %v, expected 1 with an error", writeCount, err)
+				}
+			})
+		})
+	}
+}
+
+// TestDefaultSettingsResendAWrite shows that the documented settings are needed. The server receives
+// the same input as from a caller that repeats its write, so it must apply both.
 func TestDefaultSettingsResendAWrite(t *testing.T) {
 	runConcurrently(t, listVariants([]string{"go-redis", "redis-py", "ioredis"}, profileDefault), func(t *testing.T, v variant) {
-		if writeCount, err := countWrites(t, v, false); writeCount != 2 {
-			t.Errorf("write count = %d with error %v, expected 2; update docs/clients.md", writeCount, err)
+		writeCount, err := countWrites(t, v, false, false)
+		if writeCount != 2 {
+			t.Fatalf("write count = %d with error %v, expected 2; update docs/clients.md and the README's known issues", writeCount, err)
 		}
+		knownissue.ExpectFailure(t, fmt.Errorf("one call was applied %d times", writeCount))
 	})
+}
+
+// Without resends, only the pipeline's own refresh of the slot map leads to another node.
+func TestRedisPyPipelinesLeaveAHungNode(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, false)
+	client := startDriver(t, variant{client: "redis-py", IsCluster: true, Protocol: 3, Profile: profileDocumented}, f.writer)
+	var keys []string
+	for index := range trafficKeyCount {
+		keys = append(keys, fmt.Sprint("pipelined:", index))
+	}
+	client.expectReply(t, keys, "pipeline", keys...)
+	requireNoError(t, f.nodes[0].Pause())
+	defer func() { requireNoError(t, f.nodes[0].Resume()) }()
+	client.expectReply(t, keys, "pipeline", keys...)
 }
