@@ -58,3 +58,17 @@ func (n fillHost) ScheduleTick() { n.scheduleTick() }
 func (n fillHost) GetPeerName(p *fill.Peer) string {
 	return n.GetPlacement().Nodes[slices.Index(n.membership.peers, p)].Name
 }
+
+func (n fillHost) SelectRelay(spread uint64, isUsable func(*fill.Peer) bool) (remote *fill.Peer) {
+	peers := n.membership.peers
+	for offset := range peers {
+		switch p := peers[(spread+uint64(offset))%uint64(len(peers))]; {
+		case !isUsable(p):
+		case p.Link.GetAddress().Region == n.options.Member.Region:
+			return p
+		case remote == nil:
+			remote = p
+		}
+	}
+	return remote
+}

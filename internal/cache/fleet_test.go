@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -41,6 +42,8 @@ type testFleet struct {
 	transferRate int64
 	// otherLogs precede the backend in the log replicas of the nodes that start.
 	otherLogs []rpc.Address
+	// admission, unless zero, replaces the backend as the admission server of the nodes that start.
+	admission rpc.Address
 }
 
 type testNode struct {
@@ -89,7 +92,7 @@ func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	node.process.Do(func() {
 		node.Node, err = New(node.process, Options{
 			Member: member, PartitionCount: testPartitionCount,
-			Origin: backendAddress, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{backendAddress},
+			Origin: backendAddress, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{cmp.Or(f.admission, backendAddress)},
 			Memory: plan, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 			OnFatal: func(err error) { f.Fatal(err) },

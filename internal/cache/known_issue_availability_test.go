@@ -67,13 +67,6 @@ func TestConstantlyWrittenKeyIsReadableWithSlowOrigin(t *testing.T) {
 	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkAnswered())
 }
 
-func TestRegionBypassesOwnerWithoutLog(t *testing.T) {
-	f := startFleetWithProduct(t, 1)
-	f.backend.withoutHeads = []string{"r0-0"}
-	f.run(15 * time.Second)
-	knownissue.ExpectFailure(t, f.nodes["r0-1"].get(priceKey).checkAnswered())
-}
-
 func TestNodeLoadsExportOfPartitionGainedAfterStart(t *testing.T) {
 	f := startFleet(t, 1)
 	f.writeUnseen(priceKey)

@@ -67,6 +67,7 @@ func TestKeyThatOnlyAnOwnerWithoutAHeadHoldsIsMarkedStale(t *testing.T) {
 	f.writeUnseen(catalogKey)
 	f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceOrigin)
 	f.isolateOwner()
+	f.backend.refusesFetches = true
 	f.nodes["r0-1"].get(catalogKey).expectValue(1, true)
 	f.expectOriginReads(1)
 }

@@ -153,7 +153,8 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 	switch {
 	case f.state == stateFinished:
 		return
-	case reply.Status == wire.FetchRefused && sent.Mode == wire.FetchForward && reply.Reason == ReasonNoHead && m.bypassOwner(f):
+	case m.canBypassOwner(sent, reply):
+		f.keepStaleEntry(fetched)
 	case reply.RefusalCode == uint8(frontend.RefusalInvalidKey):
 		m.refuseFill(f, frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalInvalidKey, Reason: reply.Reason, RetryAfter: reply.RetryAfter}, nil)
 	case reply.Status == wire.FetchRefused || reply.Status == wire.FetchDeclined && !m.skipAdmission(f, sent.peer):

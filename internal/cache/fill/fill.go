@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,8 +38,9 @@ type Fill struct {
 	// setIndex is its index in a fillSet.
 	setIndex int32
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
-	isRefresh        bool
-	hasBypassedOwner bool
+	isRefresh bool
+	// staleEntry came with the refusal of an owner that the fill has bypassed.
+	staleEntry *Observation
 
 	// storage backs the slices and the first fetch, so that a fill with one waiter
 	// and one fetch is one allocation.
@@ -196,7 +198,7 @@ func (m *Manager) refuseWaiters(f *Fill, limit clock.Instant, refusal frontend.R
 	var lastKnown *Answer
 	if local, isResident := m.host.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
 		lastKnown = &Answer{Observation: local}
-	} else if fetched != nil {
+	} else if fetched = cmp.Or(fetched, m.getStaleEntry(f)); fetched != nil {
 		lastKnown = &Answer{Observation: *fetched}
 	}
 	m.removeWaiters(f, func(w *Waiter) bool {

@@ -42,6 +42,8 @@ type Host interface {
 	ScheduleTick()
 	GetPlacement() *placement.Map
 	GetPeerName(p *Peer) string
+	// SelectRelay returns a usable node, of this region if there is one, or nil. spread selects among them.
+	SelectRelay(spread uint64, isUsable func(*Peer) bool) *Peer
 }
 
 // Options configures a Manager.

@@ -37,6 +37,7 @@ type route struct {
 	admissionPosition int
 	// isAdmitted is set once the round has passed the node's missLimit.
 	isAdmitted bool
+	hasRelayed bool
 }
 
 // possibleHolder is the strongest sign in a round that an owner may hold the key, or 0.
@@ -85,6 +86,7 @@ const (
 	stepLookUpNearest
 	stepLookUpAll
 	stepFetchFromOrigin
+	stepRelay
 	stepRestartRound
 	stepRefuse
 )
@@ -139,7 +141,8 @@ func (m *Manager) advanceFill(f *Fill) {
 // takeStep reports false if it skipped every target of next as throttled.
 func (m *Manager) takeStep(f *Fill, next step) bool {
 	switch next.kind {
-	case stepForward:
+	case stepForward, stepRelay:
+		f.route.hasRelayed = next.kind == stepRelay
 		// An owner that is slow has not failed, so its load does not move to other regions (I9).
 		if !m.queryOwner(f, next.target, wire.FetchForward) {
 			m.refuseFill(f, m.host.MakeRefusal(ReasonOverloaded, 0), nil)
@@ -271,9 +274,11 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 	case f.route.possibleHolder == holderBusy, f.route.possibleHolder == holderRestoring && !isNewKey,
 		!m.isNewToFleet(f) && (f.hasSlowOwner() || m.shouldAwaitStalledOwner(f)):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
-	default:
-		return m.planOriginFetch(f)
 	}
+	if next := m.planOriginFetch(f); next.kind != stepRefuse {
+		return next
+	}
+	return m.planRelay(f)
 }
 
 // shouldAwaitRestore reports whether f should wait for its partition's snapshot instead
@@ -281,18 +286,6 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 // each restart would refuse the node's keys for as long as the snapshots take to load.
 func (m *Manager) shouldAwaitRestore(f *Fill) bool {
 	return len(m.host.GetPlacement().Regions) > 1 || f.partition.GetState() != coverage.StateLoading || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
-}
-
-// bypassOwner continues f with the other regions after its region's owner has refused
-// it for lack of a head, and reports whether it did. It does so once, so that a key
-// that no other region holds still gets the owner's refusal or marked-stale value.
-func (m *Manager) bypassOwner(f *Fill) bool {
-	if f.hasBypassedOwner || !m.log.HasRecentHead() || m.findNearestOwner(f) == nil {
-		return false
-	}
-	f.hasBypassedOwner = true
-	f.route.recordLookup(wire.FetchBusy)
-	return true
 }
 
 // canQueryPeer reports whether candidate is responsive and has not been asked in this round.

@@ -15,6 +15,8 @@ func (m *Manager) TraceRoute(isResident bool, request *status.ExplainRequest) (s
 		switch next := m.planStep(f, isResident); next.kind {
 		case stepForward:
 			return append(steps, status.Step{Action: status.ActionForward, Target: m.host.GetPeerName(next.target), Reason: "that node owns the key in this region"})
+		case stepRelay:
+			return append(steps, status.Step{Action: status.ActionForward, Target: m.host.GetPeerName(next.target), Reason: "this node reaches no admission server"})
 		case stepLookUpNearest, stepLookUpAll:
 			name := m.host.GetPeerName(next.target)
 			lookup := findLookupStatus(request.Lookups[name])
