@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // startHold returns a read of key, whose fill of version 1 holds the invalidation of version 2.
@@ -90,4 +91,33 @@ func TestEntryInRefusalIsNotMarkedStaleAfterItsInvalidation(t *testing.T) {
 	f := startFleet(t, 1)
 	editMessages(f, func(reply *wire.FetchReply) { reply.Status, reply.Evidence.Age = wire.FetchRefused, 5*time.Second })
 	startHold(f, catalogKey, 100*time.Millisecond).expectStatus(frontend.StatusRefused)
+}
+
+func TestConstantlyWrittenKeyIsReadableWithSlowOrigin(t *testing.T) {
+	for _, test := range []struct{ latency, writeInterval time.Duration }{
+		{300 * time.Millisecond, 20 * time.Millisecond}, {900 * time.Millisecond, 20 * time.Millisecond}, {480 * time.Millisecond, 260 * time.Millisecond},
+	} {
+		f := startFleet(t, 1)
+		f.backend.originLatency = test.latency
+		rpc.Repeat(f.backend.env, test.writeInterval, func() { f.writeUnseen(priceKey) })
+		for range 10 {
+			f.nodes["r0-0"].get(priceKey).expectStatus(frontend.StatusOK)
+			f.run(300 * time.Millisecond)
+		}
+	}
+}
+
+func TestExtendedHoldKeepsOtherKeysFresh(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.writeUnseen(priceKey)
+	f.backend.originLatency = 5 * time.Second
+	rpc.Repeat(f.backend.env, 20*time.Millisecond, func() { f.writeUnseen(priceKey) })
+	for range 100 {
+		f.run(50 * time.Millisecond)
+		f.nodes["r0-0"].get(priceKey)
+		if age := f.nodes["r0-0"].process.Now().Sub(f.nodes["r0-0"].partitions[pricePartition].GetProof()); age > 1350*time.Millisecond {
+			t.Fatalf("the proof is %v old, expected at most 1.35s", age)
+		}
+		f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceLocal)
+	}
 }

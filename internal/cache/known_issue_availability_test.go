@@ -8,17 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/verify/knownissue"
 )
-
-func (c *call) checkAnswered() error {
-	if c.wait().Status != frontend.StatusOK {
-		return fmt.Errorf("the read of %s was refused: %s", c.key, c.Reason)
-	}
-	return nil
-}
 
 func (c *call) checkCached() error {
 	if c.expectStatus(frontend.StatusOK).Source == frontend.SourceOrigin {
@@ -58,13 +50,6 @@ func TestRefilledNodeDonatesWhileThirdOwnerIsDown(t *testing.T) {
 		f.run(20 * time.Second)
 	}
 	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkCached())
-}
-
-func TestConstantlyWrittenKeyIsReadableWithSlowOrigin(t *testing.T) {
-	f := startFleet(t, 1)
-	f.backend.originLatency = 400 * time.Millisecond
-	rpc.Repeat(f.backend.env, 20*time.Millisecond, func() { f.writeUnseen(priceKey) })
-	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkAnswered())
 }
 
 func TestNodeLoadsExportOfPartitionGainedAfterStart(t *testing.T) {

@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 )
 
-// MaxHoldDuration is how long a plain invalidation waits for its key's fill.
-const MaxHoldDuration = 250 * time.Millisecond
+const (
+	// holdDuration is how long a plain invalidation waits for its key's fill, unless the hold is extended.
+	holdDuration = 250 * time.Millisecond
+	// maxHeldProofAge ends any hold in time for the partition's other keys to stay fresh.
+	maxHeldProofAge = freshness.Bound - 600*time.Millisecond
+)
 
 // heldInvalidation stands for one or more unapplied plain invalidations of a
 // key. Without the hold, every fill of a constantly written key would be
@@ -18,7 +23,8 @@ const MaxHoldDuration = 250 * time.Millisecond
 type heldInvalidation struct {
 	firstIndex, lastIndex keyspace.Index
 	version               keyspace.Version
-	releaseAt             clock.Instant
+	// releaseAt moves to at most proofDeadline, when the proof before firstIndex reaches maxHeldProofAge.
+	releaseAt, proofDeadline clock.Instant
 }
 
 // HoldInvalidation reports whether it deferred record.
@@ -37,12 +43,27 @@ func (m *Manager) HoldInvalidation(id keyspace.Partition, record *keyspace.Recor
 		if _, isResident := m.host.ObserveLocal(p.Partition, f.hash, f.key); isResident {
 			return false
 		}
-		f.held = &heldInvalidation{firstIndex: record.Index, releaseAt: m.env.Now().Add(MaxHoldDuration)}
+		proofs := m.log.GetProofs(record.Index - 1)
+		f.held = &heldInvalidation{
+			firstIndex: record.Index, releaseAt: m.env.Now().Add(holdDuration),
+			proofDeadline: max(proofs.Complete, proofs.Partial).Add(maxHeldProofAge),
+		}
 		p.setHolders(append(p.holders, f))
 		m.wakeFillBy(f, f.held.releaseAt)
 	}
 	f.held.lastIndex, f.held.version = record.Index, record.Version
 	return true
+}
+
+// extendOrReleaseHold runs at the releaseAt of the invalidation that f holds. If the key was written
+// repeatedly during f, another fetch would be overtaken too, so the hold awaits the one in flight.
+func (m *Manager) extendOrReleaseHold(f *Fill) {
+	isWrittenRepeatedly := f.held.lastIndex > f.held.firstIndex || f.Fence.GetVersion() > 0
+	if isWrittenRepeatedly && m.env.Now() < f.held.proofDeadline && slices.ContainsFunc(f.fetches, (*fetch).isInFlight) {
+		f.held.releaseAt = f.held.proofDeadline
+		return
+	}
+	m.ReleaseInvalidation(f)
 }
 
 // ReleaseInvalidation applies the invalidation that f holds, if any.

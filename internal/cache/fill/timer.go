@@ -53,7 +53,7 @@ func (m *Manager) wakeFill(f *Fill) {
 	}
 	now := m.env.Now()
 	if f.held != nil && now >= f.held.releaseAt {
-		m.ReleaseInvalidation(f)
+		m.extendOrReleaseHold(f)
 	}
 	if len(f.waiters) > 0 && now >= f.demand.firstDeadline {
 		m.refuseWaiters(f, now, m.makeTimeoutRefusal(f), nil)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/cache/filters"
+	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/existence"
@@ -24,8 +25,8 @@ const (
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
 	maxChunksPerTurn  = 2
 	maxQueuedRequests = 1024
-	// donorLogTimeout is how long a request waits for the log to reach its required index.
-	donorLogTimeout = time.Second
+	// donorLogTimeout is how long a request waits for the log to reach its required index. It exceeds any hold of an invalidation.
+	donorLogTimeout = freshness.Bound
 )
 
 // DonorOptions connects a Donor to its node.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -14,9 +13,14 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-// holdTimeout is the 250 ms for which a plain invalidation may wait for its key's
-// fill, and two of the node's ticks.
-const holdTimeout = 270 * time.Millisecond
+const (
+	// holdDuration is how long a plain invalidation may wait for its key's fill. If the key
+	// is being fetched at its end, the invalidation may wait until extendedHoldDuration.
+	holdDuration         = 250 * time.Millisecond
+	extendedHoldDuration = 1300 * time.Millisecond
+	// holdMargin is two of the node's ticks.
+	holdMargin = 20 * time.Millisecond
+)
 
 // cacheNode is a running cache node.
 type cacheNode struct {
@@ -27,7 +31,7 @@ type cacheNode struct {
 
 // observer infers from a cache node's messages which records it has applied. A
 // record of the current subscription is applied on delivery, with two exceptions:
-//   - A plain invalidation whose key is being fetched may be held until holdTimeout.
+//   - A plain invalidation whose key is being fetched may be held, as holdDuration describes.
 //   - A record that was committed before its partition was subscribed may be skipped.
 type observer struct {
 	subscription wire.Subscribe
@@ -35,6 +39,8 @@ type observer struct {
 	// past the log's head when the partition entered the subscription.
 	subscribedAt map[keyspace.Partition]keyspace.Index
 	fetches      map[uint64]observedFetch
+	// fetchEndCounts counts, for each key, the fetches that were answered or abandoned.
+	fetchEndCounts map[history.Key]int
 	// These are the logs of the latest map and head that the node has received.
 	mapLogID, headLogID keyspace.LogID
 }
@@ -90,7 +96,11 @@ func (c *observedConn) Send(message wire.Message) {
 }
 
 func (c *observedConn) Close() {
-	maps.DeleteFunc(c.node.fetches, func(_ uint64, fetch observedFetch) bool { return fetch.conn == c })
+	for id, fetch := range c.node.fetches {
+		if fetch.conn == c {
+			c.node.endFetch(id)
+		}
+	}
 	c.Conn.Close()
 }
 
@@ -118,9 +128,15 @@ func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 	c.handler.HandleMessage(c, message)
 }
 
+func (n *cacheNode) endFetch(id uint64) observedFetch {
+	fetch := n.fetches[id]
+	delete(n.fetches, id)
+	n.fetchEndCounts[fetch.key]++
+	return fetch
+}
+
 func (n *cacheNode) observeFetchReply(reply *wire.FetchReply) {
-	fetch := n.fetches[reply.ID]
-	delete(n.fetches, reply.ID)
+	fetch := n.endFetch(reply.ID)
 	n.count([...]string{
 		wire.FetchHit: "fetch: hit", wire.FetchMiss: "fetch: miss", wire.FetchBusy: "fetch: busy", wire.FetchRefused: "fetch: refused",
 		wire.FetchWarmMiss: "fetch: miss", wire.FetchRefillMiss: "fetch: miss", wire.FetchRestoring: "fetch: restoring", wire.FetchDeclined: "fetch: declined",
@@ -198,14 +214,31 @@ func (n *cacheNode) isFetching(key history.Key) bool {
 	return false
 }
 
-// applyAfterHold marks record as applied once the node has run for holdTimeout without a pause.
+// applyAfterHold marks record as applied once its hold has ended. That may have been extended if the
+// key was being fetched within holdMargin of holdDuration, or if the node has paused.
 func (n *cacheNode) applyAfterHold(key history.Key, record appliedRecord) {
 	faultCount := n.process.faultCount
-	n.process.After(holdTimeout, func() {
+	n.process.After(holdDuration-holdMargin, func() {
+		endCount := n.fetchEndCounts[key]
+		n.process.After(2*holdMargin, func() {
+			if n.process.faultCount == faultCount && n.fetchEndCounts[key] == endCount && !n.isFetching(key) {
+				n.markApplied(key, record)
+			} else {
+				n.count("record: its hold may be extended")
+				n.applyAfterDuration(extendedHoldDuration-holdDuration, key, record)
+			}
+		})
+	})
+}
+
+// applyAfterDuration marks record as applied once the node has run for duration without a pause.
+func (n *cacheNode) applyAfterDuration(duration time.Duration, key history.Key, record appliedRecord) {
+	faultCount := n.process.faultCount
+	n.process.After(duration, func() {
 		if n.process.faultCount == faultCount {
 			n.markApplied(key, record)
 		} else {
-			n.applyAfterHold(key, record)
+			n.applyAfterDuration(duration, key, record)
 		}
 	})
 }

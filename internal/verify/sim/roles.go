@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/placement/follower"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/history"
 )
 
 // wallEpoch is the wall-clock time at which every simulation starts.
@@ -103,7 +104,7 @@ func (f *fleet) startAdmission(p *process) {
 
 func (f *fleet) startCacheNode(p *process) {
 	m := p.machine
-	n := &cacheNode{server: f.newServer(p), observer: observer{fetches: map[uint64]observedFetch{}}}
+	n := &cacheNode{server: f.newServer(p), observer: observer{fetches: map[uint64]observedFetch{}, fetchEndCounts: map[history.Key]int{}}}
 	p.Do(func() {
 		var err error
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
