@@ -84,6 +84,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [connection-admission.md](connection-admission.md) | Idle connections locked out clients and writes |
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
+| [cut-off-owner-blocks-region.md](cut-off-owner-blocks-region.md) | An owner without the log or admission blocked its keys |
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
@@ -157,3 +158,4 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
 | [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
+| [written-key-starves-with-slow-origin.md](written-key-starves-with-slow-origin.md) | A constantly written key starved with a slow origin |
