@@ -112,6 +112,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
+| [periodic-discard-restarts-scan.md](periodic-discard-restarts-scan.md) | A periodic TRUNCATE restarted every scan of all families |
 | [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |
 | [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |

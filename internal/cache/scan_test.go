@@ -176,3 +176,21 @@ func TestOriginOfVersion1GetsNoScanRequest(t *testing.T) {
 	node.renewScan()
 	f.run(time.Second)
 }
+
+func TestScanOfAllFamiliesContinuesAfterFamilyDiscard(t *testing.T) {
+	f, node := startFleetWithUncachedPrice(t, 1)
+	restartCount := 0
+	f.serveScan(0, func(_ *wire.ScanRequest, chunk *wire.ScanChunk) { chunk.IsLast = false })
+	node.renewScan()
+	f.run(time.Second)
+	f.truncateFamily("banner")
+	f.run(100 * time.Millisecond)
+	f.serveScan(0, func(request *wire.ScanRequest, _ *wire.ScanChunk) {
+		if request.Position.PassID == 0 {
+			restartCount++
+		}
+	})
+	if families := node.completeScan().DiscardedFamilies; restartCount > 0 || !slices.Equal(families, []string{"banner"}) {
+		t.Fatalf("%d streams restarted and discarded families = %q, expected none and banner", restartCount, families)
+	}
+}

@@ -2,7 +2,10 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
@@ -11,8 +14,14 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-// renewalInterval is the pause between the rounds that renew a scan at each process.
-const renewalInterval = 250 * time.Millisecond
+const (
+	// renewalInterval is the pause between the rounds that renew a scan at each process.
+	renewalInterval = 250 * time.Millisecond
+	// maxRescanRestartCount is the number of restarts at which a family counts as discarded faster than it can be scanned.
+	maxRescanRestartCount = 3
+)
+
+var errRestartLimit = errors.New("the scan has reached its limit of restarts")
 
 // WarmOptions selects the rows with which WarmFleet fills the cache nodes.
 type WarmOptions struct {
@@ -25,7 +34,29 @@ type WarmOptions struct {
 }
 
 // WarmFleet scans each origin into its cache nodes, and returns once all have every row. It resumes an unfinished scan of the same family.
+// A family that is discarded during a scan of all families is then scanned again by itself.
 func (o *Operator) WarmFleet(ctx context.Context, options WarmOptions) (*WarmProgress, error) {
+	progress, err := o.runScans(ctx, options, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	for _, options.Family = range progress.discardedFamilies {
+		o.Progress.ReportNotice(fmt.Sprintf("Scanning %s again, because it was discarded during the scan.", status.DescribeFamily(options.Family)))
+		switch rescan, err := o.runScans(ctx, options, maxRescanRestartCount); {
+		case errors.Is(err, errRestartLimit):
+			progress.coldFamilies = append(progress.coldFamilies, options.Family)
+		case err != nil:
+			return nil, fmt.Errorf("the scan of all families has ended, but %s was discarded during it, and its own scan failed: %w", status.DescribeFamily(options.Family), err)
+		default:
+			progress.RowCount += rescan.RowCount
+			progress.evictionCount += rescan.evictionCount
+		}
+	}
+	return progress, progress.checkUpgraded()
+}
+
+// runScans runs one scan at each origin. It returns errRestartLimit once any has restarted maxRestartCount times.
+func (o *Operator) runScans(ctx context.Context, options WarmOptions, maxRestartCount int) (*WarmProgress, error) {
 	scans, err := o.planScans(options)
 	if err != nil {
 		return nil, err
@@ -43,11 +74,15 @@ func (o *Operator) WarmFleet(ctx context.Context, options WarmOptions) (*WarmPro
 		} else if err != nil {
 			return nil, err
 		}
+		previous := progress
 		progress = summarizeScans(scans)
+		progress.addDiscardedFamilies(previous.discardedFamilies) // A node that restarts forgets them.
 		idleTime := timer.observeCounts(time.Now(), progress.warmCounts)
 		switch {
 		case len(progress.unfinishedNodes) == 0:
-			return progress, progress.checkUpgraded()
+			return progress, nil
+		case slices.ContainsFunc(scans, func(scan *shardScan) bool { return scan.progress.RestartCount >= maxRestartCount }):
+			return nil, errRestartLimit
 		case options.Timeout > 0 && idleTime > options.Timeout:
 			return nil, progress.explainStop(fmt.Errorf("no progress for %v", options.Timeout))
 		}

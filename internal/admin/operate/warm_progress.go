@@ -31,6 +31,8 @@ type WarmProgress struct {
 	unfinishedNodes []string
 	// outdatedNodes names those of an earlier release.
 	outdatedNodes []string
+	// discardedFamilies is sorted. coldFamilies are those of them whose own scan kept restarting.
+	discardedFamilies, coldFamilies []string
 }
 
 // warmCounts changes with any progress.
@@ -62,7 +64,12 @@ func summarizeScans(scans []*shardScan) *WarmProgress {
 	return p
 }
 
+func (p *WarmProgress) addDiscardedFamilies(families []string) {
+	p.discardedFamilies = slices.Compact(slices.Sorted(slices.Values(append(p.discardedFamilies, families...))))
+}
+
 func (p *WarmProgress) addNode(node nodeScan) {
+	p.addDiscardedFamilies(node.DiscardedFamilies)
 	p.evictionCount += node.EvictionCount
 	text := node.name + " " + nodeScanTexts[node.State]
 	switch {
@@ -128,6 +135,9 @@ func (p *WarmProgress) String() string {
 	text := fmt.Sprintf("Scanned %s into %d cache nodes.", p.formatRows(), p.doneNodeCount)
 	if p.isResumed {
 		text = "Resumed an earlier scan. " + text
+	}
+	for _, family := range p.coldFamilies {
+		text += fmt.Sprintf(" Family %q is not warm, because it is discarded faster than it can be scanned.", family)
 	}
 	if p.evictionCount > 0 {
 		text += fmt.Sprintf(" They evicted or dropped %s entries meanwhile, so cache.memory does not hold every row.", humanize.Comma(int64(p.evictionCount)))

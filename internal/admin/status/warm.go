@@ -76,6 +76,8 @@ type NodeScan struct {
 	RowCount uint64 `json:"row_count"`
 	// EvictionCount includes the entries that found no room. It counts from the node's first request of the scan.
 	EvictionCount uint64 `json:"eviction_count"`
+	// DiscardedFamilies have lost their entries during a scan of all families, which continued. Each needs a scan of its own.
+	DiscardedFamilies []string `json:"discarded_families,omitempty"`
 }
 
 // DescribeFamily names the families that WarmRequest.Family selects.

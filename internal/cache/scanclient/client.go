@@ -7,6 +7,7 @@ package scanclient
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/fence"
@@ -89,6 +90,7 @@ type Client struct {
 	expiresAt clock.Instant
 	// earlierEvictionCount is the count before the scan.
 	earlierEvictionCount uint64
+	discardedFamilies    []string
 	partitions           []partition
 	streams              []*stream
 	// link is nil without a lease. It is not the link of writes, whose acknowledgements would wait behind chunks.
@@ -111,10 +113,10 @@ func (c *Client) RenewScan(request status.WarmRequest) (status.NodeScan, error) 
 	}
 	if request.ScanID != c.progress.ScanID {
 		clear(c.partitions)
-		c.streams = nil
+		c.streams, c.discardedFamilies = nil, nil
 		c.earlierEvictionCount = c.Host.CountEvictions()
 	}
-	c.progress = status.NodeScan{ScanID: request.ScanID, Family: request.Family, State: status.NodeScanWaiting}
+	c.progress = status.NodeScan{ScanID: request.ScanID, Family: request.Family, State: status.NodeScanWaiting, DiscardedFamilies: slices.Clone(c.discardedFamilies)}
 	c.progress.EvictionCount = c.Host.CountEvictions() - c.earlierEvictionCount
 	c.expiresAt = c.env.Now().Add(status.WarmLease)
 	if followed, isReady := c.Host.ListPartitions(); isReady {
@@ -174,12 +176,16 @@ func (c *Client) completePartition(id keyspace.Partition) {
 func (c *Client) GetFences(id keyspace.Partition) *fence.Set { return c.partitions[id].fences }
 
 // HandleDiscard reports that the partition has lost the entries of family, or all entries if that is empty.
+// A scan of all families continues, because a family that is discarded periodically would restart it for ever.
 func (c *Client) HandleDiscard(id keyspace.Partition, family []byte) {
 	p := &c.partitions[id]
 	if p.stream != nil {
 		c.endRequest(p.stream) // Its rows may precede the gap.
 	}
-	if len(family) > 0 && c.progress.Family != "" && string(family) != c.progress.Family {
+	if name := string(family); name != "" && name != c.progress.Family {
+		if c.progress.ScanID != 0 && c.progress.Family == "" && !slices.Contains(c.discardedFamilies, name) {
+			c.discardedFamilies = append(c.discardedFamilies, name)
+		}
 		return
 	}
 	if p.stream != nil {
