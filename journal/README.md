@@ -76,6 +76,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 
 | File | Subject |
 | --- | --- |
+| [aborted-exec-reply.md](aborted-exec-reply.md) | A rejected command in MULTI shifted phpredis's replies |
 | [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
 | [blocked-standard-error.md](blocked-standard-error.md) | A full or closed standard error hung or killed a process |

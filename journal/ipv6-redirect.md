@@ -6,6 +6,6 @@
 
 **Fix.** It has the host and the port without brackets.
 
-**Test.** `TestRedirectHasNoBracketsAroundAnIPv6Host`.
+**Test.** `TestRedirectHasNoBracketsAroundAnIPv6Host`, which fails on the released code.
 
 **Cost.** None known. Only valkey-cli was run against the new form.

@@ -73,8 +73,9 @@ var commandScripts = map[string][]string{
 	"failed transactions": {
 		"MULTI", "+OK", "GET hit", "+QUEUED", "GET busy", "+QUEUED", "GET miss", "+QUEUED", "EXEC", "[h -RETRYAFTER 40 over budget mm]",
 		"MULTI", "+OK", "MGET hit busy", "+QUEUED", "PING", "+QUEUED", "EXEC", "[-RETRYAFTER 40 over budget +PONG]",
-		"MULTI", "+OK", "SET k v", "-ERR MULTI accepts only reads...", "GET hit", "+QUEUED", "EXEC", "-EXECABORT ...", "GET k", "nil",
-		"MULTI", "+OK", "NOPE", "-ERR unknown ...", "EXEC", "-EXECABORT ...",
+		"MULTI", "+OK", "SET k v", "+QUEUED", "GET hit", "+QUEUED", "EXEC", "[-ERR MULTI accepts only reads... -ERR MULTI accepts only reads...]", "GET k", "nil",
+		"MULTI", "+OK", "GET hit", "+QUEUED", "NOPE", "+QUEUED", "DEL k", "+QUEUED", "EXEC", "[-ERR unknown ... -ERR unknown ... -ERR unknown ...]",
+		"MULTI", "+OK", "NOPE", "+QUEUED", "DISCARD", "+OK", "GET hit", "h",
 	},
 	"tracking": {
 		"CLIENT CACHING YES", "-ERR ...", "CLIENT TRACKING ON", "-ERR ...", "CLIENT TRACKING ON OPTIN NOLOOP", "-ERR ...",

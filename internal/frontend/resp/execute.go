@@ -157,7 +157,7 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 		return c.executeRemotely(definition, arguments, options, size)
 	case definition.name == "ls.native" && (len(c.input.getUnexecuted()) > size || len(c.input.backlog) > 0):
 		return c.rejectCommand(size, appendErrorf(nil, "ERR LS.NATIVE must be the last input until its reply arrives"))
-	case definition.name == "exec" && c.transaction != nil && !c.transaction.hasFailed:
+	case definition.name == "exec" && c.transaction != nil && !c.transaction.isCaching:
 		c.executeTransaction(w)
 		return c.finishCommand(size)
 	}
@@ -222,13 +222,14 @@ func (c *connection) finishCommand(size int) executionStatus {
 	return statusContinue
 }
 
-// rejectCommand answers with an error, which also fails an open transaction.
+// rejectCommand answers with an error, or fails the open transaction with it.
 func (c *connection) rejectCommand(size int, errorReply []byte) executionStatus {
 	c.expectsMulti = false
-	if c.transaction != nil {
-		c.failTransaction()
+	if c.transaction != nil && !c.transaction.isCaching {
+		c.failTransaction(errorReply)
+	} else {
+		c.queueReply(errorReply)
 	}
-	c.queueReply(errorReply)
 	return c.finishCommand(size)
 }
 

@@ -168,7 +168,31 @@ func TestTransactionMemoryIsLimited(t *testing.T) {
 	client := startFixture(t, smallestBudgetBytes).connect()
 	line := "MGET " + strings.Join(makeKeys(2000), " ")
 	client.send("MULTI", line, line, "EXEC")
-	client.expect("+OK", "+QUEUED", "-ERR transaction memory in bytes is ... the limit of 1048576...", "-EXECABORT ...")
+	const limitError = "-ERR transaction memory in bytes is ... the limit of 1048576..."
+	client.expect("+OK", "+QUEUED", "+QUEUED", "["+limitError+" "+limitError+"]")
+}
+
+func TestFailedTransactionsReplyMayExceedTheBudget(t *testing.T) {
+	const commandCount = 100_000
+	f := startFixture(t, smallestBudgetBytes)
+	client := f.connect()
+	client.send("MULTI")
+	client.expect("+OK")
+	for range commandCount / 1000 {
+		client.send(slices.Repeat([]string{"SET k v"}, 1000)...)
+		client.expect(slices.Repeat([]string{"+QUEUED"}, 1000)...)
+	}
+	client.send("EXEC", "PING")
+	if header, err := client.reader.ReadString('\n'); header != fmt.Sprintf("*%d\r\n", commandCount) {
+		t.Fatalf("header = %q with error %v, expected an array of %d", header, err, commandCount)
+	}
+	for range commandCount {
+		client.expect("-ERR MULTI accepts only reads...")
+		if usedBytes := f.budget.GetUsedBytes(); usedBytes > smallestBudgetBytes {
+			t.Fatalf("used bytes = %d, expected at most %d", usedBytes, smallestBudgetBytes)
+		}
+	}
+	client.expect("+PONG")
 }
 
 func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {

@@ -98,7 +98,7 @@ func serveToEnd(t *testing.T, options Options, stream *memoryStream) {
 	var c soleConnection
 	c = NewServer(options).NewHandler(closeObserver{stream, func() {
 		if c.transaction != nil {
-			c.failTransaction()
+			c.releaseQueuedReplies()
 		}
 		c.input.reserved.recycle()
 		if readBytes, writeBytes := c.memory.reads.GetUsedBytes(), c.memory.writes.GetUsedBytes(); readBytes != 0 || writeBytes != 0 {

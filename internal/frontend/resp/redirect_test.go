@@ -43,7 +43,7 @@ func TestKeyOfAnotherShardIsRedirected(t *testing.T) {
 	others.latest.Store(makeShardMap(1, 1, makeNode("peer", "r0", "h:1", true), makeNode("owner", "r0", "h:2", true)))
 	const moved, crossing = "-MOVED 15495 h:2", "-CROSSSLOT ..."
 	client.send("SET b v", "GET a", "SET a v", "LS.GET a STRICT", "GET b", "MULTI", "GET a", "EXEC")
-	client.expect("+OK", moved, moved, moved, "v", "+OK", moved, "-EXECABORT ...")
+	client.expect("+OK", moved, moved, moved, "v", "+OK", "+QUEUED", "["+moved+"]")
 	client.send("MGET b a", "LS.MGET a b", "DEL b a", "GET b")
 	client.expect(crossing, crossing, crossing, "v")
 

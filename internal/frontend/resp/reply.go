@@ -34,6 +34,8 @@ type reply struct {
 	operations []operation
 	// storage never grows. It is reused after the reply has been sent.
 	storage []byte
+	// repeatCount is how many further copies of encoded are to be sent. Such a reply has no operations.
+	repeatCount int
 	// sentCount is how many operations have been written to the output.
 	sentCount     int
 	existingCount int

@@ -58,6 +58,15 @@ func (p *pipeline) sendHead(out *output) executionStatus {
 }
 
 func (p *pipeline) sendResults(out *output, r *reply) executionStatus {
+	for ; r.repeatCount > 0; r.repeatCount-- {
+		switch {
+		case out.isBlocked():
+			return statusBlocked
+		case out.isTurnOver():
+			return statusYield
+		}
+		out.write(r.encoded)
+	}
 	for ; r.sentCount < len(r.operations); r.sentCount++ {
 		switch o := &r.operations[r.sentCount]; {
 		case out.isBlocked() || o.state < stateDropped:

@@ -14,7 +14,10 @@ type transaction struct {
 	// replies are reserved and not yet started.
 	replies       replyQueue
 	reservedBytes int
-	hasFailed     bool
+	// commandCount counts the commands that were answered with QUEUED.
+	commandCount int
+	// errorReply, unless nil, is that of the first rejected command. No command then runs.
+	errorReply []byte
 	// isCaching follows CLIENT CACHING YES, and rejects each command.
 	isCaching bool
 }
@@ -35,7 +38,8 @@ func (c *connection) handleMulti([][]byte) []byte {
 	return okReply
 }
 
-// handleExec answers an EXEC that cannot run.
+// handleExec answers an EXEC without a transaction, or with a caching one. rueidis
+// releases the callers that wait for an MGET only if EXEC itself fails.
 func (c *connection) handleExec([][]byte) []byte {
 	if c.transaction == nil {
 		return appendErrorf(nil, "ERR EXEC without MULTI")
@@ -48,16 +52,30 @@ func (c *connection) handleDiscard([][]byte) []byte {
 	if c.transaction == nil {
 		return appendErrorf(nil, "ERR DISCARD without MULTI")
 	}
-	c.failTransaction()
+	c.releaseQueuedReplies()
 	c.transaction = nil
 	return okReply
 }
 
-func (c *connection) failTransaction() {
+func (c *connection) releaseQueuedReplies() {
 	for c.transaction.replies.head != nil {
 		c.memory.reads.Release(c.transaction.replies.pop().reservedBytes)
 	}
-	c.transaction.hasFailed = true
+}
+
+// failTransaction accepts a rejected command, and makes the first such error every element of the reply to EXEC.
+// After any other reply than QUEUED and an array, phpredis takes each later reply for that of another command.
+func (c *connection) failTransaction(errorReply []byte) {
+	c.releaseQueuedReplies()
+	if c.transaction.errorReply == nil {
+		c.transaction.errorReply = errorReply
+	}
+	c.confirmQueued()
+}
+
+func (c *connection) confirmQueued() {
+	c.transaction.commandCount++
+	c.queueReply(queuedReply)
 }
 
 func (c *connection) queueInTransaction(definition *command, arguments [][]byte, options readOptions, size int) executionStatus {
@@ -69,7 +87,7 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 			"ERR MULTI accepts only reads, because Lodestar has no transactions; send '%s' in a plain pipeline (in redis-py, pipeline(transaction=False))",
 			definition.name))
 	}
-	if !c.transaction.hasFailed {
+	if c.transaction.errorReply == nil {
 		r, outcome := c.newQueuedReply(definition, arguments, options)
 		if outcome != reservationGranted {
 			return c.deferOrRefuse(outcome, size)
@@ -82,7 +100,7 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 			return c.rejectCommand(size, appendErrorf(nil, "ERR %v; send the reads in a plain pipeline", err))
 		}
 	}
-	c.queueReply(queuedReply)
+	c.confirmQueued()
 	return c.finishCommand(size)
 }
 
@@ -100,7 +118,11 @@ func (c *connection) newQueuedReply(definition *command, arguments [][]byte, opt
 
 // executeTransaction starts the queued commands. As in Redis, a command's error is its element of the reply.
 func (c *connection) executeTransaction(w *workspace) {
-	c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.replies.count))
+	c.pipeline.pushEncoded(appendArrayHeader(nil, c.transaction.commandCount))
+	if c.transaction.errorReply != nil {
+		c.pipeline.pushEncoded(c.transaction.errorReply)
+		c.pipeline.replies.tail.repeatCount = c.transaction.commandCount - 1
+	}
 	for queued := &c.transaction.replies; queued.head != nil; {
 		r := queued.pop()
 		w.keys = w.keys[:0]

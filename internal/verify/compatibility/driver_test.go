@@ -81,7 +81,8 @@ func runConcurrently(t *testing.T, variants []variant, test func(t *testing.T, v
 }
 
 // driver runs one operation with a client's own API for it. The operations are get,
-// set, setWithExpiry, del, mget, pipeline (sets each key to its name, and reads it) and raw.
+// set, setWithExpiry, del, mget, pipeline (sets each key to its name, and reads it),
+// transaction (takes pairs of get or set and a key, and fails if any command does) and raw.
 type driver func(operation string, arguments ...string) (any, error)
 
 // call returns the reply as JSON.

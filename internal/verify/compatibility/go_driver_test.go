@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,22 @@ func startGoRedis(t *testing.T, v variant, target endpoint) driver {
 			return client.Del(ctx, arguments...).Result()
 		case "mget":
 			return client.MGet(ctx, arguments...).Result()
+		case "transaction":
+			transaction := client.TxPipeline()
+			var reads []*redis.StringCmd
+			for command := range slices.Chunk(arguments, 2) {
+				if command[0] == "set" {
+					transaction.Set(ctx, command[1], command[1], 0)
+				} else {
+					reads = append(reads, transaction.Get(ctx, command[1]))
+				}
+			}
+			_, err := transaction.Exec(ctx)
+			var values []string
+			for _, read := range reads {
+				values = append(values, read.Val())
+			}
+			return values, err
 		case "pipeline":
 			pipeline := client.Pipeline()
 			for _, key := range arguments {

@@ -13,6 +13,14 @@ const tls = getTlsOptions(settings);
 // ioredis reports the cause of a failed connection only as an event.
 let connectionError = "";
 
+function queueCommands(transaction, commands) {
+  for (let index = 0; index < commands.length; index += 2) {
+    const key = commands[index + 1];
+    commands[index] === "set" ? transaction.set(key, key) : transaction.get(key);
+  }
+  return transaction;
+}
+
 async function connectIoredis() {
   const { Cluster, Redis } = require("ioredis");
   const { createIoredis } = await import(new URL("connect-ioredis.js", examplesUrl));
@@ -27,6 +35,12 @@ async function connectIoredis() {
     del: (key) => client.del(key),
     mget: (...keys) => client.mget(keys),
     raw: (...command) => client.call(...command),
+    async transaction(...commands) {
+      const replies = await queueCommands(client.multi(), commands).exec();
+      const failure = replies.find(([error]) => error);
+      if (failure) throw failure[0];
+      return replies.map(([, value]) => value);
+    },
     async pipeline(...keys) {
       const replies = await client.pipeline(keys.flatMap((key) => [["set", key, key], ["get", key]])).exec();
       const failure = replies.find(([error]) => error);
@@ -47,6 +61,7 @@ async function connectNodeRedis() {
     del: (client, key) => client.del(key),
     mget: (client, ...keys) => client.mGet(keys),
     raw: sendCommand,
+    transaction: (client, ...commands) => queueCommands(client.multi(), commands).exec(),
     pipeline: async (client, ...keys) =>
       (await Promise.all(keys.flatMap((key) => [client.set(key, key), client.get(key)]))).filter((_, index) => index % 2),
   };

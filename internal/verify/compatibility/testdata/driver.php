@@ -1,5 +1,5 @@
 <?php
-// Runs the get, set and mget operations of driver_test.go with phpredis: one JSON line in, one out.
+// Runs the get, set, mget and transaction operations of driver_test.go with phpredis: one JSON line in, one out.
 declare(strict_types=1);
 
 $settings = json_decode(fgets(STDIN));
@@ -11,6 +11,16 @@ if ($settings->isCluster) {
     $client->connect($host, (int) $port);
 }
 
+function runTransaction(Redis|RedisCluster $client, array $commands): array
+{
+    $client->multi();
+    foreach (array_chunk($commands, 2) as [$name, $key]) {
+        $name === 'set' ? $client->set($key, $key) : $client->get($key);
+    }
+    $replies = $client->exec();
+    return $replies && !in_array(false, $replies, true) ? $replies : throw new RuntimeException('EXEC returned false');
+}
+
 while ($line = fgets(STDIN)) {
     $arguments = json_decode($line);
     try {
@@ -19,6 +29,7 @@ while ($line = fgets(STDIN)) {
             'get' => $client->get(...$arguments),
             'set' => $client->set(...$arguments) ? 'OK' : throw new RuntimeException('SET returned false'),
             'mget' => $client->mget($arguments),
+            'transaction' => runTransaction($client, $arguments),
         };
         // phpredis returns false both for nil and for most error replies.
         $reply = ['value' => $value === false ? null : $value, 'error' => $client->getLastError()];

@@ -29,6 +29,13 @@ def run_pipeline(client, *keys):
     return pipeline.execute()[1::2]
 
 
+def run_transaction(client, *commands):
+    transaction = client.pipeline(transaction=True)
+    for name, key in zip(commands[::2], commands[1::2]):
+        transaction.set(key, key) if name == "set" else transaction.get(key)
+    return transaction.execute()
+
+
 operations = {
     "get": lambda client, key: client.get(key),
     "set": lambda client, key, value: client.set(key, value) and "OK",
@@ -36,6 +43,7 @@ operations = {
     "del": lambda client, key: client.delete(key),
     "mget": lambda client, *keys: client.mget_nonatomic(keys) if settings.is_cluster else client.mget(keys),
     "pipeline": run_pipeline,
+    "transaction": run_transaction,
     "raw": lambda client, *command: client.execute_command(*command),
 }
 
