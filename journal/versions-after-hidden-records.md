@@ -6,15 +6,17 @@
 
 **Cause.** Each record moved the start 2^47 ahead of the clock.
 
-**Fix.** A start is 2^52 plus the later of two clocks, the command's and the database's. The record holds both readings and the WAL position. If both clocks show the same
-time since the last record, the start advances by that time, or by a sixteenth of the WAL if that is more. Otherwise it advances by another 2^46.
+**Fix.** A start is 2^52 plus the time, on which the command's clock and the database's must agree within 30 s. It therefore needs no record. The record holds that time too, and
+if the clocks are behind it, the start advances by 2^46 from the recorded one.
 
-**Tests.** `TestVersionsRiseWithoutRecordsAndStayExactAsDoubles`, `TestVersionsRiseAboveARecordWithoutClocks`.
+**Tests.** `TestVersionsRiseWithoutRecordsAndStayExactAsDoubles`, `TestVersionsRiseAboveARecordWithoutClocks`, `TestWrongClockReservesNoVersions`, `TestVersionsRiseAfterARestoreErasedTheLastRecord`.
+
+**Failed.** The first fix accepted a wrong clock, and also advanced by a sixteenth of the WAL. Either put a start ahead of the clock, where only its record knew it. An independent model tester
+made versions fall with right clocks: 1 GiB of WAL, `create-log`, `vacuumlo`, `create-log`. Both rules are deleted. Two tests that ran with a wrong clock now expect the refusal, or plant the record of such a run.
 
 **Rejected, not built.** Refusing without a record: a restore that erases all records looks like a first recovery. A bound that the running origin renews in the database: its failure would stop reads.
 
-**Cost.** Versions are near 6.3e15 after the first run, which leaves room for about 38 runs with a wrong clock. One case is weaker than before: both clocks set back
-together by nearly the whole life of the last log, while that log assigned more than one version per 16 bytes of WAL.
+**Cost.** `create-log` refuses while the two clocks differ. Versions are near 6.3e15 after the first run.
 
-**What remains.** A start that is ahead of the clock, after a wrong clock or WAL that averaged over 16 MB/s, is known only from its record. If that is erased too, nothing
-that `create-log` reads shows it. `TestVersionsRiseAfterAWrongClockAndErasedRecords` is an expected failure.
+**What cannot be decided.** If both clocks are wrong alike, and either the records are erased too or the clocks are set back by nearly the whole life of the last log, the command reads
+exactly what it would read in a right run at that time.

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -73,26 +74,26 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 	}
 }
 
+// The records are those of runs in which both clocks were ahead.
 func TestVersionsRiseAfterEachLostOriginDisk(t *testing.T) {
 	database, now := startDatabase(t), time.Now()
-	// The first release numbered from the clock, and left no record.
-	previous := keyspace.Index(now.UnixMicro())
-	for _, clock := range []time.Time{now.Add(-5 * time.Minute), now.AddDate(30, 0, 0), now, time.Unix(0, 0)} {
-		start := replaceLog(t, database, t.TempDir(), clock)
-		if start < previous+maxVersionsPerLog {
-			t.Fatalf("with the clock at %v the log starts after %d, expected at least %d", clock, start, previous+maxVersionsPerLog)
+	for _, recordedAt := range []time.Time{now.Add(5 * time.Minute), now.AddDate(30, 0, 0)} {
+		previous := keyspace.Index(clockOffset + recordedAt.UnixMicro())
+		runSQL(t, database, "SELECT lo_from_bytea(0, '"+fmt.Sprintf(timedRecordFormat, previous, recordedAt.UnixMicro())+"')")
+		if start := replaceLog(t, database, t.TempDir(), time.Now()); start < previous+maxVersionsPerLog {
+			t.Fatalf("after a record of %v the log starts after %d, expected at least %d", recordedAt, start, previous+maxVersionsPerLog)
 		}
-		previous = start
 	}
 }
 
 func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
-	database, now := startDatabase(t), time.Now()
-	replaceLog(t, database, t.TempDir(), now)
-	erased := replaceLog(t, database, t.TempDir(), now.Add(-time.Minute))
+	database := startDatabase(t)
+	replaceLog(t, database, t.TempDir(), time.Now())
+	runSQL(t, database, "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 100000000))")
+	erased, erasedAt := replaceLog(t, database, t.TempDir(), time.Now()), time.Now()
 	runSQL(t, database, "SELECT lo_unlink(oid) FROM (SELECT oid FROM pg_largeobject_metadata ORDER BY oid DESC LIMIT 2) newest")
-	minimum := erased + keyspace.Index(time.Hour.Microseconds())
-	if start := replaceLog(t, database, t.TempDir(), now.Add(time.Hour)); start < minimum {
+	minimum := erased + keyspace.Index(time.Since(erasedAt).Microseconds())
+	if start := replaceLog(t, database, t.TempDir(), time.Now()); start < minimum {
 		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
 	}
 }

@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"example.com/lodestar/internal/config"
@@ -18,17 +19,15 @@ const (
 	clockOffset = 1 << 52
 	// maxClockStart keeps a log's versions below 2^53, above which JavaScript rounds integers.
 	maxClockStart = 1<<53 - maxVersionsPerLog
-	// maxClockDisagreement is how much the two clocks may differ about the time since the last reservation.
-	maxClockDisagreement = 30 * time.Second
-	// minWALBytesPerVersion is below the size of a row's change.
-	minWALBytesPerVersion = 16
+	// maxClockDisagreement is how much the two clocks may differ. It exceeds the time between their readings.
+	maxClockDisagreement = reserveTimeout
 )
 
 // Each reservation is recorded in large objects, which any role may create, and which standbys, backups and dumps keep.
 const (
 	recordPrefix = "lodestar versions start after "
 	// timedRecordFormat has the fields of a reservation. Earlier releases read and write a record with only the first.
-	timedRecordFormat = recordPrefix + "%d at %d %d %d"
+	timedRecordFormat = recordPrefix + "%d at %d"
 )
 
 // recordsQuery returns the text of each record. It reads no large object of another role, which would be an error.
@@ -37,35 +36,28 @@ WITH owned AS MATERIALIZED (
 	SELECT oid FROM pg_largeobject_metadata WHERE lomowner = (SELECT oid FROM pg_roles WHERE rolname = current_user))
 SELECT record FROM owned, encode(lo_get(oid, 0, 128), 'escape') record WHERE starts_with(record, '` + recordPrefix + `')`
 
-const databaseClockQuery = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8 || ' ' || pg_current_wal_lsn() - '0/0'"
+const databaseClockQuery = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8"
 
-// reservation is the start of a log, with the readings of three counters at that time. They are 0 in a record without them.
-type reservation struct {
-	start, localUnixMicro, databaseUnixMicro, walBytes int64
-}
+// reservation is the start of a log, with the later of the two clocks at that time. That is 0 in a record without it.
+type reservation struct{ start, unixMicro int64 }
 
 // computeStart returns an index above the versions of the logs up to last, which is zero if there is no record.
 //
-// No origin assigns a version per microsecond, so starts advance with the clock. While it is right they thus do not
-// depend on the records, which vacuumlo, a restore or a change of the role can hide, nor on the number of logs.
-func computeStart(last, now reservation) int64 {
-	advance := int64(maxVersionsPerLog)
-	if last.databaseUnixMicro != 0 {
-		local, database := now.localUnixMicro-last.localUnixMicro, now.databaseUnixMicro-last.databaseUnixMicro
-		// The WAL covers two clocks that were set back together.
-		advance = max(local, database, (now.walBytes-last.walBytes)/minWALBytesPerVersion, 0)
-		if shorter := min(local, database); shorter <= 0 || max(local, database)-shorter > maxClockDisagreement.Microseconds() {
-			advance += max(shorter, 0) + maxVersionsPerLog // Either clock may be wrong.
-		}
+// No origin assigns a version per microsecond, so starts advance with the clock. Unless both clocks are wrong they
+// thus do not depend on the records, which vacuumlo, a restore or a change of the role can hide, nor on the number of logs.
+func computeStart(last reservation, unixMicro int64) int64 {
+	advance := unixMicro - last.unixMicro
+	if last.unixMicro == 0 || advance <= 0 {
+		advance = maxVersionsPerLog
 	}
-	return max(last.start+advance, clockOffset+max(now.localUnixMicro, now.databaseUnixMicro))
+	return max(last.start+advance, clockOffset+unixMicro)
 }
 
 // findLastReservation returns the record with the highest start, in its most complete form.
 func findLastReservation(rows [][][]byte) (last reservation) {
 	for _, row := range rows {
 		var r reservation
-		_, err := fmt.Sscanf(string(row[0]), timedRecordFormat, &r.start, &r.localUnixMicro, &r.databaseUnixMicro, &r.walBytes)
+		_, err := fmt.Sscanf(string(row[0]), timedRecordFormat, &r.start, &r.unixMicro)
 		if r.start > last.start || r.start == last.start && err == nil {
 			last = r
 		}
@@ -86,16 +78,17 @@ func reserveVersions(ctx context.Context, database *config.Postgres, now time.Ti
 	if err != nil {
 		return 0, err
 	}
-	next := reservation{localUnixMicro: now.UnixMicro()}
-	if _, err := fmt.Sscan(string(results[1].Rows[0][0]), &next.databaseUnixMicro, &next.walBytes); err != nil {
+	databaseUnixMicro, err := strconv.ParseInt(string(results[1].Rows[0][0]), 10, 64)
+	if err != nil {
 		return 0, err
 	}
-	if clockOffset+max(next.localUnixMicro, next.databaseUnixMicro) > maxClockStart {
-		return 0, fmt.Errorf("the time is %v here and %v in PostgreSQL, expected both before %v: correct the clock",
-			now.UTC(), time.UnixMicro(next.databaseUnixMicro).UTC(), time.UnixMicro(maxClockStart-clockOffset).UTC())
+	next, databaseTime := reservation{unixMicro: max(now.UnixMicro(), databaseUnixMicro)}, time.UnixMicro(databaseUnixMicro)
+	if now.Sub(databaseTime).Abs() > maxClockDisagreement || clockOffset+next.unixMicro > maxClockStart {
+		return 0, fmt.Errorf("the time is %v here and %v in PostgreSQL, expected both within %v of each other and before %v: correct the clock",
+			now.UTC(), databaseTime.UTC(), maxClockDisagreement, time.UnixMicro(maxClockStart-clockOffset).UTC())
 	}
-	next.start = computeStart(findLastReservation(results[0].Rows), next)
-	records := [][]byte{fmt.Append(nil, recordPrefix, next.start), fmt.Appendf(nil, timedRecordFormat, next.start, next.localUnixMicro, next.databaseUnixMicro, next.walBytes)}
+	next.start = computeStart(findLastReservation(results[0].Rows), next.unixMicro)
+	records := [][]byte{fmt.Append(nil, recordPrefix, next.start), fmt.Appendf(nil, timedRecordFormat, next.start, next.unixMicro)}
 	_, err = conn.ExecParams(ctx, "SELECT lo_from_bytea(0, $1), lo_from_bytea(0, $2)", records, nil, nil, nil).Close()
 	return keyspace.Index(next.start), err
 }

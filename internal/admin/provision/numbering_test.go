@@ -2,12 +2,12 @@ package provision
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const eraseRecordsStatement = "SELECT lo_unlink(oid) FROM pg_largeobject_metadata WHERE lomowner = 'shop'::regrole"
@@ -42,13 +42,15 @@ func TestVersionsRiseAboveARecordWithoutClocks(t *testing.T) {
 	}
 }
 
-func TestVersionsRiseAfterAWrongClockAndErasedRecords(t *testing.T) {
-	database := startDatabase(t)
-	erased := reserveAt(t, database, time.Now().AddDate(1, 0, 0))
-	runSQL(t, database, eraseRecordsStatement)
-	var symptom error
-	if start := reserveAt(t, database, time.Now()); start <= erased {
-		symptom = fmt.Errorf("the log starts after %d, expected above %d", start, erased)
+// A start from a wrong clock would be known only from its record, which can be erased.
+func TestWrongClockReservesNoVersions(t *testing.T) {
+	database, now := startDatabase(t), time.Now()
+	for _, clock := range []time.Time{now.Add(-5 * time.Minute), now.Add(5 * time.Minute), now.AddDate(30, 0, 0), time.Unix(0, 0)} {
+		if start, err := reserveVersions(t.Context(), database, clock); err == nil || !strings.Contains(err.Error(), "correct the clock") {
+			t.Errorf("with the clock at %v, reserveVersions = %d, %v, expected an error about the clock", clock, start, err)
+		}
 	}
-	knownissue.ExpectFailure(t, symptom)
+	if start := reserveAt(t, database, time.Now()); int64(start) > clockOffset+time.Now().UnixMicro() {
+		t.Errorf("the log starts after %d, expected no start ahead of the clock", start)
+	}
 }
