@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -47,7 +49,7 @@ func (c *installExportCommand) checkSnapshotIsCovered(missingPartitions []keyspa
 	return err
 }
 
-// checkShard keeps the export of another shard from replacing a snapshot. It returns the partitions of the export's shards that have no file.
+// checkShard keeps a damaged export, or that of another shard, from replacing a snapshot. It returns the partitions of the export's shards that have no file.
 func (c *installExportCommand) checkShard() (missingPartitions []keyspace.Partition, _ error) {
 	partitions, err := snapshot.ListPartitions(vfs.Default, c.Export)
 	if err != nil || len(partitions) == 0 {
@@ -57,21 +59,36 @@ func (c *installExportCommand) checkShard() (missingPartitions []keyspace.Partit
 	var indexes []int
 	var end keyspace.Partition
 	for _, partition := range slices.Sorted(maps.Keys(partitions)) {
-		if partition < end {
-			continue
-		}
-		reader, err := snapshot.Open(vfs.Default, c.Export, partition)
+		header, err := verifyPartitionFile(c.Export, partition)
 		if err != nil {
 			return nil, err
 		}
-		_ = reader.Close() // It has only read.
-		shard = reader.Header.Offset.LogID.GetShard()
-		indexes, end = append(indexes, shard.GetIndex()), shard.GetPartitions(reader.Header.PartitionCount).End
-		all := shard.GetPartitions(reader.Header.PartitionCount).List()
+		if partition < end {
+			continue
+		}
+		shard = header.Offset.LogID.GetShard()
+		indexes, end = append(indexes, shard.GetIndex()), shard.GetPartitions(header.PartitionCount).End
+		all := shard.GetPartitions(header.PartitionCount).List()
 		missingPartitions = append(missingPartitions, slices.DeleteFunc(all, func(id keyspace.Partition) bool { return partitions[id] })...)
 	}
 	if len(indexes) == int(shard.GetCount()) || c.Shard != nil && slices.Contains(indexes, *c.Shard) {
 		return missingPartitions, nil
 	}
 	return nil, fmt.Errorf("the export holds only the shards %v of %d, expected --shard to name one of them", indexes, shard.GetCount())
+}
+
+// verifyPartitionFile reads a file of an export through its trailer.
+func verifyPartitionFile(directory string, partition keyspace.Partition) (*snapshot.Header, error) {
+	reader, err := snapshot.Open(vfs.Default, directory, partition)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for block := []byte(nil); err == nil; {
+		block, err = reader.ReadBlock(block)
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return &reader.Header, nil
 }
