@@ -7,6 +7,8 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
+
+	"example.com/lodestar/internal/frontend/native"
 )
 
 // startFleetWithMaplessGateways has gateways that, like real ones, give a map only for a shard map query.
@@ -119,5 +121,20 @@ func TestNewSucceedsBesideASilentAddress(t *testing.T) {
 		fleet.nodes[0].isPaused.Store(true)
 		client := fleet.connectClient(Options{Addrs: []string{"r0-0:7400", "r0-1:7400"}, Timeout: 300 * time.Millisecond})
 		requireAnswerFrom(t, client, fleet.putKey("price", fleet.nodes[1], "1"), "r0-1")
+	})
+}
+
+func TestClientOfGatewaysReachesALiveShardWithoutTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		fleet.addNode("r0", 10)
+		gateway := fleet.nodes[len(fleet.nodes)-1]
+		gateway.server.GetShardPlacement = fleet.nodes[0].server.GetShardPlacement
+		gateway.server.GetGateways = func() []native.Gateway { return []native.Gateway{{Member: gateway.GetMember(), Weight: 1}} }
+		client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+		time.Sleep(5 * time.Second)
+		crashAll(append(fleet.listNodes(0), gateway))
+		time.Sleep(2 * time.Minute)
+		requireAnswerFrom(t, client, fleet.keys[1], "r0-1")
 	})
 }

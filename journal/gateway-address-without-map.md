@@ -6,3 +6,6 @@
 - **Fix.** They answer shard map queries. A client that reaches nothing else still uses the seed's address, which may be a load balancer's.
 - **Tests.** `TestGatewayAddressLeadsToTheCurrentNodes`, `TestClientThatReachesOnlyALoadBalancerUsesIt`.
 - **Cost.** One map per client every 5 minutes.
+
+**Found later,** by an independent model tester of the clients: such a client held only the first shard's map, so with that shard and the gateways down it reached no other. It now asks for every shard's.
+`TestClientOfGatewaysReachesALiveShardWithoutTheFirst` failed before.

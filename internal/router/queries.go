@@ -60,8 +60,7 @@ func (r *Router) queryMap(shardIndex int) {
 		}
 	}
 	if newest == nil {
-		// A router that uses only gateways needs no more of the maps than an address at which to ask for them.
-		if hasSeeds && (r.gateways.mode == modeNodes || s.placement != nil) {
+		if hasSeeds {
 			r.queryOtherShard(shardIndex)
 		}
 		return
@@ -76,10 +75,10 @@ func (r *Router) queryMap(shardIndex int) {
 func (r *Router) queryOtherShard(shardIndex int) {
 	s := r.shards[shardIndex]
 	interval := rediscoveryInterval
-	if r.gateways.mode == modeGateways {
+	if r.gateways.mode == modeGateways && s.placement != nil {
 		interval = unusedMapQueryInterval
 	}
-	if dueAt := s.mapQueriedAt.Add(interval); s.placement != nil && r.now < dueAt {
+	if dueAt := s.mapQueriedAt.Add(interval); (s.placement != nil || r.gateways.mode == modeGateways) && r.now < dueAt {
 		r.tickAt = min(r.tickAt, dueAt)
 		return
 	}

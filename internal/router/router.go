@@ -29,6 +29,9 @@ const (
 
 const forever = routing.Forever
 
+// MaxTimeout stands for any longer timeout, whose deadline would overflow a clock.Instant.
+const MaxTimeout = time.Duration(forever / 2)
+
 // keyHashTable selects the CRC that processors compute. xxh3 has a stack frame that makes a new goroutine grow its stack.
 var keyHashTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -98,7 +101,7 @@ type Router struct {
 
 // New returns a router that starts to connect at its first Advance.
 func New(now clock.Instant, config Config, transport Transport) *Router {
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), MaxTimeout)
 	config.StartupTimeout = cmp.Or(config.StartupTimeout, DefaultTimeout)
 	config.MaxPendingKeys = cmp.Or(config.MaxPendingKeys, DefaultMaxPendingKeys)
 	config.MaxPendingWriteBytes = cmp.Or(config.MaxPendingWriteBytes, DefaultMaxPendingWriteBytes)

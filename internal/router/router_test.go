@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -210,5 +211,13 @@ func TestSharedReplyCoversEveryDeadlineToWithinATick(t *testing.T) {
 	f.Advance(f.now)
 	if count := strings.Count(string(f.sockets[0].output), "shared"); count != 3 {
 		t.Errorf("%d reads were sent, expected one for each of the 3 pairs", count)
+	}
+}
+
+func TestLongestTimeoutDoesNotExpire(t *testing.T) {
+	f := newFixture(Config{Timeout: math.MaxInt64})
+	f.start(Operation{Key: []byte("a")})
+	if f.runFor(5*time.Second, 0, 1); len(f.outcomes) > 0 {
+		t.Errorf("outcomes = %+v, expected none", f.outcomes)
 	}
 }

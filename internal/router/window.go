@@ -11,8 +11,11 @@ import (
 	"example.com/lodestar/internal/network/routing"
 )
 
-// uncongestedWindowBytes is the least window of a link without a backlog. It lets a failover start at its full rate.
-const uncongestedWindowBytes = 16 << 20
+const (
+	// uncongestedWindowBytes is the least window of a link without a backlog. It lets a failover start at its full rate.
+	uncongestedWindowBytes = 16 << 20
+	congestionDuration     = time.Second
+)
 
 // replyWindow bounds the replies that queue on a connection, where nothing can expire them (I9). A server reads
 // requests in order, and none while its output is blocked, so a reply or pong acknowledges all earlier requests.
@@ -28,7 +31,7 @@ type replyWindow struct {
 	updatedAt              clock.Instant
 	// minRoundTrip excludes the backlog, which would otherwise enlarge the window.
 	minRoundTrip time.Duration
-	// congestedUntil is in the future if the link has had a backlog within the timeout.
+	// congestedUntil is in the future if the link has had a backlog within congestionDuration.
 	congestedUntil clock.Instant
 	// size is a number of attempts, or 0 before the first reply.
 	size int
@@ -94,7 +97,7 @@ func (r *Router) maintainWindow(l *link) {
 	wasFull := l.isWindowFull()
 	l.window.minRoundTrip = min(cmp.Or(l.window.minRoundTrip, l.GetRoundTrip()), l.GetRoundTrip())
 	if l.window.hasBacklog(r.now) || wasFull && r.now < l.window.congestedUntil {
-		l.window.congestedUntil = r.now.Add(r.config.Timeout)
+		l.window.congestedUntil = r.now.Add(congestionDuration)
 	}
 	l.window.updateSize(r.now)
 	if wasFull {
