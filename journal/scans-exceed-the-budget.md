@@ -7,3 +7,5 @@
 - **Tests.** `TestExportAndScanAtARateShareTheBudget`, `TestExplicitRateIsALimitWithinTheBudget`, `TestScanUsesTheBudgetThatMissesLeaveOrATwentieth`, `TestExportEndpoint`.
 - **Failed or rejected.** A larger share for scans was not built: it would refuse misses that fit in the budget.
 - **Cost and limits.** A fast scan needs `lodestar budget` first. An export needs an admission server. A scan takes 5% from saturating misses.
+- **Found later,** by an independent model tester of the operator's tools: a page of an export waited for a table's lock with its permits, and ran after `lodestar budget 100` had returned, or after its origin was killed.
+  A page now gives up a lock after 25 ms and takes new permits, and a lower budget is in force only once the running queries fit in it. `TestExportHoldsNoPermitsWhileItsTableIsLocked`, `TestLoweredBudgetIsInForceOnlyAfterRunningQueries`.

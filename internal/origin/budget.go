@@ -126,15 +126,22 @@ func (s *Server) advanceLowering() {
 	b := &s.budget
 	if changeCount := b.changeCount; b.isAwaitingConfirmations && s.shares.isResizeConfirmed() {
 		b.isAwaitingConfirmations = false
-		s.env.After(loweringDelay, func() {
-			if b.changeCount == changeCount {
-				s.enforceBudget(b.settings.budget)
-			}
-		})
+		s.env.After(loweringDelay, func() { s.finishLowering(changeCount) })
 	}
 	if b.settings.ceiling > s.options.Budget && !b.isSaving {
 		b.settings.ceiling = s.options.Budget
 		s.saveSettings(b.settings, func(error) {})
+	}
+}
+
+// finishLowering waits for the slow queries of the higher budget.
+func (s *Server) finishLowering(changeCount int) {
+	switch {
+	case s.budget.changeCount != changeCount:
+	case s.external != nil && !s.external.IsWithinBudget():
+		s.env.After(saveRetryDelay, func() { s.finishLowering(changeCount) })
+	default:
+		s.enforceBudget(s.budget.settings.budget)
 	}
 }
 

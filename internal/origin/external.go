@@ -25,6 +25,8 @@ type ExternalBackend interface {
 	ReadRows(keys [][]byte, reserve ReserveFunc) []ReadResult
 	// SetBudget limits the rows that the database reads in any second, from the next query on (I6).
 	SetBudget(budget int)
+	// IsWithinBudget reports whether the queries that are running or ended in the last second keep that limit.
+	IsWithinBudget() bool
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.

@@ -7,15 +7,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -26,8 +21,6 @@ const (
 	exportMemTableBytes = 32 << 20
 )
 
-var errGapDuringExport = fmt.Errorf("%w: a gap occurred during the scan", host.ErrUnavailable)
-
 // exporter merges a scan of the tables with the store's rows. As in ReadRows, a
 // key without a row has not changed, so the scan needs no snapshot and holds back no vacuum.
 type exporter struct {
@@ -35,50 +28,30 @@ type exporter struct {
 	limiter  *host.ExportLimiter
 	options  host.ExportOptions
 	families familyViews
-	// scanned holds the table's rows. A write's Index is its row's position in key order.
-	scanned *scratch
-	// rowCounts holds the number of rows of each family.
-	rowCounts map[*familyView]uint64
-	view      *rowstore.View
+	// scanned holds the tables' rows, also those of scans that a gap has outdated. A write's Index is its position among all rowCount.
+	scanned  *scratch
+	rowCount keyspace.Index
+	// scans has an element for each of families.
+	scans map[*familyView]*tableScan
+	view  *rowstore.View
 }
 
 // export implements host.ExportFunc.
 func (b *backend) export(ctx context.Context, options host.ExportOptions) (offset keyspace.Offset, err error) {
-	e := &exporter{backend: b, options: options, rowCounts: map[*familyView]uint64{}}
+	e := &exporter{backend: b, options: options, families: familyViews{}, scans: map[*familyView]*tableScan{}}
 	e.limiter = b.host.NewExportLimiter(cmp.Or(options.RowsPerSecond, defaultExportRate))
-	s, err := b.awaitSession()
-	e.families = b.getViews()
-	if err := cmp.Or(err, e.families.checkReadable()); err != nil {
+	_, err = b.awaitSession()
+	if err := cmp.Or(err, b.getViews().checkReadable()); err != nil {
 		return offset, fmt.Errorf("%w: %w", host.ErrUnavailable, err)
-	}
-	conn, err := e.connectToSource(ctx, b)
-	if err != nil {
-		return offset, err
-	}
-	defer closeConnection(conn)
-	catalog, err := newCatalogReader(ctx, conn, s.searchPath, b.config.GetSlot())
-	if err != nil {
-		return offset, err
 	}
 	if e.scanned, err = b.openScratch(exportMemTableBytes); err != nil {
 		return offset, err
 	}
 	defer e.scanned.remove()
-	for _, family := range e.families {
-		if err := e.scanTable(ctx, catalog, family); err != nil {
-			return offset, fmt.Errorf("scan %s: %w", family.TableName, err)
-		}
-	}
-	if err := b.awaitEvidenceAfterScan(ctx, conn, options.Server); err != nil {
-		return offset, fmt.Errorf("%w: %w", host.ErrUnavailable, err)
-	}
-	if e.view, err = b.OpenView(); err != nil {
+	if e.view, err = e.scanTables(ctx); err != nil {
 		return offset, err
 	}
 	defer e.view.Close()
-	if current := b.getViews(); !maps.EqualFunc(e.families, current, func(earlier, _ *familyView) bool { return current.continues(earlier) }) {
-		return offset, errGapDuringExport
-	}
 	offset = keyspace.Offset{LogID: b.GetLogID(), Index: e.view.Committed}
 	if err := b.host.WaitUntilSequenced(ctx, offset.Index); err != nil {
 		return offset, err
@@ -87,78 +60,6 @@ func (b *backend) export(ctx context.Context, options host.ExportOptions) (offse
 		return e.scanEntries(ctx, partition, visit)
 	}
 	return offset, host.WriteExport(ctx, b.fs, options, host.ExportSource{Offset: offset, BuildFilter: e.buildFilter, ScanEntries: scanEntries})
-}
-
-// connectToSource returns a connection to a server that has every transaction before the families' generations.
-func (e *exporter) connectToSource(ctx context.Context, b *backend) (*pgconn.PgConn, error) {
-	if e.options.Server != host.ServerStandby {
-		return connectToPrimary(ctx, b.config, exportApplicationName, querySettings)
-	}
-	var startLSN pglogrepl.LSN
-	for _, family := range e.families {
-		startLSN = max(startLSN, family.generation.startLSN)
-	}
-	return b.connectToStandby(ctx, startLSN)
-}
-
-// scanTable reads the family's rows in key order, a page at a time.
-func (e *exporter) scanTable(ctx context.Context, catalog *catalogReader, family *familyView) error {
-	var lastKey []string
-	for {
-		pageRows, returnPermits, err := e.awaitPagePermits(ctx)
-		if err != nil {
-			return err
-		}
-		firstRowCount := e.rowCounts[family]
-		lastKey, err = e.scanPage(ctx, catalog, family, family.BuildPage(lastKey, pageRows))
-		returnPermits()
-		if err != nil || int(e.rowCounts[family]-firstRowCount) < pageRows {
-			return err
-		}
-	}
-}
-
-// awaitPagePermits takes the permits of one page from admission, and then from the gate.
-func (e *exporter) awaitPagePermits(ctx context.Context) (rowCount int, returnPermits func(), _ error) {
-	borrowedCount, returnBorrowed, err := e.limiter.AwaitPermits(ctx, maxPageRows)
-	if err != nil {
-		return 0, nil, err
-	}
-	for ; err == nil; err = clock.Sleep(ctx, pollInterval) {
-		if rowCount = e.backend.permits.takeExportPermits(borrowedCount); rowCount > 0 {
-			return rowCount, func() {
-				e.backend.permits.releaseExportPermits()
-				returnBorrowed()
-			}, nil
-		}
-	}
-	returnBorrowed()
-	return 0, nil, err
-}
-
-// scanPage stores the rows of query, and returns the key columns of the last.
-func (e *exporter) scanPage(ctx context.Context, catalog *catalogReader, family *familyView, query mapping.Statement) ([]string, error) {
-	var writes []origin.Write
-	var storeErr error
-	lastKey, byteCount := make([]string, len(family.GetKeyFields())), 0
-	err := catalog.queryRows(ctx, family.Family, query, func(texts [][]byte) {
-		for index := range lastKey {
-			lastKey[index] = string(texts[index])
-		}
-		write := family.BuildWrite(texts)
-		e.backend.checkRowPlacement(family.Family, write.Key)
-		write.Index = keyspace.Index(e.rowCounts[family])
-		e.rowCounts[family]++
-		if write.Key != nil && !write.IsDelete {
-			writes = append(writes, write)
-			byteCount += len(write.Value)
-		}
-		if byteCount >= maxGroupBytes {
-			storeErr = cmp.Or(storeErr, e.scanned.addWrites(writes))
-			writes, byteCount = nil, 0
-		}
-	})
-	return lastKey, cmp.Or(err, storeErr, e.scanned.addWrites(writes))
 }
 
 // scanKeys visits each key of partition that has a version, once.
@@ -175,10 +76,14 @@ func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte,
 	}
 	return e.scanned.scanWrites(first, last, nil, func(state origin.Write) error {
 		family := e.families[string(keyspace.GetFamily(state.Key))]
+		scan := e.scans[family]
+		if scan == nil || state.Index < scan.firstIndex {
+			return nil
+		}
 		if row, err := e.view.ReadRow(state.Key); err != nil || family.generation.hasRow(&row) {
 			return err
 		}
-		return visit(state.Key, family.generation.buildBaseRow(&state), uint64(state.Index) < e.options.CountPreloaded(e.rowCounts[family]))
+		return visit(state.Key, family.generation.buildBaseRow(&state), uint64(state.Index-scan.firstIndex) < e.options.CountPreloaded(scan.rowCount))
 	})
 }
 

@@ -70,7 +70,7 @@ func (b *backend) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) 
 		return nil, fmt.Errorf("the standby has database %s of system %s on timeline %d, expected the primary's %s, %s and %d",
 			standby.DBName, standby.SystemID, standby.Timeline, primary.DBName, primary.SystemID, primary.Timeline)
 	}
-	conn, err := connect(ctx, b.config, b.config.StandbyURL, exportApplicationName, querySettings)
+	conn, err := connect(ctx, b.config, b.config.StandbyURL, exportApplicationName, exportSettings)
 	if err != nil {
 		return nil, err
 	}

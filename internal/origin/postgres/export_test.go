@@ -71,6 +71,48 @@ func TestExportFromBeforeAGapIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestExportScansATruncatedTableAgain(t *testing.T) {
+	f := startFleet(t, productsSchema+";"+partitionedSchema, priceTable, itemTable)
+	f.execute("INSERT INTO items VALUES (2, 'removed')")
+	f.expectValue("item:2", "removed")
+	locker := f.connect()
+	f.executeOn(locker, "BEGIN; LOCK products")
+	result := make(chan error, 1)
+	go func() { result <- f.export("/export", host.ExportOptions{}) }()
+	for index := range 3 {
+		time.Sleep(300 * time.Millisecond)
+		f.execute(fmt.Sprintf("TRUNCATE items; INSERT INTO items VALUES (%d, 'new')", 3+index))
+	}
+	f.executeOn(locker, "COMMIT")
+	f.requireNoError(<-result)
+	f.restartNodeFrom("/export")
+	earlierCount := testutil.ToFloat64(f.backend.metrics.queriedKeys)
+	f.expectValue("price:{7}", "7.00")
+	f.expectValue("item:5", "new")
+	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys) - earlierCount; count != 0 {
+		t.Errorf("%v keys were queried, expected none", count)
+	}
+	for _, key := range []string{"item:2", "item:3", "item:4"} {
+		f.expectValue(key, absent)
+	}
+}
+
+// A page that waited for the lock would run with the permits of an earlier budget or process.
+func TestExportHoldsNoPermitsWhileItsTableIsLocked(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	locker := f.connect()
+	f.executeOn(locker, "BEGIN; LOCK products")
+	result := make(chan error, 1)
+	go func() { result <- f.export("/export", host.ExportOptions{}) }()
+	f.waitUntil("the export has taken permits", func() bool { return f.backend.permits.getUsedCount() > 1 })
+	f.backend.SetBudget(1)
+	f.waitUntil("the permits in use are within the budget", func() bool { return f.backend.permits.getUsedCount() <= 1 })
+	f.backend.SetBudget(10_000)
+	f.executeOn(locker, "COMMIT")
+	f.requireNoError(<-result)
+}
+
 func TestExportFromALaggingStandby(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.write("price:{1}", "9", frontend.StatusOK)

@@ -36,6 +36,15 @@ func (b *backend) SetBudget(budget int) {
 	b.permits.budget = budget
 }
 
+// IsWithinBudget implements origin.ExternalBackend. Without a session, the permits in use are not those of running queries.
+func (b *backend) IsWithinBudget() bool {
+	hasSession := b.session.Load() != nil
+	b.permits.mutex.Lock()
+	defer b.permits.mutex.Unlock()
+	b.permits.expireReleases()
+	return b.permits.usedCount <= b.permits.budget || !hasSession && b.permits.exportCount == 0
+}
+
 // releaseAll is called between sessions, once no earlier query can still run.
 func (g *permitGate) releaseAll() {
 	g.mutex.Lock()

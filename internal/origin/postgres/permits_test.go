@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
 )
@@ -63,6 +64,20 @@ func TestQueuedReadObeysALoweredBudget(t *testing.T) {
 	if _, err := f.readAtOrigin("price:{2}"); err == nil {
 		t.Error("a key was queried while 20 of 20 permits were in use, expected a timeout")
 	}
+}
+
+func TestLoweredBudgetIsInForceOnlyAfterRunningQueries(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	count := f.backend.permits.takePermits(100)
+	saved := make(chan error, 1)
+	f.backend.env.Do(func() { f.backend.host.SetBudget(20, func(err error) { saved <- err }) })
+	f.requireNoError(<-saved)
+	if time.Sleep(2 * wire.BudgetWindow); f.getAuditReport().Budget == 20 {
+		t.Errorf("the budget 20 is in force during a query of %d rows", count)
+	}
+	f.backend.permits.releasePermits(count)
+	f.waitUntil("the budget is in force", func() bool { return f.getAuditReport().Budget == 20 })
 }
 
 func TestExportHoldsRowsWhoseChangeLackedItsToastValue(t *testing.T) {
