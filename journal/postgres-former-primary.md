@@ -16,6 +16,11 @@ Operators' commands select the latest timeline too.
 took two round trips, and a host 125 ms away counted as slow and was not awaited. Queries now run one at a time, and a host is slow only after a wait has
 expired. `TestConcurrentRequestsWaitForADistantEndpoint` failed before that.
 
+**A second fault,** found by an independent model tester of the operator's tools: the origin returned to a former primary whose timeline had the same number as its successor's, after
+two promotions without an archive or a start from a base backup. It now records that a timeline has forked. After that, another run of a server that has the origin's slot, and does not continue its
+position, needs the confirmation. `TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline` failed before. The cost: a second restore of a disk snapshot on one timeline needs it too, which the model
+now gives after such a step. Matching the abandoned position instead was rejected, because the successor's own slot can straddle it after a restart.
+
 **Rejected, not built.** Always following the later timeline: after a mistaken promotion, applications with the same URL still write to the first host. The origin refuses then.
 
 **Cost.** A miss or write waits one to two round trips to the most distant listed standby, up to 500 ms. A silent host delays each selection by 750 ms. A restore to an earlier
@@ -23,5 +28,5 @@ timeline needs one SQL statement. The store has one more key, which earlier rele
 
 **What cannot be decided.** Take two runs in which a listed host is silent: in one it is a standby that is off, in the other it was promoted behind a network partition.
 The former primary is told of neither, so the origin receives the same bytes in both. Refusing in the second means refusing whenever a standby is down. The same holds for a
-primary that `url` does not list. Two copies on one timeline that are never up together look like successive restores, and each is followed after a gap.
+primary that `url` does not list.
 The record is lost with the origin's disk.

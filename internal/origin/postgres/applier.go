@@ -49,7 +49,7 @@ type applier struct {
 	backlogWindowBytes int
 
 	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
-	server  serverIdentity
+	server  probeResult
 	catalog *catalogReader
 	latest  *observation
 

@@ -37,6 +37,10 @@ type serverIdentity struct {
 	StartUnixMicro int64
 }
 
+func (s serverIdentity) hasSameTimeline(other serverIdentity) bool {
+	return s.SystemID == other.SystemID && s.Timeline == other.Timeline
+}
+
 // probeResult describes the server behind an endpoint, unless err is set.
 type probeResult struct {
 	serverIdentity

@@ -97,9 +97,10 @@ func (a *applier) handleGaps(gaps []gap) error {
 }
 
 // abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
-func (a *applier) abandonHistory(cause string) error {
+// hasSlot is true if the server has a usable slot at another position than the origin's.
+func (a *applier) abandonHistory(cause string, hasSlot bool) error {
 	if a.state.hasBeenReadable || a.GetCommitted() > 0 {
-		if err := a.lineage.applyChange(func(l *lineage) { l.recordDiscontinuity(a.server) }); err != nil {
+		if err := a.lineage.runTransaction(func(l *lineage) error { return l.recordDiscontinuity(&a.server, hasSlot, a.config.GetSlot()) }); err != nil {
 			return err
 		}
 	}
@@ -123,7 +124,7 @@ func (a *applier) handleStreamError(err error) error {
 		return nil
 	}
 	a.isSlotUnusable = hasCode(err, codeSlotInvalidated, codeWALRemoved)
-	return a.abandonHistory(err.Error())
+	return a.abandonHistory(err.Error(), errors.Is(err, errDiscontinuous))
 }
 
 // advanceRecoveries is called at the marker m, once every transaction that has ended in its snapshot is applied or in the backlog.

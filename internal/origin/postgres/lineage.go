@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	lineageFormatVersion = 1
+	lineageFormatVersion = 2
 	// replacedSystemTimeline is the floor of a system that the origin has left for another.
 	replacedSystemTimeline = math.MaxUint32
 	// confirmationRestored starts the comment by which an operator confirms that a superseded history is the current one.
@@ -35,6 +35,9 @@ type lineage struct {
 	token string
 	// needsStandbyRebuild is set from a possible restore on the same timeline until a confirmation.
 	needsStandbyRebuild bool
+	// forkedAt, unless zero, is the last server on which the origin lost its position without a change of the timeline.
+	// That timeline may have several histories, which no number orders.
+	forkedAt serverIdentity
 }
 
 // timelineFloor is the latest timeline that any server of a system has shown. Earlier ones are superseded.
@@ -46,18 +49,25 @@ type timelineFloor struct {
 // Code implements wire.Coder.
 func (l *lineage) Code(c *wire.Codec) {
 	version := lineageFormatVersion
-	if wire.Int(c, &version); version != lineageFormatVersion {
-		c.Fail("format version is %d, expected %d", version, lineageFormatVersion)
+	if wire.Int(c, &version); version < 1 || version > lineageFormatVersion {
+		c.Fail("format version is %d, expected 1 to %d", version, lineageFormatVersion)
 	}
-	wire.Int(c, &l.followed.SystemID)
-	wire.Int(c, &l.followed.Timeline)
-	wire.Int(c, &l.followed.StartUnixMicro)
+	codeServerIdentity(c, &l.followed)
 	wire.Slice(c, &l.floors, func(c *wire.Codec, floor *timelineFloor) {
 		wire.Int(c, &floor.systemID)
 		wire.Int(c, &floor.timeline)
 	})
 	wire.String(c, &l.token)
 	wire.Bool(c, &l.needsStandbyRebuild)
+	if version >= 2 {
+		codeServerIdentity(c, &l.forkedAt)
+	}
+}
+
+func codeServerIdentity(c *wire.Codec, server *serverIdentity) {
+	wire.Int(c, &server.SystemID)
+	wire.Int(c, &server.Timeline)
+	wire.Int(c, &server.StartUnixMicro)
 }
 
 func (l *lineage) getFloor(systemID int64) uint32 {
@@ -97,11 +107,25 @@ func (l *lineage) recordFollowed(server serverIdentity) {
 
 // recordDiscontinuity is called if the origin has lost its position in the history of server.
 // A restore needs a restart, and a standby cannot follow one that starts a new timeline behind it.
-func (l *lineage) recordDiscontinuity(server serverIdentity) {
-	isRestarted := l.followed != server && l.followed.SystemID == server.SystemID && l.followed.Timeline == server.Timeline
+// A former primary still has the origin's slot, which neither a base backup nor a new standby has.
+func (l *lineage) recordDiscontinuity(server *probeResult, hasSlot bool, publication string) error {
+	isRestarted := l.followed != server.serverIdentity && l.followed.hasSameTimeline(server.serverIdentity)
+	mayBeFormer := isRestarted && hasSlot && l.forkedAt != server.serverIdentity && l.forkedAt.hasSameTimeline(server.serverIdentity)
+	if mayBeFormer && server.publicationComment != l.formatConfirmation(confirmationRestored) {
+		return l.addConfirmationHint(fmt.Errorf("%v: %w by another history of that timeline", server, errSuperseded), publication)
+	}
+	if isRestarted {
+		l.forkedAt = server.serverIdentity
+	}
 	if isRestarted || l.followed == (serverIdentity{}) {
 		l.needsStandbyRebuild, l.token = true, rand.Text()
 	}
+	return nil
+}
+
+func (l *lineage) addConfirmationHint(err error, publication string) error {
+	return fmt.Errorf("%w\nif that history was restored on purpose, stop the servers of the later one, and run on the restored server: %s",
+		err, l.formatConfirmationStatement(publication, confirmationRestored))
 }
 
 // checkStandbysRebuilt takes the comment on the publication as a standby shows it. PostgreSQL lets a standby
@@ -162,15 +186,14 @@ func (l *lineage) selectPrimary(results []probeResult, publication string) (prob
 	l.recordTimelines(results...)
 	primary, err := l.findPrimary(results)
 	if errors.Is(err, errSuperseded) {
-		return primary, fmt.Errorf("%w\nif that history was restored on purpose, stop the servers of the later one, and run on the restored server: %s",
-			err, l.formatConfirmationStatement(publication, confirmationRestored))
+		return primary, l.addConfirmationHint(err, publication)
 	}
 	if err != nil {
 		return primary, err
 	}
 	// An application with the same URL still uses the first writable host, so a standby may have been promoted by mistake.
 	first := results[slices.IndexFunc(results, func(result probeResult) bool { return result.IsWritable })]
-	if isFollowed := primary.SystemID == l.followed.SystemID && primary.Timeline == l.followed.Timeline; !isFollowed && first.serverIdentity != primary.serverIdentity {
+	if !l.followed.hasSameTimeline(primary.serverIdentity) && first.serverIdentity != primary.serverIdentity {
 		return probeResult{}, buildSeveralPrimariesError(&first, &primary)
 	}
 	return primary, nil

@@ -72,6 +72,46 @@ func TestOriginNeverReturnsToASupersededPrimary(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 }
 
+func TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
+	for name, formerStatement := range map[string]string{
+		"behind the successor": "SELECT 1",
+		"past the successor":   "CREATE TABLE unmapped AS SELECT generate_series(1, 900000)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			backup, err := f.server.TakeBackup()
+			f.requireNoError(err)
+			successor, err := backup.StartCopy()
+			f.requireNoError(errors.Join(err, backup.Close()))
+			t.Cleanup(func() { _ = successor.Close() })
+			f.stopOrigin()
+			f.execute(formerStatement)
+			f.requireNoError(f.server.Stop("fast"))
+			f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(successor))
+			f.startOrigin()
+			f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
+			f.expectValue("price:{1}", "7.00")
+
+			switchServers := func(stopped, started *postgrestest.Server) {
+				f.requireNoError(stopped.Stop("immediate"))
+				f.requireNoError(started.Resume())
+			}
+			switchServers(successor, f.server)
+			f.waitForStatus("its history is superseded")
+			switchServers(f.server, successor)
+			f.executeAt(successor, "UPDATE products SET price = 8 WHERE id = 1")
+			f.expectValue("price:{1}", "8.00")
+			switchServers(successor, f.server)
+			f.stopOrigin()
+			f.startOrigin()
+			f.waitForStatus("its history is superseded")
+			f.execute(findConfirmationStatement(f.backend.CheckAvailable()))
+			f.expectValue("price:{1}", "1.00")
+		})
+	}
+}
+
 func TestPromotionOfAListedStandbyEndsTheSession(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	successor := f.startListedStandby()

@@ -120,7 +120,7 @@ func (s *session) selectServer() error {
 		return primary, err
 	})
 	if err == nil {
-		s.applier.server = s.server.serverIdentity
+		s.applier.server = s.server
 		s.updateMonitors(endpoints)
 	}
 	return err

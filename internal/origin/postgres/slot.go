@@ -50,7 +50,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	if cause == "" {
 		return a.savedCursor.getStartLSN(), nil
 	}
-	if err := a.abandonHistory(cause); err != nil {
+	if err := a.abandonHistory(cause, facts.ConfirmedLSN != nil); err != nil {
 		return 0, err
 	}
 	if facts.ConfirmedLSN != nil && a.isSlotUnusable {

@@ -2,12 +2,18 @@ package rowstore
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func createBoundStore(t *testing.T, fs vfs.FS) {
@@ -45,4 +51,55 @@ func TestIncompleteDirectoryIsRefusedUnchanged(t *testing.T) {
 			}
 		})
 	}
+}
+
+// readFiles returns the content of each file of the database.
+func readFiles(t *testing.T, fs vfs.FS) map[string]string {
+	t.Helper()
+	names, err := fs.List("/origin/database")
+	if err != nil {
+		t.Fatal(err)
+	}
+	contents := map[string]string{}
+	for _, name := range names {
+		file, err := fs.Open("/origin/database/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		content, err := io.ReadAll(file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		contents[name] = string(content)
+	}
+	return contents
+}
+
+func TestTruncatedManifestIsRefusedUnchanged(t *testing.T) {
+	complete := vfs.NewMem()
+	createBoundStore(t, complete)
+	files := readFiles(t, complete)
+	manifestNames := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
+	manifestName := manifestNames[len(manifestNames)-1]
+	var symptom error
+	for byteCount := range len(files[manifestName]) {
+		fs := vfs.NewMem()
+		if _, err := vfs.Clone(complete, fs, "/origin", "/origin"); err != nil {
+			t.Fatal(err)
+		}
+		manifest, err := fs.Create("/origin/database/"+manifestName, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := manifest.Write([]byte(files[manifestName][:byteCount])); errors.Join(err, manifest.Close()) != nil {
+			t.Fatal(err)
+		}
+		expectedFiles := readFiles(t, fs)
+		if store, err := Open(fs, "/origin", "test", Options{Logger: slog.Default()}); err == nil {
+			symptom = errors.Join(fmt.Errorf("the store opened with %d bytes of the manifest, expected a refusal", byteCount), store.Close())
+		} else if !maps.Equal(readFiles(t, fs), expectedFiles) {
+			t.Fatalf("with %d bytes of the manifest, a refused start changed the directory", byteCount)
+		}
+	}
+	knownissue.ExpectFailure(t, symptom)
 }

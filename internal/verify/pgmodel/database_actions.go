@@ -235,6 +235,7 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 	}
 	c.servers = append(c.servers, backup)
 	if r.random.IntN(2) == 0 { // A snapshot of the disk has the slot, unlike a base backup.
+		r.hasRestoredSlot = true
 		slot := "/pg_replslot/" + r.shard.slot
 		r.recordOutcome("copy the slot", backup.Run("cp", "-pR", c.primary.Load().GetDataDirectory()+slot, backup.GetDataDirectory()+slot))
 	}

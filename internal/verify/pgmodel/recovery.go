@@ -5,13 +5,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 )
 
 // runAndCheck runs a top-level step, repairs what an operator would, and checks everything that clients have seen.
 func (s *schedule) runAndCheck(p plan) error {
-	s.repairs, s.isOnlyStep, s.hasLostSlot = nil, len(p[0].nested) == 0, false
+	s.repairs, s.isOnlyStep, s.hasLostSlot, s.hasRestoredSlot = nil, len(p[0].nested) == 0, false, false
 	earlierReads := s.oracle.listLastReads(s.expectImpacts(p))
 	if err := s.runSteps(p); err != nil {
 		return err
@@ -78,6 +79,9 @@ func (s *schedule) checkRecovery() error {
 		for _, t := range s.tables {
 			err = cmp.Or(err, s.probeTable(t, random))
 		}
+		if err != nil && s.hasRestoredSlot {
+			s.confirmRestore()
+		}
 		violation = cmp.Or(s.fleet.checkExits(), s.checkReads())
 		if violation != nil {
 			return nil
@@ -88,6 +92,16 @@ func (s *schedule) checkRecovery() error {
 		recoveryErr = fmt.Errorf("no recovery within %v: %w", recoveryTimeout, recoveryErr)
 	}
 	return cmp.Or(context.Cause(s.ctx), violation, recoveryErr)
+}
+
+var confirmationPattern = regexp.MustCompile(`COMMENT ON PUBLICATION \S+ IS 'restored \w+'`)
+
+// confirmRestore runs the statements that the status asks for. The caller retries.
+func (s *schedule) confirmRestore() {
+	for _, statement := range confirmationPattern.FindAllString(fmt.Sprint(s.fleet.runCommand(s.ctx, "status")), -1) {
+		_, err := runQuery(s.ctx, s.cluster.primary.Load(), statement)
+		s.logger.Info("confirmed a restore", "error", err)
+	}
 }
 
 func (s *schedule) probeTable(t *table, random *rand.Rand) error {

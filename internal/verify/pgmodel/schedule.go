@@ -85,6 +85,8 @@ type schedule struct {
 	goroutines, pendingCommits sync.WaitGroup
 	// hasLostSlot is true if the current top-level step has promoted a standby that may be unable to continue the stream.
 	hasLostSlot bool
+	// hasRestoredSlot is true if it has restored a copy with the slot, which looks like a former primary.
+	hasRestoredSlot bool
 	// repairs revert the current top-level step's changes of the schema.
 	repairs []func()
 	// isOnlyStep is true if the current top-level step has no nested one.
