@@ -98,12 +98,14 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
+| [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
+| [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |

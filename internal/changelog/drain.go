@@ -26,16 +26,23 @@ func (r *raftDriver) IsDrained() bool {
 	return status.RaftState == raft.StateFollower && status.Lead != raft.None
 }
 
-// findSuccessor returns the healthy voter of the best rank, preferring one that
-// the origin reaches, or nil. A voter that is campaigning counts too.
+// findSuccessor returns the healthy voter of the best rank, preferring one that can commit
+// promptly, and then one that the origin reaches, or nil. A voter that is campaigning counts too.
 func (r *raftDriver) findSuccessor() (best *peer) {
 	for _, p := range r.peers {
 		isCandidate := p.isResponsive() && (p.status.IsHealthy || p.rank == r.successorRank) && r.storage.Applied.Members[p.rank].IsVoter
-		if isCandidate && (best == nil || p.status.HasOrigin && !best.status.HasOrigin) {
+		if isCandidate && (best == nil || r.isBetterSuccessor(p, best)) {
 			best = p
 		}
 	}
 	return best
+}
+
+func (r *raftDriver) isBetterSuccessor(p, other *peer) bool {
+	if isPrompt := r.canCommitPromptly(p); isPrompt != r.canCommitPromptly(other) {
+		return isPrompt
+	}
+	return p.status.HasOrigin && !other.status.HasOrigin
 }
 
 func (r *raftDriver) handOverLeadership() {

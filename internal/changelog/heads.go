@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -41,6 +42,7 @@ type headSource interface {
 
 func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headService {
 	h := &headService{env: env, storage: log, source: source}
+	h.reads.releasedArrivalAt = clock.Never
 	h.reads.rounds = rpc.NewPacer(env, headRoundInterval, h.startReadRound)
 	h.progress.rounds = rpc.NewPacer(env, progressRoundInterval, h.startProgressRound)
 	return h
@@ -51,6 +53,9 @@ func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headServi
 func (h *headService) awaitHead(answer func()) {
 	h.reads.addWaiter(h.env.Now(), func(wire.LaggingFamilies) { answer() })
 }
+
+// getLag returns a duration before which every committed entry is known to be applied.
+func (h *headService) getLag() time.Duration { return h.env.Now().Sub(h.reads.releasedArrivalAt) }
 
 // awaitHeadAndProgress is awaitHead that also waits for the origin's progress, if the log needs that.
 func (h *headService) awaitHeadAndProgress(answer func(wire.LaggingFamilies)) {

@@ -106,7 +106,8 @@ func (r *raftDriver) isAcknowledgingPromptly(p *peer) bool {
 
 // transferLeadership hands over to the first healthy replica if that has a
 // better rank, if this replica's disk is slow, or if the origin reaches that
-// replica and not this one. It never hands over away from the origin.
+// replica and not this one. It never hands over away from the origin, and while
+// the origin reaches it, only if the election would not interrupt the heads.
 func (r *raftDriver) transferLeadership() {
 	if r.env.Now() < r.leadership.nextTransferAt || r.storage.Applied.Index < r.leadership.membershipIndex {
 		return
@@ -117,7 +118,7 @@ func (r *raftDriver) transferLeadership() {
 		if hasOrigin := p.isResponsive() && p.status.HasOrigin; r.origin.isLost() {
 			isPreferred = isPreferred || hasOrigin
 		} else {
-			isPreferred = isPreferred && hasOrigin
+			isPreferred = isPreferred && hasOrigin && r.canElectPromptly(p)
 		}
 		if isPreferred && target.IsVoter && p.isResponsive() && p.healthyCount >= minHealthyCount && r.isReplicatingTo(target.ID) {
 			r.options.Logger.Info("transferring leadership", "replica_index", p.rank)

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,8 +17,6 @@ const (
 	maxPeerBufferedBytes = 2 * maxInflightBytes
 	// peerTimeoutTicks is the silence after which a peer's status is out of date.
 	peerTimeoutTicks = 12
-	// slowWriteDuration is how long a write may take on a healthy replica.
-	slowWriteDuration = 2 * time.Second
 )
 
 // peer is another replica. Each replica sends on the links that it dials.
@@ -109,10 +106,6 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
-func (r *raftDriver) isDiskSlow() bool {
-	return r.storage.Writer.GetBatchDuration() > slowWriteDuration
-}
-
 func (r *raftDriver) broadcastStatus() {
 	last := r.storage.GetLastPosition()
 	status := &wire.ReplicaStatus{
@@ -123,7 +116,7 @@ func (r *raftDriver) broadcastStatus() {
 		IsVerified: r.recovery.isVerified(), IsCaughtUp: r.recovery.isCaughtUp(), IsVoter: r.isVoter(),
 		IsHealthy: r.CheckReady() == nil && !r.isDiskSlow(),
 		IsLeader:  r.recovery.isVerified() && r.node.BasicStatus().RaftState == raft.StateLeader,
-		HasOrigin: r.origin.isSteady(),
+		HasOrigin: r.origin.isSteady(), HasSlowWrites: r.hasSlowWrites(),
 	}
 	for _, p := range r.peers {
 		sendIfWritable(p.controlLink, status)

@@ -56,7 +56,7 @@ type driverListener interface {
 // Close releases the open segment. Call it after the Env has stopped.
 func (r *raftDriver) Close() error { return r.storage.Writer.CloseFile() }
 
-// CheckReady returns nil if the replica is a caught-up voter with a leader.
+// CheckReady returns nil if the replica is a voter that keeps up with a leader.
 func (r *raftDriver) CheckReady() error {
 	switch {
 	case r.isDraining:
@@ -69,7 +69,7 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
 	case r.node.BasicStatus().Lead == raft.None:
 		return errors.New("the log has no leader")
-	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm:
+	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm || r.isLagging():
 		return errors.New("catching up with the leader")
 	case !r.isVoter():
 		return errors.New("waiting to become a voter")
@@ -102,6 +102,9 @@ func (r *raftDriver) handleTick() {
 func (r *raftDriver) performMaintenance() {
 	r.broadcastStatus()
 	r.listener.requestDelivery()
+	if r.recovery.isVerified() {
+		r.measureHealth()
+	}
 	if r.isServingLeader() && r.isDraining {
 		r.handOverLeadership()
 	} else if r.isServingLeader() {

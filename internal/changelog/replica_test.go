@@ -182,13 +182,13 @@ func TestHeadsDoNotWaitForSlowDisks(t *testing.T) {
 
 func TestHeadRoundsAreSharedAndOverlap(t *testing.T) {
 	c := startCluster(t, nil)
-	consumer := c.startConsumer(0)
+	consumer, earlierRoundCount := c.startConsumer(0), c.servers[0].heads.reads.lastRound
 	for range 200 {
 		consumer.queryHead()
 		c.Run(200 * time.Microsecond)
 	}
 	c.Run(roundTrip + headRoundInterval + time.Millisecond)
-	if roundCount := c.servers[0].heads.reads.lastRound; consumer.replyCount != 200 || roundCount > 10 {
+	if roundCount := c.servers[0].heads.reads.lastRound - earlierRoundCount; consumer.replyCount != 200 || roundCount > 10 {
 		t.Fatalf("replyCount = %d after %d rounds, expected 200 after at most 10", consumer.replyCount, roundCount)
 	}
 }

@@ -22,6 +22,8 @@ type roundQueue struct {
 	// waiters is in arrival order. The first confirmedCount have an index.
 	waiters        []roundWaiter
 	confirmedCount int
+	// releasedArrivalAt is the arrival of the last waiter that was released.
+	releasedArrivalAt clock.Instant
 }
 
 type roundWaiter struct {
@@ -52,6 +54,7 @@ func (q *roundQueue) releaseWaiters(appliedIndex uint64) {
 	for q.confirmedCount > 0 && q.waiters[0].index <= appliedIndex {
 		waiter := q.waiters[0]
 		q.removeFirst()
+		q.releasedArrivalAt = waiter.arrivedAt
 		waiter.release(waiter.lagging)
 	}
 }

@@ -44,6 +44,8 @@ type diskWriter struct {
 	next             writeBatch
 	inProgress       *writeBatch
 	startedAt        clock.Instant
+	// lastDuration is that of the last batch that has ended.
+	lastDuration time.Duration
 
 	// Only the batch in progress accesses these fields.
 	file        vfs.File
@@ -119,8 +121,8 @@ func (w *diskWriter) StartBatch() {
 			w.onFailure(fmt.Errorf("write to %s: %w", w.directory, err))
 			return
 		}
-		if duration := w.env.Now().Sub(w.startedAt); duration >= minLoggedWriteDuration {
-			w.logger.Warn("a write to the log's disk was slow", "duration", duration, "bytes", batch.byteCount)
+		if w.lastDuration = w.GetBatchDuration(); w.lastDuration >= minLoggedWriteDuration {
+			w.logger.Warn("a write to the log's disk was slow", "duration", w.lastDuration, "bytes", batch.byteCount)
 		}
 		w.inProgress, w.durableEnd = nil, end
 		w.StartBatch()
@@ -180,6 +182,17 @@ func (w *diskWriter) GetBatchDuration() time.Duration {
 		return 0
 	}
 	return w.env.Now().Sub(w.startedAt)
+}
+
+// GetLatency returns the duration of the last batch, or of the one in progress if that is longer.
+func (w *diskWriter) GetLatency() time.Duration { return max(w.lastDuration, w.GetBatchDuration()) }
+
+// GetIdleDuration returns the time since the last batch ended, or 0 while one is in progress.
+func (w *diskWriter) GetIdleDuration() time.Duration {
+	if w.inProgress != nil {
+		return 0
+	}
+	return w.env.Now().Sub(w.startedAt) - w.lastDuration
 }
 
 // GetAppendInProgress returns the first write of the batch in progress, if that appends to a
