@@ -132,6 +132,15 @@ func TestPostgresQuickStart(t *testing.T) {
 	if output := runLodestar(t, "reload", "--dir", directory); !strings.Contains(output, fleetPath) || !strings.Contains(output, "price, item") {
 		t.Errorf("reload printed %q, expected %s and its families", output, fleetPath)
 	}
+	mappedText := readTextFile(t, fleetPath)
+	for _, file := range []struct{ text, expectedError string }{
+		{regexp.MustCompile(`(?m)^\s*\[+origin\.postgres.*\n([^\[\n].*\n|\n)*`).ReplaceAllString(mappedText, ""), "has no [origin.postgres]"}, {mappedText, ""},
+	} {
+		if err := os.WriteFile(fleetPath, []byte(file.text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		startLodestar(t, "reload", "--dir", directory).expectExit(file.expectedError)
+	}
 	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("")
 	_, metrics := fetchText(t.Context(), http.DefaultClient, http.MethodGet, getURL("origin", "/metrics"))
 	for _, name := range regexp.MustCompile(`lodestar_postgres_\w+`).FindAllString(readTextFile(t, "../../deploy/prometheus/rules.yml"), -1) {

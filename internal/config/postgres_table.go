@@ -3,9 +3,11 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/keyspace/keytemplate"
 )
 
@@ -26,8 +28,11 @@ const (
 	FormatRFC3339  = "rfc3339"
 )
 
-// maxFamilyBytes keeps a family's discard, which repeats its name for each of 16,384 slots, within a frame of 8 MiB.
-const maxFamilyBytes = 448
+// identifierPattern matches one part of a name, as PostgreSQL's parse_ident does.
+const identifierPattern = `\s*("([^"\x00]|"")+"|[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*)\s*`
+
+// tableNamePattern excludes the names that would fail the one query that describes all tables.
+var tableNamePattern = regexp.MustCompile(`^` + identifierPattern + `(\.` + identifierPattern + `)*$`)
 
 // PostgresTable maps one key family to a table.
 type PostgresTable struct {
@@ -68,8 +73,8 @@ func (t *PostgresTable) ParseKeys() (*keytemplate.Template, error) {
 }
 
 func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
-	if t.Table == "" {
-		report("table", `is "", expected a table's name`)
+	if !tableNamePattern.MatchString(t.Table) {
+		report("table", fmt.Sprintf("is %q, expected a table's name as in SQL", t.Table))
 	}
 	template, err := t.ParseKeys()
 	if err != nil {
@@ -77,8 +82,8 @@ func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 	} else if slices.Contains(template.Columns, t.ValueColumn) {
 		report("value_column", fmt.Sprintf("is %q, expected a column other than the key's", t.ValueColumn))
 	}
-	if size := len(t.GetFamily()); size > maxFamilyBytes {
-		report("keys", fmt.Sprintf("has a family name of %d bytes, expected at most %d", size, maxFamilyBytes))
+	if size := len(t.GetFamily()); size >= keyspace.MaxKeyBytes {
+		report("keys", fmt.Sprintf("has a family name of %d bytes, expected less than the %d of a key", size, keyspace.MaxKeyBytes))
 	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(t.Columns))))
 	switch {

@@ -94,6 +94,22 @@ type Batch struct {
 	Records []byte
 }
 
+// maxPublishedBytes is the size from which a Batch is published in parts. Only the discard of a family with a long name reaches it.
+const maxPublishedBytes = wire.MaxFrameBytes / 2
+
+// splitRecords returns b as batches that each fit in a frame.
+func (b Batch) splitRecords() (parts []Batch) {
+	var record keyspace.Record
+	for rest := b.Records; len(b.Records) > maxPublishedBytes && len(rest) > 0; {
+		rest, _ = wire.ParseRecord(rest, &record) // The log rejects a malformed remainder.
+		if size := len(b.Records) - len(rest); size >= maxBatchBytes && len(rest) > 0 {
+			parts = append(parts, Batch{First: b.First, Last: record.Index, Records: b.Records[:size]})
+			b.First, b.Records = record.Index+1, rest
+		}
+	}
+	return append(parts, b)
+}
+
 // BuildBatches returns the records of writes, whose indexes are contiguous. A
 // value above inlineLimit bytes becomes a plain invalidation. With an inlineLimit
 // of 0 every write does, deletes included.

@@ -83,7 +83,7 @@ func (p *publisher) publishBatches(batches []Batch) {
 		if batch.First != p.committed+1 {
 			panic(fmt.Sprintf("I1: batch starts at index %d, expected %d", batch.First, p.committed+1))
 		}
-		p.batches, p.committed = append(p.batches, batch), batch.Last
+		p.batches, p.committed = append(p.batches, batch.splitRecords()...), batch.Last
 		p.server.scanner.RecordCommit(batch.Records)
 	}
 	for _, r := range p.replicas {

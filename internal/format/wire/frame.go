@@ -39,13 +39,11 @@ func AppendFrame(destination []byte, message Message) []byte {
 }
 
 // AppendFrameOfVersion is AppendFrame without the fields that version lacks.
+// The receiver rejects a frame above MaxFrameBytes, and closes its connection.
 func AppendFrameOfVersion(destination []byte, message Message, version Version) []byte {
 	start := len(destination)
 	destination = runCodec(Codec{data: append(destination, 0, 0, 0, 0, byte(message.Type())), version: version}, message).data
 	size := len(destination) - start - FrameHeaderBytes
-	if size > MaxFrameBytes {
-		panic(fmt.Sprintf("%T encodes to %d bytes, expected at most %d", message, size, MaxFrameBytes))
-	}
 	binary.LittleEndian.PutUint32(destination[start:], uint32(size))
 	return destination
 }

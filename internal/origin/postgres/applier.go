@@ -395,8 +395,8 @@ func (a *applier) applyEmptyWrite(t *transaction) error {
 	if err := a.expediteKeys([][]byte{t.write.Key}); err != nil {
 		return err
 	}
-	// After a rename, the write may have looked for the key in another table or column.
-	wasAbsent := a.getViews()[t.write.family.Settings.GetFamily()].HasKeptNames(t.write.family.Family) && !t.write.existed.Load()
+	// After a schema's rename, the write may have looked for the key in another table.
+	wasAbsent := a.getViews()[t.write.family.Settings.GetFamily()].HasKeptSchemaName(t.write.family.Family) && !t.write.existed.Load()
 	row, err := a.readLatestRow(t.write.family, t.write.Key)
 	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && wasAbsent) {
 		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true}, a.backlog)

@@ -108,8 +108,12 @@ func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
 		return
 	}
 	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
+	isWrittenKey := t.write != nil && bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))
+	if last := &row.newTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.text != nil || last.isUnchanged) {
+		t.write.hasDecodedValue.Store(true)
+	}
 	switch {
-	case isUnchanged && (t.write == nil || !bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))):
+	case isUnchanged && !isWrittenKey:
 		// Only a write through Lodestar gets a new version regardless.
 	case value == valueKnown:
 		t.addChange(b.BuildWrite(b.newTexts), row.subtransactionID)

@@ -45,9 +45,11 @@ var sessionSettings = map[string]string{
 
 // querySettings are for all connections but the writer's. No object that another role can create is on their path. They make
 // a value's text the same whether it is decoded, read or exported, and a session with any settings reads that text as the same value.
+// Tables and catalogs are read by index whatever their statistics say, because a permit pays for one row.
 var querySettings = map[string]string{
 	"search_path": "pg_catalog, pg_temp", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC",
 	"extra_float_digits": "3", "bytea_output": "hex", "row_security": "off", "default_transaction_isolation": "read committed",
+	"enable_seqscan": "off", "enable_bitmapscan": "off",
 }
 
 // ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
 )
@@ -70,7 +69,7 @@ func (g *group) isFull() bool {
 func (g *group) setOutcomes() {
 	for _, write := range g.writes {
 		change := &g.changes[write.changeIndex]
-		if write.IsDelete && change.GetKind() == keyspace.KindValue {
+		if write.IsDelete && !change.IsDelete && write.hasDecodedValue.Load() {
 			continue // A trigger has kept or restored the value.
 		}
 		write.outcome.Store(&origin.Outcome{

@@ -18,8 +18,8 @@ const (
 	maxQueryKeys = 512
 )
 
-// A query that waits for its table's lock delays the other families' keys in its batch. A permit pays for one row, whatever the statistics say.
-var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms", "enable_seqscan": "off"})
+// A query that waits for its table's lock delays the other families' keys in its batch.
+var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms"})
 
 var errReadTimeout = errors.New("PostgreSQL's read connections are busy")
 
@@ -158,10 +158,12 @@ func (s *session) awaitPermits(family *familyView, keyCount int, deadline time.T
 
 // queryFamily reads keys of one family.
 func (s *session) queryFamily(catalog *catalogReader, reads []*keyRead) error {
-	f, keys := reads[0].family.Family, make([][]string, len(reads))
+	f, keys := reads[0].family.Family, make([][]string, 0, len(reads))
 	readsByKey := make(map[string][]*keyRead, len(reads))
-	for index, read := range reads {
-		keys[index] = read.texts
+	for _, read := range reads {
+		if readsByKey[string(read.state.Key)] == nil {
+			keys = append(keys, read.texts)
+		}
 		readsByKey[string(read.state.Key)] = append(readsByKey[string(read.state.Key)], read)
 	}
 	s.metrics.queriedKeys.Add(float64(len(reads)))

@@ -37,9 +37,9 @@ func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres)
 
 // refreshSearchPath replaces the session if it looks for tables in other schemas than a new connection, such as the set-up's.
 func (b *backend) refreshSearchPath(ctx context.Context) error {
-	s, err := b.awaitSession()
-	if err != nil {
-		return err
+	s, _ := b.awaitSession()
+	if s == nil {
+		return nil // The next session reads the path.
 	}
 	searchPath, err := loadSearchPath(ctx, b.config)
 	if err != nil || searchPath == s.searchPath {

@@ -43,38 +43,14 @@ func TestReloadUsesTheCurrentSearchPath(t *testing.T) {
 	f.expectValue("price:{1}", "150")
 }
 
-func TestLookupUsesTheKeyIndex(t *testing.T) {
-	f := startFleet(t, `CREATE TABLE prices (id int, currency text, price int, PRIMARY KEY (id, currency)) PARTITION BY HASH (id);
-		CREATE TABLE even PARTITION OF prices FOR VALUES WITH (modulus 2, remainder 0); CREATE TABLE odd PARTITION OF prices FOR VALUES WITH (modulus 2, remainder 1);
-		INSERT INTO prices SELECT id, 'EUR', id FROM generate_series(1, 3000) id;
-		CREATE TABLE users (name text NOT NULL, age int); CREATE UNIQUE INDEX ON users (name COLLATE "POSIX");
-		INSERT INTO users SELECT id, id FROM generate_series(1, 3000) id; ANALYZE`,
-		config.PostgresTable{Keys: "price:<id>:<currency>", Table: "prices", ValueColumn: "price"}, config.PostgresTable{Keys: "age:<name>", Table: "users", ValueColumn: "age"})
-	f.expectValue("price:7:EUR", "7")
-	f.expectValue("age:7", "7")
-	conn, err := connectToPrimary(t.Context(), f.config, "test", readSettings)
-	f.requireNoError(err)
-	defer closeConnection(conn)
-	for name, family := range f.backend.getViews() {
-		keys := make([][]string, maxQueryKeys)
-		for index := range keys {
-			keys[index] = []string{fmt.Sprint(5 * index), "EUR"}[:len(family.GetKeyFields())]
-		}
-		query := family.BuildLookup(keys)
-		result := conn.ExecParams(t.Context(), "EXPLAIN (FORMAT JSON) "+query.Text, query.Arguments, query.Types, nil, nil).Read()
-		f.requireNoError(result.Err)
-		if plan := string(result.Rows[0][0]); strings.Count(plan, `"Index Cond"`) != strings.Count(plan, `"Relation Name"`) {
-			t.Errorf("the plan of family %s is %.200s, expected an index condition for each table", name, plan)
-		}
-	}
-}
-
 func TestDefaultThatJSONBRejectsIsNoGap(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable, catalogTable)
 	f.expectValue("price:{1}", "1.00")
-	f.execute(`ALTER TABLE products ADD options json DEFAULT '"\u0000"'`)
+	f.execute(`CREATE TYPE size AS ENUM ('small'); CREATE FUNCTION reject_size(size) RETURNS json LANGUAGE plpgsql AS $$BEGIN RAISE 'no JSON'; END$$;
+		CREATE CAST (size AS json) WITH FUNCTION reject_size(size);
+		ALTER TABLE products ADD options json DEFAULT '"\u0000"', ADD sizes size[] DEFAULT '{small}'`)
 	f.requireNoError(CheckReady(t.Context(), f.config))
-	f.expectValue("catalog:{1}", `{"id":1,"price":1.00,"name":"item 1","options":"\u0000"}`)
+	f.expectValue("catalog:{1}", `{"id":1,"price":1.00,"name":"item 1","options":"\u0000","sizes":"{small}"}`)
 	f.expectCached("price:{1}")
 }
 

@@ -100,7 +100,10 @@ func (s *session) followStream(current *stream, startLSN pglogrepl.LSN) error {
 	if s.applier.switchToBinary(decodeErr, decoder.current) {
 		return errStreamOutdated
 	}
-	return errors.Join(err, s.applier.handleStreamError(errors.Join(decodeErr, applyErr)))
+	if errors.Is(applyErr, errDiscontinuous) {
+		decodeErr = applyErr // Any other error of the applier is from a query, and says nothing about the stream.
+	}
+	return errors.Join(err, s.applier.handleStreamError(decodeErr))
 }
 
 // checkMonetaryLocale compares the one setting of a value's text that the origin leaves to the server.

@@ -18,6 +18,9 @@ const (
 	reasonUnconfirmed = "PostgreSQL did not confirm the write, or warned at its commit"
 )
 
+// maxReasonLength bounds the characters of a rejection, which can quote a value or a trigger's message of any size.
+const maxReasonLength = 4 << 10
+
 // transientClasses are the SQLSTATE classes after which the same write may succeed.
 var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 
@@ -35,8 +38,10 @@ type pendingWrite struct {
 	isSkipped bool
 	// isDurable is set once the commit has returned without a warning. A cancelled wait for a standby only warns.
 	isDurable bool
-	// The decoder sets existed and the applier outcome, before any later marker is applied.
+	// The decoder sets existed and hasDecodedValue, and the applier outcome, before any later marker is applied.
 	existed atomic.Bool
+	// hasDecodedValue is set if a change of the transaction gave the key a value, which its invalidation does not show.
+	hasDecodedValue atomic.Bool
 	outcome atomic.Pointer[origin.Outcome]
 }
 
@@ -94,7 +99,7 @@ func (w *pendingWrite) refuseIfOutdated(views familyViews) {
 }
 
 func (w *pendingWrite) reject(status wire.WriteStatus, cause error) {
-	w.rejection = &origin.Outcome{Status: status, Reason: cause.Error()}
+	w.rejection = &origin.Outcome{Status: status, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause.Error())}
 }
 
 // parseRow rejects the write, and returns false, if no statement can apply it now.

@@ -194,3 +194,29 @@ func TestJSONFieldIsStoredExactlyOrRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestDeleteThatADeferredTriggerUndoesIsNotAcknowledged(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE products (id int PRIMARY KEY, price text, name text); INSERT INTO products VALUES (1, 'small'), (2, repeat('x', 2000000));
+		CREATE FUNCTION restore() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			INSERT INTO products VALUES (OLD.*) ON CONFLICT (id) DO UPDATE SET price = OLD.price WHERE products.price IS NULL;
+			UPDATE products SET name = 'restored' WHERE id = OLD.id;
+			RETURN NULL;
+		END$$;
+		CREATE CONSTRAINT TRIGGER restore AFTER UPDATE OR DELETE ON products INITIALLY DEFERRED FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION restore()`,
+		priceTable, catalogTable)
+	f.expectValue("price:{1}", "small")
+	for _, key := range []string{"price:{1}", "price:{2}", "catalog:{1}", "catalog:{2}"} {
+		if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte(key), IsDelete: true}})()[0]; outcome.Reason != reasonNoChange {
+			t.Errorf("outcome of %s is %+v, expected an unknown one", key, outcome)
+		}
+	}
+	f.expectQueryResult("SELECT count(price) FROM products WHERE name = 'restored'", "2")
+}
+
+// The NULL of such a column is decoded as an invalidation.
+func TestDeleteOfAnAddedDefaultIsAcknowledged(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE products (id int PRIMARY KEY, name text) PARTITION BY LIST (id); CREATE TABLE others PARTITION OF products DEFAULT;
+		INSERT INTO products VALUES (1); ALTER TABLE products ADD price int DEFAULT 100`, priceTable)
+	f.write("price:{1}", absent, frontend.StatusOK)
+	f.expectValue("price:{1}", absent)
+}

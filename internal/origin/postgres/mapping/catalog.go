@@ -49,6 +49,7 @@ SELECT encode(sha256(convert_to(ROW(
 	ARRAY(SELECT ROW(oid, xmin) FROM pg_class WHERE oid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = ANY (members.ids)),
+	ARRAY(SELECT indcollation::oid[]::regcollation[]::text FROM pg_index WHERE indrelid = root.id),
 	ARRAY(SELECT xmin FROM pg_attribute WHERE attnum > 0
 		AND attrelid = ANY (root.id || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))),
 	ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])),
@@ -93,13 +94,24 @@ SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND con
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary,
 	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
-	(SELECT json_object_agg(attname, collation_id::regcollation::text) FROM unnest(indkey::int2[], indcollation::oid[]) AS part(number, collation_id), pg_attribute
-		WHERE attrelid = indrelid AND attnum = part.number AND attcollation <> collation_id) AS collations
+	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings
 FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
 
-// columnObject is a column's catalog row. A json default can hold escapes and numbers that jsonb rejects, so one that may is taken as text.
-const columnObject = `CASE WHEN attmissingval::text ~* '\\u(0000|d[89a-f])|[0-9]e[-+]?[0-9]{4}|([0-9]{250}){4}'
-	AND (SELECT typcategory IN ('U', 'A', 'C') AND oid NOT IN ('uuid'::regtype, 'bytea'::regtype) FROM pg_type WHERE oid = atttypid)
+// The bits of indoption are DESC and NULLS FIRST. The keys of operators are the strategy numbers of B-trees.
+const orderingsQuery = `
+SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = part.number) AS name,
+	options & 1 <> 0 AS isDescending, options & 2 <> 0 AS hasNullsFirst,
+	(SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = collation_id) AS collation,
+	(SELECT format('%s.%I', typnamespace::regnamespace, typname) FROM pg_type WHERE oid = opcintype AND typtype <> 'p') AS type,
+	(SELECT json_object_agg(amopstrategy, (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator WHERE oid = amopopr))
+		FROM pg_amop WHERE amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype) AS operators
+FROM unnest(indkey::int2[], indcollation::oid[], indclass::oid[], indoption::int2[]) AS part(number, collation_id, class_id, options)
+	JOIN pg_opclass ON pg_opclass.oid = class_id`
+
+// columnObject is a column's catalog row. Converting an added default to jsonb can fail if it contains json, or a type with a cast to json.
+const columnObject = `CASE WHEN atthasmissing AND EXISTS (
+		WITH RECURSIVE used(id) AS (SELECT atttypid UNION ` + nextTypesQuery + `)
+		SELECT FROM used WHERE id = 'json'::regtype OR id <> 'jsonb'::regtype AND EXISTS (SELECT FROM pg_cast WHERE castsource = id AND casttarget = 'json'::regtype))
 	THEN jsonb_build_object('fields', ROW(attrelid, attname, atttypid, attnum, atttypmod, attcollation, attgenerated, attinhcount, attmissingval::text)::text)
 	ELSE to_jsonb(a) END`
 
@@ -114,6 +126,9 @@ const typeParts = `array_remove(ARRAY[t.typelem, t.typbasetype]
 	|| ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
 	|| ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid OR rngmultitypid = t.oid), 0::oid)`
 
+// nextTypesQuery lists the types from which those in used are built.
+const nextTypesQuery = `SELECT unnest((SELECT ` + typeParts + ` FROM pg_type t WHERE t.oid = used.id)) FROM used`
+
 // A label's xmin shows a rename that was reverted.
 const typesQuery = `
 SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementID, typarray::int8 AS arrayID, typtypmod AS modifier, typname AS name, typdelim AS delimiter,
@@ -125,7 +140,7 @@ SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementI
 		CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary') END)::text AS definition
 FROM pg_type t WHERE t.oid = ANY (ARRAY(
 	WITH RECURSIVE used(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = root.id AND attnum > 0
-		UNION SELECT unnest((SELECT ` + typeParts + ` FROM pg_type t WHERE t.oid = used.id)) FROM used)
+		UNION ` + nextTypesQuery + `)
 	TABLE used))`
 
 const publicationQuery = `

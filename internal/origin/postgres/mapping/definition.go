@@ -117,10 +117,11 @@ func (f *Family) AcceptsIndexes(tupleIndexes []int, earlier Layout) bool {
 		current.indexes == earlier.indexes && slices.EqualFunc(f.Fields, tupleIndexes, func(field Field, index int) bool { return field.TupleIndex == index })
 }
 
-// HasKeptNames reports whether the schema, the table and the mapped columns have had their names at all times since earlier.
-func (f *Family) HasKeptNames(earlier *Family) bool {
+// HasKeptSchemaName reports whether the table's schema has had its name at all times since earlier. Unlike the rename
+// of a table or column, that of a schema takes no lock that a write holds, so the write's own check can miss it.
+func (f *Family) HasKeptSchemaName(earlier *Family) bool {
 	root, earlierRoot := f.Table.FindMember(f.Table.ID), earlier.Table.FindMember(earlier.Table.ID)
-	return root.SchemaVersion == earlierRoot.SchemaVersion && root.Version == earlierRoot.Version && f.Definition.Layout.names == earlier.Definition.Layout.names
+	return root.SchemaVersion == earlierRoot.SchemaVersion
 }
 
 // Code implements wire.Coder.

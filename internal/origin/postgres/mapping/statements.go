@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Statement is SQL with its parameters. Keys and values are always parameters.
@@ -29,19 +30,34 @@ func (f *Family) addKey(s *Statement, keyTexts []string) (placeholders []string)
 	return placeholders
 }
 
-func (f *Family) buildSelect(condition string) string {
-	return "SELECT " + QuoteIdentifiers(ListNames(f.Fields)) + " FROM " + f.TableName + " AS target WHERE " + condition
+func buildTargetColumn(name string) string { return "target." + QuoteIdentifier(name) }
+
+func (f *Family) buildSelect(columns []string, condition string) string {
+	return "SELECT " + QuoteIdentifiers(columns) + " FROM " + f.TableName + " AS target WHERE " + condition
 }
 
-// buildOperand returns a column of the index with the collation that a comparison needs to use the index.
-func (i *Index) buildOperand(column string) string {
-	if collation := i.Collations[column]; collation != "" {
-		return QuoteIdentifier(column) + " COLLATE " + collation
+// buildKeyCondition selects the row whose key columns equal the expressions in key, through the key's index.
+func (f *Family) buildKeyCondition(key []string) string {
+	orderings := f.findKeyIndex().Orderings
+	return joinFormatted(f.template.Columns, " AND ", func(index int, name string) string {
+		column := buildTargetColumn(name)
+		return orderings[name].buildEquality(column, key[index]) + " AND " + column + " OPERATOR(pg_catalog.=) " + key[index]
+	})
+}
+
+// buildProbes returns a query for the Fields of the row of each key that the FROM item keySource yields.
+func (f *Family) buildProbes(keySource string) string {
+	key := make([]string, len(f.template.Columns))
+	for index, name := range f.template.Columns {
+		key[index] = "requested." + QuoteIdentifier(name)
 	}
-	return QuoteIdentifier(column)
+	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
+	return fmt.Sprintf("SELECT found.* FROM %s AS requested(%s), LATERAL (%s OFFSET 0) found",
+		keySource, QuoteIdentifiers(f.template.Columns), f.buildSelect(ListNames(f.Fields), f.buildKeyCondition(key)))
 }
 
-// BuildLookup returns a query for the Fields of the rows with keys, each of which is a result of ParseKey.
+// BuildLookup returns a query for the Fields of the rows with keys, which are distinct results of ParseKey.
+// It can also return rows whose keys the index equates with those.
 func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 	arrays := joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
 		texts := make([]string, len(keys))
@@ -50,30 +66,56 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 		}
 		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
 	})
-	index := f.findKeyIndex()
-	if len(f.template.Columns) == 1 {
-		s.Text = f.buildSelect(index.buildOperand(f.template.Columns[0]) + " = ANY (" + arrays + ")")
-		return s
+	if names := f.template.Columns; len(names) == 1 {
+		// The server plans and locks only the partitions of these keys.
+		s.Text = f.buildSelect(ListNames(f.Fields), f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays))
+	} else {
+		s.Text = f.buildProbes("unnest(" + arrays + ")")
 	}
-	condition := joinFormatted(f.template.Columns, " AND ", func(_ int, name string) string {
-		return index.buildOperand(name) + " = requested." + QuoteIdentifier(name)
-	})
-	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
-	s.Text = fmt.Sprintf("SELECT found.* FROM unnest(%s) AS requested(%s), LATERAL (%s OFFSET 0) found", arrays, QuoteIdentifiers(f.template.Columns), f.buildSelect(condition))
 	return s
 }
 
-// BuildPage returns a query for the Fields of the first rowCount rows whose key columns follow lastKey, unless that is nil.
+// BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
 func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
-	// The order of the index need not be that of the key.
-	indexColumns := f.findKeyIndex().Columns
-	names := QuoteIdentifiers(indexColumns)
-	condition := "(" + names + ") IS NOT NULL"
-	if placeholders := f.addKey(&s, lastKey); lastKey != nil {
-		condition += " AND (" + names + ") > (" + joinFormatted(indexColumns, ", ", func(_ int, name string) string {
-			return placeholders[slices.Index(f.template.Columns, name)]
-		}) + ")"
+	index := f.findKeyIndex()
+	buildOrder := func(alias string) string {
+		return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
+			return index.Orderings[name].buildSortKey(alias + "." + QuoteIdentifier(name))
+		})
 	}
-	s.Text = f.buildSelect(fmt.Sprintf("%s ORDER BY %s LIMIT %d", condition, names, rowCount))
+	limit := fmt.Sprint(buildOrder("target"), " LIMIT ", rowCount)
+	buildRange := func(columns []string, condition string) string {
+		return f.buildSelect(columns, "("+QuoteIdentifiers(index.Columns)+") IS NOT NULL AND "+condition+limit)
+	}
+	conditions := []string{"true"}
+	if lastKey != nil {
+		conditions = f.buildSuccessorConditions(f.addKey(&s, lastKey))
+	}
+	if len(conditions) == 1 {
+		s.Text = buildRange(ListNames(f.Fields), conditions[0])
+		return s
+	}
+	// The columns of a UNION do not name their table, which the caller checks, so it yields only keys.
+	ranges := joinFormatted(conditions, " UNION ALL ", func(_ int, condition string) string { return "(" + buildRange(f.template.Columns, condition) + ")" })
+	s.Text = f.buildProbes("(SELECT * FROM ("+ranges+") AS target"+limit+")") + buildOrder("requested")
 	return s
+}
+
+// buildSuccessorConditions returns the disjoint ranges of the key's index that follow key. A row
+// comparison has one operator, so there is a range for each run of columns that share theirs.
+func (f *Family) buildSuccessorConditions(key []string) (conditions []string) {
+	index := f.findKeyIndex()
+	var equalities, columns, values []string
+	for columnIndex, name := range index.Columns {
+		ordering, column, value := index.Orderings[name], buildTargetColumn(name), key[slices.Index(f.template.Columns, name)]
+		equalities = append(equalities, ordering.buildEquality(column, value))
+		columns, values = append(columns, ordering.buildOperand(column)), append(values, ordering.buildOperand(value))
+		operator := ordering.getSuccessorOperator()
+		if next := columnIndex + 1; next == len(index.Columns) || index.Orderings[index.Columns[next]].getSuccessorOperator() != operator {
+			comparison := fmt.Sprintf("(%s) %s (%s)", strings.Join(columns, ", "), operator, strings.Join(values, ", "))
+			conditions = append(conditions, strings.Join(slices.Concat(equalities[:next-len(columns)], []string{comparison}), " AND "))
+			columns, values = nil, nil
+		}
+	}
+	return conditions
 }

@@ -55,8 +55,8 @@ type Index struct {
 	Name                  string
 	IsPrimary, IsIdentity bool
 	Columns               []string
-	// Collations holds the quoted name of each collation that differs from that of its column.
-	Collations map[string]string
+	// Orderings is keyed by Columns. It is nil for the index of a partition.
+	Orderings map[string]*Ordering
 }
 
 // Column is a column of a table.

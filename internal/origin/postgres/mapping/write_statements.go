@@ -103,12 +103,6 @@ func (f *Family) ExplainUnwrittenKey() string {
 	return f.TableName + " has no row with this key, and an insert cannot set a key column that is GENERATED ALWAYS AS IDENTITY"
 }
 
-func (f *Family) buildKeyCondition(key []string) string {
-	return joinFormatted(f.template.Columns, " AND ", func(index int, name string) string {
-		return "target." + QuoteIdentifier(name) + " OPERATOR(pg_catalog.=) " + key[index]
-	})
-}
-
 // buildValueCondition selects the row of the key, if the key has a value.
 func (f *Family) buildValueCondition(key []string) string {
 	if f.isJSON() {

@@ -1,0 +1,44 @@
+package postgres
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+func TestGapOfAFamilyWithTheLongestNameKeepsTheOthers(t *testing.T) {
+	family := strings.Repeat("f", keyspace.MaxKeyBytes-len(":1"))
+	f := startFleet(t, productsSchema+"; CREATE TABLE items (id int PRIMARY KEY, value text); INSERT INTO items VALUES (1, 'first')",
+		priceTable, config.PostgresTable{Keys: family + ":<id>", Table: "items", ValueColumn: "value"})
+	f.expectValue("price:{1}", "1.00")
+	f.expectValue(family+":1", "first")
+	f.execute("TRUNCATE items")
+	f.expectValue(family+":1", absent)
+	f.expectCached("price:{1}")
+}
+
+func TestRejectionAboveTheFrameLimitIsAnError(t *testing.T) {
+	f := startFleet(t, productsSchema+`; CREATE FUNCTION reject() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'rejected %', repeat('x', 9000000); END$$;
+		CREATE TRIGGER reject BEFORE UPDATE ON products FOR EACH ROW EXECUTE FUNCTION reject()`, priceTable)
+	if result := f.write("price:{1}", "5", frontend.StatusInvalid); !strings.Contains(result.Reason, "rejected xxx") {
+		t.Fatalf("reason is %.200q, expected the trigger's message", result.Reason)
+	}
+}
+
+// Only the applier's connection asks for the status of subtransactions, and it is allowed to again once it has failed.
+func TestFailedQueryOfTheApplierIsNoGap(t *testing.T) {
+	f := startFleet(t, productsSchema+`; CREATE TABLE ballast (body text); ALTER TABLE ballast ALTER body SET STORAGE PLAIN; CREATE SEQUENCE call_count;
+		ALTER FUNCTION pg_xact_status(xid8) RENAME TO get_xact_status;
+		CREATE FUNCTION pg_catalog.pg_xact_status(id xid8) RETURNS text LANGUAGE plpgsql AS $$BEGIN
+			IF current_query() LIKE '%''unknown''%' AND nextval('public.call_count') = 1 THEN RAISE deadlock_detected; END IF;
+			RETURN get_xact_status(id);
+		END$$`, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("BEGIN; SAVEPOINT inner_part; UPDATE products SET price = 7 WHERE id = 2; INSERT INTO ballast SELECT repeat('x', 7000) FROM generate_series(1, 1000); COMMIT")
+	f.expectValue("price:{2}", "7.00")
+	f.expectGapCount(0)
+	f.expectQueryResult("SELECT last_value > 1 FROM call_count", "t")
+}

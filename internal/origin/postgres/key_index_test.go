@@ -1,0 +1,119 @@
+package postgres
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
+)
+
+// planNode is a node of EXPLAIN (ANALYZE, FORMAT JSON).
+type planNode struct {
+	Relation     string  `json:"Relation Name"`
+	LoopCount    float64 `json:"Actual Loops"`
+	RowCount     float64 `json:"Actual Rows"`
+	FilterCount  float64 `json:"Rows Removed by Filter"`
+	RecheckCount float64 `json:"Rows Removed by Index Recheck"`
+	Plans        []planNode
+}
+
+func (n *planNode) countReadRows() (count float64) {
+	if n.Relation != "" {
+		count = n.LoopCount * (n.RowCount + n.FilterCount + n.RecheckCount)
+	}
+	for _, child := range n.Plans {
+		count += child.countReadRows()
+	}
+	return count
+}
+
+func (f *testFleet) runStatement(conn *pgconn.PgConn, prefix string, statement mapping.Statement) [][][]byte {
+	f.Helper()
+	result := conn.ExecParams(f.Context(), prefix+statement.Text, statement.Arguments, statement.Types, nil, nil).Read()
+	f.requireNoError(result.Err)
+	return result.Rows
+}
+
+func (f *testFleet) expectReadRowsAtMost(conn *pgconn.PgConn, statement mapping.Statement, maxRowCount float64) {
+	f.Helper()
+	var plans []struct{ Plan planNode }
+	f.requireNoError(json.Unmarshal(f.runStatement(conn, "EXPLAIN (ANALYZE, FORMAT JSON) ", statement)[0][0], &plans))
+	if count := plans[0].Plan.countReadRows(); count > maxRowCount {
+		f.Errorf("%s read %v rows, expected at most %v", statement.Text, count, maxRowCount)
+	}
+}
+
+func TestStatementsUseTheKeyIndex(t *testing.T) {
+	const rowCount, pageRowCount = 3000, 100
+	var schema strings.Builder
+	var tables []config.PostgresTable
+	for index, test := range []struct{ columns, indexed string }{
+		{"id", "id"}, {"id", "id DESC"}, {"id", "id NULLS FIRST"}, {"name", `name COLLATE "POSIX"`}, {"name", "name text_pattern_ops"}, {"name", "name bpchar_ops"},
+		{"zone id", "zone, id"}, {"id zone", "zone, id DESC"}, {"zone name", "zone, name text_pattern_ops"}, {"zone name id", `zone DESC, name COLLATE "POSIX", id`},
+		{"zone id", "id, zone"},
+	} {
+		name, partitioning := fmt.Sprint("t", index), ""
+		if test.indexed == "id, zone" {
+			partitioning = " PARTITION BY HASH (id)"
+			for remainder := range 3 {
+				partitioning += fmt.Sprintf("; CREATE TABLE p%d PARTITION OF %s FOR VALUES WITH (modulus 3, remainder %[1]d)", remainder, name)
+			}
+			test.indexed = "ALTER TABLE %[1]s ADD PRIMARY KEY (id, zone)"
+		} else {
+			test.indexed = "ALTER TABLE %[1]s REPLICA IDENTITY FULL; CREATE UNIQUE INDEX ON %[1]s (" + test.indexed + ")"
+		}
+		fmt.Fprintf(&schema, "CREATE TABLE %[1]s (id int, name varchar(9), zone zone, price int)%[2]s;"+test.indexed+
+			"; INSERT INTO %[1]s SELECT id, id, (enum_range(NULL::zone))[1 + id %% 2], id FROM generate_series(1, %[3]d) id; CREATE INDEX ON %[1]s USING brin (id);", name, partitioning, rowCount)
+		keys := name + ":<" + strings.ReplaceAll(test.columns, " ", ">:<") + ">"
+		tables = append(tables, config.PostgresTable{Keys: keys, Table: name, ValueColumn: "price", Writes: config.WritesUpdate})
+	}
+	f := startFleet(t, "CREATE TYPE zone AS ENUM ('even', 'odd');"+schema.String()+"ANALYZE", tables...)
+	conn, err := connectToPrimary(t.Context(), f.config, "test", querySettings)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	catalog, err := newCatalogReader(t.Context(), conn, "{public}", f.config.GetSlot())
+	f.requireNoError(err)
+	for _, table := range tables {
+		key := strings.NewReplacer("<id>", "7", "<name>", "7", "<zone>", "odd").Replace(table.Keys)
+		f.expectValue(key, "7")
+		family := f.backend.getViews()[table.GetFamily()].Family
+		var keys [][]string
+		prices := map[string]bool{}
+		for lastKey := []string(nil); len(keys) < rowCount; lastKey = keys[len(keys)-1] {
+			page, expectedCount := family.BuildPage(lastKey, pageRowCount), len(keys)+pageRowCount
+			f.requireNoError(catalog.queryRows(t.Context(), family, page, func(texts [][]byte) {
+				keyTexts, err := family.ParseKey(family.BuildKey(texts))
+				f.requireNoError(err)
+				keys, prices[string(texts[len(texts)-1])] = append(keys, keyTexts), true
+			}))
+			if len(prices) != expectedCount {
+				t.Fatalf("the pages of %s have %d distinct rows, expected %d", table.Keys, len(prices), expectedCount)
+			}
+			if len(keys) == 2*pageRowCount {
+				f.expectReadRowsAtMost(conn, page, 3*pageRowCount)
+			}
+		}
+		f.expectReadRowsAtMost(conn, family.BuildLookup(keys[:maxQueryKeys]), maxQueryKeys)
+		row, err := family.ParseWrite(&origin.Write{Key: []byte(key), Value: []byte("8")})
+		f.requireNoError(err)
+		change := family.BuildWriteStatements(row).Change
+		change.Arguments = row.Arguments
+		f.expectReadRowsAtMost(conn, change, 1)
+	}
+}
+
+func TestRenamedCollationOfTheKeyIndexIsFollowed(t *testing.T) {
+	f := startFleet(t, `CREATE COLLATION binary_order FROM "POSIX"; CREATE TABLE users (name text NOT NULL, age int);
+		CREATE UNIQUE INDEX ON users (name COLLATE binary_order); INSERT INTO users VALUES ('a', 1), ('b', 2)`,
+		config.PostgresTable{Keys: "age:<name>", Table: "users", ValueColumn: "age"})
+	f.expectValue("age:a", "1")
+	f.execute("ALTER COLLATION binary_order RENAME TO byte_order")
+	f.expectValue("age:b", "2")
+	f.expectGapCount(0)
+}
