@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -26,6 +27,7 @@ const (
 
 // SQLSTATEs.
 const (
+	codeUniqueViolation       = "23505"
 	codeInvalidPassword       = "28P01"
 	codeInsufficientPrivilege = "42501"
 	codeTooManyConnections    = "53300"
@@ -43,14 +45,12 @@ var sessionSettings = map[string]string{
 	"idle_session_timeout": "0", "statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
 }
 
-// querySettings are for all connections but the writer's. No object that another role can create is on their path. They make
-// a value's text the same whether it is decoded, read or exported, and a session with any settings reads that text as the same value.
-// Tables and catalogs are read by index whatever their statistics say, because a permit pays for one row.
-var querySettings = map[string]string{
-	"search_path": "pg_catalog, pg_temp", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC",
-	"extra_float_digits": "3", "bytea_output": "hex", "row_security": "off", "default_transaction_isolation": "read committed",
+// querySettings are for all connections but the writer's. No object that another role can create is on their path.
+// They read tables and catalogs by index whatever their statistics say, because a permit pays for one row.
+var querySettings = mergeSettings(map[string]string{
+	"search_path": "pg_catalog, pg_temp", "row_security": "off", "default_transaction_isolation": "read committed",
 	"enable_seqscan": "off", "enable_bitmapscan": "off",
-}
+}, mapping.OutputSettings)
 
 // ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.
 var ignoredParameters = []string{
@@ -58,7 +58,11 @@ var ignoredParameters = []string{
 }
 
 func extendQuerySettings(settings map[string]string) map[string]string {
-	maps.Copy(settings, querySettings)
+	return mergeSettings(settings, querySettings)
+}
+
+func mergeSettings(settings, overrides map[string]string) map[string]string {
+	maps.Copy(settings, overrides)
 	return settings
 }
 

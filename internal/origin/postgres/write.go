@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,8 @@ type pendingWrite struct {
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
+	// isInsert is set if the template's probe found no row, and isDuplicate if the insert then violated a unique index.
+	isInsert, isDuplicate bool
 	// isSkipped is set if the results show that a SET wrote no row, or that a delete left a value.
 	isSkipped bool
 	// isDurable is set once the commit has returned without a warning. A cancelled wait for a standby only warns.
@@ -42,7 +45,7 @@ type pendingWrite struct {
 	existed atomic.Bool
 	// hasDecodedValue is set if a change of the transaction gave the key a value, which its invalidation does not show.
 	hasDecodedValue atomic.Bool
-	outcome atomic.Pointer[origin.Outcome]
+	outcome         atomic.Pointer[origin.Outcome]
 }
 
 // ApplyWrites implements origin.ExternalBackend.
@@ -120,12 +123,50 @@ func (w *pendingWrite) parseRow(views familyViews) bool {
 	return true
 }
 
+func (w *pendingWrite) getKeyArguments() [][]byte {
+	return slices.Clip(w.row.Arguments[:len(w.family.GetKeyFields())])
+}
+
+// probeRow begins the write's transaction, and sets isInsert or rejection. The pipeline must have no unread result.
+func (w *pendingWrite) probeRow(pipeline *pgconn.Pipeline) error {
+	w.template.probe.send(pipeline, w.getKeyArguments())
+	pipeline.SendFlushRequest()
+	if err := pipeline.Flush(); err != nil {
+		return err
+	}
+	result, err := pipeline.GetResults()
+	if rows, isRows := result.(*pgconn.ResultReader); isRows {
+		var tag pgconn.CommandTag
+		tag, err = rows.Close()
+		w.isInsert = tag.RowsAffected() == 0
+	}
+	return w.recordError(err)
+}
+
 func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
-	keyArguments := slices.Clip(w.row.Arguments[:len(w.family.GetKeyFields())])
+	defer pipeline.SendPipelineSync()
+	if w.rejection != nil {
+		return
+	}
+	keyArguments, change := w.getKeyArguments(), &w.template.change
+	if w.isInsert {
+		change = &w.template.insert
+	}
 	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id)))
-	w.template.change.send(pipeline, w.row.Arguments)
+	change.send(pipeline, w.row.Arguments)
 	w.template.check.send(pipeline, keyArguments)
-	pipeline.SendPipelineSync()
+}
+
+// refuseIfInserted turns the error of a duplicate into a refusal unless its key still has no row.
+func (w *pendingWrite) refuseIfInserted(ctx context.Context, conn *pgconn.PgConn) error {
+	if !w.isDuplicate {
+		return nil
+	}
+	result := conn.ExecParams(ctx, w.template.probe.Text, w.getKeyArguments(), w.template.probe.Types, nil, nil).Read()
+	if result.CommandTag.RowsAffected() > 0 {
+		w.reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, mapping.RollbackConcurrentInsert))
+	}
+	return w.recordError(result.Err)
 }
 
 // readResults reads through the end of the write's transaction. Reading raises warningCount.
@@ -165,7 +206,7 @@ func (w *pendingWrite) recordError(err error) error {
 	if hasCode(err, transientClasses...) {
 		status = wire.WriteRefused
 	}
-	w.isLocked = failure.Code == codeLockNotAvailable
+	w.isLocked, w.isDuplicate = failure.Code == codeLockNotAvailable, w.isInsert && failure.Code == codeUniqueViolation
 	switch rollback := mapping.FindRollback(failure.Code, failure.Message); rollback {
 	case mapping.RollbackMissingRow:
 		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))

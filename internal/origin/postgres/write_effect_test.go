@@ -99,14 +99,20 @@ func TestSkippedWriteIsNeitherRepeatedNorAcknowledged(t *testing.T) {
 }
 
 // The trigger waits until another transaction has inserted the key, after the write has found no row.
-func TestInsertAfterAConcurrentOneIsRolledBack(t *testing.T) {
+func TestInsertAfterAConcurrentOneIsRolledBack(t *testing.T) { checkConcurrentInsert(t, "") }
+
+func TestSeparateInsertAfterAConcurrentOneIsRolledBack(t *testing.T) {
+	checkConcurrentInsert(t, "; CREATE RULE updated AS ON UPDATE TO products DO ALSO NOTHING")
+}
+
+func checkConcurrentInsert(t *testing.T, actions string) {
 	f := startFleet(t, `CREATE TABLE products (id int PRIMARY KEY, price int); CREATE TABLE fees (price int);
 		CREATE FUNCTION charge_fee() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
 			INSERT INTO fees VALUES (NEW.price);
 			WHILE NEW.price = 5 AND NOT EXISTS (SELECT FROM products) LOOP PERFORM pg_sleep(0.01); END LOOP;
 			RETURN NEW;
 		END$$;
-		CREATE TRIGGER charge_fee BEFORE INSERT ON products FOR EACH ROW EXECUTE FUNCTION charge_fee()`, priceTable)
+		CREATE TRIGGER charge_fee BEFORE INSERT ON products FOR EACH ROW EXECUTE FUNCTION charge_fee()`+actions, priceTable)
 	f.expectValue("price:{1}", absent)
 	insertion := f.connect().Exec(t.Context(), `DO $$BEGIN
 		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'fees'::regclass) LOOP PERFORM pg_sleep(0.01); END LOOP;
@@ -163,7 +169,9 @@ func TestWritingBackKeepsJSONAndXMLText(t *testing.T) {
 
 func TestJSONFieldIsStoredExactlyOrRejected(t *testing.T) {
 	f := startFleet(t, `ALTER DATABASE postgres SET timezone = 'Asia/Tokyo';
-		CREATE TABLE events (id int PRIMARY KEY, at timestamp, zoned timestamptz, times timestamp[], period tsrange, tags text[], title text)`,
+		CREATE TYPE visit AS (dropped timestamp, note text, at timestamp, period tstzrange); ALTER TYPE visit DROP ATTRIBUTE dropped;
+		CREATE TABLE events (id int PRIMARY KEY, at timestamp, zoned timestamptz, times timestamp[], period tsrange, tags text[], title text,
+			periods tstzmultirange, moments timestamptz[], visits visit[])`,
 		config.PostgresTable{Keys: "event:<id>", Table: "events", Columns: allColumns, ArrayFormat: config.FormatJSON, TimeFormat: config.FormatRFC3339, Writes: config.WritesAll})
 	f.expectValue("event:1", absent)
 	const utcTime = "2024-02-29 08:00:00"
@@ -178,8 +186,17 @@ func TestJSONFieldIsStoredExactlyOrRejected(t *testing.T) {
 		{"zoned", `"-infinity"`, "-infinity", ""},
 		{"times", `["2024-02-29 10:00:00+02:00"]`, `{"` + utcTime + `"}`, ""},
 		{"times", `"[0:0]={\"` + utcTime + `\"}"`, `[0:0]={"` + utcTime + `"}`, ""},
-		{"times", `"{2024-02-29 10:00:00+02:00}"`, "", "UTC"},
-		{"period", `"[2024-02-29 10:00:00-02,)"`, "", "UTC"},
+		{"times", `"{2024-02-29 10:00:00+02:00}"`, `{"` + utcTime + `"}`, ""},
+		{"times", `"{2024-02-29 10:00:00 EET}"`, "", "RFC 3339"},
+		{"period", `"[2024-02-29 06:00:00-02,)"`, `["` + utcTime + `",)`, ""},
+		{"period", `"empty"`, "empty", ""},
+		{"period", `"[2024-02-29"`, "", "malformed"},
+		{"zoned", `20240229`, "", "RFC 3339"},
+		{"zoned", `"12024-02-29 08:00:00"`, "12024-02-29 17:00:00+09", ""},
+		{"periods", `"{(,2024-02-29), empty, [2024-02-29T08:00,infinity]}"`, `{(,"2024-02-29 09:00:00+09"),["2024-02-29 17:00:00+09",infinity]}`, ""},
+		{"moments", `"{ {2024-02-29T08:00:00 }, { null} }"`, `{{"2024-02-29 17:00:00+09"},{NULL}}`, ""},
+		{"visits", `["(\"a,\"\"2024-02-29\",2024-02-29T10:00+02:00,\"[2024-02-29T08:00,)\")", "(,,)"]`,
+			`{"(\"a,\"\"2024-02-29\",\"` + utcTime + `\",\"[\"\"2024-02-29 17:00:00+09\"\",)\")","(,,)"}`, ""},
 		{"title", `"\ud83d\ude00 \ufffd \\ud83d"`, "😀 \ufffd \\ud83d", ""},
 		{"title", `"a\ud83d"`, "", "surrogate"},
 		{"tags", `["\ude00"]`, "", "surrogate"},
@@ -219,4 +236,14 @@ func TestDeleteOfAnAddedDefaultIsAcknowledged(t *testing.T) {
 		INSERT INTO products VALUES (1); ALTER TABLE products ADD price int DEFAULT 100`, priceTable)
 	f.write("price:{1}", absent, frontend.StatusOK)
 	f.expectValue("price:{1}", absent)
+}
+
+func TestWritingBackKeepsXMLBesideATime(t *testing.T) {
+	f := startFleet(t, `ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'; CREATE TYPE revision AS (page xml, at timestamptz);
+		CREATE TABLE items (id int PRIMARY KEY, value revision, zone text); INSERT INTO items VALUES (1, ROW(E'\n\n<a/>', '2024-02-29'));
+		CREATE FUNCTION record_zone() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.zone := current_setting('timezone'); RETURN NEW; END$$;
+		CREATE TRIGGER record_zone BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record_zone()`,
+		config.PostgresTable{Keys: "item:<id>", Table: "items", ValueColumn: "value", Writes: config.WritesAll})
+	f.write("item:1", formatValue(f.submitUntilAccepted(frontend.Request{Key: []byte("item:1"), IsStrict: true})), frontend.StatusOK)
+	f.expectQueryResult("SELECT (value).page::text || zone FROM items", "\n\n<a/>Asia/Tokyo")
 }

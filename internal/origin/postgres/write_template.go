@@ -18,7 +18,11 @@ const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_ca
 	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END`
 
 // writeTemplate holds the statements of the writes of one shape. The server is idle while the writer builds them, so it keeps them.
-type writeTemplate struct{ message, change, check writeStatement }
+type writeTemplate struct {
+	message, change, check writeStatement
+	// probe and insert may have no text; see mapping.WriteStatements.
+	probe, insert writeStatement
+}
 
 type templateKey struct {
 	family *mapping.Family
@@ -50,13 +54,16 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
 	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode)
-	w.templates[key] = &writeTemplate{message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check}}
+	w.templates[key] = &writeTemplate{
+		message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check},
+		probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},
+	}
 	return w.templates[key]
 }
 
 // prepareStatement does nothing if the connection has too many prepared statements.
 func (w *writer) prepareStatement(ctx context.Context, statement *writeStatement) error {
-	if statement.prepared != nil {
+	if statement.prepared != nil || statement.Text == "" {
 		return nil
 	}
 	key := statement.Text + mapping.FormatNumbers(statement.Types)

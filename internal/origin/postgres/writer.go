@@ -25,7 +25,10 @@ const (
 
 var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
 
-var errRowLocked = errors.New("the key's row is locked in PostgreSQL")
+var (
+	errRowLocked  = errors.New("the key's row is locked in PostgreSQL")
+	errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table with a statement trigger or rule needs two round trips to PostgreSQL", groupLockTimeout)
+)
 
 // writer holds the one connection that carries writes, which keeps them in order.
 type writer struct {
@@ -169,7 +172,8 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		write.reject(wire.WriteRefused, err)
 		return nil
 	}
-	for _, statement := range []*writeStatement{&write.template.message, &write.template.change, &write.template.check} {
+	template := write.template
+	for _, statement := range []*writeStatement{&template.message, &template.change, &template.check, &template.probe, &template.insert} {
 		if err := w.prepareStatement(ctx, statement); err != nil {
 			return write.recordError(err)
 		}
@@ -177,28 +181,69 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 	return nil
 }
 
-// runPipeline sets lock_timeout and applies writes, in one round trip.
+// runPipeline sets lock_timeout and applies writes, in one round trip and up to two more for each write with a probe.
 func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
 	timeout := min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), time.Millisecond), lockTimeout)
-	pipeline, token := w.conn.StartPipeline(ctx), []byte(w.session.token)
-	sendLockTimeout(pipeline, timeout)
-	for _, write := range writes {
-		write.sendStatements(pipeline, token)
+	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout)}
+	sendLockTimeout(pipeline.Pipeline, timeout)
+	var err error
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = pipeline.sendWrite(writes[index])
 	}
-	sendLockTimeout(pipeline, lockTimeout)
-	err := pipeline.Flush()
-	for isSynced := false; !isSynced && err == nil; {
+	if err == nil {
+		sendLockTimeout(pipeline.Pipeline, lockTimeout)
+		err = pipeline.readResults()
+	}
+	err = errors.Join(err, pipeline.Close())
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = writes[index].refuseIfInserted(ctx, w.conn)
+	}
+	return err
+}
+
+// writePipeline carries the transaction that sets lock_timeout, and then one group of writes.
+type writePipeline struct {
+	*pgconn.Pipeline
+	writer *writer
+	// probeDeadline keeps the round trips of a large group from ending the session.
+	probeDeadline time.Time
+	isTimeoutSet  bool
+	unread        []*pendingWrite
+}
+
+func (p *writePipeline) sendWrite(write *pendingWrite) error {
+	if write.template.probe.Text != "" {
+		if err := p.readResults(); err != nil {
+			return err
+		}
+		if time.Now().After(p.probeDeadline) {
+			write.reject(wire.WriteRefused, errSlowWrites)
+			return nil
+		}
+		if err := write.probeRow(p.Pipeline); err != nil {
+			return err
+		}
+	}
+	write.sendStatements(p.Pipeline, []byte(p.writer.session.token))
+	p.unread = append(p.unread, write)
+	return nil
+}
+
+// readResults reads through the end of the last write that was sent.
+func (p *writePipeline) readResults() error {
+	err := p.Flush()
+	for !p.isTimeoutSet && err == nil {
 		var result any
-		result, err = pipeline.GetResults()
+		result, err = p.GetResults()
 		if rows, isRows := result.(*pgconn.ResultReader); isRows {
 			_, err = rows.Close()
 		}
-		_, isSynced = result.(*pgconn.PipelineSync)
+		_, p.isTimeoutSet = result.(*pgconn.PipelineSync)
 	}
-	for index := 0; index < len(writes) && err == nil; index++ {
-		err = writes[index].readResults(pipeline, &w.warningCount)
+	for ; len(p.unread) > 0 && err == nil; p.unread = p.unread[1:] {
+		err = p.unread[0].readResults(p.Pipeline, &p.writer.warningCount)
 	}
-	return errors.Join(err, pipeline.Close())
+	return err
 }
 
 func sendLockTimeout(pipeline *pgconn.Pipeline, timeout time.Duration) {

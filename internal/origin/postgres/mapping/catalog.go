@@ -42,10 +42,15 @@ SELECT EXISTS (SELECT FROM (
 		UNION ALL SELECT xmax FROM pg_class WHERE oid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))
 	) replaced, CAST(xmax::text AS int8) AS id WHERE CASE WHEN id <> 0 THEN ` + StatusExpression + ` <> 'aborted' END) AS is_being_altered OFFSET 0`
 
+// hasStatementActions is true if the table has a rule, or a trigger for each INSERT or UPDATE statement. The mask
+// of tgtype has the bits for FOR EACH ROW (1), INSERT (4) and UPDATE (16). It is independent of search_path.
+const hasStatementActions = `(EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) root.id) OR EXISTS (SELECT FROM pg_catalog.pg_trigger
+	WHERE tgrelid OPERATOR(pg_catalog.=) root.id AND (tgtype::integer OPERATOR(pg_catalog.&) 21) OPERATOR(pg_catalog.=) ANY ('{4,16,20}')))`
+
 // stampQuery hashes the version of each catalog row that a Definition depends on.
 const stampQuery = `
 SELECT encode(sha256(convert_to(ROW(
-	request.types, is_being_altered, current_setting('lc_monetary'),
+	request.types, is_being_altered, ` + hasStatementActions + `, current_setting('lc_monetary'),
 	ARRAY(SELECT ROW(oid, xmin) FROM pg_class WHERE oid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = ANY (members.ids)),
@@ -67,7 +72,7 @@ const (
 )
 
 const descriptionQuery = `
-SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered,
+SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
@@ -133,6 +138,7 @@ const nextTypesQuery = `SELECT unnest((SELECT ` + typeParts + ` FROM pg_type t W
 const typesQuery = `
 SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementID, typarray::int8 AS arrayID, typtypmod AS modifier, typname AS name, typdelim AS delimiter,
 	` + typeParts + `::int8[] AS partIDs,
+	ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::int8[] AS attributeIDs,
 	(SELECT proname FROM pg_proc WHERE oid = typoutput) AS output, (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typoutput) AS isImmutable,
 	ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
 	ROW(ARRAY(SELECT ROW(oid, xmin) FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),

@@ -24,6 +24,8 @@ type Table struct {
 	ID uint32
 	// IsBeingAltered is set while an unfinished transaction changes how the rows are published or printed.
 	IsBeingAltered bool
+	// HasStatementActions is set if an INSERT or UPDATE that affects no row can still run a trigger or rule.
+	HasStatementActions bool
 	// Members holds the table and its descendants, in the order of their IDs.
 	Members []Member
 	Columns []Column
@@ -81,6 +83,8 @@ type Type struct {
 	ID, BaseID, ElementID, ArrayID uint32
 	Modifier                       int
 	PartIDs                        []uint32
+	// AttributeIDs holds the type of each field in the text of a composite value.
+	AttributeIDs []uint32
 	// Output names the output function. IsImmutable is set if its result depends on the value alone.
 	Name, Output, Delimiter, Definition string
 	IsImmutable                         bool

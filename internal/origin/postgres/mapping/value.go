@@ -16,6 +16,9 @@ import (
 	"example.com/lodestar/internal/origin"
 )
 
+// OutputSettings make a value's text the same whether it is decoded, read or exported. A session with any settings reads that text as the same value.
+var OutputSettings = map[string]string{"datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC", "extra_float_digits": "3", "bytea_output": "hex"}
+
 // pairedSurrogatesPattern matches a JSON string in which each escaped surrogate is part of a pair.
 var pairedSurrogatesPattern = regexp.MustCompile(`^(?i:[^\\]|\\[^u]|\\u[^d]|\\ud[0-7]|\\ud[89ab]..\\ud[c-f])*$`)
 
@@ -167,12 +170,14 @@ func (f *Family) parseJSON(valueType *Type, encoded json.RawMessage) ([]byte, er
 		return nil, nil
 	case elementType != nil && encoded[0] == '[':
 		return f.formatElements(elementType, encoded, 1)
-	case valueType.isJSON() || encoded[0] != '"':
+	case valueType.isJSON():
 		return encoded, nil
 	}
-	var text string
-	err := json.Unmarshal(encoded, &text)
-	if strings.ContainsRune(text, utf8.RuneError) && !pairedSurrogatesPattern.Match(encoded) {
+	text, err := string(encoded), error(nil)
+	if encoded[0] == '"' {
+		err = json.Unmarshal(encoded, &text)
+	}
+	if encoded[0] == '"' && strings.ContainsRune(text, utf8.RuneError) && !pairedSurrogatesPattern.Match(encoded) {
 		return nil, fmt.Errorf("the string %.100s has an unpaired surrogate, expected Unicode text", encoded)
 	}
 	if err == nil && f.Settings.HasRFC3339Times() {

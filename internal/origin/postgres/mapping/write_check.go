@@ -62,6 +62,9 @@ func (f *Family) buildDefinitionCondition(write *RowWrite) string {
 	if write.isDelete && !f.isJSON() {
 		format += coverageFormat
 	}
+	if !write.isDelete && f.canInsert() && !f.Table.HasStatementActions {
+		format += "\nAND NOT " + strings.ReplaceAll(hasStatementActions, "root.id", "'%[1]d'")
+	}
 	numbers, columns := make([]uint32, len(f.Fields)), make([]string, len(f.Fields))
 	for index, field := range f.Fields {
 		numbers[index], columns[index] = uint32(field.Number), fmt.Sprintf("%d %d %d %s", field.Number, field.TypeID, field.Modifier, field.Name)

@@ -3,6 +3,7 @@ package mapping
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,9 @@ type WriteStatements struct {
 	// Check takes the arguments of the key columns. It fails if the table does not have the definition
 	// that Change assumed, and returns a row if a delete has left the key with a value.
 	Check Statement
+	// Probe and Insert have a Text only if one statement cannot both update and insert, because it would run the actions of both.
+	// Probe takes the arguments of the key columns, and locks and returns the row. Without one, Insert replaces Change.
+	Probe, Insert Statement
 }
 
 // ParseWrite returns an error if the mapping forbids write, or if its key or value fits no row.
@@ -84,7 +88,7 @@ func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
 		}
 		s.Existence.Text = fmt.Sprintf("COALESCE((SELECT %s FROM %s AS target WHERE %s FOR NO KEY UPDATE), %s)",
 			f.buildValueCondition(key), f.TableName, f.buildKeyCondition(key), withoutRow)
-		s.Change.Text = f.buildSet(&s.Change, key, write.fields)
+		f.addSetStatements(s, key, write.fields)
 	}
 	s.Check.Text = fmt.Sprintf("SELECT WHERE (SELECT CASE WHEN %s THEN %s ELSE %s END)",
 		f.buildDefinitionCondition(write), isUndeleted, RollbackChangedDefinition.buildExpression())
@@ -120,37 +124,60 @@ func (f *Family) buildDelete(key []string) string {
 	return fmt.Sprintf("UPDATE %s AS target SET %s = NULL WHERE %s", f.TableName, QuoteIdentifier(f.Settings.ValueColumn), f.buildValueCondition(key))
 }
 
-// buildSet inserts only if there is no row: an insert runs defaults and triggers, and checks NOT NULL, even if it then
+// addSetStatements inserts only if there is no row: an insert runs defaults and triggers, and checks NOT NULL, even if it then
 // conflicts. A conflict therefore rolls the write back. It matches by an index's collation, and so may be with another key's row.
-func (f *Family) buildSet(s *Statement, key []string, fields []Field) string {
+func (f *Family) addSetStatements(s *WriteStatements, key []string, fields []Field) {
 	values := make([]string, len(fields))
 	assignments := joinFormatted(fields, ", ", func(index int, field Field) string {
 		name := QuoteIdentifier(field.Name)
 		if field.baseType.Output == "interval_out" {
 			// A parameter has no modifier, and that of an interval is the unit of a bare number.
-			values[index] = fmt.Sprintf("pg_catalog.interval_in(pg_catalog.textout(%s), 0::pg_catalog.oid, %d)", s.AddText(), field.modifier)
+			values[index] = fmt.Sprintf("pg_catalog.interval_in(pg_catalog.textout(%s), 0::pg_catalog.oid, %d)", s.Change.AddText(), field.modifier)
 		} else {
-			values[index] = s.addArgument(nil, field.baseType.ID)
+			values[index] = s.Change.addArgument(nil, field.baseType.ID)
 		}
 		if !f.hasLossyOutput(&field) {
 			return name + " = " + values[index]
 		}
-		output := "pg_catalog.concat(target." + name + ")"
-		if field.baseType.isJSON() {
-			output = "pg_catalog.btrim(" + output + `, E' \t\r\n')`
-		}
 		return fmt.Sprintf("%[1]s = CASE WHEN %[2]s IS NOT NULL AND target.%[1]s IS DISTINCT FROM NULL AND %[3]s OPERATOR(pg_catalog.=) %[2]s THEN target.%[1]s ELSE %[4]s END",
-			name, s.AddText(), output, values[index])
+			name, s.Change.AddText(), field.buildOutput(), values[index])
 	})
-	condition := f.buildKeyCondition(key)
+	condition, keyNames := f.buildKeyCondition(key), QuoteIdentifiers(f.template.Columns)
 	update := fmt.Sprintf("UPDATE %s AS target SET %s WHERE %s", f.TableName, assignments, condition)
-	if !f.canInsert() {
-		return update
-	}
-	return fmt.Sprintf(`WITH updated AS (%s RETURNING 1), inserted AS (
-	INSERT INTO %s AS target (%s, %s) SELECT %s WHERE NOT EXISTS (SELECT FROM %[2]s AS target WHERE %[7]s)
-	ON CONFLICT (%[3]s) DO UPDATE SET %[6]s WHERE CASE WHEN %[7]s THEN %[8]s ELSE %[9]s END RETURNING 1)
+	insert := fmt.Sprintf("INSERT INTO %s AS target (%s, %s) SELECT %s", f.TableName, keyNames, QuoteIdentifiers(ListNames(fields)), strings.Join(slices.Concat(key, values), ", "))
+	row := fmt.Sprintf("SELECT FROM %s AS target WHERE %s", f.TableName, condition)
+	switch {
+	case !f.canInsert():
+		s.Change.Text = update
+	case f.Table.HasStatementActions:
+		s.Change.Text = update
+		s.Probe = Statement{Text: row + " FOR NO KEY UPDATE", Types: s.Change.Types[:len(key)]}
+		s.Insert = Statement{Text: insert, Types: s.Change.Types}
+	default:
+		s.Change.Text = fmt.Sprintf(`WITH updated AS (%s RETURNING 1), inserted AS (
+	%s WHERE NOT EXISTS (%s)
+	ON CONFLICT (%s) DO UPDATE SET %s WHERE CASE WHEN %s THEN %s ELSE %s END RETURNING 1)
 TABLE updated UNION ALL TABLE inserted`,
-		update, f.TableName, QuoteIdentifiers(f.template.Columns), QuoteIdentifiers(ListNames(fields)), strings.Join(slices.Concat(key, values), ", "), assignments, condition,
-		RollbackConcurrentInsert.buildExpression(), RollbackEquatedKey.buildExpression())
+			update, insert, row, keyNames, assignments, condition, RollbackConcurrentInsert.buildExpression(), RollbackEquatedKey.buildExpression())
+	}
+}
+
+// buildOutput returns an expression for the text that a read returns for the field's stored value.
+func (f *Field) buildOutput() string {
+	output := "pg_catalog.concat(" + buildTargetColumn(f.Name) + ")"
+	switch {
+	case f.baseType.isJSON():
+		return "pg_catalog.btrim(" + output + `, E' \t\r\n')`
+	case len(f.baseType.PartIDs) == 0:
+		return output
+	}
+	// The text of the other parts depends on the session's settings, which triggers need, so OutputSettings apply to this value alone.
+	var saved, applied, restored []string
+	for _, name := range slices.Sorted(maps.Keys(OutputSettings)) {
+		saved = append(saved, fmt.Sprintf("pg_catalog.current_setting('%s') AS %[1]s", name))
+		applied = append(applied, fmt.Sprintf("pg_catalog.set_config('%s', '%s', true)", name, OutputSettings[name]))
+		restored = append(restored, fmt.Sprintf("pg_catalog.set_config('%s', saved.%[1]s, true)", name))
+	}
+	return fmt.Sprintf("(SELECT (ARRAY[%s])[%d] FROM (SELECT %s OFFSET 0) saved)",
+		strings.Join(slices.Concat(applied, []string{output}, restored), ", "), len(applied)+1, strings.Join(saved, ", "))
 }
