@@ -1,8 +1,9 @@
-# Misses scanned whole tables
+# Misses and scan pages read whole tables
 
 - **Found by** an independent model tester of the PostgreSQL origin.
-- **Symptom.** 10,000 misses read over 18M rows.
-- **Cause.** A composite lookup was a join, and a lookup ignored its index's collation.
-- **Fix.** One index probe for each key, with the index's collation, and `enable_seqscan = off` on read connections. Writes and scan pages still use the column's collation.
-- **Test.** TestLookupUsesTheKeyIndex.
-- **Cost.** Not measured.
+- **Symptom.** 10,000 misses of a composite key read over 18M rows of a partitioned table. With a unique index that has another collation, `text_pattern_ops`, `NULLS FIRST` or mixed directions, each page of a scan sorted the table.
+- **Cause.** A composite lookup was a join, and every statement compared in the column's own order.
+- **Fix.** The catalog query describes how the key's index compares each column, and lookups, pages and writes compare in the same way. A composite lookup is one probe for each key. Read connections disable sequential and bitmap scans.
+- **Rejected.** Refusing such indexes in the set-up would have stopped working fleets. One probe for each key would make a single-column miss plan and lock every partition.
+- **Test.** TestStatementsUseTheKeyIndex counts the rows that the server reads for 11 kinds of index. TestRenamedCollationOfTheKeyIndexIsFollowed.
+- **Cost.** A page of an index with mixed operators reads up to one range for each column, and each row twice. The planner still chooses among the table's B-tree indexes by their statistics, and a write keeps the planner settings of an ordinary session.

@@ -5,4 +5,4 @@
 - **Cause.** A session read the path once.
 - **Fix.** Reload replaces the session if a new connection has another path.
 - **Test.** TestReloadUsesTheCurrentSearchPath.
-- **Cost.** Such a reload reconnects. Reload now needs a session.
+- **Cost.** Such a reload reconnects.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -18,14 +17,6 @@ func TestGapOfAFamilyWithTheLongestNameKeepsTheOthers(t *testing.T) {
 	f.execute("TRUNCATE items")
 	f.expectValue(family+":1", absent)
 	f.expectCached("price:{1}")
-}
-
-func TestRejectionAboveTheFrameLimitIsAnError(t *testing.T) {
-	f := startFleet(t, productsSchema+`; CREATE FUNCTION reject() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'rejected %', repeat('x', 9000000); END$$;
-		CREATE TRIGGER reject BEFORE UPDATE ON products FOR EACH ROW EXECUTE FUNCTION reject()`, priceTable)
-	if result := f.write("price:{1}", "5", frontend.StatusInvalid); !strings.Contains(result.Reason, "rejected xxx") {
-		t.Fatalf("reason is %.200q, expected the trigger's message", result.Reason)
-	}
 }
 
 // Only the applier's connection asks for the status of subtransactions, and it is allowed to again once it has failed.

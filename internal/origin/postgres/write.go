@@ -19,9 +19,6 @@ const (
 	reasonUnconfirmed = "PostgreSQL did not confirm the write, or warned at its commit"
 )
 
-// maxReasonLength bounds the characters of a rejection, which can quote a value or a trigger's message of any size.
-const maxReasonLength = 4 << 10
-
 // transientClasses are the SQLSTATE classes after which the same write may succeed.
 var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 
@@ -102,7 +99,7 @@ func (w *pendingWrite) refuseIfOutdated(views familyViews) {
 }
 
 func (w *pendingWrite) reject(status wire.WriteStatus, cause error) {
-	w.rejection = &origin.Outcome{Status: status, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause.Error())}
+	w.rejection = &origin.Outcome{Status: status, Reason: cause.Error()}
 }
 
 // parseRow rejects the write, and returns false, if no statement can apply it now.

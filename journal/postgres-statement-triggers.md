@@ -1,0 +1,9 @@
+# SET ran the statement triggers of both INSERT and UPDATE
+
+- **Found by** an independent model tester of the earlier fixes.
+- **Symptom.** An audit trigger recorded both operations for each `SET`. With a `DO ALSO` rule, every `SET` failed.
+- **Cause.** One statement held both in its `WITH`, and PostgreSQL runs statement triggers whatever the row count.
+- **Fix.** For a table with such a trigger or a rule, the writer locks the row, reads the result, and sends a plain `UPDATE` or `INSERT`. The combined statement checks in its transaction that the table has neither.
+- **Rejected.** A `DO` block takes no parameters, and a temporary function needs a further privilege.
+- **Test.** TestSetRunsOnlyTheActionsOfItsOperation, TestSetChecksForANewStatementTrigger, TestSeparateInsertAfterAConcurrentOneIsRolledBack.
+- **Cost.** Two round trips for each `SET` of those tables, and two catalog lookups for other tables. Not measured.
