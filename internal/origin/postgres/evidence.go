@@ -96,7 +96,7 @@ func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query 
 		rows := results.ResultReader()
 		isExpectedSource = areFieldsOf(f, rows.FieldDescriptions())
 		for isExpectedSource && rows.NextRow() {
-			visit(rows.Values())
+			visit(rows.Values()[:len(f.Fields)])
 		}
 		_, _ = rows.Close() // ReadAll returns its error.
 	}
@@ -114,9 +114,9 @@ func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query 
 	return nil
 }
 
-// areFieldsOf reports whether the names in a query resolved to the table, columns and types of f.
+// areFieldsOf reports whether the names in a query resolved to the table, columns and types of f. Its last columns show that.
 func areFieldsOf(f *mapping.Family, descriptions []pgconn.FieldDescription) bool {
-	for index, description := range descriptions {
+	for index, description := range descriptions[max(len(descriptions)-len(f.Fields), 0):] {
 		field := &f.Fields[index]
 		if description.TableOID != f.Table.ID || description.TableAttributeNumber != field.Number || description.DataTypeOID != field.GetBaseTypeID() {
 			return false

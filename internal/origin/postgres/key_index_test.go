@@ -96,7 +96,7 @@ func TestStatementsUseTheKeyIndex(t *testing.T) {
 				t.Fatalf("the pages of %s have %d distinct rows, expected %d", table.Keys, len(prices), expectedCount)
 			}
 			if len(keys) == 2*pageRowCount {
-				f.expectReadRowsAtMost(conn, page, 3*pageRowCount)
+				f.expectReadRowsAtMost(conn, page, pageRowCount+5)
 			}
 		}
 		f.expectReadRowsAtMost(conn, family.BuildLookup(keys[:maxQueryKeys]), maxQueryKeys)

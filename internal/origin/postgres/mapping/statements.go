@@ -32,8 +32,8 @@ func (f *Family) addKey(s *Statement, keyTexts []string) (placeholders []string)
 
 func buildTargetColumn(name string) string { return "target." + QuoteIdentifier(name) }
 
-func (f *Family) buildSelect(columns []string, condition string) string {
-	return "SELECT " + QuoteIdentifiers(columns) + " FROM " + f.TableName + " AS target WHERE " + condition
+func (f *Family) buildSelect(condition string) string {
+	return "SELECT " + QuoteIdentifiers(ListNames(f.Fields)) + " FROM " + f.TableName + " AS target WHERE " + condition
 }
 
 // buildKeyCondition selects the row whose key columns equal the expressions in key, through the key's index.
@@ -43,17 +43,6 @@ func (f *Family) buildKeyCondition(key []string) string {
 		column := buildTargetColumn(name)
 		return orderings[name].buildEquality(column, key[index]) + " AND " + column + " OPERATOR(pg_catalog.=) " + key[index]
 	})
-}
-
-// buildProbes returns a query for the Fields of the row of each key that the FROM item keySource yields.
-func (f *Family) buildProbes(keySource string) string {
-	key := make([]string, len(f.template.Columns))
-	for index, name := range f.template.Columns {
-		key[index] = "requested." + QuoteIdentifier(name)
-	}
-	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
-	return fmt.Sprintf("SELECT found.* FROM %s AS requested(%s), LATERAL (%s OFFSET 0) found",
-		keySource, QuoteIdentifiers(f.template.Columns), f.buildSelect(ListNames(f.Fields), f.buildKeyCondition(key)))
 }
 
 // BuildLookup returns a query for the Fields of the rows with keys, which are distinct results of ParseKey.
@@ -66,16 +55,23 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 		}
 		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
 	})
-	if names := f.template.Columns; len(names) == 1 {
+	names := f.template.Columns
+	if len(names) == 1 {
 		// The server plans and locks only the partitions of these keys.
-		s.Text = f.buildSelect(ListNames(f.Fields), f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays))
-	} else {
-		s.Text = f.buildProbes("unnest(" + arrays + ")")
+		s.Text = f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays))
+		return s
 	}
+	key := make([]string, len(names))
+	for index, name := range names {
+		key[index] = "requested." + QuoteIdentifier(name)
+	}
+	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
+	s.Text = fmt.Sprintf("SELECT found.* FROM unnest(%s) AS requested(%s), LATERAL (%s OFFSET 0) found", arrays, QuoteIdentifiers(names), f.buildSelect(f.buildKeyCondition(key)))
 	return s
 }
 
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
+// The columns of a UNION do not name their table, so such a query has the Fields again, as NULLs that do.
 func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
 	index := f.findKeyIndex()
 	buildOrder := func(alias string) string {
@@ -84,20 +80,16 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
 		})
 	}
 	limit := fmt.Sprint(buildOrder("target"), " LIMIT ", rowCount)
-	buildRange := func(columns []string, condition string) string {
-		return f.buildSelect(columns, "("+QuoteIdentifiers(index.Columns)+") IS NOT NULL AND "+condition+limit)
+	buildRange := func(_ int, condition string) string {
+		return f.buildSelect("(" + QuoteIdentifiers(index.Columns) + ") IS NOT NULL AND " + condition + limit)
 	}
 	conditions := []string{"true"}
 	if lastKey != nil {
 		conditions = f.buildSuccessorConditions(f.addKey(&s, lastKey))
 	}
-	if len(conditions) == 1 {
-		s.Text = buildRange(ListNames(f.Fields), conditions[0])
-		return s
+	if s.Text = joinFormatted(conditions, ") UNION ALL (", buildRange); len(conditions) > 1 {
+		s.Text = fmt.Sprintf("SELECT * FROM (SELECT * FROM ((%s)) AS target%s) found LEFT JOIN (%s) described ON false%s", s.Text, limit, f.buildSelect("false"), buildOrder("found"))
 	}
-	// The columns of a UNION do not name their table, which the caller checks, so it yields only keys.
-	ranges := joinFormatted(conditions, " UNION ALL ", func(_ int, condition string) string { return "(" + buildRange(f.template.Columns, condition) + ")" })
-	s.Text = f.buildProbes("(SELECT * FROM ("+ranges+") AS target"+limit+")") + buildOrder("requested")
 	return s
 }
 

@@ -11,7 +11,7 @@ import (
 var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%n '"}
 
 // loggedQueryPattern matches the time and the keys of a read in the server's log.
-var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* = ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
+var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
 
 // CountLoggedReads returns the keys that an origin read by a column id, and the most in any 1,000 consecutive milliseconds.
 func (s *Server) CountLoggedReads() (total, peak int, err error) {
