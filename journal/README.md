@@ -119,25 +119,27 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |
 | [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
-| [postgres-config-panics.md](postgres-config-panics.md) | Two config files ended the origin |
+| [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
 | [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |
 | [postgres-gap-recovery-scope.md](postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
 | [postgres-identity-override.md](postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
-| [postgres-json-default.md](postgres-json-default.md) | A json default stopped every family |
+| [postgres-json-default.md](postgres-json-default.md) | A column default stopped every family |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
-| [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses scanned whole tables |
+| [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
 | [postgres-misses-starve-backlog.md](postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |
 | [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
 | [postgres-nested-array.md](postgres-nested-array.md) | A deeply nested array exhausted the origin |
+| [postgres-nested-times.md](postgres-nested-times.md) | Times inside containers were stored hours off |
 | [postgres-rejected-logins.md](postgres-rejected-logins.md) | Rejected logins stopped a healthy session |
 | [postgres-reload-search-path.md](postgres-reload-search-path.md) | Reload checked one table and served another |
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
 | [postgres-skipped-update-inserted.md](postgres-skipped-update-inserted.md) | A skipped UPDATE ran an INSERT |
 | [postgres-skipped-write-acknowledged.md](postgres-skipped-write-acknowledged.md) | A write that a trigger undid was acknowledged |
+| [postgres-statement-triggers.md](postgres-statement-triggers.md) | SET ran the statement triggers of both INSERT and UPDATE |
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
 | [postgres-write-after-migration.md](postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](postgres-write-back.md) | Writing a value back changed json and xml text |
