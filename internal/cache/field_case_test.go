@@ -136,8 +136,8 @@ func TestCollidingKeysKeepTheirOwnCopies(t *testing.T) {
 
 func TestCollidingKeysInChunkFence(t *testing.T) {
 	fences := fence.NewSet(0, 0)
-	fences.Raise(collidingHash, 8)
-	fences.Raise(collidingHash, 3) // the other key
+	fences.Raise(collidingHash, 8, 0)
+	fences.Raise(collidingHash, 3, 0) // the other key
 	if keyFence := fences.GetFence(collidingHash); keyFence.Check(7, 0) != fence.BelowVersion || keyFence.Check(8, 0) != fence.Admitted {
 		t.Fatalf("fence = %+v, expected it to reject version 7 and admit version 8", keyFence)
 	}

@@ -45,10 +45,10 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 		f.Fence.Raise(o.Version, o.WrittenAt)
 	}
 	if fences := n.recipient.GetFences(p.ID); fences != nil {
-		fences.Raise(o.Hash, o.Version)
+		fences.Raise(o.Hash, o.Version, o.WrittenAt)
 	}
 	if fences := n.scan.GetFences(p.ID); fences != nil {
-		fences.Raise(o.Hash, o.Version)
+		fences.Raise(o.Hash, o.Version, o.WrittenAt)
 	}
 	hadCopy := n.hotCopies.Invalidate(o.Hash, o.Key, o.Version)
 

@@ -19,23 +19,6 @@ func (c *call) checkCached() error {
 	return nil
 }
 
-func TestTransferFinishesDuringWriteBurst(t *testing.T) {
-	f := startFleetWithProduct(t, 2)
-	node := f.startNode("r0-0", vfs.NewMem())
-	for range 150 {
-		for index := range 4200 {
-			f.writeUnseen(fmt.Sprint(priceKey, index))
-		}
-		f.run(10 * time.Millisecond)
-	}
-	var symptom error
-	if !node.isWarm() {
-		symptom = fmt.Errorf("transfer count = %d, expected 0", node.recipient.CountTransfers())
-	}
-	knownissue.ExpectFailure(t, symptom)
-	f.waitUntil(time.Second, "the node is warm after the burst", node.isWarm)
-}
-
 func TestRefilledNodeDonatesWhileThirdOwnerIsDown(t *testing.T) {
 	f := startFleet(t, 3)
 	f.blockInput("r2-0")

@@ -39,6 +39,12 @@ func (s *Set) GetFilter(partition keyspace.Partition) *existence.Filter {
 	return nil
 }
 
+// IsIncomplete reports whether the partition has a filter that lacks parts.
+func (s *Set) IsIncomplete(partition keyspace.Partition) bool {
+	filter := s.filters[partition].Load()
+	return filter != nil && !filter.IsComplete()
+}
+
 // GetNextPart returns the start of the part that the partition's filter needs next.
 func (s *Set) GetNextPart(partition keyspace.Partition) existence.Cursor {
 	if filter := s.filters[partition].Load(); filter != nil {
@@ -90,8 +96,9 @@ func (s *Set) borrowMemory() bool {
 }
 
 // InstallPart merges an encoded part, if there is one, into the partition's incomplete filter.
-// laterHashes are the keys that the part may predate. A part that does not continue the
-// filter starts it again, and one for which there is no memory leaves the partition without.
+// A part that does not continue the filter starts it again, and one for which there is no memory
+// leaves the partition without. laterHashes are the keys that the part may predate. If they are
+// unknown (nil), a first part only creates an empty filter, which AddKey keeps current for the next attempt.
 func (s *Set) InstallPart(partition keyspace.Partition, encoded []byte, laterHashes iter.Seq[keyspace.Hash]) error {
 	if len(encoded) == 0 || s.GetFilter(partition) != nil {
 		return nil
@@ -102,7 +109,8 @@ func (s *Set) InstallPart(partition keyspace.Partition, encoded []byte, laterHas
 	}
 	filter := s.filters[partition].Load()
 	s.DropFilter(partition)
-	if part.First == 0 {
+	isNew := part.First == 0 && (filter == nil || !filter.CanMerge(part))
+	if isNew {
 		filter = part.NewFilter()
 	}
 	if filter == nil || !filter.CanMerge(part) || part.GetFilterBytes() > max(s.limits.GrownBytes, existence.MaxBytes) {
@@ -113,9 +121,14 @@ func (s *Set) InstallPart(partition keyspace.Partition, encoded []byte, laterHas
 			return nil
 		}
 	}
-	filter.Merge(part)
-	for hash := range laterHashes {
-		filter.Add(hash)
+	switch {
+	case !isNew:
+		filter.Merge(part)
+	case laterHashes != nil:
+		filter.Merge(part)
+		for hash := range laterHashes {
+			filter.Add(hash)
+		}
 	}
 	s.usedBytes += int64(filter.GetBytes())
 	s.filters[partition].Store(filter)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -230,6 +231,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	r.Pacing.Receive.ChargeBytes(now, t.expectedBytes)
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)
+	fences.LimitToRange(t.cursor)
 	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
 	r.requests = append(r.requests, t.request)
 	if donor.requestCount == 0 {
@@ -317,7 +319,7 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, d
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
-		t.advance(&chunk.TransferChunk, r.Filters.GetNextPart(t.partition))
+		t.advance(&chunk.TransferChunk, r.Filters.IsIncomplete(t.partition))
 	}
 	if t.phase == phaseEnded {
 		r.finishTransfer(t, Received)
@@ -341,5 +343,8 @@ func (r *Recipient) installChunk(request *chunkRequest, chunk *chunkBuffer, err 
 		return false
 	}
 	r.Host.InstallBatch(partition, &chunk.batch, chunk.Evidence, request.fences)
+	if lastHash := request.fences.GetLastHash(); lastHash < math.MaxUint64 && (chunk.IsLast || chunk.NextCursor > lastHash) {
+		chunk.NextCursor, chunk.IsLast = lastHash+1, false // The fences have rejected the rest.
+	}
 	return true
 }

@@ -83,10 +83,10 @@ func (t *Transfer) getMaxFilterBytes() int {
 	return t.filterBytes
 }
 
-// advance moves t past a chunk that was installed. nextPart is 0 if the node has kept no part of the filter.
-func (t *Transfer) advance(chunk *wire.TransferChunk, nextPart existence.Cursor) {
+// advance moves t past a chunk that was installed. needsPart is true if the node has an incomplete filter.
+func (t *Transfer) advance(chunk *wire.TransferChunk, needsPart bool) {
 	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), MaxChunkBytes)
-	if len(chunk.Filter) > 0 && (nextPart == 0 || nextPart == existence.EndCursor) {
+	if len(chunk.Filter) > 0 && !needsPart {
 		t.filterBytes = 0
 	} else if t.filterBytes > 0 && chunk.FilterBytes > 0 {
 		t.filterBytes = min(int(chunk.FilterBytes), existence.MaxBytes)
