@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/verify/knownissue"
@@ -17,22 +15,6 @@ func (c *call) checkCached() error {
 		return fmt.Errorf("%s was read from the origin, expected a cached entry", c.key)
 	}
 	return nil
-}
-
-func TestRefilledNodeDonatesWhileThirdOwnerIsDown(t *testing.T) {
-	f := startFleet(t, 3)
-	f.blockInput("r2-0")
-	f.assignToFirstNode()
-	f.backend.placement.Nodes[f.backend.placement.FindNode("r2-0")].IsAlive = false
-	f.startNode("r0-0", vfs.NewMem())
-	f.startNode("r1-0", vfs.NewMem())
-	f.run(20 * time.Second)
-	f.write(priceKey)
-	for _, name := range []string{"r0-0", "r1-0"} {
-		f.startNode(name, vfs.NewMem())
-		f.run(20 * time.Second)
-	}
-	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(priceKey).checkCached())
 }
 
 func TestNodeLoadsExportOfPartitionGainedAfterStart(t *testing.T) {

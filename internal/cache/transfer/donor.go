@@ -110,7 +110,7 @@ func (d *Donor) ServeRequests() {
 		chunk := wire.TransferChunk{ID: request.ID, Status: wire.TransferBusy}
 		switch {
 		case request.Required.LogID != evidence.LogID:
-		case status != wire.TransferOK:
+		case status != wire.TransferOK && (status != wire.TransferCold || !request.AcceptsCold):
 			chunk.Status = status
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case request.conn.GetBufferedBytes() > d.MaxUnsentBytes:

@@ -56,7 +56,14 @@ func (d *donorState) getCost(now clock.Instant, t *Transfer, isLocal bool) time.
 
 type donorTable map[*rpc.Link]*donorState
 
-// chooseDonor returns the best responsive donor of t, if any, and whether any owner may be warm.
+func (donors donorTable) getState(link *rpc.Link) *donorState {
+	if donors[link] == nil {
+		donors[link] = &donorState{link: link, baseRoundTrip: math.MaxInt64}
+	}
+	return donors[link]
+}
+
+// chooseDonor returns the best responsive donor of t that may be warm, if any, and whether any owner may be warm.
 func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter.Seq[Owner]) (best *donorState, mayHaveDonor bool) {
 	if now.Sub(t.coldReportedAt) > coldRetryInterval {
 		t.coldDonors = nil
@@ -65,7 +72,7 @@ func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter
 	isLocalOwnerCold := false
 	for owner := range owners {
 		if slices.Contains(t.coldDonors, owner.Link) {
-			isLocalOwnerCold = isLocalOwnerCold || owner.IsLocal
+			isLocalOwnerCold = isLocalOwnerCold || owner.IsLocal && !t.needsColdCopy(owner.Link)
 			continue
 		}
 		mayHaveDonor = true
@@ -73,10 +80,7 @@ func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter
 		if owner.Link.GetState() != rpc.LinkUp {
 			continue
 		}
-		if donors[owner.Link] == nil {
-			donors[owner.Link] = &donorState{link: owner.Link, baseRoundTrip: math.MaxInt64}
-		}
-		donor := donors[owner.Link]
+		donor := donors.getState(owner.Link)
 		if cost := donor.getCost(now, t, owner.IsLocal); best == nil || cost < bestCost {
 			best, bestCost = donor, cost
 		}

@@ -93,6 +93,8 @@ type chunkRequest struct {
 	id       uint64
 	transfer *Transfer
 	donor    *donorState
+	// coldCopy is nil unless the donor is known to be cold.
+	coldCopy *coldCopy
 	logID    keyspace.LogID
 	fences   *fence.Set
 	sentAt   clock.Instant
@@ -213,13 +215,22 @@ func (r *Recipient) RequestChunks() {
 func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	now := r.env.Now()
 	donor, mayHaveDonor := r.donors.chooseDonor(now, t, r.Host.ListOwners(t.partition))
-	if !mayHaveDonor {
+	var cold *coldCopy
+	if donor == nil {
+		cold = t.selectColdCopy()
+	}
+	if cold != nil {
+		donor = r.donors.getState(cold.link)
+	} else if !mayHaveDonor {
 		r.finishTransfer(t, AllCold)
 	}
 	if donor == nil || !r.hasMemoryFor(donor) {
 		return true
 	}
-	filterBytes := t.getMaxFilterBytes()
+	cursor, tier, filterBytes := t.cursor, t.getTier(), t.getMaxFilterBytes()
+	if cold != nil {
+		cursor, tier, filterBytes = cold.cursor, wire.TierAll, 0
+	}
 	r.Pacing.MarkUsed()
 	chunkBytes := min(t.chunkBytes, r.getMaxChunkBytes(donor))
 	reservedBytes := chunkBytes + filterBytes
@@ -231,17 +242,17 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	r.Pacing.Receive.ChargeBytes(now, t.expectedBytes)
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)
-	fences.LimitToRange(t.cursor)
-	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
+	fences.LimitToRange(cursor)
+	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, coldCopy: cold, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
 	r.requests = append(r.requests, t.request)
 	if donor.requestCount == 0 {
 		r.activeDonorCount++
 	}
 	donor.requestCount++
 	donor.link.Send(&wire.TransferRequest{
-		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: t.cursor, Tier: t.getTier(),
+		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: cursor, Tier: tier,
 		MaxBytes: uint32(chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
-		ScanID: r.Host.GetRequiredScan(t.partition),
+		ScanID: r.Host.GetRequiredScan(t.partition), AcceptsCold: cold != nil,
 	})
 	return true
 }
@@ -312,6 +323,9 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, d
 	case chunk.Status == wire.TransferCold:
 		// The transfer keeps its turn, so that it hears from the other donors before the report expires.
 		t.coldDonors, t.coldReportedAt = append(t.coldDonors, request.donor.link), now
+		if r.Host.GetRequiredScan(t.partition) == 0 { // Otherwise the donor lacks only a scan.
+			t.addColdCopy(request.donor.link)
+		}
 		return
 	case chunk.Status != wire.TransferOK || !r.installChunk(request, chunk, decodeErr):
 		t.failedDonor, t.retryAt = request.donor.link, now.Add(busyRetryDelay)
@@ -319,7 +333,12 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, d
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
-		t.advance(&chunk.TransferChunk, r.Filters.IsIncomplete(t.partition))
+		t.resizeChunks(&chunk.TransferChunk)
+		if cold := request.coldCopy; cold != nil {
+			cold.cursor, cold.isComplete = chunk.NextCursor, chunk.IsLast
+		} else {
+			t.advance(&chunk.TransferChunk, r.Filters.IsIncomplete(t.partition))
+		}
 	}
 	if t.phase == phaseEnded {
 		r.finishTransfer(t, Received)

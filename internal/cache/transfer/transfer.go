@@ -45,6 +45,7 @@ type Transfer struct {
 	failedDonor    *rpc.Link
 	coldDonors     []*rpc.Link
 	coldReportedAt clock.Instant
+	coldCopies     []*coldCopy
 	hasNoWarmDonor bool
 }
 
@@ -63,8 +64,8 @@ func (t *Transfer) getTier() wire.Tier {
 	return [...]wire.Tier{phaseHottestPass: wire.TierHottest, phaseHotPass: wire.TierHot, phaseFullPass: wire.TierAll}[t.phase]
 }
 
-// HasNoWarmDonor reports whether the owner in this region was cold while no other responsive
-// one was warm. The node then loses nothing by taking the partition over.
+// HasNoWarmDonor reports whether the owner in this region was cold and has been copied, while no other
+// responsive one was warm. The node then loses nothing by taking the partition over.
 func (t *Transfer) HasNoWarmDonor() bool { return t.hasNoWarmDonor }
 
 // GetProgress returns the fraction that has arrived. Hashes are uniform, so the cursor gives it.
@@ -83,9 +84,13 @@ func (t *Transfer) getMaxFilterBytes() int {
 	return t.filterBytes
 }
 
+// resizeChunks follows each installed chunk.
+func (t *Transfer) resizeChunks(chunk *wire.TransferChunk) {
+	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), MaxChunkBytes)
+}
+
 // advance moves t past a chunk that was installed. needsPart is true if the node has an incomplete filter.
 func (t *Transfer) advance(chunk *wire.TransferChunk, needsPart bool) {
-	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), MaxChunkBytes)
 	if len(chunk.Filter) > 0 && !needsPart {
 		t.filterBytes = 0
 	} else if t.filterBytes > 0 && chunk.FilterBytes > 0 {

@@ -37,6 +37,8 @@ type TransferRequest struct {
 	FilterCursor uint32
 	// ScanID, unless 0, makes a donor report that it is cold unless it has received every row of that scan. It needs Version2.
 	ScanID ScanID
+	// AcceptsCold, from Version3, makes a donor that is cold send the entries that it has.
+	AcceptsCold bool
 }
 
 // Type implements Message.
@@ -59,6 +61,9 @@ func (m *TransferRequest) Code(c *Codec) {
 		Int(c, &m.Tier)
 		Int(c, &m.FilterCursor)
 		Int(c, &m.ScanID)
+	}
+	if c.HasFieldsOf(Version3) {
+		Bool(c, &m.AcceptsCold)
 	}
 }
 
