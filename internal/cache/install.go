@@ -40,7 +40,11 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 		isCovered, p.HiddenUntil = true, p.GetFloor()
 	}
 
-	p.Floor = max(p.Floor, o.WrittenAt)
+	if o.IsReplayed {
+		p.Floor = max(p.Floor, o.WrittenAt)
+	} else {
+		n.ahead.RaiseFloor(p, o.Hash, o.Version, o.WrittenAt)
+	}
 	if f != nil {
 		f.Fence.Raise(o.Version, o.WrittenAt)
 	}
@@ -85,7 +89,7 @@ func (n *Node) installRecord(p *coverage.Partition, hash keyspace.Hash, entry *k
 		Entry: *entry, Hash: hash, WrittenAt: index, AsOf: index,
 		ValidAt: clock.Never, Source: frontend.SourcePeer, IsReplayed: true,
 	}
-	n.install(p, &o, p.RegisterFence(), store.PutSpeculative)
+	n.install(p, &o, n.ahead.RegisterRecordFence(p, hash, index), store.PutSpeculative)
 }
 
 // installBatch installs entries that share the evidence in template. Those that have

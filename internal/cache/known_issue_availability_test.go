@@ -27,15 +27,6 @@ func TestNodeLoadsExportOfPartitionGainedAfterStart(t *testing.T) {
 	knownissue.ExpectFailure(t, node.get(priceKey).checkCached())
 }
 
-func TestInlineRecordBehindAcknowledgementOfOtherKeyIsCached(t *testing.T) {
-	f := startFleet(t, 1)
-	f.stopRecords("r0-0")
-	f.write(catalogKey)
-	f.nodes["r0-0"].setPrice().expectStatus(frontend.StatusOK)
-	f.deliverThrough(f.backend.getHead().Index)
-	knownissue.ExpectFailure(t, f.nodes["r0-0"].get(catalogKey).checkCached())
-}
-
 // Admission can apply a family's weight only to the misses that it receives.
 func TestMissLimitPassesMissesOfSmallFamilyToAdmission(t *testing.T) {
 	f := startFleet(t, 1)

@@ -56,6 +56,7 @@ func (n logHost) ApplyRecords(records []byte) (err error) {
 }
 
 func (n logHost) HandleProgress() {
+	n.ahead.ForgetApplied(n.log.GetThrough())
 	n.publishProofs()
 	n.retryParkedLookups()
 	n.fills.HandleLogProgress()
@@ -142,6 +143,7 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 	n.hotCopies.Decay(math.MaxInt64)
 	n.store.ClearVersionFloors() // In the new log, a key that was never written has version 0.
 	n.discardedThrough = 0
+	n.ahead.Clear()
 	n.fills.RefuseAll(fill.ReasonLogReplaced)
 	n.logID.Store(uint64(head.LogID))
 }

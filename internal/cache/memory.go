@@ -28,7 +28,7 @@ type MemoryPlan struct {
 	// FilterBytes bounds the existence filters.
 	FilterBytes int64
 	// PeerBytes bounds each of: pending writes, one peer's unsent replies, transfer
-	// chunks in flight, and a snapshot's unwritten changes. All peers' replies get twice as much.
+	// chunks in flight, versions ahead of the log, and a snapshot's unwritten changes. All peers' replies get twice as much.
 	PeerBytes int
 	// MaxThreadCount bounds GOMAXPROCS.
 	MaxThreadCount int

@@ -37,6 +37,8 @@ const (
 	tickInterval = flow.WheelResolution
 	// hotDecayInterval is the half-life of the read counts of hot keys.
 	hotDecayInterval = 500 * time.Millisecond
+	// aheadVersionBytes is an upper estimate of the heap of one key in each generation of coverage.AheadVersions.
+	aheadVersionBytes = 2 * 40
 )
 
 // Node is a cache node. It implements frontend.Node and rpc.Handler.
@@ -47,6 +49,7 @@ type Node struct {
 
 	store      *store.Store
 	partitions []coverage.Partition
+	ahead      coverage.AheadVersions
 	hotCopies  hotkey.Table
 	placement  atomic.Pointer[placement.Map]
 	isReady    atomic.Bool
@@ -103,6 +106,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n := &Node{env: env, options: options, store: entries, membership: membership{peerLinks: rpc.NewLinkGroup(env)}}
 	n.partitions = coverage.NewPartitions(options.PartitionCount, &n.log)
+	n.ahead.MaxCount = options.Memory.PeerBytes / aheadVersionBytes
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()
 	n.snapshots = n.newSnapshotWriter()

@@ -32,7 +32,7 @@ func (n *Node) followPartition(p *coverage.Partition, state coverage.State) {
 func (n *Node) dropPartition(p *coverage.Partition) {
 	p.EndProof()
 	n.handlePartitionGap(p)
-	p.Floor = p.GetFloor()
+	p.Floor, p.AheadFloor = p.GetFloor(), 0
 	p.Epoch++
 	n.recipient.StopTransfer(p.ID)
 	p.SetState(coverage.StateUnfollowed)

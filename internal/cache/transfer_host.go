@@ -122,7 +122,12 @@ func (h transferHost) RegisterFences(partition keyspace.Partition) (*fence.Set, 
 }
 
 func (h transferHost) InstallBatch(partition keyspace.Partition, batch *transfer.Batch, evidence wire.Evidence, fences *fence.Set) {
-	h.installBatch(&h.partitions[partition], batch, makeChunkTemplate(evidence), fences)
+	p := &h.partitions[partition]
+	if batch.CountEntries() > 0 {
+		// A transfer would fill AheadVersions, and its donor has the keys whose records this floor rejects.
+		p.Floor = max(p.Floor, evidence.WrittenAt)
+	}
+	h.installBatch(p, batch, makeChunkTemplate(evidence), fences)
 }
 
 func makeChunkTemplate(evidence wire.Evidence) fill.Observation {

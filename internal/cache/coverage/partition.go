@@ -42,9 +42,9 @@ type Partition struct {
 	state State
 	// Epoch rises whenever coverage ends or starts: at a gap or a change of owner.
 	Epoch uint64
-	// Floor is at or past the record of every version that the node has seen.
-	// Use GetFloor, which adds the applied index.
-	Floor keyspace.Index
+	// Floor is at or past the record of every version that the node has seen, except those in AheadVersions,
+	// for which AheadFloor is. Use GetFloor, which combines both with the applied index.
+	Floor, AheadFloor keyspace.Index
 	// Start is the index through which the partition needs no record from the
 	// current subscription.
 	Start keyspace.Index
@@ -157,10 +157,10 @@ func (p *Partition) GetCompleteThrough() keyspace.Index {
 }
 
 // GetFloor returns the least as_of that a new fill may install (I3).
-func (p *Partition) GetFloor() keyspace.Index { return max(p.Floor, p.GetApplied()) }
+func (p *Partition) GetFloor() keyspace.Index { return max(p.Floor, p.AheadFloor, p.GetApplied()) }
 
 // RegisterFence returns a fence at the current floor. An observation that had no
-// fence in flight, such as a record, is checked against one made on arrival.
+// fence in flight, such as an acknowledgement, is checked against one made on arrival.
 func (p *Partition) RegisterFence() fence.Fence {
 	return fence.Fence{Floor: p.GetFloor(), Epoch: p.Epoch}
 }
