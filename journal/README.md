@@ -86,6 +86,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
 | [cut-off-owner-blocks-region.md](cut-off-owner-blocks-region.md) | An owner without the log or admission blocked its keys |
+| [dead-owner-blocks-transfers.md](dead-owner-blocks-transfers.md) | Refilled nodes never donated while a third owner was down |
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
@@ -157,11 +158,13 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [rueidis-shared-read.md](rueidis-shared-read.md) | A late DoCache got a replaced value |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
+| [small-writes-cost-origin-reads.md](small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [write-burst-blocks-transfer.md](write-burst-blocks-transfer.md) | A burst of writes to one partition blocked its transfer |
 | [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
 | [written-key-starves-with-slow-origin.md](written-key-starves-with-slow-origin.md) | A constantly written key starved with a slow origin |
