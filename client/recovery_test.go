@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,5 +137,49 @@ func TestClientOfGatewaysReachesALiveShardWithoutTheFirst(t *testing.T) {
 		crashAll(append(fleet.listNodes(0), gateway))
 		time.Sleep(2 * time.Minute)
 		requireAnswerFrom(t, client, fleet.keys[1], "r0-1")
+	})
+}
+
+func TestUnreadyAddressWithoutAMapDoesNotKeepTheClient(t *testing.T) {
+	for name, isOtherLate := range map[string]bool{"the other is ready": false, "the other starts later": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := startFleet(t, 1, 2)
+				key := fleet.putKey("price", fleet.nodes[1], "1")
+				fleet.nodes[0].SetPlacement(nil)
+				fleet.nodes[0].SetReady(false)
+				refuseAll(fleet.nodes[0], []string{key}, RefusalNoHead)
+				if isOtherLate {
+					fleet.nodes[1].crash()
+				}
+				client := fleet.connectClient(Options{Addrs: []string{"r0-0:7400", "r0-1:7400"}})
+				if isOtherLate {
+					fleet.nodes[1].start()
+					time.Sleep(3 * time.Second)
+				}
+				requireAnswerFrom(t, client, key, "r0-1")
+			})
+		})
+	}
+}
+
+func TestClientLeavesUnreadyGatewaysOnlyForReadyNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleetWithMaplessGateways(t)
+		client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+		for _, process := range fleet.nodes {
+			process.SetReady(false)
+		}
+		for range 30 {
+			time.Sleep(7 * time.Second)
+			if count := len(slices.DeleteFunc(fleet.listConnected(), func(n *testNode) bool { return slices.Contains(fleet.gateways, n) })); count > 1 {
+				t.Fatalf("the client is connected to %d unready nodes, expected at most 1", count)
+			}
+		}
+		for _, node := range fleet.nodes[:4] {
+			node.SetReady(true)
+		}
+		time.Sleep(30 * time.Second)
+		requireAnswerFrom(t, client, fleet.keys[0], fleet.getOwnerName("r0", fleet.keys[0]))
 	})
 }

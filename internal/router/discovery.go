@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,8 +16,10 @@ import (
 const (
 	// startupGrace is how long a router waits for a seed, or for a first connection, when others have answered.
 	startupGrace = time.Second
-	// rediscoveryInterval is the period of seed queries while no link is connected.
+	// rediscoveryInterval is the period of seed queries while no link is connected, or none is ready and no map is known.
 	rediscoveryInterval = time.Second
+	// nodeQueryInterval is the period at which a router without a ready gateway asks one node whether it is ready.
+	nodeQueryInterval = 10 * time.Second
 )
 
 // seed is one query to an address of Config.Seeds. It has a connection of its
@@ -30,7 +33,7 @@ type seed struct {
 
 // discovery is the state of the queries of the seeds.
 type discovery struct {
-	// seeds is parallel to Config.Seeds while they are being queried.
+	// seeds holds the queries in progress.
 	seeds []seed
 	// seededAt is when the latest query of the seeds began, or succeeded.
 	seededAt clock.Instant
@@ -57,23 +60,45 @@ func (r *Router) expectsMap(s *shard) bool {
 	return s.placement == nil && r.gateways.mode == modeNodes && r.now.Sub(max(r.discovery.seededAt, r.gateways.modeChangedAt)) < startupGrace && r.discovery.err == nil
 }
 
-// discover asks the seeds while no link is connected, because every node may have changed its address.
+// discover asks other processes while the links cannot lead to a ready one. Every node may have changed its address.
 func (r *Router) discover() {
 	d := &r.discovery
-	switch {
-	case d.seeds != nil:
+	if d.seeds != nil {
 		r.resumeTicks()
 		r.selectSeed()
-	case slices.ContainsFunc(r.links, (*link).IsConnected):
+	}
+	isConnected := slices.ContainsFunc(r.links, (*link).IsConnected)
+	if isConnected {
 		r.queryChanges()
-	case r.now.Sub(d.seededAt) < rediscoveryInterval:
-		r.tickAt = min(r.tickAt, d.seededAt.Add(rediscoveryInterval))
-	default:
-		d.seededAt = r.now
-		for _, hostPort := range r.config.Seeds {
-			d.seeds = append(d.seeds, seed{link: r.addLink(roleSeed, wire.Member{Region: r.config.Region, RESPAddr: hostPort}), placement: new(placement.Map)})
+	}
+	switch {
+	case d.seeds != nil || slices.ContainsFunc(r.links, func(l *link) bool { return l.health == healthReady }):
+	case !isConnected || !slices.ContainsFunc(r.shards, func(s *shard) bool { return s.getEpoch() > 0 }):
+		if r.isSeedingDue(rediscoveryInterval) {
+			for _, hostPort := range r.config.Seeds {
+				r.addSeed(wire.Member{Region: r.config.Region, RESPAddr: hostPort})
+			}
+		}
+	case r.gateways.mode == modeGateways && r.now.Sub(r.gateways.localReadyAt) >= remoteGatewayDuration && r.isSeedingDue(nodeQueryInterval):
+		// If the cause is the log, the nodes are not ready either, and thousands of clients must not dial them all.
+		if known := r.shards[r.config.Random.IntN(int(r.shardCount))].placement; known != nil {
+			r.addSeed(known.Nodes[r.config.Random.IntN(len(known.Nodes))].Member)
 		}
 	}
+}
+
+// isSeedingDue reports whether interval has passed since the latest query, or else schedules a tick.
+func (r *Router) isSeedingDue(interval time.Duration) bool {
+	if dueAt := r.discovery.seededAt.Add(interval); r.now < dueAt {
+		r.tickAt = min(r.tickAt, dueAt)
+		return false
+	}
+	r.discovery.seededAt = r.now
+	return true
+}
+
+func (r *Router) addSeed(member wire.Member) {
+	r.discovery.seeds = append(r.discovery.seeds, seed{link: r.addLink(roleSeed, member), placement: new(placement.Map)})
 }
 
 // querySeed asks for what the seed has. The pong that follows ends the answer.
@@ -108,21 +133,27 @@ func (r *Router) finishSeed(l *link) {
 }
 
 // selectSeed takes the first seed, in the order of Config.Seeds, that answers within startupGrace, or else any.
+// One that is neither ready nor has a map gives only the default region, if a later one answers in that time.
 func (r *Router) selectSeed() {
 	d := &r.discovery
 	var failures []error
+	var first *seed
 	for _, candidate := range d.seeds {
 		switch l := candidate.link; {
 		case candidate.isAnswered:
-			r.endSeeding(r.applySeed(&candidate))
-			return
+			if first = cmp.Or(first, &candidate); l.status.IsReady || candidate.placement.Epoch > 0 {
+				r.endSeeding(r.applySeed(&candidate, first.link.peer.Region))
+				return
+			}
 		case l.connectError != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", l.member.RESPAddr, l.connectError))
 		case r.now.Sub(d.seededAt) < r.getStartupGrace():
 			return
 		}
 	}
-	if len(failures) == len(r.config.Seeds) {
+	if first != nil {
+		r.endSeeding(r.applySeed(first, first.link.peer.Region))
+	} else if len(failures) == len(d.seeds) {
 		r.endSeeding(fmt.Errorf("no address in Options.Addrs answered: %w", errors.Join(failures...)))
 	}
 }
@@ -135,8 +166,8 @@ func (r *Router) endSeeding(err error) {
 	r.discovery.seeds, r.discovery.seededAt, r.discovery.err = nil, r.now, err
 }
 
-func (r *Router) applySeed(answer *seed) error {
-	region, seedRegion := r.region, answer.link.peer.Region
+func (r *Router) applySeed(answer *seed, seedRegion string) error {
+	region := r.region
 	hasNode := slices.ContainsFunc(answer.placement.Nodes, func(node placement.Node) bool { return node.Region == region })
 	switch {
 	case r.HasPlacement() && answer.placement.Epoch == 0:
@@ -152,6 +183,9 @@ func (r *Router) applySeed(answer *seed) error {
 		r.gateways.seed = member
 	}
 	r.SetPlacement(r.now, answer.placement)
+	if isGateway := r.gateways.isListed(*answer.link.peer); r.gateways.level == healthResponsive && answer.link.status.IsReady && !isGateway {
+		r.setMode(modeNodes)
+	}
 	return nil
 }
 
