@@ -14,3 +14,7 @@ server that issued the secret key interrupts the statement. A query checks that 
 **Rejected, not built.** Trusting the rejection itself: a new primary at the same address can be full too.
 
 **Cost.** One more connection. While logins are rejected, the server logs a cancelled statement for each check.
+
+**Found later,** by an independent model tester of the operator's tools: two paths still ended the session, which then could not log in again. A write that waited for a synchronous standby was
+checked on a new connection, and is now checked on an open one. A cancel request that was 1 s late counted as proof of another server; it now fails only its own check, and failed checks end no session while
+logins are rejected. `TestWriteThatWaitsForAStandbyKeepsTheSessionWhileLoginsAreRejected` and `TestFailedChecksKeepTheSessionWhileLoginsAreRejected` failed before.

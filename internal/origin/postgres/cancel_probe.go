@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -16,12 +17,27 @@ SELECT bool_or(split_part(setting, '=', 2)::boolean) FROM pg_db_role_setting, un
 WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
 	AND split_part(setting, '=', 1) = 'default_transaction_read_only'`
 
+// errNotCanceled is no proof of another server, because the request may have been late.
+var errNotCanceled = errors.New("a cancel request on a new connection did not reach the server that the origin follows")
+
 // cancelProbe identifies the server behind an address without a login. A cancel request travels on a new connection, needs
 // neither a password nor a connection slot, and interrupts a statement only on the server that issued its secret key.
 type cancelProbe struct {
 	mutex sync.Mutex // guards conn
-	// conn runs no other statement that a cancel request could interrupt.
+	// conn runs no other statement during a check.
 	conn *pgconn.PgConn
+}
+
+// queryText is for a query that must succeed while logins are rejected.
+func (p *cancelProbe) queryText(ctx context.Context, query string, arguments ...string) (string, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for {
+		// A surplus request of the last check can interrupt it.
+		if text, err := queryText(ctx, p.conn, query, arguments...); !hasCode(err, codeQueryCanceled) || ctx.Err() != nil {
+			return text, err
+		}
+	}
 }
 
 // checkAddress returns nil if a new connection to the address of p.conn reaches the same server, and could write after a login.
@@ -38,17 +54,19 @@ func (p *cancelProbe) checkAddress(ctx context.Context) error {
 	// The server ignores a request that arrives before the statement.
 	for delay := pollInterval; ; delay *= 2 {
 		if err := cmp.Or(p.conn.CancelRequest(ctx), ctx.Err()); err != nil {
-			// The request may still arrive, and must not count for a later check.
-			err = errors.Join(err, <-results)
-			closeConnection(p.conn)
-			return err
+			statementErr := <-results
+			// A request that was sent may still arrive, and must not count for a later check.
+			if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
+				closeConnection(p.conn)
+			}
+			return errors.Join(err, statementErr)
 		}
 		select {
 		case err := <-results:
 			if hasCode(err, codeQueryCanceled) {
 				return nil
 			}
-			return cmp.Or(err, errOtherServer)
+			return cmp.Or(err, errNotCanceled)
 		case <-time.After(delay):
 		}
 	}

@@ -167,6 +167,37 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 	}
 }
 
+func TestFailedChecksKeepTheSessionWhileLoginsAreRejected(t *testing.T) {
+	f, proxy := startFleetWithPassword(t)
+	other, initial := f.startStandby(), f.backend.session.Load()
+	f.execute("ALTER ROLE shop PASSWORD 'second'")
+	f.waitUntil("the standby has the password", func() bool {
+		const query = "SELECT rolpassword FROM pg_authid WHERE rolname = 'shop'"
+		return f.executeAt(other, query) == f.execute(query)
+	})
+	f.waitUntil("a login is rejected", func() bool { return initial.lastRejection.Load() != nil })
+	proxy.target.Store(other)
+	time.Sleep(maxDialOutage + 2*time.Second)
+	proxy.target.Store(f.server)
+	if f.backend.session.Load() != initial {
+		t.Fatal("the session ended, expected it to keep the connections that it cannot reopen")
+	}
+	f.execute("UPDATE products SET price = 7")
+	f.expectValue("price:{1}", "7.00")
+}
+
+func TestWriteThatWaitsForAStandbyKeepsTheSessionWhileLoginsAreRejected(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	initial := f.backend.session.Load()
+	f.execute("ALTER ROLE shop CONNECTION LIMIT 1")
+	f.requireMissingStandby()
+	f.write("price:{2}", "7", frontend.StatusUnknown)
+	if time.Sleep(statementTimeout + 2*time.Second); f.backend.session.Load() != initial {
+		t.Fatal("the session ended, expected it to continue on its open connections")
+	}
+	f.expectValue("price:{1}", "1.00")
+}
+
 func TestReadOnlyDatabaseFencesTheOnlyHost(t *testing.T) {
 	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
 		t.Run(name, func(t *testing.T) {

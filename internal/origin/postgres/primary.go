@@ -85,7 +85,8 @@ type dialHistory struct {
 func (s *session) requestDial() *dial {
 	return s.dials.shareDial(func() error {
 		err := s.dialPrimary()
-		if s.dials.recordResult(err) > maxDialOutage || errors.Is(err, errOtherServer) {
+		// While logins are rejected, no other session could start. A failed dial refuses its requests either way.
+		if s.dials.recordResult(err) > maxDialOutage && s.lastRejection.Load() == nil || errors.Is(err, errOtherServer) {
 			s.fail(err)
 		}
 		return err

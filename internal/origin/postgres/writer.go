@@ -130,13 +130,8 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 // cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
 func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
 	defer cancel()
-	conn, err := w.session.connectToServer(ctx, monitorApplicationName, querySettings)
-	if err != nil {
-		return
-	}
-	defer closeConnection(conn)
 	for {
-		event, _ := queryText(ctx, conn, "SELECT wait_event FROM pg_stat_activity WHERE pid = $1::int8", fmt.Sprint(processID))
+		event, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT wait_event FROM pg_stat_activity WHERE pid = $1::int8", fmt.Sprint(processID))
 		if event != "SyncRep" || clock.Sleep(ctx, statementTimeout) != nil {
 			break
 		}
