@@ -7,12 +7,8 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-const (
-	// peerTimeoutTickCount is how long a starting origin withholds its shares for a silent peer.
-	peerTimeoutTickCount = 5
-	// peerIntervalTickCount is the period of the exchange with each peer.
-	peerIntervalTickCount = 3
-)
+// peerIntervalTickCount is the period of the exchange with each peer.
+const peerIntervalTickCount = 3
 
 // budgetPeers exchanges the budget with the origins of the other shards, so that one which has
 // missed a reduction applies it (I6). It never applies a raise: the order of two changes
@@ -84,8 +80,11 @@ func (b *budgetPeers) isBudgetUnknown() bool {
 	if len(b.server.shares.sessions) > 0 {
 		return false
 	}
-	isAwaited := func(peer *budgetPeer) bool { return !peer.hasReplied && peer.link.GetState() != rpc.LinkDown }
-	return b.hasMissedReduction() || b.tickCount < peerTimeoutTickCount && slices.ContainsFunc(b.peers, isAwaited)
+	// The link's own timeouts end the wait for a silent peer. One of an earlier release never replies.
+	isAwaited := func(peer *budgetPeer) bool {
+		return !peer.hasReplied && (peer.link.IsFirstAttempt() || peer.link.GetVersion() >= wire.Version3)
+	}
+	return b.hasMissedReduction() || slices.ContainsFunc(b.peers, isAwaited)
 }
 
 func (b *budgetPeers) handleTick() {

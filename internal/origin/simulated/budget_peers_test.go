@@ -14,14 +14,15 @@ type mockPeer struct {
 	env   rpc.Env
 	state wire.BudgetState
 	// received is the last state that the origin sent.
-	received wire.BudgetState
+	received   wire.BudgetState
+	extraDelay time.Duration
 }
 
 func (*mockPeer) HandleClose(rpc.Conn, error) {}
 
 func (p *mockPeer) HandleMessage(conn rpc.Conn, message wire.Message) {
 	p.received = *message.(*wire.BudgetState)
-	p.env.After(200*time.Millisecond, func() { conn.Send(&p.state) })
+	p.env.After(200*time.Millisecond+p.extraDelay, func() { conn.Send(&p.state) })
 }
 
 func (h *harness) startPeer(state wire.BudgetState) *mockPeer {
@@ -70,6 +71,13 @@ func TestOriginAppliesAReductionThatItMissed(t *testing.T) {
 
 	h.world.Start(h.options.Peers[0]).Kill()
 	h.restartAndExpectPermits(100)
+}
+
+func TestStartingOriginWaitsForADistantPeer(t *testing.T) {
+	h := newHarness(t, 1)
+	peer := h.startPeer(wire.BudgetState{Revision: 5, FleetBudget: 200, ConfiguredBudget: 1200})
+	peer.extraDelay = 600 * time.Millisecond
+	h.restartAndExpectPermits(200)
 }
 
 func TestSettingsOfFormatVersion2Load(t *testing.T) {
