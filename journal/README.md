@@ -110,6 +110,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
+| [longest-timeout-overflows.md](longest-timeout-overflows.md) | The longest timeout expired after 160 ms |
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
@@ -162,6 +163,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
+| [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
