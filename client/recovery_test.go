@@ -183,3 +183,25 @@ func TestClientLeavesUnreadyGatewaysOnlyForReadyNodes(t *testing.T) {
 		requireAnswerFrom(t, client, fleet.keys[0], fleet.getOwnerName("r0", fleet.keys[0]))
 	})
 }
+
+// A new log restarts the epochs, and a node that cannot reach it keeps the old log's map.
+func TestUnreadyNodeWithAHigherEpochHidesNoNewNode(t *testing.T) {
+	for name, overlap := range map[string]time.Duration{"from a known node": 2 * time.Second, "from an address": 0} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := startFleet(t, 1, 3)
+				isolated, stopped, added := fleet.nodes[0], fleet.nodes[1], fleet.nodes[2]
+				key := fleet.putKey("price", added, "1")
+				fleet.publishPlacement(9, fleet.nodes[:2])
+				client := fleet.connectClient(Options{Addrs: []string{"r0-0:7400", "r0-2:7400"}})
+				isolated.SetReady(false)
+				stopped.SetPlacement(newPlacement(1, fleet.nodes[2:]))
+				added.SetPlacement(stopped.GetPlacement())
+				time.Sleep(overlap)
+				stopped.crash()
+				time.Sleep(11*time.Second - 5*overlap)
+				requireAnswerFrom(t, client, key, added.name)
+			})
+		})
+	}
+}

@@ -18,8 +18,8 @@ const (
 	startupGrace = time.Second
 	// rediscoveryInterval is the period of seed queries while no link is connected, or none is ready and no map is known.
 	rediscoveryInterval = time.Second
-	// nodeQueryInterval is the period at which a router without a ready gateway asks one node whether it is ready.
-	nodeQueryInterval = 10 * time.Second
+	// unreadyQueryInterval is the period at which a router whose links are all unready asks the seeds or, behind gateways, one node.
+	unreadyQueryInterval = 10 * time.Second
 )
 
 // seed is one query to an address of Config.Seeds. It has a connection of its
@@ -74,15 +74,21 @@ func (r *Router) discover() {
 	switch {
 	case d.seeds != nil || slices.ContainsFunc(r.links, func(l *link) bool { return l.health == healthReady }):
 	case !isConnected || !slices.ContainsFunc(r.shards, func(s *shard) bool { return s.getEpoch() > 0 }):
-		if r.isSeedingDue(rediscoveryInterval) {
-			for _, hostPort := range r.config.Seeds {
-				r.addSeed(wire.Member{Region: r.config.Region, RESPAddr: hostPort})
-			}
-		}
-	case r.gateways.mode == modeGateways && r.now.Sub(r.gateways.localReadyAt) >= remoteGatewayDuration && r.isSeedingDue(nodeQueryInterval):
+		r.querySeedsAfter(rediscoveryInterval)
+	case r.gateways.mode == modeNodes:
+		r.querySeedsAfter(unreadyQueryInterval)
+	case r.now.Sub(r.gateways.localReadyAt) >= remoteGatewayDuration && r.isSeedingDue(unreadyQueryInterval):
 		// If the cause is the log, the nodes are not ready either, and thousands of clients must not dial them all.
 		if known := r.shards[r.config.Random.IntN(int(r.shardCount))].placement; known != nil {
 			r.addSeed(known.Nodes[r.config.Random.IntN(len(known.Nodes))].Member)
+		}
+	}
+}
+
+func (r *Router) querySeedsAfter(interval time.Duration) {
+	if r.isSeedingDue(interval) {
+		for _, hostPort := range r.config.Seeds {
+			r.addSeed(wire.Member{Region: r.config.Region, RESPAddr: hostPort})
 		}
 	}
 }
@@ -133,17 +139,20 @@ func (r *Router) finishSeed(l *link) {
 }
 
 // selectSeed takes the first seed, in the order of Config.Seeds, that answers within startupGrace, or else any.
-// One that is neither ready nor has a map gives only the default region, if a later one answers in that time.
+// It gives only the default region if it is not ready and a later one is, or if it has no map and a later one has.
 func (r *Router) selectSeed() {
 	d := &r.discovery
 	var failures []error
-	var first *seed
+	var first, firstWithMap *seed
 	for _, candidate := range d.seeds {
 		switch l := candidate.link; {
 		case candidate.isAnswered:
-			if first = cmp.Or(first, &candidate); l.status.IsReady || candidate.placement.Epoch > 0 {
+			if first = cmp.Or(first, &candidate); l.status.IsReady {
 				r.endSeeding(r.applySeed(&candidate, first.link.peer.Region))
 				return
+			}
+			if candidate.placement.Epoch > 0 {
+				firstWithMap = cmp.Or(firstWithMap, &candidate)
 			}
 		case l.connectError != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", l.member.RESPAddr, l.connectError))
@@ -152,7 +161,7 @@ func (r *Router) selectSeed() {
 		}
 	}
 	if first != nil {
-		r.endSeeding(r.applySeed(first, first.link.peer.Region))
+		r.endSeeding(r.applySeed(cmp.Or(firstWithMap, first), first.link.peer.Region))
 	} else if len(failures) == len(d.seeds) {
 		r.endSeeding(fmt.Errorf("no address in Options.Addrs answered: %w", errors.Join(failures...)))
 	}

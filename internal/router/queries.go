@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,8 @@ func (r *Router) takeQuery(interval time.Duration) bool {
 }
 
 // queryMap asks for the newest map that a node of the shard has. That map can have
-// a lower epoch than the router's, because a new log restarts the epochs.
+// a lower epoch than the router's, because a new log restarts the epochs. A node that is not ready may
+// still have the old log's, so it comes last, and a router without seeds keeps the map that the log gave it.
 func (r *Router) queryMap(shardIndex int) {
 	s, hasSeeds := r.shards[shardIndex], len(r.config.Seeds) > 0
 	var newest *link
@@ -55,7 +57,7 @@ func (r *Router) queryMap(shardIndex int) {
 		if l.health == healthUnusable || l.servesOtherShard && s.hasLink(healthReady) {
 			continue
 		}
-		if newest == nil || l.status.MapEpoch > newest.status.MapEpoch || l.status.MapEpoch == newest.status.MapEpoch && l.isNearerThan(newest) {
+		if newest == nil || cmp.Or(cmp.Compare(l.health, newest.health), cmp.Compare(l.status.MapEpoch, newest.status.MapEpoch), cmp.Compare(newest.GetRoundTrip(), l.GetRoundTrip())) > 0 {
 			newest = l
 		}
 	}
@@ -66,7 +68,7 @@ func (r *Router) queryMap(shardIndex int) {
 		return
 	}
 	epoch := newest.status.MapEpoch
-	if (epoch > s.getEpoch() || hasSeeds && epoch != 0 && epoch != s.getEpoch()) && r.takeQuery(queryInterval) {
+	if (epoch > s.getEpoch() && newest.health == healthReady || hasSeeds && epoch != 0 && epoch != s.getEpoch()) && r.takeQuery(queryInterval) {
 		r.sendControl(newest, native.TypeMapQuery, nil)
 	}
 }
