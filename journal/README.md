@@ -115,6 +115,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
+| [old-log-map-hides-nodes.md](old-log-map-hides-nodes.md) | A map of the old log hid every new node |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
 | [periodic-discard-restarts-scan.md](periodic-discard-restarts-scan.md) | A periodic TRUNCATE restarted every scan of all families |
