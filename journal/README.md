@@ -96,6 +96,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
 | [filter-answers-unmapped-family.md](filter-answers-unmapped-family.md) | An existence filter answered for a family that it was not built from |
 | [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
+| [full-log-disk.md](full-log-disk.md) | Log replicas with full disks never started again |
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |

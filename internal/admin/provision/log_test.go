@@ -97,3 +97,13 @@ func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
 		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
 	}
 }
+
+func TestNewVolumeCountsAsEmpty(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, vfs.Default.MkdirAll(vfs.Default.PathJoin(directory, "lost+found"), 0o700))
+	requireNoError(t, checkEmpty(directory))
+	requireNoError(t, vfs.Default.MkdirAll(vfs.Default.PathJoin(directory, "other"), 0o700))
+	if checkEmpty(directory) == nil {
+		t.Error("checkEmpty accepts a directory with another entry")
+	}
+}

@@ -37,6 +37,9 @@ type diskWriter struct {
 	segmentBytes uint32
 	onFailure    func(error)
 	logger       *slog.Logger
+	// measureLimit runs after each batch, outside the turns, and onLimit gets its result in a turn.
+	measureLimit func() int64
+	onLimit      func(limitBytes int64)
 
 	// end is where the next frame goes. Its segment has no file while its offset is 0.
 	end, previousEnd diskPosition
@@ -116,7 +119,11 @@ func (w *diskWriter) StartBatch() {
 	writes := batch.writes
 	w.next, w.inProgress, w.startedAt = writeBatch{}, &batch, w.env.Now()
 	var err error
-	w.env.Go(func() { err = w.performWrites(writes) }, func() {
+	var limitBytes int64
+	w.env.Go(func() {
+		err = w.performWrites(writes)
+		limitBytes = w.measureLimit()
+	}, func() {
 		if err != nil {
 			w.onFailure(fmt.Errorf("write to %s: %w", w.directory, err))
 			return
@@ -125,6 +132,7 @@ func (w *diskWriter) StartBatch() {
 			w.logger.Warn("a write to the log's disk was slow", "duration", w.lastDuration, "bytes", batch.byteCount)
 		}
 		w.inProgress, w.durableEnd = nil, end
+		w.onLimit(limitBytes)
 		w.StartBatch()
 		for _, callback := range batch.onDurable {
 			callback()

@@ -47,6 +47,9 @@ type Log struct {
 	Base, Applied AppliedState
 	entries       []EntryInfo
 	RetainedBytes int64
+	// limitBytes is the size past which entries are trimmed (measureSpaceLimit).
+	limitBytes          int64
+	hasReportedLowSpace bool
 	// MembershipChanges holds the state after each retained membership change.
 	MembershipChanges []AppliedState
 	firstSegment      SegmentNumber

@@ -20,6 +20,10 @@ func Open(env rpc.Env, options *Options) (*Log, error) {
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
+	if err := releaseReserve(options); err != nil {
+		return nil, err
+	}
+	createReserve(options)
 	s := newEmptyStorage(env, options)
 	stored, err := readCheckpoint(options.FS, options.Directory)
 	switch {
@@ -39,8 +43,9 @@ func Open(env rpc.Env, options *Options) (*Log, error) {
 func newEmptyStorage(env rpc.Env, options *Options) *Log {
 	s := &Log{env: env, options: options, openedWallTime: options.GetWallTime(), firstSegment: 1, Writer: diskWriter{
 		env: env, fs: options.FS, directory: options.Directory, onFailure: options.OnFailure, logger: options.Logger, end: diskPosition{segment: 1},
-		segmentBytes: uint32(min(max(options.RetentionBytes/8, minSegmentBytes), maxSegmentBytes)),
 	}}
+	s.Writer.measureLimit, s.Writer.onLimit = func() int64 { return measureSpaceLimit(options) }, s.setSizeLimit
+	s.setSizeLimit(measureSpaceLimit(options))
 	s.ResetTo(AppliedState{Members: make(Membership, options.ReplicaCount)})
 	return s
 }

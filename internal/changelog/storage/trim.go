@@ -29,7 +29,7 @@ func (s *Log) TrimExpiredEntries() {
 	through, remainingBytes := s.Base.Index, s.RetainedBytes
 	for index := through + 1; s.IsReleasable(index); index++ {
 		info := s.GetInfo(index)
-		isOversized := remainingBytes > s.options.RetentionBytes
+		isOversized := remainingBytes > s.limitBytes
 		if !isOversized && info.hasCommand && info.StoredAt > cutoff {
 			break
 		}
@@ -89,6 +89,7 @@ func (s *Log) SaveCheckpoint() {
 			for segment := first; segment < end; segment++ {
 				err = errors.Join(err, s.options.FS.Remove(s.getSegmentPath(segment)))
 			}
+			createReserve(s.options)
 		}, func() {
 			if err != nil {
 				s.options.Logger.Warn("removing trimmed segments failed", "error", err)
