@@ -85,8 +85,11 @@ func (i *intake) endPeriod(now clock.Instant, isPacing bool, acceptedBytes int64
 		i.unpacedRate = i.rate
 	case i.hasRefused && now.Sub(i.queuedAt) > intakeSearchDelay:
 		i.rate *= intakeSearchFactor
-	case delayError > 0 || i.hasRefused:
+	case delayError > 0:
 		i.rate *= 1 - intakeGain*min(delayError, maxIntakeError)
+	case i.hasRefused:
+		// A stall lengthens the period. It must not also slow the rise.
+		i.rate *= 1 - intakeGain*delayError*float64(min(elapsed, loadPeriod))/float64(intakePeriod)
 	}
 	*i = intake{rate: max(i.rate, minIntakeRate, i.unpacedRate/maxIntakeReduction), unpacedRate: i.unpacedRate, tokens: i.tokens, refilledAt: i.refilledAt, queuedAt: i.queuedAt, periodStart: now}
 }

@@ -71,7 +71,7 @@ func TestIntakeKeepsGoodputAndDelayUnderOverload(t *testing.T) {
 // The modelled server has one queue, and loses its core for stall after every 60 ms of running.
 func TestStallsDoNotSustainAnOverload(t *testing.T) {
 	const work, runDuration, requestBytes = 100 * time.Microsecond, 60 * time.Millisecond, 600
-	for _, stall := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 90 * time.Millisecond, 120 * time.Millisecond, 150 * time.Millisecond, 180 * time.Millisecond} {
+	for stall := 30 * time.Millisecond; stall <= LatencyTarget; stall += 5 * time.Millisecond {
 		var shedder Shedder
 		var now, arrivedAt, resumedAt clock.Instant
 		run := func(duration, arrivalGap time.Duration) (shedCount int) {
