@@ -77,6 +77,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | File | Subject |
 | --- | --- |
 | [aborted-exec-reply.md](aborted-exec-reply.md) | A rejected command in MULTI shifted phpredis's replies |
+| [accepted-settings-end-a-role.md](accepted-settings-end-a-role.md) | check-config accepted settings with which a role exited |
 | [admission-exit-waits-for-slow-reads.md](admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [batch-status-schema.md](batch-status-schema.md) | A batch status was outside the schema |
 | [blocked-standard-error.md](blocked-standard-error.md) | A full or closed standard error hung or killed a process |
@@ -162,6 +163,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
 | [small-writes-cost-origin-reads.md](small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
+| [stalls-prolong-shedding.md](stalls-prolong-shedding.md) | Stalls prolonged shedding after a spike |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // setUpPriceDatabase returns the flags of up for one node in front of a new table of 300 prices.
@@ -35,6 +37,40 @@ func TestCreateLogNeedsTheBudgetOfALostOrigin(t *testing.T) {
 	runLodestar(t, "create-log", "--dir", f.directory, "--budget=100")
 	startUp(t, f.directory, flags...)
 	f.expectResult(true, `^budget 100 `, "budget")
+}
+
+func TestCreateLogAcceptsNewVolumes(t *testing.T) {
+	acquireFleetSlot(t)
+	directory := t.TempDir()
+	up, processes := startUp(t, directory, "--regions=1", "--nodes-per-region=1", "--partitions=8", "--items=10")
+	up.stopWithSignal(syscall.SIGINT, "")
+	for _, process := range processes {
+		if strings.HasPrefix(process.Name, "log") {
+			requireSuccess(t, errors.Join(os.RemoveAll(process.DataDir), os.MkdirAll(filepath.Join(process.DataDir, "lost+found"), 0o700)))
+		}
+	}
+	runLodestar(t, "create-log", "--dir", directory)
+}
+
+func TestRestoredOriginDirectoryKeepsALoweredBudget(t *testing.T) {
+	acquireFleetSlot(t)
+	f, flags, backup := &operatedFleet{T: t, directory: t.TempDir()}, setUpPriceDatabase(t), t.TempDir()
+	up, _ := startUp(t, f.directory, flags...)
+	up.stopWithSignal(syscall.SIGINT, "")
+	originDirectory := filepath.Join(f.directory, "data", "origin")
+	requireSuccess(t, os.CopyFS(backup, os.DirFS(originDirectory)))
+	up, processes := startUp(t, f.directory, flags...)
+	runLodestar(t, "budget", "--dir", f.directory, "100")
+	up.stopWithSignal(syscall.SIGINT, "")
+	for _, process := range processes {
+		requireSuccess(t, os.RemoveAll(process.DataDir))
+	}
+	requireSuccess(t, os.CopyFS(originDirectory, os.DirFS(backup)))
+	var symptom error
+	if output := runLodestar(t, "create-log", "--dir", f.directory); !strings.Contains(output, "budget of 100 ") {
+		symptom = fmt.Errorf("create-log printed %q, expected the budget 100", output)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }
 
 func TestInterruptedPreloadIsRepeated(t *testing.T) {

@@ -3,6 +3,7 @@ package cache
 import (
 	"testing"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/config"
 )
 
@@ -20,5 +21,11 @@ func TestPeerMemoryComesFromTheStore(t *testing.T) {
 		if added, removed := after.HeapBytes-before.HeapBytes, before.StoreBytes-after.StoreBytes; added != test.expectedBytes || removed != added {
 			t.Errorf("%+v: the heap gained %d bytes and the store lost %d, expected %d each", test, added, removed, test.expectedBytes)
 		}
+	}
+}
+
+func TestStoreAcceptsItsPartOfTheLargestMemory(t *testing.T) {
+	if plan, err := PlanMemory(config.MaxCacheMemory); err != nil || plan.StoreBytes > store.MaxMemoryLimit {
+		t.Errorf("PlanMemory = %+v, %v, expected at most %d bytes for the store", plan, err, store.MaxMemoryLimit)
 	}
 }

@@ -155,7 +155,7 @@ func (c *checker) checkLimits() {
 	c.require(c.SecretsDirectory != "", "secrets_directory", c.SecretsDirectory, "a path")
 	c.checkShardLimits()
 
-	c.require(c.Origin.Budget >= 1, "origin.budget", c.Origin.Budget, "at least 1")
+	c.require(c.Origin.Budget >= 1 && c.Origin.Budget <= MaxBudget, "origin.budget", c.Origin.Budget, "at least 1 and at most %d", MaxBudget)
 	c.require(c.Origin.InlineLimit >= 0, "origin.inline_limit", c.Origin.InlineLimit, "at least 0")
 	simulated := c.Origin.Simulated
 	c.require(simulated.Items <= MaxItems, "origin.simulated.items", simulated.Items, "at most %d", uint64(MaxItems))
@@ -166,7 +166,8 @@ func (c *checker) checkLimits() {
 	c.require(c.Log.Retention.Duration > 0, "log.retention", c.Log.Retention, "more than 0")
 	c.require(c.Log.RetentionBytes > 0, "log.retention_bytes", c.Log.RetentionBytes, "more than 0")
 
-	c.require(c.Cache.Memory >= MinCacheMemory, "cache.memory", c.Cache.Memory, "at least %dMiB", MinCacheMemory>>20)
+	c.require(c.Cache.Memory >= MinCacheMemory && c.Cache.Memory <= MaxCacheMemory, "cache.memory", c.Cache.Memory,
+		"at least %dMiB and at most %dGiB", MinCacheMemory>>20, MaxCacheMemory>>30)
 	c.require(c.Cache.TransferRate >= MinTransferRate, "cache.transfer_rate", c.Cache.TransferRate, "at least %d", MinTransferRate)
 	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, MinRequestTimeout)
 	c.require(c.Cache.InitialNodes >= 0, "cache.initial_nodes", c.Cache.InitialNodes, "at least 0")

@@ -6,6 +6,10 @@ import "time"
 const (
 	// MinCacheMemory is the smallest cache.memory, in bytes.
 	MinCacheMemory = 60 << 20
+	// MaxCacheMemory is the largest cache.memory whose part for entries the store can address.
+	MaxCacheMemory = 65 << 30
+	// MaxBudget is the largest budget, in key reads per second.
+	MaxBudget = 100_000_000
 	// MinGatewayMemory is the smallest gateway.memory, in bytes.
 	MinGatewayMemory = 96 << 20
 	// MinRequestTimeout is the shortest cache.request_timeout.

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
 const (
-	// MaxBudget is the largest budget, in key reads per second.
-	MaxBudget = 100_000_000
 	// loweringDelay lets the reads of the previous budget leave the sliding second.
 	loweringDelay  = wire.BudgetWindow
 	saveRetryDelay = 5 * time.Millisecond
@@ -29,8 +28,8 @@ type budgetState struct {
 
 // CheckBudget returns an error if budget is out of range.
 func CheckBudget(budget int) error {
-	if budget < 1 || budget > MaxBudget {
-		return fmt.Errorf("budget is %d, expected 1 to %d", budget, MaxBudget)
+	if budget < 1 || budget > config.MaxBudget {
+		return fmt.Errorf("budget is %d, expected 1 to %d", budget, config.MaxBudget)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/rowstore"
@@ -78,8 +79,7 @@ func checkEmpty(directory string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// The root of a new ext4 volume has lost+found.
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != fileutil.RecoveryDirectory }) {
 		return fmt.Errorf("log directory %s is not empty: stop the old log and empty its directories first", directory)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -92,7 +93,7 @@ func (o *ExportOptions) Validate(fs vfs.FS) error {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		partition, isParsed := snapshot.ParseFileName(name)
-		return isParsed && int(partition) < int(o.PartitionCount) && !own.Contains(partition)
+		return name == fileutil.RecoveryDirectory || isParsed && int(partition) < int(o.PartitionCount) && !own.Contains(partition)
 	})
 	if len(names) > 0 {
 		return fmt.Errorf("output directory %s has %d files, expected none", o.OutputDirectory, len(names))

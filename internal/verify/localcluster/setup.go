@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/admin/provision"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/security/pki"
@@ -26,7 +26,7 @@ const (
 	stagingDirectoryName = "data.incomplete"
 	layoutFileName       = "layout.json"
 	layoutFormatVersion  = 1
-	preloadRowsPerSecond = origin.MaxBudget
+	preloadRowsPerSecond = config.MaxBudget
 	// firstStartFileName exists in the data directory until one start, with its preload, has completed.
 	firstStartFileName = "first-start"
 )
