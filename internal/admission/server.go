@@ -73,6 +73,8 @@ type Server struct {
 	lastReadID    uint64
 	lastReadAt    clock.Instant
 	originLatency time.Duration
+	// permitShortageAt is when a queued lease last found no permit.
+	permitShortageAt clock.Instant
 
 	leases  leaseTable
 	queue   *queue
@@ -103,7 +105,7 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		demand:     flow.NewSketch(demandBlockCount),
 		results:    resultCache{byKey: map[string]*result{}},
 		wakeupAt:   noWakeup,
-		lastReadAt: clock.Never,
+		lastReadAt: clock.Never, permitShortageAt: clock.Never,
 		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, immediateWrites: flow.NewTokenBucket(immediateWriteInterval, immediateWriteBurst)},
 		suspension: suspension{endedAt: clock.Never},
 	}
@@ -184,9 +186,9 @@ func (s *Server) expireWaiters() {
 		case expired.lease.share != nil:
 			s.refuseWaiter(expired, refusalTimeout, "")
 		case len(expired.lease.waiters) > 1:
-			s.refuseWaiter(expired, s.getExpiryCause(), "")
+			s.refuseWaiter(expired, s.getExpiryCause(expired.lease), "")
 		default:
-			s.refuseLease(expired.lease, s.getExpiryCause(), "")
+			s.refuseLease(expired.lease, s.getExpiryCause(expired.lease), "")
 		}
 	}
 }

@@ -120,11 +120,12 @@ func (s *Server) dispatchReads() {
 			reserve = s.permits.getReserve()
 		}
 		if s.permits.getReadyCount() <= reserve {
+			s.permitShortageAt = now
 			s.scheduleWakeup(s.permits.getReadyTime(reserve))
 			break
 		}
 		if lease := s.queue.getNextLease(); lease.startBy < now {
-			s.refuseLease(lease, refusalOverBudget, "")
+			s.refuseLease(lease, s.getExpiryCause(lease), "")
 		} else {
 			s.sendRead(lease)
 			s.shedOvertakenLeases(lease.flow, lease.level)

@@ -60,10 +60,15 @@ func (s *Server) expireSuspension() {
 	}
 }
 
-// getExpiryCause returns why a queued waiter has timed out.
-func (s *Server) getExpiryCause() refusal {
-	if s.isSuspended() {
+// getExpiryCause returns why a queued lease, or one of its waiters, has timed out. A refusal for the
+// budget shortens every miss's wait at the node, so it requires that the lease has waited for permits.
+func (s *Server) getExpiryCause(lease *fillLease) refusal {
+	switch {
+	case s.isSuspended():
 		return refusalOriginUnavailable
+	case lease.queuedAt > lease.startBy, lease.queuedAt < s.suspension.endedAt, lease.queuedAt > s.permitShortageAt:
+		return refusalTimeout // An earlier read, a restart of the origin or a pause has taken its time.
+	default:
+		return refusalOverBudget
 	}
-	return refusalOverBudget
 }
