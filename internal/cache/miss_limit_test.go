@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -65,11 +66,11 @@ func startOverloadedFleet(t *testing.T, budget int) (*testFleet, *testNode) {
 	return f, f.nodes["r0-0"]
 }
 
-// cacheElsewhere makes count keys resident on r1-0 only.
+// cacheElsewhere makes count keys of floodMisses's family resident on r1-0 only.
 func (f *testFleet) cacheElsewhere(count int) (keys []string) {
 	var calls []*call
 	for item := range count {
-		keys = append(keys, fmt.Sprintf("stock:{%d}", item))
+		keys = append(keys, fmt.Sprintf("price:{cached-%d}", item))
 		f.writeUnseen(keys[item])
 		calls = append(calls, f.nodes["r1-0"].get(keys[item]))
 	}
@@ -121,7 +122,7 @@ func TestRetryAfterCoversLocalRefusals(t *testing.T) {
 	_, node := startOverloadedFleet(t, 1)
 	var retryAfters []time.Duration
 	for item := range 1000 {
-		if c := node.get(makeKey(item)); c.Status == frontend.StatusRefused {
+		if c := node.get(fmt.Sprint(priceKey, item)); c.Status == frontend.StatusRefused {
 			retryAfters = append(retryAfters, c.RetryAfter)
 		}
 	}
@@ -243,5 +244,49 @@ func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
 			t.Errorf("latency of %d reads = %v, expected %v", readCount, latency, expected)
 		}
 		f.expectOriginReads(1)
+	}
+}
+
+// Admission can apply a family's weight only to the misses that it receives.
+func TestMissLimitPassesMissesOfSmallFamilyToAdmission(t *testing.T) {
+	f := startFleet(t, 1)
+	f.backend.budget = 500
+	const priceReadCount = 200
+	receivedCount := 0
+	editMessages(f, func(fetch *wire.Fetch) {
+		if bytes.HasPrefix(fetch.Key, []byte(priceKey)) {
+			receivedCount++
+		}
+	})
+	for index := range priceReadCount {
+		for offset := range 100 {
+			f.nodes["r0-0"].get(fmt.Sprint(catalogKey, 100*index+offset))
+		}
+		f.nodes["r0-0"].get(fmt.Sprint(priceKey, index))
+		f.run(10 * time.Millisecond)
+	}
+	if receivedCount < priceReadCount*9/10 {
+		t.Errorf("admission received %d of %d price misses, expected at least 90%%", receivedCount, priceReadCount)
+	}
+}
+
+func TestFamiliesShareTheRateOfRefusedMisses(t *testing.T) {
+	f := startFleet(t, 1)
+	f.backend.refusesFetches = true
+	countFetches := func(duration time.Duration) (fetchCount int) {
+		editMessages(f, func(*wire.Fetch) { fetchCount++ })
+		for range duration / (10 * time.Millisecond) {
+			for family := range 10 {
+				for offset := range 5 {
+					f.nodes["r0-0"].get(fmt.Sprintf("family%d:{%v-%d}", family, f.world.GetElapsed(), offset))
+				}
+			}
+			f.run(10 * time.Millisecond)
+		}
+		return fetchCount
+	}
+	countFetches(2 * time.Second)
+	if fetchCount := countFetches(time.Second); fetchCount == 0 || fetchCount > 2*fill.MissTokenRate {
+		t.Errorf("fetches from admission = %d, expected 1 to %d", fetchCount, 2*fill.MissTokenRate)
 	}
 }

@@ -91,7 +91,7 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 // getAdmissionInterval returns the least time between batches to an admission server.
 func (m *Manager) getAdmissionInterval() time.Duration {
 	interval := time.Duration(len(m.host.GetPlacement().Nodes)) * admissionIntervalPerNode
-	if m.overload.normal.isInForce(m.env.Now()) {
+	if m.env.Now() < m.overload.normal.refusingUntil {
 		return 2 * interval
 	}
 	return interval

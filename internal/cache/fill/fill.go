@@ -117,7 +117,7 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 	if f == nil {
 		limit := m.overload.selectLimit(m.env.Now(), key, w.IsLowPriority)
 		isLimited := limit.isInForce(m.env.Now()) && m.isMissingEverywhere(p, hash, key)
-		if isLimited && !limit.admitMiss(m.env.Now(), missCount) {
+		if isLimited && !limit.admitMiss(m.env.Now(), hash, missCount) {
 			m.host.RefuseWaiter(w, m.issueLimitRefusal(limit), nil)
 			return
 		}

@@ -17,7 +17,7 @@ import (
 const (
 	// MissLimitDuration is how long one refusal keeps the limit in force.
 	MissLimitDuration = time.Second
-	// MissTokenRate is the misses per second that a node pursues even if all are refused.
+	// MissTokenRate is the misses per second and priority that a node pursues even if all are refused.
 	MissTokenRate = 100
 	MaxMissTokens = 512
 
@@ -37,6 +37,8 @@ const (
 	refusalSmoothing = 16
 	// maxFamilyLimits bounds overload.byFamily. Further families share the limit of their priority.
 	maxFamilyLimits = 64
+	// maxRefusedKeys bounds missLimit.refusedKeys.
+	maxRefusedKeys = 1024
 )
 
 // missLimit keeps a node from sending admission much more than it grants. Otherwise
@@ -48,6 +50,10 @@ type missLimit struct {
 	// overBudgetUntil is as endsAt, for the refusals for the budget alone.
 	overBudgetUntil clock.Instant
 	tokens          flow.TokenBucket
+	// shareCount limits divide MissTokenRate with this one, itself included.
+	shareCount int
+	// refusedKeys holds the keys that the origin itself has refused, as it does an oversized row.
+	refusedKeys map[keyspace.Hash]bool
 
 	// refusal is admission's latest.
 	refusal frontend.Result
@@ -60,9 +66,15 @@ func (l *missLimit) isInForce(now clock.Instant) bool { return l.endsAt != 0 && 
 
 func (l *missLimit) isOverBudget(now clock.Instant) bool { return now < l.overBudgetUntil }
 
-func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
+func (l *missLimit) recordRefusal(now clock.Instant, hash keyspace.Hash, refusal frontend.Result) {
 	if !l.isInForce(now) {
-		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/MissTokenRate, MaxMissTokens)}
+		*l = missLimit{tokens: flow.NewTokenBucket(time.Second/MissTokenRate, MaxMissTokens), shareCount: 1}
+	}
+	if strings.HasPrefix(refusal.Reason, frontend.ReasonOriginRefused) {
+		if len(l.refusedKeys) == 0 || len(l.refusedKeys) == maxRefusedKeys {
+			l.refusedKeys = map[keyspace.Hash]bool{}
+		}
+		l.refusedKeys[hash] = true
 	}
 	if refusal.Code == frontend.RefusalOverBudget {
 		if !l.isOverBudget(now) {
@@ -74,15 +86,23 @@ func (l *missLimit) recordRefusal(now clock.Instant, refusal frontend.Result) {
 	l.endsAt, l.refusal, l.localCount = now.Add(MissLimitDuration), refusal, 0
 }
 
+// shareRate gives a limit that is in force 1/shareCount of MissTokenRate.
+func (l *missLimit) shareRate(now clock.Instant, shareCount int) {
+	if shareCount != l.shareCount {
+		tokens := l.tokens.GetTokens(now)
+		l.tokens, l.shareCount = flow.NewTokenBucket(time.Duration(shareCount)*time.Second/MissTokenRate, MaxMissTokens), shareCount
+		l.tokens.AddTokens(now, tokens-MaxMissTokens)
+	}
+}
+
 // admitMiss reports whether to pursue a key that recently missed missCount times.
-func (l *missLimit) admitMiss(now clock.Instant, missCount uint16) bool {
+func (l *missLimit) admitMiss(now clock.Instant, hash keyspace.Hash, missCount uint16) bool {
 	if !l.isInForce(now) {
 		return true
 	}
 	reservedTokens := MaxMissTokens / 2 / float64(max(missCount, 1))
-	if strings.HasPrefix(l.refusal.Reason, frontend.ReasonOriginRefused) {
-		// A key that misses repeatedly is one that the origin refuses, so the last tokens go to the others.
-		reservedTokens = MaxMissTokens/2 - reservedTokens
+	if l.refusedKeys[hash] {
+		reservedTokens = MaxMissTokens * 3 / 4 // It gets only the tokens that all other keys leave.
 	}
 	if l.tokens.GetTokens(now)-1 < reservedTokens {
 		l.localCount++
@@ -103,9 +123,9 @@ func (l *missLimit) getMeanRetryAfter() time.Duration {
 
 // overload is what a node knows of admission's refusals.
 type overload struct {
-	// Each priority has its own limit, so that a crawler's refusals limit no other miss.
-	normal, lowPriority missLimit
-	// byFamily holds the limits for the origin's own refusals, so that a broken table limits no other family's misses.
+	normal, lowPriority priorityState
+	// Each family and priority has its own limit. Admission then sees enough of each to divide
+	// the budget by weight, and a crawler or a broken table limits no other miss.
 	byFamily map[familyPriority]*missLimit
 	// The latest overload is the refusals from startedAt to refusedAt, with no gap of
 	// MaxRefillPause. missCounts is nil before the first one.
@@ -114,7 +134,17 @@ type overload struct {
 	countedMisses        uint
 }
 
-func (o *overload) getLimit(isLowPriority bool) *missLimit {
+// priorityState covers all families of one priority.
+type priorityState struct {
+	// refusingUntil and overBudgetUntil are the latest endsAt and overBudgetUntil of their limits.
+	refusingUntil, overBudgetUntil clock.Instant
+	// sharedLimit is that of the families beyond maxFamilyLimits.
+	sharedLimit missLimit
+}
+
+func (p *priorityState) isOverBudget(now clock.Instant) bool { return now < p.overBudgetUntil }
+
+func (o *overload) getPriority(isLowPriority bool) *priorityState {
 	if isLowPriority {
 		return &o.lowPriority
 	}
@@ -126,22 +156,31 @@ type familyPriority struct {
 	isLowPriority bool
 }
 
-// selectLimit returns the limit of the key's family while that is in force, and otherwise that of the priority.
+// selectLimit returns the limit of the key's family while that is in force, and otherwise the shared one.
 func (o *overload) selectLimit(now clock.Instant, key []byte, isLowPriority bool) *missLimit {
 	if limit := o.byFamily[familyPriority{string(keyspace.GetFamily(key)), isLowPriority}]; limit != nil && limit.isInForce(now) {
 		return limit
 	}
-	return o.getLimit(isLowPriority)
+	return &o.getPriority(isLowPriority).sharedLimit
 }
 
-// addFamilyLimit returns the limit that records the origin's refusal of key.
+// addFamilyLimit returns the limit that records a refusal of key.
 func (o *overload) addFamilyLimit(now clock.Instant, key []byte, isLowPriority bool) *missLimit {
 	maps.DeleteFunc(o.byFamily, func(_ familyPriority, limit *missLimit) bool { return !limit.isInForce(now) })
 	id := familyPriority{string(keyspace.GetFamily(key)), isLowPriority}
 	if o.byFamily[id] == nil && len(o.byFamily) < maxFamilyLimits {
 		o.byFamily[id] = new(missLimit)
 	}
-	return cmp.Or(o.byFamily[id], o.getLimit(isLowPriority))
+	return cmp.Or(o.byFamily[id], &o.getPriority(isLowPriority).sharedLimit)
+}
+
+func (o *overload) countFamilyLimits(isLowPriority bool) (count int) {
+	for id := range o.byFamily {
+		if id.isLowPriority == isLowPriority {
+			count++
+		}
+	}
+	return count
 }
 
 // countMiss returns how often a key has missed recently, or 0 if misses are not counted.
@@ -164,13 +203,12 @@ func (m *Manager) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
 		o.byFamily = map[familyPriority]*missLimit{}
 	}
 	o.refusedAt = now
-	limit := o.getLimit(sent.IsLowPriority)
-	if strings.HasPrefix(refusal.Reason, frontend.ReasonOriginRefused) {
-		limit = o.addFamilyLimit(now, sent.fill.key, sent.IsLowPriority)
-	}
-	wasOverBudget := limit.isOverBudget(now)
-	limit.recordRefusal(now, refusal)
-	if !wasOverBudget && limit.isOverBudget(now) {
+	priority, limit := o.getPriority(sent.IsLowPriority), o.addFamilyLimit(now, sent.fill.key, sent.IsLowPriority)
+	limit.recordRefusal(now, sent.fill.hash, refusal)
+	limit.shareRate(now, max(o.countFamilyLimits(sent.IsLowPriority), 1))
+	wasOverBudget := priority.isOverBudget(now)
+	priority.refusingUntil, priority.overBudgetUntil = limit.endsAt, max(priority.overBudgetUntil, limit.overBudgetUntil)
+	if !wasOverBudget && priority.isOverBudget(now) {
 		m.limitAllWaits()
 	}
 }
@@ -178,7 +216,7 @@ func (m *Manager) recordAdmissionRefusal(sent *fetch, refusal frontend.Result) {
 // limitWait shortens the deadline of w while the budget is exhausted. Most misses are
 // then refused, and a late refusal would hold back the hits behind it in a pipeline.
 func (m *Manager) limitWait(w *Waiter) {
-	if m.overload.getLimit(w.IsLowPriority).isOverBudget(m.env.Now()) {
+	if m.overload.getPriority(w.IsLowPriority).isOverBudget(m.env.Now()) {
 		w.Deadline = min(w.Deadline, w.ReceivedAt.Add(flow.MaxQueueDelay-ReplyMargin))
 	}
 }
@@ -196,7 +234,7 @@ func (m *Manager) limitAllWaits() {
 
 // makeTimeoutRefusal returns the refusal for the waiters of f whose deadline has passed.
 func (m *Manager) makeTimeoutRefusal(f *Fill) frontend.Result {
-	if m.overload.getLimit(f.demand.isLowPriority).isOverBudget(m.env.Now()) {
+	if m.overload.getPriority(f.demand.isLowPriority).isOverBudget(m.env.Now()) {
 		return m.host.MakeRefusal(frontend.ReasonOverBudget, 0)
 	}
 	return m.host.MakeRefusal(ReasonTimeout, 0)
@@ -207,6 +245,7 @@ func (m *Manager) recordFetchHit(sent *fetch) {
 	switch limit, f := m.overload.selectLimit(m.env.Now(), sent.fill.key, sent.IsLowPriority), sent.fill; {
 	case !f.route.isAdmitted:
 	case sent.Mode == wire.FetchOrigin:
+		delete(limit.refusedKeys, f.hash)
 		limit.tokens.AddTokens(m.env.Now(), TokensPerOriginHit)
 	case f.missCount <= 1:
 		limit.tokens.AddTokens(m.env.Now(), tokensPerUnpopularPeerHit)
@@ -234,7 +273,7 @@ func (m *Manager) refuseExcessFetch(f *Fill) bool {
 		return true
 	}
 	limit := m.overload.selectLimit(m.env.Now(), f.key, f.demand.isLowPriority)
-	if f.route.isAdmitted || limit.admitMiss(m.env.Now(), f.missCount) {
+	if f.route.isAdmitted || limit.admitMiss(m.env.Now(), f.hash, f.missCount) {
 		f.route.isAdmitted = true
 		return false
 	}

@@ -9,11 +9,11 @@ import (
 
 func TestRefusalsOfAnOutageDoNotExtendTheBudgetsRetryAfter(t *testing.T) {
 	var limit missLimit
-	limit.recordRefusal(1, frontend.Result{Reason: "origin is unavailable", RetryAfter: time.Second})
+	limit.recordRefusal(1, 0, frontend.Result{Reason: "origin is unavailable", RetryAfter: time.Second})
 	for range 5000 {
-		limit.admitMiss(1, 1)
+		limit.admitMiss(1, 0, 1)
 	}
-	limit.recordRefusal(2, frontend.Result{Code: frontend.RefusalOverBudget, Reason: frontend.ReasonOverBudget, RetryAfter: time.Second})
+	limit.recordRefusal(2, 0, frontend.Result{Code: frontend.RefusalOverBudget, Reason: frontend.ReasonOverBudget, RetryAfter: time.Second})
 	if mean := limit.getMeanRetryAfter(); mean != time.Second {
 		t.Errorf("the mean retry-after is %v, expected admission's 1s", mean)
 	}
