@@ -114,6 +114,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
 | [longest-timeout-overflows.md](longest-timeout-overflows.md) | The longest timeout expired after 160 ms |
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
+| [miss-limit-ignores-family-weight.md](miss-limit-ignores-family-weight.md) | The miss limit ignored family weights |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
@@ -162,6 +163,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [rueidis-shared-read.md](rueidis-shared-read.md) | A late DoCache got a replaced value |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
+| [slow-read-reported-as-exhausted-budget.md](slow-read-reported-as-exhausted-budget.md) | A slow origin read was reported as an exhausted budget |
 | [small-writes-cost-origin-reads.md](small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
 | [stalls-prolong-shedding.md](stalls-prolong-shedding.md) | Stalls prolonged shedding after a spike |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
