@@ -3,8 +3,8 @@ info:
   title: Lodestar key API
   version: "1"
   description: |
-    Every cache node answers every key. A `fresh` reply is within the 2 s staleness bound.
-    A node on loopback needs no credential.
+    Every gateway answers every key, and every cache node every key of its shard. A `fresh` reply is within the 2 s staleness bound.
+    A request needs a credential, unless `clients.require_credentials` is false.
 servers:
   - url: "{scheme}://{node}"
     variables:
@@ -151,7 +151,7 @@ components:
       type: integer
       format: int64
       minimum: 0
-      description: Rises with each write or delete of a key. A key that was never written is at 0.
+      description: Rises with each write or delete of a key. A key that was never written is at 0 until its family has a gap.
     State: { type: string, enum: [fresh, stale] }
     Source: { type: string, enum: [local, peer, origin] }
     Keys: { type: array, minItems: 1, maxItems: 4096, items: { type: string, minLength: 1 } }

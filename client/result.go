@@ -27,9 +27,9 @@ type Result struct {
 	// Value is nil if the key does not exist. The caller owns it. Small values
 	// share allocations of 4 KiB, so clone one that is to be kept for long.
 	Value []byte
-	// Version rises with each write of the key. It is 0 for a key that was never written.
+	// Version rises with each write of the key. It is 0 for a key that was never written, until its family has a gap.
 	Version uint64
-	// Node is the name of the cache node that answered.
+	// Node is the name of the gateway or cache node that answered.
 	Node   string
 	Exists bool
 	// IsStale marks a reply that may be older than the staleness bound. It
@@ -51,7 +51,7 @@ type KeyResult struct {
 // WriteResult is the acknowledgement of a Set or Delete.
 type WriteResult struct {
 	Version uint64
-	// Node is the name of the cache node that acknowledged the write.
+	// Node is the name of the gateway or cache node that acknowledged the write.
 	Node string
 	// Existed is true if a Delete removed a value.
 	Existed bool

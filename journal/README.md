@@ -84,6 +84,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [budget-lost-with-the-origin-directory.md](budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
 | [certs-issue-during-rotation.md](certs-issue-during-rotation.md) | Step 1 of a CA rotation cut off machines with their own keys |
 | [connection-admission.md](connection-admission.md) | Idle connections locked out clients and writes |
+| [contradicting-documents.md](contradicting-documents.md) | The documents contradicted each other |
 | [crawler-priority-after-gap.md](crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [credentials-with-invalid-file.md](credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
 | [cut-off-owner-blocks-region.md](cut-off-owner-blocks-region.md) | An owner without the log or admission blocked its keys |
