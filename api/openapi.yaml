@@ -220,5 +220,5 @@ components:
         Lodestar-Retry-After-Ms: { required: true, schema: { type: integer, minimum: 1 } }
       content: *text
     WrongShard: { description: "The key is outside this cache node's shard. Send it to a gateway.", content: *text }
-    Unknown: { description: "The write may apply, once, at any later time.", content: *text }
+    Unknown: { description: "The write may still apply, once, but not after the next write of this connection to its shard.", content: *text }
     Other: { description: 408 for a request that is too slow; 411 for an HTTP/1.0 body without Content-Length; 431 for headers over 16 KiB or 100 lines., content: *text }

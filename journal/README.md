@@ -110,6 +110,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
+| [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |

@@ -6,7 +6,7 @@
 - **Fix.** Pongs carry the origin's clock, and each write its deadline in that clock. A connection's writes are refused until the deadline of its unknown one.
   After a pause longer than the request timeout, a server refuses writes for one more. The socket's own timestamp was rejected, because it dates the newest byte.
   See also [postgres-earlier-writer.md](postgres-earlier-writer.md).
-- **Open.** A write that a gateway relays through a node has no bound on that hop, and relayed writes of different keys keep no order.
+- **Relayed writes** were left out: see [late-relayed-writes.md](late-relayed-writes.md).
 - **Trial.** With the added pings, seed 27 of `TestScanSeeds` missed its deadline for a scan. It passed after later commits of other fixes; the cause was not established.
 - **Tests.** `TestWriteThatArrivesAfterItsDeadlineIsNotApplied`, `TestWriteThatMayHaveWaitedThroughAPauseIsRefused`, `TestSessionWaitsForTheDeadlineOfItsUnknownWrite`.
 - **Cost.** Version 3 of the messages between roles, a ping per node and second, a round trip per connection to the origin, and those refusals.

@@ -129,7 +129,7 @@ const (
 	StatusOK
 	// StatusRefused carries RetryAfter and Reason. A refused write was not applied.
 	StatusRefused
-	// StatusUnknown carries Reason. The write may apply, once, at any later time.
+	// StatusUnknown carries Reason. The write may apply, once, if the origin has accepted it or does so by its deadline.
 	StatusUnknown
 	// StatusInvalid carries Reason: MinVersion names a version that does not exist,
 	// or the origin's database rejected a write.

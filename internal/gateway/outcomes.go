@@ -29,7 +29,7 @@ const (
 	reasonShardBacklog = "too many requests for the key's shard are pending on the gateway"
 	reasonTimeout      = "no fresh value was available within the request timeout"
 	reasonBelowFloor   = "the node's answer could be older than one that the gateway has returned"
-	reasonPredecessor  = "the origin has not answered the connection's earlier write of this key"
+	reasonPredecessor  = "an earlier write of this connection is pending on another route to the origin"
 	reasonLogReplaced  = "the log was replaced"
 )
 

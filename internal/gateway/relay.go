@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
@@ -9,99 +10,113 @@ import (
 	"example.com/lodestar/internal/router"
 )
 
-// relay sends writes through cache nodes, of any region, while the gateway cannot reach the
-// origin. The router keeps no order, so a connection's writes of one key go one at a time.
-// Its methods run in the router's turns.
+const reasonUnknownPredecessor = "an earlier write of this connection has an unknown result and could still overtake this one"
+
+// relay sends writes through cache nodes, of any region, while the gateway cannot reach the origin.
+// The router keeps no order. So a connection's writes of one key go one at a time, and a write is
+// acknowledged only once no earlier one of its connection can still land.
+// Its methods, except hasPendingWrite, run in the router's turns.
 type relay struct {
 	router   Router
 	history  *history
 	outcomes *outcomes
 	guard    *writelink.Guard
-	queues   map[relayKey]*relayQueue
-	// pendingCount is also read outside the router's turns.
-	pendingCount atomic.Int64
+	// sessions maps each *frontend.Session with pending writes to its *relaySession.
+	sessions sync.Map
 }
 
-type relayKey struct {
-	session *frontend.Session
-	key     string
+// relaySession holds one connection's pending writes.
+type relaySession struct {
+	// writes is in the order of completion. That is by deadline, so no result is held past its own.
+	writes []*relayedWrite
+	// lastWrites holds each key's last write without a result.
+	lastWrites map[string]*relayedWrite
+	// hasUnknown is true once a write has completed as unknown.
+	hasUnknown bool
 }
 
-func makeRelayKey(request *frontend.Request) relayKey {
-	return relayKey{request.Session, string(request.Key)}
-}
-
-// relayQueue holds the writes of one relayKey. The router has the first.
-type relayQueue struct {
+type relayedWrite struct {
 	router.Operation
-	relay    *relay
-	key      relayKey
-	requests []*frontend.Request
+	relay   *relay
+	session *relaySession
+	request *frontend.Request
+	// result has StatusPending until the outcome.
+	result frontend.Result
+	// successor is the next write of the key, which waits for the outcome.
+	successor *relayedWrite
 }
 
-func (r *relay) hasPredecessor(request *frontend.Request) bool {
-	return r.queues[makeRelayKey(request)] != nil
+func (r *relay) hasPendingWrite(session *frontend.Session) bool {
+	_, isPending := r.sessions.Load(session)
+	return isPending
 }
 
 func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
-	r.pendingCount.Add(1)
-	key := makeRelayKey(request)
-	if queue := r.queues[key]; queue != nil {
-		queue.addRequest(request)
+	stored, _ := r.sessions.LoadOrStore(request.Session, &relaySession{lastWrites: map[string]*relayedWrite{}})
+	session := stored.(*relaySession)
+	predecessor := session.lastWrites[string(request.Key)]
+	if predecessor != nil && r.outcomes.getDeadline(predecessor.request) > r.outcomes.getDeadline(request) {
+		// It would expire while it waits for its predecessor.
+		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
 		return
 	}
-	queue := &relayQueue{relay: r, key: key, requests: []*frontend.Request{request}}
-	r.queues[key] = queue
-	queue.sendFirst(now)
+	w := &relayedWrite{relay: r, session: session, request: request}
+	index := len(session.writes)
+	for index > 0 && r.outcomes.getDeadline(session.writes[index-1].request) > r.outcomes.getDeadline(request) {
+		index--
+	}
+	session.writes, session.lastWrites[string(request.Key)] = slices.Insert(session.writes, index, w), w
+	if predecessor != nil {
+		predecessor.successor = w
+		return
+	}
+	w.send(now)
 }
 
-func (q *relayQueue) sendFirst(now clock.Instant) {
-	request := q.requests[0]
-	if refusal := q.relay.guard.CheckWrite(now, request); refusal != nil {
-		q.HandleOutcome(&router.Outcome{Result: makeRefusal(refusal.Code, refusal.Reason, request.ReceivedAt)})
-		return
+func (w *relayedWrite) send(now clock.Instant) {
+	request, deadline := w.request, w.relay.outcomes.getDeadline(w.request)
+	switch refusal := w.relay.guard.CheckWrite(now, request); {
+	case now >= deadline:
+		w.HandleOutcome(&router.Outcome{Result: makeRefusal(frontend.RefusalOverloaded, reasonOverloaded, request.ReceivedAt)})
+	case refusal != nil:
+		w.HandleOutcome(&router.Outcome{Result: makeRefusal(refusal.Code, refusal.Reason, request.ReceivedAt)})
+	default:
+		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w}
+		w.relay.router.Submit(now, &w.Operation)
 	}
-	q.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: q.relay.outcomes.getDeadline(request), Handler: q}
-	q.relay.router.Submit(now, &q.Operation)
 }
 
 // HandleOutcome implements router.Handler.
-func (q *relayQueue) HandleOutcome(outcome *router.Outcome) {
-	r, request := q.relay, q.takeFirst()
-	now := r.router.GetNow()
-	if outcome.Status == frontend.StatusUnknown {
-		// The node's timeout starts when it reads the write, which a pause can delay by another timeout.
-		r.guard.RecordUnknown(request, r.outcomes.getDeadline(request).Add(r.outcomes.timeout))
+func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
+	r, now := w.relay, w.relay.router.GetNow()
+	if w.result = outcome.Result; outcome.Status == frontend.StatusUnknown {
+		// A node before native.Version3 starts the timeout when it reads the write, which a pause can delay by another timeout.
+		r.guard.RecordUnknown(w.request, r.outcomes.getDeadline(w.request).Add(r.outcomes.timeout))
 	}
-	if outcome.Status == frontend.StatusOK {
-		acknowledgeWrite(now, r.history, r.outcomes, &acknowledgement{Write: writelink.Write{Request: request}, result: outcome.Result})
-	} else {
-		r.outcomes.complete(request, &outcome.Result)
+	if w.successor == nil {
+		delete(w.session.lastWrites, string(w.request.Key))
 	}
-	for len(q.requests) > 0 && now >= r.outcomes.getDeadline(q.requests[0]) {
-		r.outcomes.refuse(q.takeFirst(), frontend.RefusalOverloaded, reasonOverloaded)
+	r.completeWrites(now, w.session)
+	if w.successor != nil {
+		w.successor.send(now)
 	}
-	if len(q.requests) == 0 {
-		delete(r.queues, q.key)
-		return
-	}
-	q.sendFirst(now)
 }
 
-func (q *relayQueue) takeFirst() *frontend.Request {
-	first := q.requests[0]
-	q.requests = q.requests[1:]
-	q.relay.pendingCount.Add(-1)
-	return first
-}
-
-// addRequest refuses a write that would expire while it waits for its predecessor.
-func (q *relayQueue) addRequest(request *frontend.Request) {
-	o := q.relay.outcomes
-	if o.getDeadline(q.requests[len(q.requests)-1]) > o.getDeadline(request) {
-		q.relay.pendingCount.Add(-1)
-		o.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-		return
+// completeWrites returns the results that no write without an outcome precedes.
+func (r *relay) completeWrites(now clock.Instant, session *relaySession) {
+	for len(session.writes) > 0 && session.writes[0].result.Status != frontend.StatusPending {
+		w := session.writes[0]
+		if session.writes[0], session.writes = nil, session.writes[1:]; len(session.writes) == 0 {
+			r.sessions.Delete(w.request.Session)
+		}
+		session.hasUnknown = session.hasUnknown || w.result.Status == frontend.StatusUnknown
+		switch {
+		case w.result.Status != frontend.StatusOK:
+			r.outcomes.complete(w.request, &w.result)
+		case session.hasUnknown:
+			r.outcomes.complete(w.request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonUnknownPredecessor})
+		default:
+			acknowledgeWrite(now, r.history, r.outcomes, &acknowledgement{Write: writelink.Write{Request: w.request}, result: w.result})
+		}
 	}
-	q.requests = append(q.requests, request)
 }

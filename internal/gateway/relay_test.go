@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
 )
 
 func (f *fixture) startSet(session *frontend.Session, key string) *frontend.Result {
@@ -30,9 +32,9 @@ func TestRelayedWriteDoesNotOvertakeDirectOne(t *testing.T) {
 		f.expectRelayedCount(0)
 		f.expectStatus(successor, frontend.StatusRefused)
 
-		f.startSet(session, "other")
+		f.expectStatus(f.startSet(session, "other"), frontend.StatusRefused)
 		f.startSet(new(frontend.Session), testKey)
-		f.expectRelayedCount(2)
+		f.expectRelayedCount(1)
 		f.operations = nil
 		f.backend.Resume()
 		f.world.Run(100 * time.Millisecond)
@@ -60,11 +62,58 @@ func TestDirectWriteDoesNotOvertakeRelayedOne(t *testing.T) {
 	f.startSet(session, testKey)
 	f.backend.Resume()
 	f.world.Run(100 * time.Millisecond)
-	successor := f.startSet(session, testKey)
-	f.world.Run(100 * time.Millisecond)
-	f.expectStatus(successor, frontend.StatusPending)
+	for _, key := range []string{testKey, "other"} {
+		successor := f.startSet(session, key)
+		f.world.Run(100 * time.Millisecond)
+		f.expectStatus(successor, frontend.StatusRefused)
+	}
 	f.expectRelayedCount(1)
 	f.answerOperation(makeAnswer(startHead+1, 0))
-	f.answerOperation(makeAnswer(startHead+2, 0))
+	successor := f.startSet(session, testKey)
+	f.world.Run(100 * time.Millisecond)
 	f.expectStatus(successor, frontend.StatusOK)
+}
+
+func TestRelayedWritesOfOneKeyGoOneAtATime(t *testing.T) {
+	f, session := startFixture(t), new(frontend.Session)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	for index, result := range []*frontend.Result{f.startSet(session, testKey), f.startSet(session, testKey), f.startSet(session, testKey)} {
+		f.expectRelayedCount(1)
+		f.expectStatus(result, frontend.StatusPending)
+		f.answerOperation(makeAnswer(startHead+1+keyspace.Index(index), 0))
+		f.expectStatus(result, frontend.StatusOK)
+	}
+}
+
+func TestRelayedWriteIsNotAcknowledgedWhileAnEarlierOneCanLand(t *testing.T) {
+	for firstStatus, expected := range map[frontend.Status]frontend.Status{
+		frontend.StatusOK: frontend.StatusOK, frontend.StatusRefused: frontend.StatusOK, frontend.StatusUnknown: frontend.StatusUnknown,
+	} {
+		f, session := startFixture(t), new(frontend.Session)
+		f.backend.Pause()
+		f.world.Run(600 * time.Millisecond)
+		first, second := f.startSet(session, testKey), f.startSet(session, "other")
+		f.expectRelayedCount(2)
+		slices.Reverse(f.operations)
+		f.answerOperation(makeAnswer(startHead+1, 0))
+		f.expectStatus(second, frontend.StatusPending)
+		answer := makeAnswer(startHead+2, 0)
+		answer.Status = firstStatus
+		f.answerOperation(answer)
+		f.expectStatus(first, firstStatus)
+		f.expectStatus(second, expected)
+	}
+}
+
+func TestRelayedResultIsNotHeldPastItsDeadline(t *testing.T) {
+	f, session := startFixture(t), new(frontend.Session)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	f.startSet(session, testKey)
+	urgent := f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte("other"), Session: session, Deadline: f.GetNow().Add(100 * time.Millisecond)})
+	f.world.Run(time.Millisecond)
+	slices.Reverse(f.operations)
+	f.answerOperation(makeAnswer(startHead+1, 0))
+	f.expectStatus(urgent, frontend.StatusOK)
 }

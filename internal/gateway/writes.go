@@ -30,13 +30,13 @@ type writer struct {
 	expiry   rpc.Pacer
 
 	// lastIDs indexes the pending writes. It is nil until a write is to be relayed, and again after each send.
-	lastIDs map[relayKey]uint64
+	lastIDs map[*frontend.Session]uint64
 	// acknowledged holds this turn's acknowledgements, which share one turn of the router.
 	acknowledged []acknowledgement
 }
 
 func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
-	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o, queues: map[relayKey]*relayQueue{}}}
+	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o}}
 	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, options.RequestTimeout, writelink.Callbacks{
 		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
@@ -87,10 +87,13 @@ func (w *writer) startWrite(request *frontend.Request) {
 	switch deadline, canReachOrigin := w.outcomes.getDeadline(request), w.canReachOrigin(); {
 	case w.env.Now() >= deadline || w.isFull():
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-	case !canReachOrigin && w.hasPredecessor(request):
+	case !canReachOrigin && w.hasDirectWrite(request.Session), canReachOrigin && w.relay.hasPendingWrite(request.Session):
+		// The two routes have no common order, so a connection uses one at a time.
 		w.outcomes.refuse(request, frontend.RefusalNoOrigin, reasonPredecessor)
-	case !w.relayWrite(request, canReachOrigin):
+	case canReachOrigin:
 		w.sendWrite(request, deadline)
+	default:
+		w.options.RunRouterTurn(func(now clock.Instant) { w.relay.startWrite(now, request) })
 	}
 }
 
@@ -110,35 +113,19 @@ func (w *writer) failWrite(request *frontend.Request, result frontend.Result) {
 	w.outcomes.complete(request, &result)
 }
 
-// hasPredecessor reports whether request, if it were relayed, could overtake a pending write of its connection and key.
-func (w *writer) hasPredecessor(request *frontend.Request) bool {
+// hasDirectWrite reports whether session has a pending write on the connection to the origin.
+func (w *writer) hasDirectWrite(session *frontend.Session) bool {
 	if w.lastIDs == nil {
-		w.lastIDs = map[relayKey]uint64{}
+		w.lastIDs = map[*frontend.Session]uint64{}
 		for id, write := range w.origin.ListPending() {
-			w.lastIDs[makeRelayKey(write.Request)] = id
+			w.lastIDs[write.Request.Session] = id
 		}
 	}
-	id, wasSent := w.lastIDs[makeRelayKey(request)]
+	id, wasSent := w.lastIDs[session]
 	for oldestID := range w.origin.ListPending() {
 		return wasSent && id >= oldestID
 	}
 	return false
-}
-
-// relayWrite reports whether it has passed request to the relay, because the origin is
-// unreachable or because an earlier write that it must follow is there.
-func (w *writer) relayWrite(request *frontend.Request, canReachOrigin bool) bool {
-	if canReachOrigin && w.relay.pendingCount.Load() == 0 {
-		return false
-	}
-	isRelayed := false
-	w.options.RunRouterTurn(func(now clock.Instant) {
-		isRelayed = !canReachOrigin || w.relay.hasPredecessor(request)
-		if isRelayed {
-			w.relay.startWrite(now, request)
-		}
-	})
-	return isRelayed
 }
 
 func (w *writer) queueAcknowledgement(write writelink.Write, reply *wire.WriteReply) {

@@ -165,7 +165,7 @@ func (r *Router) appendOperations(frames []byte, l *link) []byte {
 		encoder.appendRequest(&native.Request{
 			ID: id, Operation: operation.Kind, Key: operation.Key, ReadOptions: operation.ReadOptions, Floor: operation.Floor,
 			Timeout: r.getServerTimeout(operation, l), IsFailover: isRemote || operation.IsFailover, IsLowPriority: operation.IsLowPriority,
-			IsResidentOnly: attempts.getSlot(id).isResidentOnly,
+			IsResidentOnly: attempts.getSlot(id).isResidentOnly, Deadline: r.getServerDeadline(operation, l),
 		}, operation)
 	}
 	encoder.reads.FinishFrame(encoder.frames)
@@ -202,9 +202,12 @@ func (e *batchEncoder) appendRequest(request *native.Request, operation *Operati
 func (e *batchEncoder) appendWrite(write *native.Write, operation *Operation) {
 	write.Value = operation.Value
 	e.reads.FinishFrame(e.frames)
-	if e.version == native.Version1 {
+	switch {
+	case e.version == native.Version1:
 		e.frames = native.AppendFrame(e.frames, native.TypeRequest, &write.Request)
-	} else {
+	case write.Deadline != 0:
+		e.frames = native.AppendFrame(e.frames, native.TypeBoundedWrite, &native.BoundedWrite{Write: *write})
+	default:
 		e.frames = native.AppendFrame(e.frames, native.TypeWrite, write)
 	}
 }

@@ -20,6 +20,7 @@ type Connection struct {
 	handshake   native.Handshake
 	credentials native.Credentials
 	announcedAt clock.Instant
+	serverClock clockSample
 	// partial is the start of a line of the handshake, or of a frame.
 	partial []byte
 	// prefetched is the scratch memory of prefetchOperations.
@@ -107,6 +108,9 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 	switch {
 	case frame.Type == native.TypeFailure:
 		return native.DecodeFailure(frame)
+	case frame.Type == native.TypeClock:
+		c.serverClock.receivedAt = r.now
+		return wire.Decode(frame.Body, &c.serverClock.reading)
 	case (frame.Type == native.TypeHello) == l.IsConnected():
 		return fmt.Errorf("%w: frame type is %d, expected one hello before all other frames", wire.ErrMalformed, frame.Type)
 	}

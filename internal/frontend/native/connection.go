@@ -105,7 +105,11 @@ func (c *connection) advancePhase(now time.Time) error {
 		c.idleMemory.Overdraw(connectionBytes)
 		c.phase, c.receivedAt, c.writtenAt = phaseOpen, c.server.ReadClock(), now
 		c.sentStatus = c.getStatus(now)
-		if err := c.stream.Write(AppendFrame(nil, TypeHello, &Hello{Member: c.server.node.GetMember(), Status: c.sentStatus})); err != nil {
+		var frames []byte
+		if c.output.version >= Version3 {
+			frames = AppendFrame(nil, TypeClock, &ClockReading{Now: c.receivedAt})
+		}
+		if err := c.stream.Write(AppendFrame(frames, TypeHello, &Hello{Member: c.server.node.GetMember(), Status: c.sentStatus})); err != nil {
 			return err
 		}
 	}

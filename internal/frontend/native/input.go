@@ -206,7 +206,7 @@ func (in *input) handleNextFrame() (hasFrame bool, err error) {
 	case frame.MissingBytes == 0:
 		in.unread = rest
 		return true, in.handleFrame(frame)
-	case frame.Type != TypeRequest && frame.Type != TypeWrite:
+	case frame.Type != TypeRequest && frame.Type != TypeWrite && frame.Type != TypeBoundedWrite:
 		return false, newFrameError(frame)
 	}
 	in.unread, in.large = nil, Frame{Type: frame.Type, MissingBytes: frame.MissingBytes}
@@ -226,7 +226,7 @@ func newFrameError(frame Frame) error {
 
 func (in *input) handleFrame(frame Frame) (err error) {
 	in.progressAt = in.now
-	if frame.Type >= TypeReads && in.output.version < Version2 {
+	if frame.Type >= TypeReads && in.output.version < Version2 || frame.Type >= TypeBoundedWrite && in.output.version < Version3 {
 		return newFrameError(frame)
 	}
 	switch frame.Type {
@@ -243,6 +243,10 @@ func (in *input) handleFrame(frame Frame) (err error) {
 		err = decodeRequest(frame.Body, &in.reads[in.readCount])
 	case TypeWrite:
 		var write Write
+		err = wire.Decode(frame.Body, &write)
+		in.reads[in.readCount] = write.Request
+	case TypeBoundedWrite:
+		var write BoundedWrite
 		err = wire.Decode(frame.Body, &write)
 		in.reads[in.readCount] = write.Request
 	case TypeShardMapQuery:
@@ -274,6 +278,9 @@ func (in *input) handleQuery(frame Frame) (err error) {
 		return newFrameError(frame)
 	case in.answeredQueries&(1<<frame.Type) != 0:
 	case frame.Type == TypePing:
+		if in.output.version >= Version3 {
+			in.output.addFrame(TypeClock, &ClockReading{Now: in.server.ReadClock()}, in.now)
+		}
 		in.output.addFrame(TypePong, nil, in.now)
 	case frame.Type == TypeEvidenceRequest:
 		in.output.enableEvidence()

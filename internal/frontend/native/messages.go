@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -23,6 +24,8 @@ const (
 	Version1 Version = iota + 1
 	// Version2 has all frames of Version1 but TypeReply, and adds those marked below.
 	Version2
+	// Version3 adds the frames that bound a write's time in transit.
+	Version3
 )
 
 // FormatUpgradeCommand returns LS.NATIVE with version, encoded in RESP. The
@@ -66,6 +69,8 @@ const (
 	TypeAnnouncement
 	// TypeShardMapQuery (Version2) carries a ShardMapQuery. It is ignored until the node has read that map.
 	TypeShardMapQuery
+	// TypeBoundedWrite (Version3) carries a BoundedWrite.
+	TypeBoundedWrite
 )
 
 // The frames that a server sends.
@@ -87,6 +92,8 @@ const (
 	TypeResults
 	// TypeDirectory (Version2) carries a Directory.
 	TypeDirectory
+	// TypeClock (Version3) carries a ClockReading. It precedes the Hello, and each pong unless memory is short.
+	TypeClock
 )
 
 // Status is the state of a node that affects routing.
@@ -182,6 +189,23 @@ type Request struct {
 	IsFailover, IsLowPriority bool
 	// IsResidentOnly makes the server refuse a read that its hit path cannot answer.
 	IsResidentOnly bool
+	// Deadline is a reading of the server's clock, or 0. Only TypeBoundedWrite carries it.
+	Deadline clock.Instant
+}
+
+// ClockReading is the time on the server's clock.
+type ClockReading struct{ Now clock.Instant }
+
+// Code implements wire.Coder.
+func (r *ClockReading) Code(c *wire.Codec) { wire.Int(c, &r.Now) }
+
+// BoundedWrite is a Write that the server must not start after its Deadline, however long it was in transit.
+type BoundedWrite struct{ Write }
+
+// Code implements wire.Coder.
+func (w *BoundedWrite) Code(c *wire.Codec) {
+	w.Write.Code(c)
+	wire.Int(c, &w.Deadline)
 }
 
 // Write is a set or a delete with the fields of Version2.

@@ -140,6 +140,9 @@ func (in *input) addSubmission(request *Request) {
 	if request.Timeout > 0 {
 		s.Deadline = in.receivedAt.Add(min(request.Timeout, maxTimeout))
 	}
+	if request.Deadline != 0 {
+		s.Deadline = min(request.Deadline, cmp.Or(s.Deadline, request.Deadline))
+	}
 	if !in.output.hasEvidence {
 		s.Session = &in.session
 	}

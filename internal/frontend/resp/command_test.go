@@ -184,8 +184,8 @@ func TestNativeHandOver(t *testing.T) {
 		options.AdoptNative = adoptWithEcho
 	})
 	client := f.connect()
-	client.send("LS.NATIVE 3")
-	client.expect("-ERR native protocol version is '3', expected 1 or 2")
+	client.send("LS.NATIVE 4")
+	client.expect("-ERR native protocol version is '4', expected 1, 2 or 3")
 	client.send("LS.NATIVE 1", "PING")
 	client.expect("-ERR LS.NATIVE must be the last input...", "+PONG")
 	client.send("GET none", "LS.NATIVE 2")

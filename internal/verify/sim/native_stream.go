@@ -48,10 +48,12 @@ type nativeStream struct {
 func (s *nativeStream) HandleInput(data []byte) {
 	s.server.writeTrace("%v receives on a native connection: %.400q", s.server.process.machine, data)
 	s.input = append(s.input, data...)
-	if rest, isUpgrade := bytes.CutPrefix(s.input, []byte(native.FormatUpgradeCommand(native.Version2))); isUpgrade && s.handler == nil {
-		s.input = rest
-		s.socket.Write([]byte(native.UpgradeReply))
-		s.handler = s.protocol.Adopt(context.Background(), s, auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant(), int(native.Version2))
+	for version := native.Version2; version <= native.Version3 && s.handler == nil; version++ {
+		if rest, isUpgrade := bytes.CutPrefix(s.input, []byte(native.FormatUpgradeCommand(version))); isUpgrade {
+			s.input = rest
+			s.socket.Write([]byte(native.UpgradeReply))
+			s.handler = s.protocol.Adopt(context.Background(), s, auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant(), int(version))
+		}
 	}
 	s.Wake()
 }
