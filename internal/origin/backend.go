@@ -50,6 +50,8 @@ type Write struct {
 	// IsInvalidation means that an external database holds a value that was not
 	// decoded, or that is above keyspace.MaxValueBytes. Value is then empty.
 	IsInvalidation bool
+	// Deadline, unless 0, is the time from which an ExternalBackend must not start the write.
+	Deadline clock.Instant
 
 	// Backend.Commit sets the remaining fields.
 	Version keyspace.Version

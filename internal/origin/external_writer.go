@@ -49,7 +49,7 @@ func (w *externalWriter) handleWrite(conn rpc.Conn, request *wire.Write) {
 		w.server.refuseWrite(requester{conn: conn, id: request.ID}, err.Error())
 		return
 	}
-	write := Write{Key: bytes.Clone(request.Key), IsDelete: request.IsDelete}
+	write := Write{Key: bytes.Clone(request.Key), IsDelete: request.IsDelete, Deadline: clock.Instant(request.Deadline)}
 	if !write.IsDelete {
 		write.Value = bytes.Clone(request.Value)
 	}

@@ -29,6 +29,8 @@ type pendingWrite struct {
 	family   *familyView
 	row      *mapping.RowWrite
 	template *writeTemplate
+	// serverDeadline is Deadline as a value of mapping.ClockExpression, or nil.
+	serverDeadline []byte
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
@@ -149,7 +151,7 @@ func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
 	if w.isInsert {
 		change = &w.template.insert
 	}
-	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id)))
+	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id), w.serverDeadline))
 	change.send(pipeline, w.row.Arguments)
 	w.template.check.send(pipeline, keyArguments)
 }
@@ -209,7 +211,7 @@ func (w *pendingWrite) recordError(err error) error {
 		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
 	case mapping.RollbackEquatedKey:
 		w.reject(wire.WriteInvalid, fmt.Errorf("%s: %s", w.family.TableName, rollback))
-	case mapping.RollbackChangedDefinition, mapping.RollbackConcurrentInsert:
+	case mapping.RollbackChangedDefinition, mapping.RollbackExpired, mapping.RollbackConcurrentInsert:
 		w.reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, rollback))
 	default:
 		w.reject(status, fmt.Errorf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code))

@@ -12,10 +12,10 @@ import (
 // maxPreparedStatements bounds the statements that JSON values with different fields can create.
 const maxPreparedStatements = 512
 
-// messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, and a commit mode.
+// messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, a commit mode, and the check of its deadline.
 // If there are synchronous standbys, it makes the write wait for them before it becomes visible.
 const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, %s)),
-	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END`
+	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END, %s`
 
 // writeTemplate holds the statements of the writes of one shape. The server is idle while the writer builds them, so it keeps them.
 type writeTemplate struct {
@@ -53,7 +53,7 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 	}
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
-	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode)
+	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode, mapping.BuildDeadlineCheck(message.AddText()))
 	w.templates[key] = &writeTemplate{
 		message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check},
 		probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},

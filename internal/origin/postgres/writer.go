@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -124,7 +128,27 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 			w.pending.Store(write.id, write)
 		}
 	}
+	if err := w.convertDeadlines(ctx, accepted); err != nil {
+		return err
+	}
 	return w.runPipeline(ctx, accepted)
+}
+
+// convertDeadlines sets the serverDeadline of writes, which can wait in the server's socket for as long as an earlier one waits for a
+// standby. The server reads its clock before the reply arrives, so any delay makes a deadline earlier.
+func (w *writer) convertDeadlines(ctx context.Context, writes []*pendingWrite) error {
+	if !slices.ContainsFunc(writes, func(write *pendingWrite) bool { return write.Deadline != 0 }) {
+		return nil
+	}
+	text, err := queryText(ctx, w.conn, "SELECT "+mapping.ClockExpression)
+	serverMicroseconds, parseErr := strconv.ParseInt(text, 10, 64)
+	now := clock.Now()
+	for _, write := range writes {
+		if write.Deadline != 0 {
+			write.serverDeadline = strconv.AppendInt(nil, serverMicroseconds+write.Deadline.Sub(now).Microseconds(), 10)
+		}
+	}
+	return cmp.Or(err, parseErr)
 }
 
 // cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.

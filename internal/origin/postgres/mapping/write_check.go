@@ -14,6 +14,7 @@ const (
 	RollbackChangedDefinition Rollback = "the definition of the table has changed"
 	RollbackConcurrentInsert  Rollback = "another transaction has inserted the key"
 	RollbackEquatedKey        Rollback = "a unique index equates the key with that of another row"
+	RollbackExpired           Rollback = "the write has waited past its request timeout"
 	RollbackMissingRow        Rollback = "no row has the key"
 )
 
@@ -27,9 +28,17 @@ func (r Rollback) buildExpression() string {
 	return "pg_catalog.current_setting(" + quoteLiteral(rollbackPrefix+string(r)) + ") IS NULL"
 }
 
+// ClockExpression is the server's time in microseconds. It is independent of search_path.
+const ClockExpression = "(EXTRACT(epoch FROM pg_catalog.clock_timestamp()) OPERATOR(pg_catalog.*) 1000000)::bigint"
+
+// BuildDeadlineCheck returns an expression that fails once ClockExpression has reached the text parameter deadline, unless that is NULL.
+func BuildDeadlineCheck(deadline string) string {
+	return "CASE WHEN " + ClockExpression + " OPERATOR(pg_catalog.>=) " + deadline + "::bigint THEN " + RollbackExpired.buildExpression() + " END"
+}
+
 // FindRollback returns the Rollback that caused the server's error with the SQLSTATE code and message, or an empty one.
 func FindRollback(code, message string) Rollback {
-	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentInsert, RollbackEquatedKey, RollbackMissingRow} {
+	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow} {
 		if code == codeUndefinedObject && strings.Contains(message, rollbackPrefix+string(rollback)) {
 			return rollback
 		}
