@@ -116,6 +116,9 @@ func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 		if t.phase == phaseAwaitingWriters || t.phase == phaseAwaitingStream {
 			t.phase = phaseRestarted // Its marker IDs are those of another session.
 		}
+		if t.newLabels != nil {
+			t.newLabels.firstMarkerID = 0
+		}
 	}
 	if err := a.observeCatalogs(s); err != nil {
 		return err

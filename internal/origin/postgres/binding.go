@@ -94,6 +94,8 @@ func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
 		addOnce(&t.evidence.incompleteIDs, row.relationID)
 		return
 	}
+	b.VisitLabels(b.oldTexts, t.evidence.addLabel)
+	b.VisitLabels(b.newTexts, t.evidence.addLabel)
 	keyCount := len(b.GetKeyFields())
 	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
 	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {

@@ -130,6 +130,6 @@ func isInterchangeable(f *mapping.Family, table *mapping.Table) bool {
 	if table.Stamp == f.Table.Stamp {
 		return true
 	}
-	other, _ := mapping.NewFamily(f.Settings, table, mapping.Setup{})
+	other, _ := mapping.NewFamily(f.Settings, table, mapping.Setup{SkipsCreatedPartitions: true})
 	return other != nil && (other.Definition.Continues(&f.Definition) || f.Definition.Continues(&other.Definition))
 }

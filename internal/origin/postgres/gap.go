@@ -51,6 +51,8 @@ func (a *applier) checkCatalogs() error {
 		previous := t.family
 		if found := t.checkTable(settings, a.latest.tables[settings.Table], a.config.GetSlot()); found != nil {
 			gaps = append(gaps, *found)
+		} else if t.family != previous && t.deferredProblem != nil {
+			a.logger.Warn("a write to a new partition will discard and refuse a family, unless its table is repaired first", "family", t.name, "error", t.deferredProblem)
 		}
 		hasChanged = hasChanged || t.family != previous
 	}
@@ -78,11 +80,10 @@ func (a *applier) handleGaps(gaps []gap) error {
 		if t.phase == phaseReadable {
 			a.logger.Warn("found a gap in PostgreSQL's changes; the family's cached entries are discarded", "family", t.name, "cause", current.cause)
 		}
-		if t.problem != nil {
+		a.lastEpoch++
+		if t.restart(current.scope, a.lastEpoch); t.problem != nil {
 			a.logger.Error("reads and writes of a family are refused until its table is repaired", "family", t.name, "error", t.problem)
 		}
-		a.lastEpoch++
-		t.restart(current.scope, a.lastEpoch)
 	}
 	a.publishViews()
 	if len(discarded) == 0 {
@@ -137,6 +138,10 @@ func (a *applier) advanceRecoveries(s *session, m *marker, markerLSN pglogrepl.L
 			}
 			a.publishViews()
 		}
+		areLabelsSettled, err := a.advanceNewLabels(s, t, m)
+		if hasChanged = hasChanged || areLabelsSettled; err != nil {
+			return hasChanged, fmt.Errorf("list the open write transactions: %w", err)
+		}
 	}
 	for _, t := range a.trackers {
 		// The backlog's changes may precede some that were dropped. After a gap of scopePublication,
@@ -162,15 +167,20 @@ func (a *applier) listWriters(s *session, t *tracker) error {
 	if t.scope == scopeTable {
 		tableIDs = mapping.FormatNumbers(t.table.ListMemberIDs())
 	}
-	list, err := queryText(s.ctx, a.catalog.conn, writersQuery, tableIDs)
+	writers, err := a.queryWriters(s, tableIDs)
 	if err != nil {
 		return err
 	}
-	if t.writers, err = parseIDs(list); err != nil {
-		return err
-	}
-	t.phase, t.firstMarkerID = phaseAwaitingWriters, s.markers.requestMarker().id
+	t.phase, t.writers, t.firstMarkerID = phaseAwaitingWriters, writers, s.markers.requestMarker().id
 	return nil
+}
+
+func (a *applier) queryWriters(s *session, tableIDs string) ([]transactionID, error) {
+	list, err := queryText(s.ctx, a.catalog.conn, writersQuery, tableIDs)
+	if err != nil {
+		return nil, err
+	}
+	return parseIDs(list)
 }
 
 func (a *applier) publishViews() {

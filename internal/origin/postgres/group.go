@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -138,6 +139,9 @@ func (a *applier) encodeState() []byte {
 		saved := savedFamily{name: t.name}
 		if t.phase == phaseReadable {
 			saved = savedFamily{name: t.name, isReadable: true, generation: t.generation, definition: t.definition}
+			if t.newLabels != nil {
+				saved.definition = mapping.Definition{} // The state does not say which labels are new, so a restart is a gap.
+			}
 		} else if t.phase >= phaseRestarted && t.scope == scopeTable {
 			saved.definition = t.definition
 		}

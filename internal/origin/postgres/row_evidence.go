@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 // rowEvidence is what the stream showed of the tables that one transaction changed. Its
@@ -15,6 +17,8 @@ type rowEvidence struct {
 	sources []rowSource
 	// incompleteIDs lists the tables that were truncated, or of which a change lacked its key.
 	incompleteIDs []uint32
+	// labels is the set of the enum labels in its rows.
+	labels map[mapping.LabelUse]struct{}
 }
 
 // rowSource is a table that holds rows, and the table under whose name its changes were sent.
@@ -29,6 +33,23 @@ func addOnce[T comparable](list *[]T, element T) {
 	}
 }
 
+func (e *rowEvidence) addLabel(use mapping.LabelUse) {
+	if e.labels == nil {
+		e.labels = map[mapping.LabelUse]struct{}{}
+	}
+	e.labels[use] = struct{}{}
+}
+
+// hasCurrentLabels is true unless a label in a change of t's family may have been renamed since.
+func (e *rowEvidence) hasCurrentLabels(t *tracker) bool {
+	for use := range e.labels {
+		if use.Family == t.name && !t.family.HasCurrentName(use, t.newLabels.getFirstID()) {
+			return false
+		}
+	}
+	return true
+}
+
 func (e *rowEvidence) isEmpty() bool { return len(e.bindings)+len(e.sources)+len(e.incompleteIDs) == 0 }
 
 // appendGaps appends a gap for each family that the transaction id, which has ended in seen, may have changed otherwise than as decoded.
@@ -39,6 +60,8 @@ func (e *rowEvidence) appendGaps(gaps []gap, id transactionID, trackers []*track
 		case slices.ContainsFunc(e.sources, func(source rowSource) bool { return !source.fitsFamily(t, id, seen) }):
 			gaps = append(gaps, gap{t, scopePublication, "a change to " + t.family.TableName + " had another partition or replica identity than the catalogs, or created its partition"})
 		case t.phase != phaseReadable:
+		case !e.hasCurrentLabels(t):
+			gaps = append(gaps, gap{t, scopePublication, "a change to " + t.family.TableName + " had an enum label that may have been renamed"})
 		case slices.Contains(e.incompleteIDs, t.table.ID):
 			gaps = append(gaps, gap{t, scopeTable, t.family.TableName + " was truncated, or a change lacked its key"})
 		case slices.ContainsFunc(e.bindings, func(b *binding) bool { return b.Settings.GetFamily() == t.name && !b.fitsFamily(t) }):

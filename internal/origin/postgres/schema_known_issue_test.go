@@ -5,38 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/verify/knownissue"
 )
-
-// checkNoGapAfter returns an error if statement causes a gap.
-func (f *testFleet) checkNoGapAfter(statement string) error {
-	f.execute(statement)
-	f.waitUntil("a marker is applied", func() bool {
-		_, err := f.backend.AwaitProgress()
-		return err == nil
-	})
-	if count := testutil.ToFloat64(f.backend.metrics.gaps); count != 0 {
-		return fmt.Errorf("gap count is %v after %s, expected 0", count, statement)
-	}
-	return nil
-}
-
-func TestNewEnumLabelIsNoGap(t *testing.T) {
-	f := startFleet(t, "CREATE TYPE currency AS ENUM ('USD'); CREATE TABLE items (id int PRIMARY KEY, value currency)", itemTable)
-	f.expectValue("item:1", absent)
-	knownissue.ExpectFailure(t, f.checkNoGapAfter("ALTER TYPE currency ADD VALUE 'EUR'"))
-}
-
-func TestNewPartitionWithoutTheKeysIdentityIsNoGap(t *testing.T) {
-	f := startFleet(t, `CREATE TABLE stock (id int, site int, sku text NOT NULL, quantity int, PRIMARY KEY (id, site), UNIQUE (sku, site)) PARTITION BY LIST (site);
-		CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1)`, config.PostgresTable{Keys: "stock:<sku>:<site>", Table: "stock", ValueColumn: "quantity"})
-	f.expectValue("stock:a:1", absent)
-	knownissue.ExpectFailure(t, f.checkNoGapAfter("CREATE TABLE stock_2 PARTITION OF stock FOR VALUES IN (2)"))
-}
 
 func TestLockedPartitionCostsTheWriterOneTimeout(t *testing.T) {
 	writable := itemTable

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,9 +58,13 @@ type tracker struct {
 	table    *mapping.Table
 	family   *mapping.Family
 	problem  error
+	// deferredProblem is the replica identity of a partition that the stream has shown no change of. It becomes problem at the next gap.
+	deferredProblem error
 	// definition is the latest, except for its layout, which is from before each transaction that is not yet applied.
 	definition mapping.Definition
 	generation generation
+	// newLabels may be nil.
+	newLabels *newLabels
 
 	// The remaining fields describe a recovery.
 	scope gapScope
@@ -78,7 +83,10 @@ func (t *tracker) restart(scope gapScope, epoch uint64) {
 	if t.phase != phaseReadable {
 		scope = max(scope, t.scope)
 	}
-	t.phase, t.scope, t.epoch = phaseRestarted, scope, epoch
+	t.phase, t.scope, t.epoch, t.newLabels = phaseRestarted, scope, epoch, nil
+	if t.deferredProblem != nil {
+		t.family, t.problem, t.deferredProblem = nil, t.deferredProblem, nil
+	}
 	if t.family == nil {
 		t.phase, t.scope = phaseBlocked, scopePublication
 	} else {
@@ -92,10 +100,18 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		return nil
 	}
 	family, problems := mapping.NewFamily(settings, table, mapping.Setup{Publication: publication})
+	t.deferredProblem = nil
+	if family == nil {
+		if family, _ = mapping.NewFamily(settings, table, mapping.Setup{SkipsCreatedPartitions: true}); family != nil {
+			t.deferredProblem, problems = problems.BuildError(), nil
+		}
+	}
 	t.settings, t.table, t.family, t.problem = settings, table, family, problems.BuildError()
 	switch {
 	case family == nil:
 		return &gap{t, scopePublication, t.problem.Error()}
+	case t.phase != phaseReadable && t.deferredProblem != nil:
+		return &gap{t, scopePublication, t.deferredProblem.Error()}
 	case t.phase <= phaseBlocked:
 		return &gap{t, scopePublication, "the family is new or repaired"}
 	case !family.Definition.IsPublishedLike(&t.definition):
@@ -104,6 +120,9 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		return &gap{t, scopePublication, "the mapping, the mapped columns or their types changed in " + family.TableName}
 	case !family.Definition.Continues(&t.definition):
 		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, lost a partition, or its mapping or mapped columns changed"}
+	}
+	if firstID := family.Definition.FindFirstNewLabelID(&t.definition); firstID != 0 {
+		t.newLabels = &newLabels{firstID: cmp.Or(t.newLabels.getFirstID(), firstID)}
 	}
 	layout := t.definition.Layout
 	t.definition = family.Definition

@@ -48,7 +48,7 @@ var shopSteps = []shopStep{
 	{name: "before switchover", run: (*shop).waitForSlotCopy},
 	{name: "switchover", run: (*shop).promoteStandby, affected: shopFamilies},
 	{name: "after switchover", run: (*shop).sleepPastBound},
-	{name: "new currency", run: (*shop).addCurrency, affected: []*shopFamily{priceFamily}, discarded: priceFamily},
+	{name: "new currency", run: (*shop).addCurrency},
 }
 
 // sleepPastBound leaves time for a step to end the proofs, and for the reads that then wait to time out.

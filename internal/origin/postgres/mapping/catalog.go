@@ -140,7 +140,7 @@ SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementI
 	` + typeParts + `::int8[] AS partIDs,
 	ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::int8[] AS attributeIDs,
 	(SELECT proname FROM pg_proc WHERE oid = typoutput) AS output, (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typoutput) AS isImmutable,
-	ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
+	(SELECT json_object_agg(enumlabel, json_build_object('id', oid::int8, 'version', xmin::text::int8)) FROM pg_enum WHERE enumtypid = t.oid) AS labels,
 	ROW(ARRAY(SELECT ROW(oid, xmin) FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
 		ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 ORDER BY attnum),
 		CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary') END)::text AS definition

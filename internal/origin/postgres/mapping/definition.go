@@ -13,6 +13,8 @@ import (
 type Definition struct {
 	// content covers the mapping, its columns and their types, and the key's index.
 	content uint64
+	// formerContents maps what content was, before its latest enum labels were added, to the ID of the first of those. It is not stored.
+	formerContents map[uint64]uint32
 	// publication covers the table's membership in the publication.
 	publication uint64
 	// rowVersions identifies the catalog rows of the table and its columns. Attaching the table to a parent, whose
@@ -59,11 +61,9 @@ func (f *Family) setDefinition() {
 		content = append(content, field.Definition)
 		versions = append(versions, field.Version)
 	}
-	for _, used := range f.ListTypes() {
-		content = append(content, used.ID, used.Definition)
-	}
+	contentHash, formerContents := hashWithTypes(content, f.ListTypes())
 	f.Definition = Definition{
-		content: hashFacts(content...), publication: hashFacts(table.Publication.Definition),
+		content: contentHash, formerContents: formerContents, publication: hashFacts(table.Publication.Definition),
 		Layout: Layout{names: hashFacts(versions), indexes: hashFacts(published[:lastIndex])},
 	}
 	f.Definition.rowVersions = []uint64{hashFacts(table.FindMember(table.ID).Version)}
@@ -88,15 +88,24 @@ func (d *Definition) hasMembersOf(earlier *Definition, isMatch func(first, secon
 	return len(remaining) == 0
 }
 
+func (d *Definition) hasContentOf(earlier *Definition) bool {
+	return d.content == earlier.content || d.FindFirstNewLabelID(earlier) != 0
+}
+
+// FindFirstNewLabelID returns 0, unless d differs in content from earlier only by the enum labels from that ID on.
+func (d *Definition) FindFirstNewLabelID(earlier *Definition) uint32 {
+	return d.formerContents[earlier.content]
+}
+
 // Continues reports whether only decoded changes can have changed a value since earlier.
 func (d *Definition) Continues(earlier *Definition) bool {
-	return d.content == earlier.content && d.IsPublishedLike(earlier) &&
+	return d.hasContentOf(earlier) && d.IsPublishedLike(earlier) &&
 		d.hasMembersOf(earlier, func(first, second memberDefinition) bool { return first.content == second.content })
 }
 
 // MayHaveAlteredType reports whether a field's enum or composite type may have another text than at earlier.
 func (f *Family) MayHaveAlteredType(earlier *Definition) bool {
-	return f.Definition.content != earlier.content && slices.ContainsFunc(f.ListTypes(), func(t *Type) bool { return t.isEnum() || t.Output == "record_out" })
+	return !f.Definition.hasContentOf(earlier) && slices.ContainsFunc(f.ListTypes(), func(t *Type) bool { return t.isEnum() || t.Output == "record_out" })
 }
 
 // IsPublishedLike reports whether no existing table can have joined the family's publication since earlier.

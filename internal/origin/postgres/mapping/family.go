@@ -31,10 +31,12 @@ type Field struct {
 	// baseType and modifier are those of the column's type without domains.
 	baseType *Type
 	modifier int
+	hasEnum  bool
 }
 
 func newField(table *Table, column *Column) Field {
 	field := Field{Column: column, baseType: table.getBaseType(column.TypeID), modifier: column.Modifier}
+	field.hasEnum = slices.ContainsFunc(table.appendTypes(nil, column.TypeID), (*Type).isEnum)
 	for domain := table.Types[column.TypeID]; domain.BaseID != 0; domain = table.Types[domain.BaseID] {
 		field.modifier = domain.Modifier
 	}

@@ -103,7 +103,8 @@ func (f *Field) normalizeText(text string) (string, bool) {
 	case timeLayouts[id] != "":
 		return normalizeTime(text, f.getTimeLayout())
 	case f.baseType.isEnum():
-		return text, slices.Contains(f.baseType.Labels, text)
+		_, isLabel := f.baseType.Labels[text]
+		return text, isLabel
 	case id == typeCharacter:
 		text = strings.TrimRight(text, " ")
 	}

@@ -70,6 +70,9 @@ type Setup struct {
 	KeyColumns []string
 	// OtherPublication, unless empty, also publishes the table.
 	OtherPublication string
+	// SkipsCreatedPartitions leaves the replica identity of a partition with IsCreatedEmpty to the
+	// check of its decoded changes. A new partition does not inherit REPLICA IDENTITY USING INDEX.
+	SkipsCreatedPartitions bool
 }
 
 func (f *Family) checkTable(problems *Problems) {
@@ -120,7 +123,7 @@ func (f *Family) checkReplication(problems *Problems, setup *Setup) {
 	problems.Require(publication.IsComplete, "ALTER PUBLICATION "+name+" SET ("+publicationOptions+")",
 		"publication %s omits some changes, or does not publish via the partition root", setup.Publication)
 	for _, member := range f.Table.Members {
-		if member.Kind == kindOrdinary {
+		if member.Kind == kindOrdinary && (!member.IsCreatedEmpty || !setup.SkipsCreatedPartitions) {
 			f.checkIdentity(problems, &member, setup, publication.HasTable)
 		}
 	}

@@ -88,7 +88,8 @@ type Type struct {
 	// Output names the output function. IsImmutable is set if its result depends on the value alone.
 	Name, Output, Delimiter, Definition string
 	IsImmutable                         bool
-	Labels                              []string
+	// Labels is keyed by name.
+	Labels map[string]Label
 }
 
 // Publication is the origin's publication, as it concerns one table.
