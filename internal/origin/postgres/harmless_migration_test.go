@@ -107,3 +107,12 @@ func TestNewPartitionWithoutTheKeysIdentityIsNoGap(t *testing.T) {
 	f.expectValue("stock:a:3", absent)
 	f.expectValue("stock:b:3", "6")
 }
+
+func TestFormerLockOfACatalogRowIsNoAlteration(t *testing.T) {
+	f := startFleet(t, "ALTER DATABASE postgres SET default_transaction_isolation = serializable;"+currencySchema, currencyTable)
+	f.expectValue("price:USD", "1")
+	for _, lock := range []string{"pg_class WHERE oid = 'prices'::regclass", "pg_enum"} {
+		f.execute("SELECT oid FROM " + lock + " FOR UPDATE")
+		f.write("price:USD", "2", frontend.StatusOK)
+	}
+}

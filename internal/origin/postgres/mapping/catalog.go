@@ -31,6 +31,10 @@ WHERE id IS NOT NULL ORDER BY rank LIMIT 1`
 const StatusExpression = `(SELECT pg_catalog.pg_xact_status((base OPERATOR(pg_catalog.+) (id OPERATOR(pg_catalog.-) base)::bit(32)::integer)::pg_catalog.text::pg_catalog.xid8)
 	FROM CAST(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text AS bigint) AS base)`
 
+// isRecentExpression is true unless the transaction whose 32-bit ID is id ended before all that the snapshot does not show.
+// If such an old one is the xmax of a visible row, it only locked that row. It is independent of search_path.
+const isRecentExpression = `(id OPERATOR(pg_catalog.-) pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::pg_catalog.text::bigint)::bit(32)::integer OPERATOR(pg_catalog.>=) 0`
+
 // alterationQuery finds DDL that the snapshot does not show, and that excludes no writer. Decoding follows
 // such DDL from its commit record on, even while it waits for a synchronous standby and others overtake it.
 const alterationQuery = `
@@ -40,7 +44,7 @@ SELECT EXISTS (SELECT FROM (
 		UNION ALL SELECT xmax FROM pg_inherits WHERE inhrelid = ANY (members.ids)
 		UNION ALL SELECT xmax FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])
 		UNION ALL SELECT xmax FROM pg_class WHERE oid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))
-	) replaced, CAST(xmax::text AS int8) AS id WHERE CASE WHEN id <> 0 THEN ` + StatusExpression + ` <> 'aborted' END) AS is_being_altered OFFSET 0`
+	) replaced, CAST(xmax::text AS int8) AS id WHERE CASE WHEN id <> 0 AND ` + isRecentExpression + ` THEN ` + StatusExpression + ` <> 'aborted' END) AS is_being_altered OFFSET 0`
 
 // hasStatementActions is true if the table has a rule, or a trigger for each INSERT or UPDATE statement. The mask
 // of tgtype has the bits for FOR EACH ROW (1), INSERT (4) and UPDATE (16). It is independent of search_path.

@@ -49,7 +49,7 @@ func FindRollback(code, message string) Rollback {
 // currentRowCondition is false for a catalog row that a committed transaction has replaced. Above
 // read committed, the snapshot can precede DDL for whose lock the transaction has waited.
 const currentRowCondition = `CASE WHEN xmax = '0' OR pg_catalog.current_setting('transaction_isolation') = 'read committed' THEN true
-	ELSE (SELECT (` + StatusExpression + ` = 'committed') IS NOT TRUE FROM CAST(xmax::pg_catalog.text AS bigint) AS id) END`
+	ELSE (SELECT (` + isRecentExpression + ` AND ` + StatusExpression + ` = 'committed') IS NOT TRUE FROM CAST(xmax::pg_catalog.text AS bigint) AS id) END`
 
 // definitionFormat takes the table's OID and name, the ID of the key's index, and the numbers and descriptions of the mapped columns.
 const definitionFormat = `pg_catalog.to_regclass(%[2]s)::pg_catalog.oid = '%[1]d'
