@@ -135,6 +135,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-identity-override.md](postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](postgres-json-default.md) | A column default stopped every family |
+| [postgres-locked-catalog-row.md](postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
@@ -142,6 +143,9 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
 | [postgres-nested-array.md](postgres-nested-array.md) | A deeply nested array exhausted the origin |
 | [postgres-nested-times.md](postgres-nested-times.md) | Times inside containers were stored hours off |
+| [postgres-new-enum-label.md](postgres-new-enum-label.md) | A new enum label discarded its families |
+| [postgres-new-partition-identity.md](postgres-new-partition-identity.md) | An empty new partition discarded and blocked its family |
+| [postgres-queued-write.md](postgres-queued-write.md) | A write started in PostgreSQL long after its timeout |
 | [postgres-rejected-logins.md](postgres-rejected-logins.md) | Rejected logins stopped a healthy session |
 | [postgres-reload-search-path.md](postgres-reload-search-path.md) | Reload checked one table and served another |
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
