@@ -114,6 +114,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
+| [log-restart-with-one-replica-down.md](log-restart-with-one-replica-down.md) | With one log replica down, restarting another stopped the log |
 | [longest-timeout-overflows.md](longest-timeout-overflows.md) | The longest timeout expired after 160 ms |
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [miss-limit-ignores-family-weight.md](miss-limit-ignores-family-weight.md) | The miss limit ignored family weights |

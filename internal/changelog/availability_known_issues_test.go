@@ -8,7 +8,7 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
-func TestLogSurvivesRestartWhileOneReplicaIsDown(t *testing.T) {
+func TestLogSurvivesCrashWhileOneReplicaIsDown(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publishRecords(10)
 	c.killReplica(2)

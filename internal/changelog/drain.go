@@ -17,9 +17,14 @@ func (r *raftDriver) BeginDrain() {
 	r.handOverLeadership()
 }
 
-// IsDrained reports whether the replica's exit would cause no election that it can prevent.
+// IsDrained reports whether the replica may exit.
 func (r *raftDriver) IsDrained() bool {
-	if !r.recovery.isVerified() || r.findSuccessor() == nil || r.env.Now().Sub(r.drainStartedAt) > handoverTimeout {
+	return r.env.Now().Sub(r.drainStartedAt) > handoverTimeout || (r.cleanStop.hasLeftRaft() || r.hasHandedOver()) && !r.isWaitingForWitness()
+}
+
+// hasHandedOver reports whether the replica's exit would cause no election that it can prevent.
+func (r *raftDriver) hasHandedOver() bool {
+	if !r.recovery.isVerified() || r.findSuccessor() == nil {
 		return true
 	}
 	status := r.node.BasicStatus()
@@ -47,7 +52,10 @@ func (r *raftDriver) isBetterSuccessor(p, other *peer) bool {
 
 func (r *raftDriver) handOverLeadership() {
 	r.successorRank = -1
-	if successor := r.findSuccessor(); successor != nil && r.isServingLeader() {
+	if !r.isServingLeader() {
+		return
+	}
+	if successor := r.findSuccessor(); successor != nil {
 		r.options.Logger.Info("handing over leadership before shutdown", "replica_index", successor.rank)
 		r.successorRank = successor.rank
 		r.submitProposals()

@@ -27,20 +27,22 @@ type faultInjector struct {
 
 // TestRandomFaults asserts that no head is stale and no record is wrong (both
 // in testConsumer), that no committed record is lost, and that the log recovers.
-func TestRandomFaults(t *testing.T) { runSeeds(t, false) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, func(*testCluster) {}) }
 
-func TestRandomFaultsWithDuplicateMessages(t *testing.T) { runSeeds(t, true) }
+func TestRandomFaultsWithDuplicateMessages(t *testing.T) {
+	runSeeds(t, func(c *testCluster) { c.isDuplicating = true })
+}
 
-func runSeeds(t *testing.T, isDuplicating bool) {
+func runSeeds(t *testing.T, configure func(*testCluster)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed, isDuplicating)
+			runRandomFaults(t, seed, configure)
 		})
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64, isDuplicating bool) {
+func runRandomFaults(t *testing.T, seed uint64, configure func(*testCluster)) {
 	isTrimming, replicaCount := seed%2 == 1, 3
 	if seed%6 >= 4 {
 		replicaCount = 5
@@ -51,7 +53,7 @@ func runRandomFaults(t *testing.T, seed uint64, isDuplicating bool) {
 			options.Retention, options.RetentionBytes = 2*time.Second, 64<<10
 		}
 	})
-	c.isDuplicating = isDuplicating
+	configure(c)
 	c.GetDelay = func(from, to rpc.Address) time.Duration {
 		switch {
 		case from.Region == to.Region:
@@ -103,6 +105,10 @@ func (f *faultInjector) injectFault() {
 	f.oldDisks[other] = append(f.oldDisks[other], f.copyDisk(other))
 	kind := random.IntN(12)
 	f.t.Logf("%v: fault kind %d, replicas %d and %d", f.GetElapsed(), kind, rank, other)
+	if f.hasCleanStops && random.IntN(3) == 0 {
+		f.stopReplica(other)
+		f.startReplica(other)
+	}
 	switch kind {
 	case 0:
 		f.killReplica(rank)

@@ -67,3 +67,16 @@ func TestLaggingReplicaIsNeitherReadyNorSuccessor(t *testing.T) {
 	c.setDiskLatency(1, 0)
 	c.waitUntil("replica 1 is ready", 30*time.Second, func() bool { return lagging.CheckReady() == nil })
 }
+
+func TestUnverifiedReplicaDrainsAtOnce(t *testing.T) {
+	c := startCluster(t, nil)
+	c.restartReplica(2, nil)
+	server := c.servers[2]
+	c.waitUntil("replica 2 hears both peers", time.Second, func() bool { return server.peers[0].isResponsive() && server.peers[1].isResponsive() })
+	server.process.Do(func() {
+		server.recovery.phase, server.node = phaseUnverified, nil // as if the lists of replicas differed
+		if server.BeginDrain(); !server.IsDrained() {
+			t.Error("the replica is not drained")
+		}
+	})
+}

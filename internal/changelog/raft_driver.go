@@ -40,6 +40,7 @@ type raftDriver struct {
 	successorRank int
 
 	recovery   recovery
+	cleanStop  cleanStop
 	election   election
 	leadership leadership
 	origin     originContact
@@ -93,6 +94,7 @@ func (r *raftDriver) handleTick() {
 		p.silentTicks++
 	}
 	if r.recovery.isVerified() {
+		r.leaveRaft()
 		r.tickElection()
 		r.heads.retryQueries()
 		r.scheduleFlush()
