@@ -153,8 +153,8 @@ func (p *pipeline) reconcileResult(o *operation) bool {
 		return true
 	}
 	if o.earlier != nil && o.earlier.result.Version > o.result.Version {
-		// A version above a fresh one is fresh.
-		isStale := o.result.IsStale && o.earlier.result.IsStale
+		// A version above a fresh one is fresh. The earlier reply's own proof is for an earlier time.
+		isStale := o.result.IsStale
 		o.outcome = *o.earlier
 		o.result.IsStale = isStale
 	}

@@ -129,6 +129,8 @@ func TestLowerVersionIsReplaced(t *testing.T) {
 			[]string{"GET k", "GET k", "STRLEN k"}, []frontend.Result{makeResult(8, "newer"), refusal, makeResult(7, "old")},
 			[]string{"newer", "-RETRYAFTER 1000 busy", ":5"},
 		},
+		// The earlier proof does not cover the time of the later command.
+		"a marked reply":    {[]string{"GET k", "LS.GET k"}, []frontend.Result{makeResult(10, "ten"), stale}, []string{"ten", "[ten :10 stale peer]"}},
 		"by a marked reply": {[]string{"LS.MGET k k"}, []frontend.Result{stale, makeResult(7, "old")}, []string{"[[nine :9 stale peer] [nine :9 fresh peer]]"}},
 	}
 	for name, test := range tests {
