@@ -84,7 +84,11 @@ func (n *testNode) serveConn(conn net.Conn) {
 	}
 	commands := make([]byte, 256)
 	size, err := conn.Read(commands)
-	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.FormatUpgradeCommand(native.Version2))
+	version := native.Version2
+	if strings.HasSuffix(string(commands[:size]), native.FormatUpgradeCommand(native.Version3)) {
+		version = native.Version3
+	}
+	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.FormatUpgradeCommand(version))
 	if err != nil || !isUpgrade {
 		return
 	}
@@ -96,7 +100,7 @@ func (n *testNode) serveConn(conn net.Conn) {
 		_, _ = io.WriteString(conn, "-WRONGPASS invalid username-password pair\r\n")
 	} else if _, err := io.WriteString(conn, replies); err == nil {
 		multiplex.Serve(conn, func(stream multiplex.Stream) multiplex.Handler {
-			return n.server.Adopt(running, stream, grant, int(native.Version2))
+			return n.server.Adopt(running, stream, grant, int(version))
 		})
 	}
 }

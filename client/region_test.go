@@ -85,3 +85,14 @@ func TestPathDelayIgnoresAMinorityOfSlowNodes(t *testing.T) {
 		})
 	}
 }
+
+func TestClientStartsInARegionWithoutNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 1)
+		fleet.nodes[0].server.Regions = []string{"r0", "r1"}
+		requireAnswerFrom(t, fleet.connectClient(Options{Region: "r1"}), fleet.putKeys(1)[0], "r0-0")
+		if _, err := New(t.Context(), Options{Addrs: []string{"r0-0:7400"}, Region: "r9", Dial: fleet.dial}); err == nil {
+			t.Error("New succeeded in a region that the fleet's file lacks, expected an error")
+		}
+	})
+}

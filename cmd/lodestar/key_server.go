@@ -111,7 +111,7 @@ func (s *keyServer) attachNode(node frontend.Node, options resp.Options) {
 		Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
 	})
 	s.native = native.NewServer(node, budget, p.Logger)
-	s.native.Shedder = options.Shedder
+	s.native.Shedder, s.native.Regions = options.Shedder, p.Fleet.Regions
 	options.Node, options.Budget, options.AdoptNative = node, budget, s.native.Adopt
 	options.Logger, options.Registerer, options.Authenticator = p.Logger, p.Registry, p.Authenticator
 	s.resp = resp.NewServer(options)

@@ -146,7 +146,7 @@ func (c *Connection) handleMessage(frame native.Frame) error {
 	r, l := c.router, c.link
 	message, isKnown := map[native.Type]wire.Coder{
 		native.TypeHello: new(native.Hello), native.TypeStatus: new(native.Status),
-		native.TypeMap: new(placement.Map), native.TypeDirectory: new(native.Directory),
+		native.TypeMap: new(placement.Map), native.TypeDirectory: new(native.Directory), native.TypeRegions: new(native.Regions),
 	}[frame.Type]
 	if !isKnown {
 		return fmt.Errorf("%w: frame type %d is unknown", wire.ErrMalformed, frame.Type)
@@ -164,6 +164,8 @@ func (c *Connection) handleMessage(frame native.Frame) error {
 		r.handlePlacement(l, message)
 	case *native.Directory:
 		r.handleDirectory(l, *message)
+	case *native.Regions:
+		r.findSeed(l).regions = *message
 	}
 	r.resumeTicks()
 	r.updateHealth(l)

@@ -28,6 +28,7 @@ type seed struct {
 	link       *link
 	placement  *placement.Map
 	directory  native.Directory
+	regions    native.Regions
 	isAnswered bool
 }
 
@@ -114,6 +115,9 @@ func (r *Router) querySeed(l *link) {
 	} else if l.connection.handshake.Version >= native.Version2 {
 		r.sendControl(l, native.TypeShardMapQuery, &native.ShardMapQuery{}) // A gateway has no map of its own.
 	}
+	if l.connection.handshake.Version >= native.Version3 {
+		r.sendControl(l, native.TypeRegionsQuery, nil)
+	}
 	if l.status.DirectoryDigest != 0 {
 		r.sendControl(l, native.TypeDirectoryQuery, nil)
 	}
@@ -183,7 +187,7 @@ func (r *Router) applySeed(answer *seed, seedRegion string) error {
 		answer.placement = new(placement.Map) // The router keeps its maps.
 	case region == "":
 		r.region = seedRegion
-	case !r.HasPlacement() && region != seedRegion && !hasNode && len(answer.placement.Regions) > 0 && answer.placement.FindRegion(region) == nil:
+	case !r.HasPlacement() && region != seedRegion && !hasNode && !slices.Contains(answer.regions, region) && len(answer.placement.Regions) > 0 && answer.placement.FindRegion(region) == nil:
 		return fmt.Errorf("Options.Region is %q, expected a region of the fleet, such as %q", region, seedRegion)
 	}
 	r.setDirectory(answer.directory)

@@ -139,7 +139,7 @@ func (r *Router) addLink(linkRole role, member wire.Member) *link {
 }
 
 func (r *Router) dial(l *link) {
-	handshake, commands := native.StartHandshake(r.config.Credentials, r.getOfferedVersion())
+	handshake, commands := native.StartHandshake(r.config.Credentials, r.getOfferedVersion(l.role))
 	l.connection = &Connection{router: r, link: l, handshake: handshake, credentials: r.config.Credentials, announcedAt: clock.Never}
 	l.RecordDial(r.now)
 	l.connection.socket = r.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)

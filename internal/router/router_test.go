@@ -54,7 +54,7 @@ func newFixture(config Config) *fixture {
 	}
 	f.SetPlacement(f.now, placementMap)
 	for index, node := range placementMap.Nodes {
-		replies := []byte(strings.Repeat("-ERR native protocol version is \"2\", expected 1\r\n", int(f.getOfferedVersion()-native.Version1)) + "+OK\r\n")
+		replies := []byte(strings.Repeat("-ERR native protocol version is \"2\", expected 1\r\n", int(f.getOfferedVersion(roleNode)-native.Version1)) + "+OK\r\n")
 		f.deliver(index, native.AppendFrame(replies, native.TypeHello, &native.Hello{Member: node.Member, Status: native.Status{IsReady: true}}))
 	}
 	return f

@@ -14,9 +14,9 @@ type clockSample struct {
 	receivedAt clock.Instant
 }
 
-// getOfferedVersion returns Version3 for a gateway, the only user of getServerDeadline.
-func (r *Router) getOfferedVersion() native.Version {
-	if r.config.NeedsEvidence {
+// getOfferedVersion returns Version3 for a gateway, the only user of getServerDeadline, and for the query of a seed that must confirm Config.Region.
+func (r *Router) getOfferedVersion(linkRole role) native.Version {
+	if r.config.NeedsEvidence || linkRole == roleSeed && r.config.Region != "" && !r.HasPlacement() {
 		return native.Version3
 	}
 	return native.Version2

@@ -286,6 +286,8 @@ func (in *input) handleQuery(frame Frame) (err error) {
 		in.output.enableEvidence()
 	case frame.Type == TypeDirectoryQuery:
 		in.output.addFrame(TypeDirectory, &in.server.getListing(in.now).directory, in.now)
+	case frame.Type == TypeRegionsQuery:
+		in.output.addFrame(TypeRegions, &in.server.Regions, in.now)
 	case frame.Type != TypeMapQuery:
 		return newFrameError(frame)
 	default:

@@ -71,6 +71,8 @@ const (
 	TypeShardMapQuery
 	// TypeBoundedWrite (Version3) carries a BoundedWrite.
 	TypeBoundedWrite
+	// TypeRegionsQuery (Version3) has no body, and asks for the Regions.
+	TypeRegionsQuery
 )
 
 // The frames that a server sends.
@@ -94,6 +96,8 @@ const (
 	TypeDirectory
 	// TypeClock (Version3) carries a ClockReading. It precedes the Hello, and each pong unless memory is short.
 	TypeClock
+	// TypeRegions (Version3) carries Regions.
+	TypeRegions
 )
 
 // Status is the state of a node that affects routing.
@@ -152,6 +156,12 @@ func (h *Hello) Code(c *wire.Codec) {
 	h.Member.Code(c)
 	h.Status.Code(c)
 }
+
+// Regions holds the names in the fleet's config file. A map has only the regions that have nodes.
+type Regions []string
+
+// Code implements wire.Coder.
+func (r *Regions) Code(c *wire.Codec) { wire.Slice(c, (*[]string)(r), wire.String) }
 
 // ShardMapQuery asks a node for the map of another shard.
 type ShardMapQuery struct{ ShardIndex uint8 }

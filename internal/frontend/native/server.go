@@ -35,6 +35,8 @@ type Server struct {
 	GetGateways func() []Gateway
 	// GetShardPlacement returns the map of the shard with any index, or nil. By default it has none.
 	GetShardPlacement func(shardIndex int) *placement.Map
+	// Regions is empty by default.
+	Regions Regions
 	// CoreCount, unless 0, makes the server ask for a Capacity.BatchSpacing that suits so many cores.
 	CoreCount int
 	// ReadClock dates requests (I4), and GetTime drives the connections' timers.

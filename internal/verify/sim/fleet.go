@@ -271,7 +271,3 @@ func (f *fleet) restartMachine(m *machine, downtime time.Duration) {
 }
 
 func (f *fleet) listServers() []*machine { return slices.Concat(f.caches, f.gateways) }
-
-func (f *fleet) hasRegion(region string) bool {
-	return slices.ContainsFunc(f.caches, func(m *machine) bool { return !m.isSpare && m.address.Region == region })
-}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"time"
 
@@ -22,6 +23,9 @@ func (n *server) serve(node frontend.Node, shedder *flow.Shedder) *native.Server
 	n.Node, n.reader = node, node.NewLocalReader()
 	protocol := native.NewServer(node, frontend.NewBufferBudget(nativeBudgetBytes), n.newLogger(n.process.machine))
 	protocol.Shedder, protocol.ReadClock = shedder, n.process.Now
+	for index := range n.Regions {
+		protocol.Regions = append(protocol.Regions, fmt.Sprint("r", index))
+	}
 	protocol.GetTime = func() time.Time { return wallEpoch.Add(time.Duration(n.process.Now())) }
 	n.process.ListenForStreams(func(socket rpctest.Stream) rpctest.StreamHandler {
 		return &nativeStream{server: n, protocol: protocol, socket: socket}

@@ -3,11 +3,9 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend/native"
-	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/router"
 )
 
@@ -25,20 +23,11 @@ type routedCall struct {
 
 // startRoutedClient gives a client every cache node as a seed. Half of the clients use gateways.
 func (f *fleet) startRoutedClient(p *process) {
-	options := router.Config{UsesGateways: drawBool(f.random, 0.5)}
-	if region := p.machine.address.Region; f.hasRegion(region) {
-		options.Region = region
-	}
+	options := router.Config{UsesGateways: drawBool(f.random, 0.5), Region: p.machine.address.Region}
 	for _, m := range f.caches {
 		options.Seeds = append(options.Seeds, m.address.HostPort)
 	}
 	p.client = &routedClient{caller: f.newCaller(p), driver: f.startRouter(p, options)}
-	// A router refuses to start in a region that the fleet lacks. Its application is then deployed without one.
-	rpc.Repeat(p, time.Second, func() {
-		if options.Region != "" && !f.hasRegion(options.Region) && !p.client.driver.HasPlacement() {
-			f.restartMachine(p.machine, 0)
-		}
-	})
 	p.checkReady = func() error {
 		if _, err := p.client.driver.CheckStartup(); err != nil {
 			return err
