@@ -91,6 +91,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [dead-owner-blocks-transfers.md](dead-owner-blocks-transfers.md) | Refilled nodes never donated while a third owner was down |
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
+| [earlier-reply-marks-stale-as-fresh.md](earlier-reply-marks-stale-as-fresh.md) | An earlier reply made a marked-stale one fresh |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
@@ -160,6 +161,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md) | A redis-py cluster pipeline resent writes |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [refused-keys-block-family-misses.md](refused-keys-block-family-misses.md) | Refused keys blocked the other misses of their family |
+| [region-without-nodes.md](region-without-nodes.md) | A Go client could not start in a region without nodes |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
 | [repeated-changes-evict-at-restart.md](repeated-changes-evict-at-restart.md) | Repeated writes of one key caused evictions at a restart |
 | [repeated-queries-share-one-permit.md](repeated-queries-share-one-permit.md) | One permit paid for three queries |
@@ -176,6 +178,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
+| [suspected-wrong-answers.md](suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
