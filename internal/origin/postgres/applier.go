@@ -380,13 +380,15 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 
 // addChange makes t the anchor only now: a stream's commit is sent even without a change, but would not be sent again.
 func (a *applier) addChange(t *transaction, change origin.Write, overtaken []*largeTransaction) {
+	source := changeSource{id: t.id}
 	for _, earlier := range overtaken {
 		earlier.markOvertaken(change.Key)
+		source.overtakenIndex = max(source.overtakenIndex, earlier.firstIndex)
 	}
 	if t.commitLSN > a.state.cursor.anchor.commitLSN {
 		a.state.cursor.anchor = t.position
 	}
-	a.group.addChange(change)
+	a.group.addChange(change, source)
 }
 
 // applyEmptyWrite gives a new version to the delete of an absent key. Any other

@@ -86,6 +86,26 @@ func awaitEvents(ctx context.Context, events ...chan struct{}) error {
 // It reads the catalogs after the rows, in the same transaction. DDL that the query saw cannot
 // be undone without a trace by then, because the transaction still holds the query's locks.
 func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query mapping.Statement, visit func(texts [][]byte)) error {
+	return c.queryColumns(ctx, f, query, 0, func(columns [][]byte) { visit(columns[:len(f.Fields)]) })
+}
+
+// queryRowsInSnapshot is queryRows that also returns the query's snapshot, which is nil if there is no row.
+func (c *catalogReader) queryRowsInSnapshot(ctx context.Context, f *mapping.Family, query mapping.Statement, visit func(texts [][]byte)) (*transactionSnapshot, error) {
+	query.Text = fmt.Sprintf("SELECT %s, CASE WHEN row_number() OVER () = 1 THEN pg_current_snapshot() END FROM (%s) queried", mapping.QuoteIdentifiers(mapping.ListNames(f.Fields)), query.Text)
+	var text []byte
+	err := c.queryColumns(ctx, f, query, 1, func(columns [][]byte) {
+		text = append(text, columns[len(f.Fields)]...)
+		visit(columns[:len(f.Fields)])
+	})
+	if err != nil || text == nil {
+		return nil, err
+	}
+	snapshot, err := parseSnapshot(string(text))
+	return &snapshot, err
+}
+
+// queryColumns takes a query whose last extraCount columns are not fields.
+func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, query mapping.Statement, extraCount int, visit func(columns [][]byte)) error {
 	batch := new(pgconn.Batch)
 	batch.ExecParams(query.Text, query.Arguments, query.Types, nil, nil)
 	names := []string{f.Settings.Table}
@@ -94,9 +114,10 @@ func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query 
 	isExpectedSource := false
 	if results.NextResult() {
 		rows := results.ResultReader()
-		isExpectedSource = areFieldsOf(f, rows.FieldDescriptions())
+		descriptions := rows.FieldDescriptions()
+		isExpectedSource = areFieldsOf(f, descriptions[:max(len(descriptions)-extraCount, 0)])
 		for isExpectedSource && rows.NextRow() {
-			visit(rows.Values()[:len(f.Fields)])
+			visit(rows.Values())
 		}
 		_, _ = rows.Close() // ReadAll returns its error.
 	}

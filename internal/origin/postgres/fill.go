@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 var errRowChanged = errors.New(wire.ReasonRowChanged)
@@ -20,21 +21,26 @@ type fill struct {
 	query keyRead
 	// queriedIndex is that of the key's row in the store before the query, or 0.
 	queriedIndex keyspace.Index
+	watch        *keyWatch
 }
 
 // ReadRows implements origin.ExternalBackend.
 //
 // The store has only visible commits, and after a marker it has each one that the query saw.
 // If a key's row is then the same as before the query, the query returned that version.
+// Otherwise the row has the new value, or the query's snapshot shows which version it returned.
 func (b *backend) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.ReadResult {
 	results, fills := make([]origin.ReadResult, len(keys)), make([]*fill, len(keys))
 	s, err := b.awaitSession()
 	for index, key := range keys {
 		results[index].Err = err
-		fills[index] = &fill{key: key, result: &results[index]}
+		fills[index] = &fill{key: key, result: &results[index], watch: b.watches.addWatch(key)}
 	}
 	if err == nil {
 		s.attemptFills(fills, reserve)
+	}
+	for _, f := range fills {
+		b.watches.removeWatch(f.watch)
 	}
 	return results
 }
@@ -98,10 +104,26 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 		}
 		return row, nil
 	case row.Index != f.queriedIndex:
-		return row, errRowChanged
+		return b.buildQueriedRow(f)
 	default:
 		row.Kind, row.Value = queried.GetKind(), queried.Value
 		return row, nil
+	}
+}
+
+// buildQueriedRow returns the queried state of a key that has changed since f.queriedIndex, with the version that the query saw.
+func (b *backend) buildQueriedRow(f *fill) (origin.Row, error) {
+	if f.query.snapshot == nil {
+		return origin.Row{}, errRowChanged
+	}
+	queried := &f.query.state
+	switch index, isFound := b.watches.findVisibleIndex(f.watch, f.queriedIndex, f.query.snapshot); {
+	case !isFound:
+		return origin.Row{}, errRowChanged
+	case index <= f.query.family.generation.baseIndex:
+		return f.query.family.generation.buildBaseRow(queried), nil
+	default:
+		return origin.Row{Kind: queried.GetKind(), Value: queried.Value, Index: index, Version: rowstore.GetVersion(index)}, nil
 	}
 }
 

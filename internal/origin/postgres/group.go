@@ -23,7 +23,9 @@ const (
 
 // group holds the changes of the store's next commit.
 type group struct {
-	changes   []origin.Write
+	changes []origin.Write
+	// sources is parallel to changes.
+	sources   []changeSource
 	byteCount int
 	// writes holds the writes through Lodestar among changes.
 	writes []groupedWrite
@@ -38,8 +40,8 @@ type groupedWrite struct {
 	existed     bool
 }
 
-func (g *group) addChange(change origin.Write) {
-	g.changes = append(g.changes, change)
+func (g *group) addChange(change origin.Write, source changeSource) {
+	g.changes, g.sources = append(g.changes, change), append(g.sources, source)
 	g.byteCount += len(change.Key) + len(change.Value)
 }
 
@@ -82,7 +84,7 @@ func (g *group) setOutcomes() {
 
 func (g *group) reset() {
 	clear(g.changes)
-	*g = group{changes: g.changes[:0]}
+	*g = group{changes: g.changes[:0], sources: g.sources[:0]}
 }
 
 // commitChanges saves the group unless it is empty, and then waits while the log is far behind.
@@ -105,6 +107,7 @@ func (a *applier) saveGroup() error {
 	if err := a.publishCommit(a.Commit(a.group.changes, rowstore.CommitOptions{State: a.encodeState()})); err != nil {
 		return err
 	}
+	a.watches.recordChanges(a.group.changes, a.group.sources)
 	a.group.setOutcomes()
 	a.group.reset()
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
 )
@@ -75,16 +76,17 @@ func TestUndecodedValueIsNotServedAtALaterVersion(t *testing.T) {
 	f.execute("UPDATE pages SET views = 1")
 	f.expectValue("page:2", absent)
 	resume := f.pauseBackend("state = 'idle' AND query LIKE '%''marker%'")
-	values := make(chan []byte)
+	rows := make(chan origin.Row)
 	go func() {
 		row, _ := f.readAtOrigin("page:1")
-		values <- row.Value
+		rows <- row
 	}()
 	time.Sleep(300 * time.Millisecond)
 	f.execute("UPDATE pages SET views = 2")
 	resume()
-	if value := <-values; bytes.HasPrefix(value, []byte(`{"views":1`)) {
-		t.Fatalf("value is %.20s, expected 2 views or an error", value)
+	row := <-rows
+	latest := f.expectValue("page:1", `{"views":2,"body":"`+strings.Repeat("x", 3000)+`"}`)
+	if bytes.HasPrefix(row.Value, []byte(`{"views":1`)) && row.Version != latest.Version-1 {
+		t.Fatalf("value is %.20s at version %d, expected version %d", row.Value, row.Version, latest.Version-1)
 	}
-	f.expectValue("page:1", `{"views":2,"body":"`+strings.Repeat("x", 3000)+`"}`)
 }

@@ -66,6 +66,7 @@ type backend struct {
 	permits          permitGate
 	scanOrder        scanOrder
 	history          markerHistory
+	watches          keyWatches
 	readFailures     familyFailures
 	decodeFailures   familyFailures
 	writeFailures    familyFailures

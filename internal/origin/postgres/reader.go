@@ -39,7 +39,9 @@ type keyRead struct {
 	deadline time.Time
 	// state is that of an absent key until the query finds its row.
 	state origin.Write
-	err   error
+	// snapshot is that of the query, unless it found no row of any key.
+	snapshot *transactionSnapshot
+	err      error
 }
 
 // queryKeys sets the state or the error of each of reads.
@@ -169,7 +171,7 @@ func (s *session) queryFamily(catalog *catalogReader, reads []*keyRead) error {
 	s.metrics.queriedKeys.Add(float64(len(reads)))
 	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
 	defer cancel()
-	return catalog.queryRows(ctx, f, f.BuildLookup(keys), func(texts [][]byte) {
+	snapshot, err := catalog.queryRowsInSnapshot(ctx, f, f.BuildLookup(keys), func(texts [][]byte) {
 		state := f.BuildWrite(texts)
 		for _, read := range readsByKey[string(state.Key)] {
 			if read.err = read.reserve(state.Value); read.err == nil {
@@ -177,4 +179,8 @@ func (s *session) queryFamily(catalog *catalogReader, reads []*keyRead) error {
 			}
 		}
 	})
+	for _, read := range reads {
+		read.snapshot = snapshot
+	}
+	return err
 }

@@ -11,18 +11,6 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
-func TestRowWithAToastColumnIsReadableWhileItChanges(t *testing.T) {
-	f := startFleet(t, productsSchema+"; ALTER TABLE products ALTER name SET STORAGE EXTERNAL; UPDATE products SET name = repeat('x', 10000)", catalogTable, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	pending := &fill{key: []byte("catalog:{1}"), query: keyRead{reserve: func([]byte) error { return nil }}}
-	_, err := f.backend.prepareFill(pending, f.backend.getViews())
-	f.requireNoError(err)
-	f.execute("UPDATE products SET price = 7 WHERE id = 1")
-	f.expectValue("price:{1}", "7.00")
-	_, symptom := f.backend.completeFill(pending)
-	knownissue.ExpectFailure(t, symptom)
-}
-
 // The proxy limits the stream to about 3 MB/s, as the WAL sender's CPU does for a larger update.
 func TestBulkUpdateAboveTheStreamRateDelaysNoOtherFamily(t *testing.T) {
 	f := newFleet(t, productsSchema+"; CREATE TABLE pages (id int PRIMARY KEY, body text)")

@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
+)
+
+// changeSource says where a change is from.
+type changeSource struct {
+	id transactionID
+	// overtakenIndex is the highest firstIndex of the backlog's transactions that the change overtook, or 0.
+	// A query may have seen their change of the key, which then gets no record.
+	overtakenIndex keyspace.Index
+}
+
+type watchedChange struct {
+	changeSource
+	index keyspace.Index
+}
+
+// keyWatch lists the records of one key during one fill.
+type keyWatch struct {
+	key     string
+	changes []watchedChange
+}
+
+// keyWatches holds the watches of the fills in progress.
+type keyWatches struct {
+	mutex sync.Mutex // guards byKey, and the fields of each keyWatch
+	byKey map[string][]*keyWatch
+}
+
+// addWatch starts a watch. Each change that a later read of the store lacks is added to it before the next marker is applied.
+func (w *keyWatches) addWatch(key []byte) *keyWatch {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.byKey == nil {
+		w.byKey = map[string][]*keyWatch{}
+	}
+	watch := &keyWatch{key: string(key)}
+	w.byKey[watch.key] = append(w.byKey[watch.key], watch)
+	return watch
+}
+
+func (w *keyWatches) removeWatch(watch *keyWatch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.byKey[watch.key] = slices.DeleteFunc(w.byKey[watch.key], func(other *keyWatch) bool { return other == watch }); len(w.byKey[watch.key]) == 0 {
+		delete(w.byKey, watch.key)
+	}
+}
+
+// recordChanges takes the changes of a commit, and the source of each.
+func (w *keyWatches) recordChanges(changes []origin.Write, sources []changeSource) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index := 0; index < len(changes) && len(w.byKey) > 0; index++ {
+		for _, watch := range w.byKey[string(changes[index].Key)] {
+			watch.changes = append(watch.changes, watchedChange{sources[index], changes[index].Index})
+		}
+	}
+}
+
+// findVisibleIndex returns the index of the key's last record that seen shows, which is initialIndex if it
+// shows none of the watch. isFound is false if the state that seen shows may have no record.
+func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Index, seen *transactionSnapshot) (index keyspace.Index, isFound bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index, later := initialIndex, watch.changes
+	for ; len(later) > 0 && seen.hasEnded(later[0].id); later = later[1:] {
+		index = max(index, later[0].index)
+	}
+	// The delete of an absent key holds no row lock, so it can become visible out of order.
+	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.hasEnded(change.id) || change.overtakenIndex > index })
+}

@@ -1,0 +1,63 @@
+package postgres
+
+import (
+	"encoding/json"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/rowstore"
+)
+
+// Each update has one record and adds 1 to views, so a version determines its value.
+func TestRowWithAToastColumnIsReadableWhileItChanges(t *testing.T) {
+	f := startFleet(t, `
+		CREATE TABLE pages (id int PRIMARY KEY, views int, body text); ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
+		INSERT INTO pages VALUES (1, 0, repeat('x', 3000))`, config.PostgresTable{Keys: "page:<id>", Table: "pages", Columns: []string{"views", "body"}})
+	f.expectValue("page:2", absent)
+	conn, results := f.connect(), make(chan error, 1)
+	go func() {
+		results <- conn.Exec(t.Context(), `SET synchronous_commit = off; COMMIT`).Close()
+		results <- conn.Exec(t.Context(), `DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pages WHERE id = 2) LOOP
+			UPDATE pages SET views = views + 1 WHERE id = 1; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END $$`).Close()
+	}()
+	f.requireNoError(<-results)
+	for readCount, viewCount := 0, 0; readCount < 50 || viewCount < 200; readCount++ {
+		row, err := f.readAtOrigin("page:1")
+		f.requireNoError(err)
+		var page struct{ Views int }
+		f.requireNoError(json.Unmarshal(row.Value, &page))
+		if viewCount = page.Views; row.Version != rowstore.GetVersion(keyspace.Index(viewCount)) {
+			t.Fatalf("the value with %d views has version %d, expected %d", viewCount, row.Version, viewCount+1)
+		}
+	}
+	f.execute("INSERT INTO pages (id) VALUES (2)")
+	f.requireNoError(<-results)
+}
+
+func TestSnapshotSelectsTheVersionOfAWatchedKey(t *testing.T) {
+	const initialIndex = 5
+	for _, test := range []struct {
+		name          string
+		snapshot      string
+		overtaken     keyspace.Index
+		expectedIndex keyspace.Index
+	}{
+		{"no change is visible", "10:10:", 0, initialIndex},
+		{"the first is visible", "11:12:11", 0, 6},
+		{"both are visible", "12:12:", 7, 8},
+		{"only the second is visible", "10:12:10", 0, 0},
+		{"the second overtook a large transaction that may be visible", "11:11:", 7, 0},
+		{"the first overtook it too", "11:11:", 6, 6},
+	} {
+		seen, err := parseSnapshot(test.snapshot)
+		if err != nil {
+			t.Fatal(err)
+		}
+		watch := &keyWatch{changes: []watchedChange{{changeSource{id: 10}, 6}, {changeSource{11, test.overtaken}, 8}}}
+		index, isFound := new(keyWatches).findVisibleIndex(watch, initialIndex, &seen)
+		if isFound != (test.expectedIndex != 0) || isFound && index != test.expectedIndex {
+			t.Errorf("%s: index is %d and isFound is %t, expected index %d, or 0 for none", test.name, index, isFound, test.expectedIndex)
+		}
+	}
+}
