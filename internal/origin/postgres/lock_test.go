@@ -2,8 +2,11 @@ package postgres
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
 )
@@ -47,4 +50,48 @@ func TestGroupOfLockedRowsKeepsTheSession(t *testing.T) {
 	if f.expectValue("price:{201}", "6.00"); f.backend.session.Load() != session {
 		t.Fatal("the session ended, expected it to outlast the lock waits")
 	}
+}
+
+func TestLockedPartitionDelaysOtherTablesForABoundedTime(t *testing.T) {
+	const timeoutColumn = " ADD timeout interval DEFAULT current_setting('lock_timeout')::interval;"
+	writable := itemTable
+	writable.Writes = config.WritesAll
+	f := startFleet(t, productsSchema+`; CREATE TABLE items (id int PRIMARY KEY, value text) PARTITION BY RANGE (id);
+		CREATE TABLE low PARTITION OF items FOR VALUES FROM (0) TO (1000); CREATE TABLE high PARTITION OF items DEFAULT;
+		ALTER TABLE products`+timeoutColumn+"ALTER TABLE items"+timeoutColumn, priceTable, writable)
+	f.expectValue("item:1", absent)
+	f.expectValue("price:{1}", "1.00")
+	f.executeOn(f.connect(), "BEGIN; LOCK TABLE low IN SHARE MODE")
+	// applyGroup writes lockedCount keys of the locked partition, and then keys.
+	applyGroup := func(lockedCount int, keys ...string) []origin.Outcome {
+		var writes []origin.Write
+		for id := range lockedCount {
+			writes = append(writes, origin.Write{Key: fmt.Appendf(nil, "item:%d", id), Value: []byte("6")})
+		}
+		for _, key := range keys {
+			writes = append(writes, origin.Write{Key: []byte(key), Value: []byte("6")})
+		}
+		return f.backend.ApplyWrites(writes)()
+	}
+	expectTimeout := func(table string, id int, expected string) {
+		t.Helper()
+		if timeout := f.execute(fmt.Sprintf("SELECT timeout FROM %s WHERE id = %d", table, id)); timeout != expected {
+			t.Fatalf("row %d of %s was written with lock_timeout %q, expected %s", id, table, timeout, expected)
+		}
+	}
+	applyGroup(9, "item:1000", "price:{1000}")
+	expectTimeout("items", 1000, "00:00:00.001")
+	expectTimeout("products", 1000, "00:00:00.1")
+
+	sentCount := 0
+	for _, outcome := range applyGroup(900, "price:{1001}") {
+		sentCount += strings.Count(outcome.Reason, codeLockNotAvailable)
+	}
+	if f.expectValue("price:{1001}", "6.00"); sentCount > 500 {
+		t.Fatalf("%d of 900 writes waited for the lock, expected at most 500", sentCount)
+	}
+
+	time.Sleep(lockedKeyDelay)
+	applyGroup(1, "item:1001", "item:1002", "item:1003")
+	expectTimeout("items", 1003, "00:00:00.1") // One locked key does not shorten the others' waits.
 }

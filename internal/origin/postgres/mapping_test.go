@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 )
 

@@ -34,6 +34,8 @@ type pendingWrite struct {
 	// rejection, unless nil, means that the write was not applied.
 	rejection *origin.Outcome
 	isLocked  bool
+	// hasShortTimeout is set if the write waits for locks for only minLockTimeout.
+	hasShortTimeout bool
 	// isInsert is set if the template's probe found no row, and isDuplicate if the insert then violated a unique index.
 	isInsert, isDuplicate bool
 	// isSkipped is set if the results show that a SET wrote no row, or that a delete left a value.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -18,21 +17,9 @@ import (
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-const (
-	// A write that waits for a lock delays all later ones. After one has timed
-	// out, the writes of its key are refused unsent for lockedKeyDelay.
-	lockTimeout    = 100 * time.Millisecond
-	lockedKeyDelay = time.Second
-	// groupLockTimeout bounds the sum of one group's lock waits, by a lower lock_timeout for a large group.
-	groupLockTimeout = 2 * time.Second
-)
-
 var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
 
-var (
-	errRowLocked  = errors.New("the key's row is locked in PostgreSQL")
-	errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table with a statement trigger or rule needs two round trips to PostgreSQL", groupLockTimeout)
-)
+var errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table with a statement trigger or rule needs two round trips to PostgreSQL", groupLockTimeout)
 
 // writer holds the one connection that carries writes, which keeps them in order.
 type writer struct {
@@ -42,11 +29,11 @@ type writer struct {
 
 	mutex sync.Mutex // guards the fields below
 	// conn is nil unless the writer is open.
-	conn        *pgconn.PgConn
-	prepared    map[string]*pgconn.StatementDescription
-	templates   map[templateKey]*writeTemplate
-	lastID      uint64
-	lockedUntil map[string]time.Time
+	conn      *pgconn.PgConn
+	prepared  map[string]*pgconn.StatementDescription
+	templates map[templateKey]*writeTemplate
+	lastID    uint64
+	locks     *lockWaits
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
 	standbyCommitMode string
 	// isExclusive is set once the writers of earlier sessions have exited.
@@ -58,7 +45,7 @@ type writer struct {
 func newWriter(s *session) *writer {
 	return &writer{
 		session: s, prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{},
-		lockedUntil: map[string]time.Time{},
+		locks: newLockWaits(),
 	}
 }
 
@@ -116,7 +103,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 		}
 		return err
 	}
-	defer w.recordLockedKeys(writes)
+	w.locks.dropExpired(time.Now())
 	var accepted []*pendingWrite
 	probedFamilies := map[*familyView]bool{}
 	for _, write := range writes {
@@ -127,6 +114,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 			accepted = append(accepted, write)
 			w.pending.Store(write.id, write)
 		}
+		w.locks.recordResult(write, time.Now())
 	}
 	if err := w.convertDeadlines(ctx, accepted); err != nil {
 		return err
@@ -170,10 +158,6 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 	if !write.parseRow(w.session.getViews()) {
 		return nil
 	}
-	if time.Now().Before(w.lockedUntil[string(write.Key)]) {
-		write.reject(wire.WriteRefused, errRowLocked)
-		return nil
-	}
 	write.template = w.getTemplate(write)
 	failures := &w.session.writeFailures
 	if !probedFamilies[write.family] && failures.checkUnlocked(write.family) == nil {
@@ -200,17 +184,16 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 	return nil
 }
 
-// runPipeline sets lock_timeout and applies writes, in one round trip and up to two more for each write with a probe.
+// runPipeline applies writes, in one round trip for each maxUnreadLockWait, and up to two more for each write with a probe.
 func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
-	timeout := min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), time.Millisecond), lockTimeout)
-	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout)}
-	sendLockTimeout(pipeline.Pipeline, timeout)
+	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout), currentTimeout: lockTimeout}
+	pipeline.fullTimeout = min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), minLockTimeout), lockTimeout)
 	var err error
 	for index := 0; index < len(writes) && err == nil; index++ {
 		err = pipeline.sendWrite(writes[index])
 	}
 	if err == nil {
-		sendLockTimeout(pipeline.Pipeline, lockTimeout)
+		pipeline.setLockTimeout(lockTimeout)
 		err = pipeline.readResults()
 	}
 	err = errors.Join(err, pipeline.Close())
@@ -220,17 +203,33 @@ func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error 
 	return err
 }
 
-// writePipeline carries the transaction that sets lock_timeout, and then one group of writes.
+// writePipeline carries one group of writes, and the transactions that set their lock_timeout.
 type writePipeline struct {
 	*pgconn.Pipeline
 	writer *writer
 	// probeDeadline keeps the round trips of a large group from ending the session.
 	probeDeadline time.Time
-	isTimeoutSet  bool
-	unread        []*pendingWrite
+	// fullTimeout is the lock_timeout of a write without hasShortTimeout.
+	fullTimeout, currentTimeout time.Duration
+	// unread has nil for a transaction that sets lock_timeout.
+	unread         []*pendingWrite
+	unreadLockWait time.Duration
 }
 
 func (p *writePipeline) sendWrite(write *pendingWrite) error {
+	if p.unreadLockWait >= maxUnreadLockWait {
+		if err := p.readResults(); err != nil {
+			return err
+		}
+	}
+	if !p.writer.locks.admitWrite(write) {
+		return nil
+	}
+	if write.hasShortTimeout {
+		p.setLockTimeout(minLockTimeout)
+	} else {
+		p.setLockTimeout(p.fullTimeout)
+	}
 	if write.template.probe.Text != "" {
 		if err := p.readResults(); err != nil {
 			return err
@@ -244,38 +243,41 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 		}
 	}
 	write.sendStatements(p.Pipeline, []byte(p.writer.session.token))
-	p.unread = append(p.unread, write)
+	p.unread, p.unreadLockWait = append(p.unread, write), p.unreadLockWait+p.currentTimeout
 	return nil
 }
 
 // readResults reads through the end of the last write that was sent.
 func (p *writePipeline) readResults() error {
 	err := p.Flush()
-	for !p.isTimeoutSet && err == nil {
+	for p.unreadLockWait = 0; len(p.unread) > 0 && err == nil; p.unread = p.unread[1:] {
+		if write := p.unread[0]; write == nil {
+			err = p.readThroughSync()
+		} else {
+			err = write.readResults(p.Pipeline, &p.writer.warningCount)
+			p.writer.locks.recordResult(write, time.Now())
+		}
+	}
+	return err
+}
+
+func (p *writePipeline) readThroughSync() (err error) {
+	for isSync := false; !isSync && err == nil; {
 		var result any
 		result, err = p.GetResults()
 		if rows, isRows := result.(*pgconn.ResultReader); isRows {
 			_, err = rows.Close()
 		}
-		_, p.isTimeoutSet = result.(*pgconn.PipelineSync)
-	}
-	for ; len(p.unread) > 0 && err == nil; p.unread = p.unread[1:] {
-		err = p.unread[0].readResults(p.Pipeline, &p.writer.warningCount)
+		_, isSync = result.(*pgconn.PipelineSync)
 	}
 	return err
 }
 
-func sendLockTimeout(pipeline *pgconn.Pipeline, timeout time.Duration) {
-	pipeline.SendQueryParams(fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds()), nil, nil, nil, nil)
-	pipeline.SendPipelineSync()
-}
-
-func (w *writer) recordLockedKeys(writes []*pendingWrite) {
-	now := time.Now()
-	maps.DeleteFunc(w.lockedUntil, func(_ string, until time.Time) bool { return now.After(until) })
-	for _, write := range writes {
-		if write.isLocked {
-			w.lockedUntil[string(write.Key)] = now.Add(lockedKeyDelay)
-		}
+func (p *writePipeline) setLockTimeout(timeout time.Duration) {
+	if timeout == p.currentTimeout {
+		return
 	}
+	p.SendQueryParams(fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds()), nil, nil, nil, nil)
+	p.SendPipelineSync()
+	p.currentTimeout, p.unread = timeout, append(p.unread, nil)
 }
