@@ -129,6 +129,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |
 | [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
+| [postgres-changing-toast-row.md](postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
 | [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
@@ -138,6 +139,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](postgres-json-default.md) | A column default stopped every family |
 | [postgres-locked-catalog-row.md](postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
+| [postgres-locked-partition.md](postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
