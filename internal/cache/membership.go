@@ -197,34 +197,34 @@ func (n *Node) connectOtherOwners(current *placement.Map) {
 }
 
 // followPlacement follows the partitions of which this node is the owner or the
-// successor, and drops the others. The first ones are restored from disk.
+// successor, and drops the others. It restores each from the files that it had at its start.
 func (n *Node) followPlacement() {
 	m := &n.membership
 	if m.region == nil || n.log.GetID() == 0 {
 		return
 	}
-	initialState := coverage.StateVisible
-	if !m.hasFollowed {
-		initialState = coverage.StateLoading
-	}
-	isChanged := false
+	isChanged, needsLoad, isServing := false, !m.hasFollowed, n.servesAnyPartition()
 	for index := range n.partitions {
 		p := &n.partitions[index]
 		isAssigned := m.isAssigned(index)
 		if isAssigned && p.GetState() == coverage.StateUnfollowed {
-			n.followPartition(p, initialState)
+			state := coverage.StateVisible
+			if n.snapshots.MayHaveUnusedFiles(p.ID) {
+				state, needsLoad, p.RestoresWhileServing = coverage.StateLoading, true, isServing
+			}
+			n.followPartition(p, state)
 			isChanged = true
 		} else if !isAssigned && p.GetState() != coverage.StateUnfollowed {
 			n.dropPartition(p)
 			isChanged = true
 		}
 	}
-	if !m.hasFollowed {
-		m.hasFollowed = true
+	if isChanged && m.hasFollowed {
+		n.subscribe()
+	}
+	if m.hasFollowed = true; needsLoad {
 		n.snapshots.Load(diskHost{n}, n.startReplay)
 		n.scheduleTick()
-	} else if isChanged {
-		n.subscribe()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -40,7 +39,7 @@ func (n *Node) CheckReady() error {
 		return n.lease.Check()
 	case !n.isStarted || n.options.OpenClientPort != nil:
 		return errConnecting
-	case n.countPartitions(coverage.StateLoading)+n.countPartitions(coverage.StateReplaying) > 0:
+	case n.isAwaitingRestore():
 		return errRestoring
 	default:
 		return nil

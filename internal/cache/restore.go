@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/cache/coverage"
@@ -10,7 +11,12 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/placement"
 )
+
+// maxServingReplayCount bounds the log records that a node replays for a snapshot while it serves other
+// partitions, if another owner can donate instead. Those partitions share the subscription, so their proofs wait for the replay.
+const maxServingReplayCount = 10_000
 
 // diskHost implements persist.Host and persist.Loader.
 type diskHost struct{ *Node }
@@ -55,6 +61,9 @@ func (n diskHost) BeginLoad(id keyspace.Partition, header snapshot.Header, throu
 		}
 		return persist.ErrSkipped
 	}
+	if p.RestoresWhileServing && p.Start-through > maxServingReplayCount && n.hasOtherLiveOwner(id) {
+		return persist.ErrSkipped
+	}
 	p.Start, p.RestoreThrough = header.Offset.Index, p.Start
 	// Replay adds to the filter every key that it predates.
 	return n.filters.InstallPart(id, filter, n.newHidingFences(p).GetHashes())
@@ -79,6 +88,33 @@ func (n diskHost) CompleteLoad(id keyspace.Partition) {
 	p := &n.partitions[id]
 	p.IsWarm = true
 	n.fills.RecordRestored(p.ID)
+}
+
+// servesAnyPartition reports whether the node owns a visible partition.
+func (n *Node) servesAnyPartition() bool {
+	for index := range n.partitions {
+		if n.partitions[index].GetState() == coverage.StateVisible && n.membership.region.Owners[index] == n.membership.self {
+			return true
+		}
+	}
+	return false
+}
+
+// isAwaitingRestore reports whether a restore keeps the node from being ready.
+func (n *Node) isAwaitingRestore() bool {
+	for index := range n.partitions {
+		if p := &n.partitions[index]; p.IsRestoring() && !p.RestoresWhileServing {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) hasOtherLiveOwner(id keyspace.Partition) bool {
+	current := n.GetPlacement()
+	return slices.ContainsFunc(current.Regions, func(region placement.Region) bool {
+		return n.getOwner(&region, id) != nil && current.Nodes[region.Owners[id]].IsAlive
+	})
 }
 
 // startReplay subscribes the loaded partitions from their snapshots' offsets.

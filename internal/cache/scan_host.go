@@ -23,10 +23,10 @@ func (n *Node) GetScanClient() *scanclient.Client { return n.scan }
 
 func (h scanHost) ListPartitions() (followed []keyspace.Partition, isReady bool) {
 	for index := range h.partitions {
-		if p := &h.partitions[index]; p.GetState() != coverage.StateUnfollowed {
+		if p := &h.partitions[index]; p.GetState() == coverage.StateVisible {
 			followed = append(followed, p.ID)
 		} else if h.membership.region != nil && h.membership.isAssigned(index) {
-			return nil, false // After a gap, the next head makes the node follow it again.
+			return nil, false // It is being restored, or after a gap the next head makes the node follow it again.
 		}
 	}
 	return followed, h.CheckReady() == nil

@@ -51,6 +51,8 @@ type Partition struct {
 	// RestoreThrough is the last index whose record may create a hidden entry.
 	RestoreThrough keyspace.Index
 	HiddenUntil    keyspace.Index
+	// RestoresWhileServing is true if the node already served other partitions when this one's restore began.
+	RestoresWhileServing bool
 
 	// HeldFrom, unless 0, is the first record that a fill holds back.
 	HeldFrom keyspace.Index

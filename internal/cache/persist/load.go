@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
@@ -43,23 +44,38 @@ type load struct {
 }
 
 // Load passes the files of each loading partition to loader, one at a time, and then calls done.
+// A call during a load has no effect, because that one also loads the partitions that were gained since.
 func (w *Writer) Load(loader Loader, done func()) {
 	w.updateChangeBufferLimit()
-	l := &load{Writer: w, loader: loader, done: done}
-	l.openFrom(0)
+	if w.isLoading {
+		return
+	}
+	w.isLoading = true
+	var hasFiles map[keyspace.Partition]bool
+	runOnDisk(w.env, func() (err error) {
+		hasFiles, err = snapshot.ListPartitions(w.options.FS, w.options.Directory)
+		return err
+	}, func(err error) {
+		for index := range w.partitions {
+			p := &w.partitions[index]
+			p.mayHaveUnusedFiles = p.mayHaveUnusedFiles && (err != nil || hasFiles[p.id]) // Opening them reports the error.
+		}
+		l := &load{Writer: w, loader: loader, done: done}
+		l.openNext()
+	})
 }
 
 func (l *load) getID() keyspace.Partition { return keyspace.Partition(l.index) }
 
-func (l *load) openFrom(index int) {
-	l.index, l.snapshotBytes, l.buffer = index, 0, nil
-	for l.index < len(l.partitions) && !l.loader.IsLoading(l.getID()) {
-		l.index++
-	}
-	if l.index == len(l.partitions) {
+func (l *load) openNext() {
+	l.snapshotBytes, l.buffer = 0, nil
+	l.index = slices.IndexFunc(l.partitions, func(p partitionFiles) bool { return p.mayHaveUnusedFiles && l.loader.IsLoading(p.id) })
+	if l.index < 0 {
+		l.isLoading = false
 		l.done()
 		return
 	}
+	l.partitions[l.index].mayHaveUnusedFiles = false
 	var through keyspace.Index
 	runOnDisk(l.env, func() (err error) {
 		if l.reader, err = snapshot.Open(l.options.FS, l.options.Directory, l.getID()); err == nil {
@@ -72,7 +88,7 @@ func (l *load) openFrom(index int) {
 			return
 		}
 		l.reportError(err)
-		l.openFrom(l.index + 1)
+		l.openNext()
 	})
 }
 
@@ -144,7 +160,7 @@ func (l *load) loadChange() {
 
 func (l *load) finish(err error) {
 	l.reportError(err)
-	l.env.Go(func() { _ = l.reader.Close() }, func() { l.openFrom(l.index + 1) })
+	l.env.Go(func() { _ = l.reader.Close() }, l.openNext)
 }
 
 func (l *load) reportError(err error) {

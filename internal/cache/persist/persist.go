@@ -1,4 +1,4 @@
-// Package persist keeps a cache node's partitions on its disk, and loads them at its
+// Package persist keeps a cache node's partitions on its disk, and loads them after its
 // start. A file holds only covered entries, and the offset from which the log must be
 // replayed over them (I4). Any file may be lost or corrupt (I8).
 package persist
@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -58,12 +59,15 @@ const (
 )
 
 // Writer writes in rounds. A round brings the files of each visible partition up to
-// date, and removes those of unfollowed ones. Its methods run in turns.
+// date, and removes those of unfollowed ones, unless they may still be loaded. Its methods run in turns.
 type Writer struct {
 	env        rpc.Env
 	host       Host
 	options    Options
 	partitions []partitionFiles
+
+	createdAt            clock.Instant
+	isStarted, isLoading bool
 
 	round roundState
 	// hasSkipped and firstSnapshotTime, the time spent on first snapshots, describe the round in progress.
@@ -81,21 +85,32 @@ type partitionFiles struct {
 	isWritingFiles bool
 	// hasNoFiles is set if the current round found no file of the partition.
 	hasNoFiles bool
+	// mayHaveUnusedFiles is set until the files from before the node's start are loaded, removed or found missing.
+	mayHaveUnusedFiles bool
 }
 
 // NewWriter returns a writer that has no periodic rounds until Start.
 func NewWriter(env rpc.Env, host Host, options Options) *Writer {
-	w := &Writer{env: env, host: host, options: options, partitions: make([]partitionFiles, options.PartitionCount)}
+	w := &Writer{env: env, host: host, options: options, createdAt: env.Now(), partitions: make([]partitionFiles, options.PartitionCount)}
 	for index := range w.partitions {
-		w.partitions[index].id = keyspace.Partition(index)
+		w.partitions[index] = partitionFiles{id: keyspace.Partition(index), mayHaveUnusedFiles: true}
 	}
 	return w
 }
 
-// Start begins the periodic rounds, and the appends between them.
+// Start begins the periodic rounds, and the appends between them, unless they have begun.
 func (w *Writer) Start() {
-	w.scheduleSnapshot()
-	w.flushChanges(0)
+	if !w.isStarted {
+		w.isStarted = true
+		w.scheduleSnapshot()
+		w.flushChanges(0)
+	}
+}
+
+// MayHaveUnusedFiles reports whether a partition that the node gains needs a Load. An installed
+// export also holds partitions that a new node gets only in later maps.
+func (w *Writer) MayHaveUnusedFiles(id keyspace.Partition) bool {
+	return w.partitions[id].mayHaveUnusedFiles
 }
 
 // IsWriting reports whether a round is in progress.

@@ -123,7 +123,8 @@ func (w *Writer) snapshotFrom(index int) {
 		})
 	case view.IsVisible:
 		w.writeSnapshot(p, rewriteRate, done)
-	case !view.IsFollowed && !p.hasNoFiles:
+	case !view.IsFollowed && !p.hasNoFiles && (!p.mayHaveUnusedFiles || w.env.Now().Sub(w.createdAt) > w.host.GetLogRetention()):
+		p.mayHaveUnusedFiles = false
 		runOnDisk(w.env, func() error { return snapshot.Remove(w.options.FS, w.options.Directory, p.id) }, done)
 	default:
 		w.snapshotFrom(index + 1)
