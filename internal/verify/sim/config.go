@@ -72,6 +72,8 @@ type config struct {
 	InterleaveShare float64
 	// HasScans makes an operator warm the nodes from the origin throughout.
 	HasScans bool
+	// HasDiscards makes the origin truncate families.
+	HasDiscards bool
 	// HasOverloadPhase adds checkOverloadRecovery.
 	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.
@@ -123,6 +125,7 @@ func drawConfig(seed uint64) config {
 	c.Gateways, c.RoutedClients = choose(r, 0, 0, 1, 2), choose(r, 0, 0, 1, 2)
 	c.GatewayWriteShare = choose(r, 0, 0.1, 1)
 	c.HasScans = drawBool(r, 0.25)
+	c.HasDiscards = drawBool(r, 0.1)
 	return c
 }
 

@@ -113,7 +113,7 @@ type process struct {
 	// replica is nil unless the role is roleLog.
 	replica *changelog.Replica
 	// originServer is nil unless the role is roleOrigin.
-	originServer *simulated.Origin
+	originServer *host.Host
 }
 
 // createFleet creates the machines and their disks, as lodestar up does.

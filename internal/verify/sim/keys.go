@@ -7,6 +7,9 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
+// absentItemCount items beyond the data set have keys in the load.
+const absentItemCount = 4
+
 // keyChooser draws the keys of the load.
 type keyChooser struct {
 	*environment
@@ -51,5 +54,5 @@ func (k *keyChooser) chooseKey() history.Key {
 	if drawBool(k.random, 0.75) {
 		return k.chooseHotKey()
 	}
-	return history.NewKey(k.random.IntN(len(dataset.Families)), k.random.Uint64N(k.Dataset.Items+4))
+	return history.NewKey(k.random.IntN(len(dataset.Families)), k.random.Uint64N(k.Dataset.Items+absentItemCount))
 }

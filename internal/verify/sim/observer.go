@@ -120,6 +120,7 @@ func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 	case *wire.ScanChunk:
 		n.observeScanChunk(message)
 	case *wire.Records:
+		message.Records = n.withholdDeletes(message.Records)
 		if message.SubscriptionID == n.subscription.ID {
 			// Answers that the node gives while it applies the records may precede any of them.
 			defer visitRecords(message.Records, n.observeRecord)
@@ -190,7 +191,12 @@ func (n *cacheNode) observeSubscribe(request *wire.Subscribe) {
 	n.subscription, n.subscribedAt = wire.Subscribe{ID: request.ID, After: request.After}, subscribedAt
 }
 
-func (n *cacheNode) observeRecord(key history.Key, record *keyspace.Record) {
+func (n *cacheNode) observeRecord(record *keyspace.Record) {
+	if record.Kind == keyspace.KindDiscarded {
+		n.observeDiscard(record)
+		return
+	}
+	key := parseKey(record.Key)
 	switch applied := (appliedRecord{version: record.Version, deliveredAt: n.world.GetElapsed()}); {
 	case record.Index <= n.subscribedAt[n.Partitions.GetPartition(record.Slot)]:
 		n.count("record: replayed")

@@ -27,7 +27,7 @@ type recorder struct {
 func newRecorder(e *environment) *recorder {
 	r := &recorder{environment: e, highestBudget: e.Budget, newestVersions: map[history.Key]keyspace.Version{}}
 	for range e.Shards {
-		r.logs = append(r.logs, referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}})
+		r.logs = append(r.logs, referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}, isWithheld: map[keyspace.Index]bool{}})
 	}
 	return r
 }

@@ -23,6 +23,8 @@ type referenceLog struct {
 	records map[history.Key][]publishedRecord
 	// mayBeWritten holds the keys of which the origin has received a write.
 	mayBeWritten map[history.Key]bool
+	// isWithheld holds the indexes of the records that no cache node gets. See truncatingDatabase.
+	isWithheld map[keyspace.Index]bool
 	// published is the last index that any replica has received.
 	published keyspace.Index
 	// commits holds each rise of the index that is known to be committed.
@@ -66,8 +68,11 @@ func (l *referenceLog) observeMessage(now time.Duration, message wire.Message) {
 	}
 }
 
-func (l *referenceLog) addRecord(key history.Key, record *keyspace.Record) {
-	l.published = max(l.published, record.Index)
+func (l *referenceLog) addRecord(record *keyspace.Record) {
+	if l.published = max(l.published, record.Index); record.Kind == keyspace.KindDiscarded {
+		return
+	}
+	key := parseKey(record.Key)
 	position, isResent := slices.BinarySearchFunc(l.records[key], record.Index,
 		func(other publishedRecord, index keyspace.Index) int { return cmp.Compare(other.index, index) })
 	if !isResent {
@@ -145,13 +150,13 @@ func convertToSlowestClock(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * (1 - maxCacheDrift))
 }
 
-func visitRecords(data []byte, visit func(history.Key, *keyspace.Record)) {
+func visitRecords(data []byte, visit func(*keyspace.Record)) {
 	var record keyspace.Record
 	for len(data) > 0 {
 		var err error
 		data, err = wire.ParseRecord(data, &record)
 		requireNoError(err)
-		visit(parseKey(record.Key), &record)
+		visit(&record)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/placement/follower"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/checker"
@@ -52,7 +51,7 @@ func (e originEnv) After(delay time.Duration, callback func()) {
 
 func (f *fleet) startOrigin(p *process) {
 	m := p.machine
-	server, err := simulated.Start(originEnv{Env: p, environment: f.environment}, host.Options{
+	server := f.startOriginHost(originEnv{Env: p, environment: f.environment}, m.shard, host.Options{
 		Options: origin.Options{
 			Shard: m.shard.Shard, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
 			Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
@@ -60,7 +59,6 @@ func (f *fleet) startOrigin(p *process) {
 		},
 		FS: m.disk, Directory: dataDirectory, InlineLimit: f.InlineLimit, StartedAt: f.getWallTime(m),
 	})
-	requireNoError(err)
 	p.Listen(server)
 	p.checkReady, p.drainer, p.originServer = server.CheckReady, server, server
 	p.onStop = append(p.onStop, func() {

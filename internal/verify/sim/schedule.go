@@ -61,6 +61,9 @@ func (i *faultInjector) runFaultSchedule() {
 	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
 	i.clients.startLoad()
 	i.repeatDuringFaults(i.FaultRate, i.drawFault)
+	if i.HasDiscards {
+		i.repeatDuringFaults(truncationRate, i.requestTruncation)
+	}
 	i.repeatDuringFaults(2, func() {
 		if m := choose(i.random, choose(i.random, i.fleet.replicas, i.fleet.caches)...); m.backup == nil || drawBool(i.random, 0.3) {
 			m.backup = cloneSyncedData(m.disk)

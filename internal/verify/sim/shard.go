@@ -17,6 +17,8 @@ type shard struct {
 	keyspace.Shard
 	origin                       *machine
 	replicas, admissions, caches []*machine
+	// truncatedFamily, unless nil, is truncated by the origin's next commit.
+	truncatedFamily *string
 }
 
 func (s *shard) listMachines() []*machine {
