@@ -94,6 +94,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [earlier-reply-marks-stale-as-fresh.md](earlier-reply-marks-stale-as-fresh.md) | An earlier reply made a marked-stale one fresh |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
+| [export-ignored-by-replacement-nodes.md](export-ignored-by-replacement-nodes.md) | Replacement nodes ignored their installed export |
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
 | [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
