@@ -90,6 +90,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [cut-off-owner-blocks-region.md](cut-off-owner-blocks-region.md) | An owner without the log or admission blocked its keys |
 | [dead-owner-blocks-transfers.md](dead-owner-blocks-transfers.md) | Refilled nodes never donated while a third owner was down |
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
+| [dependent-pipeline-overload.md](dependent-pipeline-overload.md) | SET, GET pipelines were refused as overload |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [earlier-reply-marks-stale-as-fresh.md](earlier-reply-marks-stale-as-fresh.md) | An earlier reply made a marked-stale one fresh |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
@@ -175,6 +176,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [rueidis-shared-read.md](rueidis-shared-read.md) | A late DoCache got a replaced value |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
+| [slow-client-closed.md](slow-client-closed.md) | A slow client was closed as if it had stopped |
 | [slow-read-reported-as-exhausted-budget.md](slow-read-reported-as-exhausted-budget.md) | A slow origin read was reported as an exhausted budget |
 | [small-writes-cost-origin-reads.md](small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
 | [stalls-prolong-shedding.md](stalls-prolong-shedding.md) | Stalls prolonged shedding after a spike |
@@ -186,6 +188,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [write-behind-reads-after-pause.md](write-behind-reads-after-pause.md) | A write behind reads outlasted the refusals after a pause |
 | [write-burst-blocks-transfer.md](write-burst-blocks-transfer.md) | A burst of writes to one partition blocked its transfer |
 | [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
 | [written-key-starves-with-slow-origin.md](written-key-starves-with-slow-origin.md) | A constantly written key starved with a slow origin |

@@ -146,12 +146,11 @@ func (n *Node) GetShedder() *flow.Shedder { return &n.shedder }
 // Submit implements frontend.Node.
 func (n *Node) Submit(requests ...*frontend.Request) {
 	n.env.DoRequest(func() {
-		receivedAt, isShed := clock.Never, false
+		queuedAt, isShed := clock.Never, false
 		for _, request := range requests {
 			// The keys of a page arrive together, and are of no use unless all are answered.
-			if request.ReceivedAt != receivedAt {
-				receivedAt = request.ReceivedAt
-				isShed = n.shouldShed(receivedAt)
+			if readyAt := max(request.ReceivedAt, request.ReadyAt); readyAt != queuedAt {
+				queuedAt, isShed = readyAt, n.shouldShed(readyAt)
 			}
 			if isShed {
 				n.refuseRequest(request, fill.ReasonOverloaded)
@@ -164,8 +163,8 @@ func (n *Node) Submit(requests ...*frontend.Request) {
 
 // shouldShed judges a request by its wait for this turn. The servers have already
 // reported the punctual ones to the shedder.
-func (n *Node) shouldShed(receivedAt clock.Instant) bool {
-	delay := n.env.Now().Sub(receivedAt)
+func (n *Node) shouldShed(queuedAt clock.Instant) bool {
+	delay := n.env.Now().Sub(queuedAt)
 	return delay > flow.TargetQueueDelay && n.shedder.ShouldShed(n.env.Now(), delay)
 }
 

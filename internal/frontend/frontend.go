@@ -70,6 +70,9 @@ type Evidence struct {
 	Age time.Duration
 }
 
+// MinProgressBytes is how much of a request a client must send within each timeout for a stalled client.
+const MinProgressBytes = 16 << 10
+
 // Operation is what a Request does.
 type Operation uint8
 
@@ -91,6 +94,10 @@ type Request struct {
 	Value     []byte
 	// ReceivedAt is a clock.Now reading taken after the request was received.
 	ReceivedAt clock.Instant
+	// ReadyAt, unless 0, is when the request stopped waiting for earlier ones or for memory. Its queue delay starts then.
+	ReadyAt clock.Instant
+	// BacklogStartedAt, unless 0, is since when the connection has had unexecuted input. The request may have been buffered before it.
+	BacklogStartedAt clock.Instant
 	// Deadline, unless 0, is when the caller stops waiting. It can only shorten the request timeout.
 	Deadline clock.Instant
 	// IsFailover marks a request from another region, which gets only spare capacity (I9).

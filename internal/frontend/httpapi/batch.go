@@ -54,7 +54,7 @@ type batch struct {
 func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) {
 	b := &batch{account: quota.Account{Budget: h.budget}}
 	defer b.account.ReleaseAll()
-	form, err := b.readForm(request)
+	form, err := b.readForm(writer, request)
 	if err != nil {
 		writeRequestError(writer, err, batchMethods)
 		return
@@ -106,7 +106,7 @@ func (b *batch) parseForm(form string) error {
 }
 
 // readForm returns the query of a GET, or the body of a POST.
-func (b *batch) readForm(request *http.Request) (string, error) {
+func (b *batch) readForm(writer http.ResponseWriter, request *http.Request) (string, error) {
 	if request.Method == http.MethodGet {
 		if request.ContentLength != 0 {
 			return "", newStatusError(http.StatusBadRequest, "a GET has no body; send the parameters in its query, or send POST")
@@ -125,7 +125,7 @@ func (b *batch) readForm(request *http.Request) (string, error) {
 	if err := checkHeaders(request.Header, unsupportedBodyHeaders); err != nil {
 		return "", err
 	}
-	body, err := readBody(request, &b.account, "body size in bytes")
+	body, err := readBody(writer, request, &b.account, "body size in bytes")
 	// A body from a file ends with a line break, which would become a part of the last key.
 	if index := bytes.IndexAny(body, "\r\n"); index >= 0 {
 		return "", newStatusError(http.StatusBadRequest, "body has a line break at byte %d, expected none; write one in a key as %%0D or %%0A", index)

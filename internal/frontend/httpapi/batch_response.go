@@ -31,7 +31,7 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 	output = append(output, `{"results":[`...)
 	makeRoom := func() {
 		if len(output) > batchOutputBytes-outputMarginBytes {
-			_, err = writer.Write(output)
+			err = writeBody(writer, output)
 			output, isChunked = buffer[:0], true
 		}
 	}
@@ -54,7 +54,7 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 	if output = append(output, "]}\n"...); !isChunked {
 		header["Content-Length"] = []string{strconv.Itoa(len(output))}
 	}
-	_, _ = writer.Write(output)
+	_ = writeBody(writer, output)
 }
 
 // appendResultFields opens a result's object, and appends all its fields but the value.

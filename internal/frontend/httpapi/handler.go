@@ -108,7 +108,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	defer account.ReleaseAll()
 	if err == nil && operation.Operation == frontend.OperationSet {
-		operation.Value, err = readBody(request, account, "value size in bytes")
+		operation.Value, err = readBody(writer, request, account, "value size in bytes")
 	}
 	if err != nil {
 		writeRequestError(writer, err, keyMethods)
@@ -139,6 +139,7 @@ func (h *handler) execute(request *frontend.Request, account *quota.Account, isS
 		if !account.ReserveWaiting(missingBytes) {
 			return quota.Refusal
 		}
+		request.ReadyAt = clock.Now()
 	}
 }
 
@@ -171,7 +172,7 @@ func (h *handler) executeOnce(request *frontend.Request, account *quota.Account,
 		keepResult(candidate)
 		close(done)
 	}
-	h.turnQueue.measureWait(request.ReceivedAt, func() { h.node.Submit(&submitted) })
+	h.turnQueue.measureWait(max(request.ReceivedAt, request.ReadyAt), func() { h.node.Submit(&submitted) })
 	<-done
 	return result, missingBytes
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
@@ -142,7 +143,7 @@ func newBodySizeError(quantity string, size int) error {
 }
 
 // readBody reads up to keyspace.MaxValueBytes into memory that it reserves in account. quantity names the size in an error.
-func readBody(request *http.Request, account *quota.Account, quantity string) ([]byte, error) {
+func readBody(writer http.ResponseWriter, request *http.Request, account *quota.Account, quantity string) ([]byte, error) {
 	// net/http reads such a body as empty.
 	if !request.ProtoAtLeast(1, 1) && len(request.Header["Content-Length"]) == 0 {
 		return nil, newStatusError(http.StatusLengthRequired, "an HTTP/1.0 body needs Content-Length; send that header, or use HTTP/1.1 for a chunked body")
@@ -160,7 +161,12 @@ func readBody(request *http.Request, account *quota.Account, quantity string) ([
 		}
 	}
 	var value []byte
-	for len(value) < maxBytes {
+	for extendedAt := 0; len(value) < maxBytes; {
+		if len(value) >= extendedAt+frontend.MinProgressBytes {
+			extendedAt = len(value)
+			// This fails only on a writer that has no deadline, such as a recorder.
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(stallTimeout))
+		}
 		if len(value) == cap(value) {
 			size := maxBytes
 			if value == nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,8 +15,11 @@ import (
 	"example.com/lodestar/internal/frontend/quota"
 )
 
-// writeTimeout bounds how long a client that does not read holds a value's memory.
-const writeTimeout = 10 * time.Second
+// stallTimeout bounds how long a client that does not read or send holds a value's memory.
+const stallTimeout = 10 * time.Second
+
+// bodyPartBytes is how much of a response a client must read within each stallTimeout.
+const bodyPartBytes = 64 << 10
 
 // Responses share these header values. Assigning them under canonical names
 // avoids the allocation and the name check of Header.Set.
@@ -28,7 +32,7 @@ var (
 
 func setWriteTimeout(writer http.ResponseWriter) {
 	// This fails only on a writer that has no deadline, such as a recorder.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(stallTimeout))
 }
 
 func getState(result *frontend.Result) []string {
@@ -86,7 +90,7 @@ func writeValue(writer http.ResponseWriter, request *http.Request, result *front
 		writer.WriteHeader(http.StatusNotModified)
 	default:
 		header["Content-Type"], header["Content-Length"] = binaryType, []string{strconv.Itoa(len(result.Value))}
-		_, _ = writer.Write(result.Value) // An error means that the client is gone.
+		_ = writeBody(writer, result.Value) // An error means that the client is gone.
 	}
 }
 
@@ -117,6 +121,7 @@ func writeFailure(writer http.ResponseWriter, result *frontend.Result) {
 
 // writeRequestError answers for a *statusError or errNoMemory.
 func writeRequestError(writer http.ResponseWriter, err error, allowedMethods string) {
+	setWriteTimeout(writer)
 	rejection, isRejected := errors.AsType[*statusError](err)
 	if !isRejected {
 		writeFailure(writer, &quota.Refusal)
@@ -134,4 +139,15 @@ func writeRequestError(writer http.ResponseWriter, err error, allowedMethods str
 func writeError(writer http.ResponseWriter, status int, message string) {
 	writer.Header()["Cache-Control"] = noStore
 	http.Error(writer, message, status)
+}
+
+// writeBody restarts the write timeout with each part of data, so that only a client that stops reading reaches it.
+func writeBody(writer http.ResponseWriter, data []byte) error {
+	for part := range slices.Chunk(data, bodyPartBytes) {
+		setWriteTimeout(writer)
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }

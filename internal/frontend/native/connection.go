@@ -56,12 +56,14 @@ type connection struct {
 	receivedAt clock.Instant
 	// countedPeriod is the latest period in which Server.senders has counted the connection.
 	countedPeriod int64
-	// progressAt is the time of the latest complete frame, or of the first bytes after a pause.
+	// progressAt is the time of the latest complete frame or frontend.MinProgressBytes of one, or of the first bytes after a pause.
 	progressAt time.Time
-	// writtenAt is the time of the write that left bytes unsent, for which unsentBytes are reserved.
+	// writtenAt is the time of the write that left bytes unsent, for which unsentBytes are reserved, or of the client's latest progress.
 	writtenAt   time.Time
 	unsentBytes int
-	closeAt     time.Time
+	// checkedUnsentBytes is what the stream held at the end of the last turn.
+	checkedUnsentBytes int
+	closeAt            time.Time
 }
 
 // ServeStream implements multiplex.Handler.
@@ -124,8 +126,13 @@ func (c *connection) advancePhase(now time.Time) error {
 func (c *connection) isBlocked() bool { return c.stream.GetUnsentBytes() > 0 }
 
 func (c *connection) checkDeadline(now time.Time) error {
+	unsentBytes := c.stream.GetUnsentBytes()
+	if unsentBytes < c.checkedUnsentBytes {
+		c.writtenAt = now
+	}
+	c.checkedUnsentBytes = unsentBytes
 	deadline := c.progressAt.Add(idleTimeout)
-	if c.isBlocked() {
+	if unsentBytes > 0 {
 		deadline = c.writtenAt.Add(c.server.transferTimeout)
 	} else if c.input != nil {
 		deadline = c.progressAt.Add(c.server.transferTimeout)

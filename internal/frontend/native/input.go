@@ -135,6 +135,9 @@ func (in *input) receive() error {
 		in.unread = in.buffer[:keptBytes+size]
 		return nil
 	}
+	if in.large.MissingBytes/frontend.MinProgressBytes > (in.large.MissingBytes-size)/frontend.MinProgressBytes {
+		in.progressAt = in.now
+	}
 	in.large.MissingBytes -= size
 	if in.large.MissingBytes > 0 || in.large.Body == nil {
 		return nil

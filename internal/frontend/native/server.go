@@ -18,7 +18,7 @@ import (
 const (
 	// idleTimeout closes a silent connection. A client pings at least every 10 s.
 	idleTimeout = time.Minute
-	// transferTimeout bounds one socket write, and the arrival of one request.
+	// transferTimeout bounds the time without progress in a socket write, or in the arrival of a request.
 	transferTimeout = 5 * time.Second
 	// drainTimeout bounds a connection's life after shutdown has begun.
 	drainTimeout = 2 * time.Second

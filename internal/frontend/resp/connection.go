@@ -93,6 +93,9 @@ func (c *connection) ServeStream() {
 // runTurn runs a turn, or leaves it to the loop's group. It returns what it did with new input.
 func (c *connection) runTurn() admission {
 	verdict := admitCommands
+	if c.pipeline.backlogStartedAt == 0 {
+		c.pipeline.backlogStartedAt = c.loop.getRoundTime()
+	}
 	if c.canExecute() {
 		queueDelay := c.stream.GetQueueDelay()
 		hasReceived := c.input.receive(c.loop.lendInput(getLoanBytes(c.memory.current)))
@@ -134,6 +137,9 @@ func (c *connection) finishTurn(status executionStatus) {
 		c.pipeline.overdueUntil = 0
 	}
 	c.checkStall()
+	if c.input.isEmpty() && !c.stream.HasInput() {
+		c.pipeline.backlogStartedAt = 0
+	}
 	switch {
 	case status == statusStarved:
 		c.stream.WakeAfter(c.memory.getRetryDelay())

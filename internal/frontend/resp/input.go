@@ -1,6 +1,9 @@
 package resp
 
-import "example.com/lodestar/internal/network/multiplex"
+import (
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/multiplex"
+)
 
 // inputEnd says why a connection reads no more commands.
 type inputEnd uint8
@@ -25,6 +28,8 @@ type input struct {
 	// hasSkippedStream is true if receive did not read the stream, which then gives no notice of the input that it has.
 	hasSkippedStream bool
 	discard          discardState
+	// progressBytes have been received since takeProgress last returned true.
+	progressBytes int
 
 	// backlog was received while the output was blocked, and follows buffer.
 	backlog       []*buffer
@@ -87,7 +92,16 @@ func (i *input) readStream(destination []byte) int {
 	if err != nil {
 		i.end = endOfStream
 	}
+	i.progressBytes += size
 	return size
+}
+
+func (i *input) takeProgress() bool {
+	if i.progressBytes < frontend.MinProgressBytes {
+		return false
+	}
+	i.progressBytes = 0
+	return true
 }
 
 // returnBuffer ends a turn. It moves the unexecuted input to the smallest memory of the connection's own.

@@ -140,6 +140,7 @@ func (p *pipeline) settleChain(o *operation) {
 		}
 		o.successor, o.earlier, next.hasPredecessor = nil, nil, false
 		for waiting := next; waiting != nil && waiting.state == stateWaiting && waiting.isRead() == next.isRead(); waiting = waiting.successor {
+			waiting.request.ReadyAt = p.loop.getRoundTime()
 			p.submitOperation(waiting)
 		}
 		o = next

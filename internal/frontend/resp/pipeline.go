@@ -27,6 +27,8 @@ type pipeline struct {
 	reloadedAt clock.Instant
 	// Until overdueUntil, commands count as having waited for a whole timeout behind one that failed.
 	overdueUntil clock.Instant
+	// backlogStartedAt is since when the connection has had unexecuted input, or 0.
+	backlogStartedAt clock.Instant
 }
 
 func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
@@ -55,7 +57,7 @@ func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 		if lookup.receivedAt < p.overdueUntil {
 			o.request.Deadline = lookup.receivedAt
 		}
-		o.request.IsFailover = p.isFailover
+		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlogStartedAt
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():
 			p.deferred = append(p.deferred, o)

@@ -59,6 +59,7 @@ func (s *memoryStream) Write(data []byte) error {
 	return nil
 }
 
+func (s *memoryStream) HasInput() bool               { return s.offset < len(s.input) }
 func (s *memoryStream) Wake()                        { s.wakeCount++ }
 func (s *memoryStream) Close()                       { s.isClosed = true }
 func (s *memoryStream) GetQueueDelay() time.Duration { return s.queueDelay }

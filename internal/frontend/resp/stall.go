@@ -6,10 +6,10 @@ import (
 	"example.com/lodestar/internal/network/multiplex"
 )
 
-// checkStall drops a client that holds memory and neither reads its replies nor completes its command.
+// checkStall drops a client that holds memory and neither reads its replies nor sends its command.
 func (c *connection) checkStall() {
 	hasReadAhead := c.output.isBlocked() && c.phase == phaseOpen && c.input.readAhead()
-	if hasReadAhead || c.output.takeProgress() {
+	if hasSent := c.input.takeProgress(); c.output.takeProgress() || hasSent || hasReadAhead {
 		c.stall.reset()
 	}
 	timeout := c.server.options.StallTimeout

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 )
@@ -78,4 +79,20 @@ func TestHoldNeedsNoPendingWrite(t *testing.T) {
 	if f.world.Run(maxRestartDuration); f.writer.IsHolding() {
 		t.Error("IsHolding = true after maxRestartDuration, expected false")
 	}
+}
+
+func TestWriteWhoseBacklogSpansAPauseIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.client.Pause()
+	f.world.Run(time.Minute)
+	f.client.Resume()
+	resumedAt := f.client.Now()
+	f.world.Run(3 * time.Second)
+	f.client.Do(func() {
+		for key, startedAt := range []clock.Instant{resumedAt.Add(-time.Minute), resumedAt, resumedAt.Add(2 * time.Second)} {
+			f.writer.StartWrite(&frontend.Request{Operation: frontend.OperationSet, Key: []byte{'a' + byte(key)}, BacklogStartedAt: startedAt}, f.client.Now().Add(time.Second))
+		}
+	})
+	f.world.Run(100 * time.Millisecond)
+	f.expectApplied("c")
 }

@@ -3,9 +3,15 @@ package multiplex
 import (
 	"math"
 	"sync"
+
+	"example.com/lodestar/internal/network/rawsocket"
 )
 
-const blockingReadBytes = 4 << 10
+const (
+	blockingReadBytes = 4 << 10
+	// blockingWriteBytes is the step in which the unsent bytes fall.
+	blockingWriteBytes = 64 << 10
+)
 
 // blockingSocket adapts a connection that no poller can watch, with a goroutine that
 // reads and, while there is output, one that writes.
@@ -23,6 +29,8 @@ type blockingSocket struct {
 
 func startBlockingSocket(s *stream) *blockingSocket {
 	b := &blockingSocket{stream: s, consumed: make(chan struct{}, 1)}
+	// Otherwise a write waits until a third of the kernel's buffer is free, and a slow client seems to have stopped.
+	rawsocket.LimitUnsentBytes(s.conn, 2*blockingWriteBytes)
 	go b.runReader()
 	return b
 }
@@ -77,8 +85,8 @@ func (b *blockingSocket) runWriter() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.queued) > 0 && b.writeErr == nil {
-		data := b.queued
-		b.queued = nil
+		data := b.queued[:min(len(b.queued), blockingWriteBytes)]
+		b.queued = b.queued[len(data):]
 		b.mutex.Unlock()
 		_, err := b.stream.conn.Write(data)
 		b.mutex.Lock()

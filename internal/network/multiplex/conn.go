@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,8 @@ import (
 // errWouldBlock is the result of a non-blocking Read without input. It is a
 // timeout, which crypto/tls does not treat as permanent.
 var errWouldBlock = os.ErrDeadlineExceeded
+
+const sendRetryInterval = 10 * time.Millisecond
 
 // Conn is a TCP connection that a Loop can watch, also from under wrappers such as TLS.
 // Read and Write are as those of net.TCPConn until then, and never block afterwards.
@@ -35,6 +38,8 @@ type Conn struct {
 	// unsent is what writes could not pass to the kernel.
 	unsent   []byte
 	writeErr error
+	// retriedAt is when getUnsentBytes last tried to send unsent.
+	retriedAt time.Time
 }
 
 // NewConn takes over tcp.
@@ -203,10 +208,18 @@ func (p *polledSocket) countUnreadBytes() (size int) {
 	return size
 }
 
+// getUnsentBytes tries to send first. The kernel reports room only once a third of its
+// buffer is free, so a slow client would otherwise seem to have stopped reading.
 func (p *polledSocket) getUnsentBytes() int {
-	p.conn.mutex.Lock()
-	defer p.conn.mutex.Unlock()
-	return len(p.conn.unsent)
+	c := p.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.unsent) > 0 && time.Since(c.retriedAt) >= sendRetryInterval {
+		if c.unsent, c.retriedAt = c.sendLocked(c.unsent), time.Now(); len(c.unsent) == 0 {
+			c.stream.Wake()
+		}
+	}
+	return len(c.unsent)
 }
 
 func (p *polledSocket) close() { _ = p.wrapper.Close() }

@@ -27,6 +27,8 @@ type Stream interface {
 	// Read returns 0 and nil if it has no input now. After a Read, the handler runs
 	// again if input remains. A handler that does not call it applies backpressure.
 	Read(destination []byte) (int, error)
+	// HasInput is false only if Read has taken all input that the loop knows of.
+	HasInput() bool
 	// Write keeps a copy of what it cannot send now. The handler bounds that with GetUnsentBytes.
 	Write(data []byte) error
 	// GetUnsentBytes may fall between any two calls, also within one turn.
@@ -109,6 +111,8 @@ func (s *stream) advanceBacklog(size int) {
 		s.markedAt, s.markedBytes = s.loop.clock.elapsed, s.socket.countUnreadBytes()
 	}
 }
+
+func (s *stream) HasInput() bool { return s.isReadable.Load() }
 
 func (s *stream) Write(data []byte) error { return s.socket.write(data) }
 

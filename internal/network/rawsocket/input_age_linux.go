@@ -11,9 +11,6 @@ import (
 // GetInputAge returns the time since the kernel last received data for conn, to within
 // a scheduler tick, or 0 if it cannot tell. conn may wrap its socket as tls.Conn does.
 func GetInputAge(conn net.Conn) (age time.Duration) {
-	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
-		return GetInputAge(wrapper.NetConn())
-	}
 	controlSocket(conn, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, syscall.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			age = time.Duration(info.Last_data_recv) * time.Millisecond

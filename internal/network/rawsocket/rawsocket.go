@@ -13,6 +13,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Conn is a TCP connection whose Read and Write are as those of net.TCPConn,
@@ -62,8 +64,20 @@ func HasDescriptorInput(descriptor int) bool {
 	return err == nil && size > 0
 }
 
-// controlSocket calls control if conn is an open socket.
+// LimitUnsentBytes makes a blocked Write on conn continue as soon as the kernel has fewer than about limitBytes left to send.
+func LimitUnsentBytes(conn net.Conn, limitBytes int) {
+	// It fails only on a socket that is not TCP, or is broken, which the next Write reports.
+	controlSocket(conn, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+	})
+}
+
+// controlSocket calls control if conn is an open socket, or wraps one as tls.Conn does.
 func controlSocket(conn net.Conn, control func(descriptor int)) {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		controlSocket(wrapper.NetConn(), control)
+		return
+	}
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return

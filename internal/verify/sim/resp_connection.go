@@ -162,7 +162,7 @@ func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []fro
 // Submit implements frontend.Node. As in production, it returns after its turn.
 func (c *respConnection) Submit(requests ...*frontend.Request) {
 	for _, request := range requests {
-		request.ReceivedAt = c.receivedAt
+		request.ReceivedAt, request.ReadyAt, request.BacklogStartedAt = c.receivedAt, 0, 0
 	}
 	c.yield(func() {
 		c.node.runAfterPause(func() {
@@ -190,6 +190,8 @@ func (c *respConnection) Write(data []byte) error {
 }
 
 func (c *respConnection) Yield() { c.isWoken = true }
+
+func (c *respConnection) HasInput() bool { return len(c.input) > 0 }
 
 func (*respConnection) GetUnsentBytes() int { return 0 }
 

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/security/auth"
+)
+
+func TestOnlyAClientThatStopsIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, queue := &http.Server{ReadTimeout: stallTimeout, WriteTimeout: stallTimeout}, transport.NewQueue(nil)
+		listener := Attach(server, http.NewServeMux(), queue, Options{
+			Node: frontendtest.NewNode(wire.Member{}), Budget: frontend.NewBufferBudget(16 << 20),
+			Authenticator: auth.NewAuthenticator(auth.AccessWrite), Shedder: new(flow.Shedder),
+		})
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		client, serverEnd := net.Pipe()
+		queue.Push(serverEnd)
+		reader, part := bufio.NewReader(client), make([]byte, frontend.MinProgressBytes)
+		startRequest := func(method, path string, bodyBytes int) {
+			_, _ = fmt.Fprintf(client, "%s %s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n", method, path, bodyBytes)
+		}
+		readSlowly := func(expectedStatus, minBytes int) {
+			response, err := http.ReadResponse(reader, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			totalBytes := 0
+			for err == nil {
+				var size int
+				size, err = io.ReadFull(response.Body, part)
+				totalBytes += size
+				time.Sleep(time.Second)
+			}
+			if response.StatusCode != expectedStatus || totalBytes < minBytes {
+				t.Fatalf("status = %d with %d bytes, expected %d with at least %d", response.StatusCode, totalBytes, expectedStatus, minBytes)
+			}
+		}
+		startRequest("PUT", "/v1/keys/k", keyspace.MaxValueBytes)
+		for range keyspace.MaxValueBytes / len(part) {
+			time.Sleep(time.Second)
+			_ = client.SetWriteDeadline(time.Now().Add(time.Second))
+			_, _ = client.Write(part) // The response shows a failure.
+		}
+		_ = client.SetWriteDeadline(time.Time{})
+		readSlowly(http.StatusOK, 0)
+		for _, path := range []string{"/v1/keys/k", "/v1/batch?key=k"} {
+			startRequest("GET", path, 0)
+			readSlowly(http.StatusOK, keyspace.MaxValueBytes)
+		}
+		startRequest("PUT", "/v1/keys/k", keyspace.MaxValueBytes)
+		_, _ = client.Write(part)
+		readSlowly(http.StatusRequestTimeout, 0)
+	})
+}

@@ -1,0 +1,56 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+)
+
+func TestWaitForAnEarlierCommandIsNoQueueDelay(t *testing.T) {
+	f := startFixture(t, defaultBudgetBytes)
+	f.node.SetHolding(true)
+	client := f.connect()
+	client.send("SET k v", "GET k")
+	write := f.node.TakeHeld(t, 1)[0]
+	time.Sleep(50 * time.Millisecond)
+	receivedAt, completedAt := write.ReceivedAt, clock.Now()
+	write.Done(frontend.Result{Status: frontend.StatusOK})
+	read := f.node.TakeHeld(t, 1)[0]
+	if read.ReadyAt <= receivedAt || read.ReceivedAt >= completedAt {
+		t.Errorf("ReadyAt = %v and ReceivedAt = %v, expected the former near %v and the latter near %v", read.ReadyAt, read.ReceivedAt, completedAt, receivedAt)
+	}
+	read.Done(frontend.Result{Status: frontend.StatusOK})
+	client.expect("+OK", "nil")
+}
+
+func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
+	f, keys := startFixture(t, smallestBudgetBytes), makeKeys(4000)
+	client := f.connect()
+	f.node.SetHolding(true)
+	client.sendRaw("GET " + strings.Join(keys, "\r\nGET ") + "\r\nSET k v\r\n")
+	waitUntil(t, "a read is submitted", func() bool { return f.node.GetHeldCount() > 0 })
+	time.Sleep(50 * time.Millisecond)
+	releasedAt := clock.Now()
+	for range keys {
+		f.node.TakeHeld(t, 1)[0].Done(frontend.Result{Status: frontend.StatusOK})
+	}
+	write := f.node.TakeHeld(t, 1)[0]
+	if write.BacklogStartedAt == 0 || write.BacklogStartedAt >= releasedAt || write.ReceivedAt < releasedAt {
+		t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected one on each side of %v", write.BacklogStartedAt, write.ReceivedAt, releasedAt)
+	}
+	write.Done(frontend.Result{Status: frontend.StatusOK})
+	for range len(keys) + 1 {
+		client.readReply()
+	}
+	waitUntil(t, "a write starts a new backlog", func() bool {
+		client.send("SET k v")
+		write := f.node.TakeHeld(t, 1)[0]
+		isNew := write.BacklogStartedAt > releasedAt
+		write.Done(frontend.Result{Status: frontend.StatusOK})
+		client.expect("+OK")
+		return isNew
+	})
+}

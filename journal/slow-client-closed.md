@@ -1,0 +1,11 @@
+# A slow client was closed as if it had stopped
+
+**Found by** an independent model tester of the protocols. Clients that read replies or sent a value at 60 kB/s were closed after 10 s.
+
+**Cause.** Linux reports room in a socket only once a third of its buffer is free, and the input's timer restarted only with a complete command. The timeouts of HTTP and of the native protocol ignored progress altogether.
+
+**Fix.** A blocked connection tries to send whenever it is checked. A socket that no loop polls cannot do that, so it limits the kernel's unsent bytes instead. Doing so everywhere would shorten the pipelines that a client can write before it reads. In all three protocols, 16 KiB of input restart the timeout, and so does output.
+
+**Tests.** `TestSlowReaderIsNotClosed`, `TestSlowSenderIsNotClosed`, `TestSlowClientIsNotClosed` and `TestOnlyAClientThatStopsIsClosed`, which fail without the fix.
+
+**Cost.** A slow client holds its buffers longer. HTTP writes values in parts of 64 KiB; the effect on speed was not measured. An HTTP batch response that exceeds the socket's buffer still needs a third of that buffer read per timeout.

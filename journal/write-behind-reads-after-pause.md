@@ -1,0 +1,11 @@
+# A write behind reads outlasted the refusals after a pause
+
+**Found by** an independent model tester of the fixes. A `SET` that had waited 20 s in a paused node's socket, behind 40,000 reads, overwrote a later acknowledged write.
+
+**Cause.** After a pause, writes were [refused for one request timeout](late-writes.md). The connection parsed this one later, once the reads had freed memory.
+
+**Fix.** A RESP request carries the time since which its connection has had unexecuted input, and the guard judges that time instead of the present. Refusing every write that is more than a timeout behind its pipeline's start was rejected, because it would break bulk loads on a healthy node. The native protocol refuses instead of waiting for memory, so it has no such backlog while its client reads. Pipelined HTTP requests are not covered.
+
+**Tests.** `TestWriteBehindReadsHasTheirBacklogsStart` and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
+
+**Cost.** After a pause, a connection's writes are refused until its backlog has ended once.
