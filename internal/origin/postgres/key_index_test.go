@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -116,4 +117,18 @@ func TestRenamedCollationOfTheKeyIndexIsFollowed(t *testing.T) {
 	f.execute("ALTER COLLATION binary_order RENAME TO byte_order")
 	f.expectValue("age:b", "2")
 	f.expectGapCount(0)
+}
+
+func TestOnlyACollationOfTheIndexNeedsItsSchema(t *testing.T) {
+	f := newFleet(t, `CREATE ROLE lodestar LOGIN; CREATE SCHEMA private; CREATE SCHEMA "Common";
+		CREATE COLLATION private.sku_order FROM "POSIX"; CREATE COLLATION "Common".sku_order FROM "POSIX";
+		CREATE TABLE items (id text COLLATE private.sku_order PRIMARY KEY, name text COLLATE private.sku_order NOT NULL, value text);
+		CREATE UNIQUE INDEX ON items (name COLLATE "Common".sku_order, id DESC); INSERT INTO items VALUES ('a', 'b', 'first'); GRANT ALL ON items TO lodestar`)
+	f.config.URL = f.server.GetURLFor("lodestar")
+	f.start(config.PostgresTable{Keys: "item:<id>", Table: "items", ValueColumn: "value", Writes: config.WritesAll},
+		config.PostgresTable{Keys: "named:<name>:<id>", Table: "items", ValueColumn: "value"})
+	f.expectValue("item:a", "first")
+	f.expectValue("named:b:a", "first")
+	f.write("item:a", "second", frontend.StatusOK)
+	f.expectQueryResult("SELECT has_schema_privilege('lodestar', 'private', 'USAGE')", "f")
 }

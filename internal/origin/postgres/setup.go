@@ -13,9 +13,9 @@ import (
 const setupApplicationName = "lodestar-setup"
 
 // accessQuery describes who uses the table $1. $2 lists the columns to read, or none for all, $3 the
-// privileges to write, $4 the table and its partitions, and $5 is the origin's publication.
+// privileges to write, $4 the table and its partitions, $5 is the origin's publication, and $6 lists the schemas to use.
 const accessQuery = `
-SELECT has_schema_privilege(relnamespace, 'USAGE') AS canUseSchema,
+SELECT (SELECT string_agg(DISTINCT id::text, ', ') FROM unnest($6::regnamespace[]) AS id WHERE NOT has_schema_privilege(id, 'USAGE')) AS unusableSchemas,
 	NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 		AND (cardinality($2::name[]) = 0 OR attname = ANY ($2::name[])) AND NOT has_column_privilege(c.oid, attnum, 'SELECT')) AS canSelect,
 	(SELECT string_agg(privilege, ', ') FROM unnest($3::text[]) AS privilege
@@ -27,8 +27,8 @@ FROM pg_class c WHERE c.oid = $1`
 var writePrivileges = map[string][]string{config.WritesUpdate: {"UPDATE"}, config.WritesAll: {"INSERT", "UPDATE", "DELETE"}}
 
 type accessFacts struct {
-	CanUseSchema, CanSelect             bool
-	MissingPrivileges, OtherPublication string
+	CanSelect                                            bool
+	UnusableSchemas, MissingPrivileges, OtherPublication string
 }
 
 // FindProblems checks the server's settings, the mapped tables and the role's privileges.
@@ -82,7 +82,7 @@ func checkReplicationLogin(ctx context.Context, settings *config.Postgres, serve
 
 func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation, family *config.PostgresTable, role string, problems *mapping.Problems) error {
 	table, setup := seen.tables[family.Table], mapping.Setup{Publication: catalog.publication}
-	var readColumns []string
+	var keyColumns, readColumns []string
 	for _, other := range seen.mappings.families {
 		template, err := other.ParseKeys()
 		if err != nil {
@@ -90,6 +90,9 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 		}
 		if seen.tables[other.Table].ID == table.ID {
 			setup.KeyColumns = append(setup.KeyColumns, template.Columns...)
+		}
+		if other.Keys == family.Keys {
+			keyColumns = template.Columns
 		}
 		if other.Keys == family.Keys && !family.HasAllColumns() {
 			readColumns = append(append(template.Columns, family.Columns...), family.ValueColumn)
@@ -99,12 +102,12 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 	root := table.FindMember(table.ID)
 	if root != nil {
 		err := queryObject(ctx, catalog.conn, &access, accessQuery, fmt.Sprint(table.ID), mapping.FormatArray(readColumns),
-			mapping.FormatArray(writePrivileges[family.GetWrites()]), mapping.FormatNumbers(table.ListMemberIDs()), catalog.publication)
+			mapping.FormatArray(writePrivileges[family.GetWrites()]), mapping.FormatNumbers(table.ListMemberIDs()), catalog.publication, mapping.FormatArray(root.ListSchemas(keyColumns)))
 		if err != nil {
 			return err
 		}
 		name := root.GetQualifiedName()
-		problems.Require(access.CanUseSchema, "GRANT USAGE ON SCHEMA "+root.Schema+" TO "+role, "role %s may not use schema %s", role, root.Schema)
+		problems.Require(access.UnusableSchemas == "", "GRANT USAGE ON SCHEMA "+access.UnusableSchemas+" TO "+role, "role %s may not use schema %s", role, access.UnusableSchemas)
 		problems.Require(access.CanSelect, "GRANT SELECT ON "+name+" TO "+role, "role %s may not read %s", role, name)
 		if access.MissingPrivileges != "" {
 			problems.Add(mapping.Problem{

@@ -107,15 +107,17 @@ SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND con
 FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
 
 // The bits of indoption are DESC and NULLS FIRST. The keys of operators are the strategy numbers of B-trees.
+// A statement needs USAGE on the schema of each name, so it leaves the column's own collation implicit.
 const orderingsQuery = `
-SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = part.number) AS name,
-	options & 1 <> 0 AS isDescending, options & 2 <> 0 AS hasNullsFirst,
-	(SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = collation_id) AS collation,
-	(SELECT format('%s.%I', typnamespace::regnamespace, typname) FROM pg_type WHERE oid = opcintype AND typtype <> 'p') AS type,
-	(SELECT json_object_agg(amopstrategy, (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator WHERE oid = amopopr))
-		FROM pg_amop WHERE amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype) AS operators
+SELECT attname AS name, options & 1 <> 0 AS isDescending, options & 2 <> 0 AS hasNullsFirst,
+	collnamespace::regnamespace || '.' || quote_ident(collname) AS collation, typnamespace::regnamespace || '.' || quote_ident(typname) AS type,
+	operators, array_remove(operator_schemas || collnamespace || typnamespace, NULL)::regnamespace[]::text[] AS schemas
 FROM unnest(indkey::int2[], indcollation::oid[], indclass::oid[], indoption::int2[]) AS part(number, collation_id, class_id, options)
-	JOIN pg_opclass ON pg_opclass.oid = class_id`
+	JOIN pg_attribute ON attrelid = indrelid AND attnum = part.number JOIN pg_opclass ON pg_opclass.oid = class_id
+	LEFT JOIN pg_collation ON pg_collation.oid = collation_id AND collation_id <> attcollation
+	LEFT JOIN pg_type ON pg_type.oid = opcintype AND typtype <> 'p',
+	LATERAL (SELECT json_object_agg(amopstrategy, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)) AS operators, array_agg(oprnamespace) AS operator_schemas
+		FROM pg_amop JOIN pg_operator ON pg_operator.oid = amopopr WHERE amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype) family`
 
 // columnObject is a column's catalog row. Converting an added default to jsonb can fail if it contains json, or a type with a cast to json.
 const columnObject = `CASE WHEN atthasmissing AND EXISTS (

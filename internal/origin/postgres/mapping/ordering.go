@@ -10,11 +10,13 @@ const (
 // Ordering is how an index compares one column. A statement can use the index only if it compares the
 // column in the same way, which need not be the column's own. All names are qualified and quoted.
 type Ordering struct {
-	// Type is empty for a polymorphic operator class, and Collation for a type without one.
+	// Type is empty for a polymorphic operator class, and Collation if it is the column's own.
 	Type, Collation             string
 	IsDescending, HasNullsFirst bool
 	// Operators is keyed by strategy number.
 	Operators map[int]string
+	// Schemas lists those of the names, with repetitions.
+	Schemas []string
 }
 
 // buildOperand converts expression, which has the column's type, for Operators.

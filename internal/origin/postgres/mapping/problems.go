@@ -103,14 +103,29 @@ func (f *Family) checkFields(problems *Problems) {
 	}
 }
 
-// findKeyIndex returns the oldest index that makes the key unique, or nil.
 func (f *Family) findKeyIndex() *Index {
-	for _, index := range f.Table.FindMember(f.Table.ID).Indexes {
-		if len(index.Columns) == len(f.template.Columns) && containsAll(index.Columns, f.template.Columns) {
+	return f.Table.FindMember(f.Table.ID).findKeyIndex(f.template.Columns)
+}
+
+// findKeyIndex returns the oldest index that makes keyColumns unique, or nil.
+func (m *Member) findKeyIndex(keyColumns []string) *Index {
+	for _, index := range m.Indexes {
+		if len(index.Columns) == len(keyColumns) && containsAll(index.Columns, keyColumns) {
 			return &index
 		}
 	}
 	return nil
+}
+
+// ListSchemas returns the quoted schemas that the statements of a family with keyColumns name.
+func (m *Member) ListSchemas(keyColumns []string) []string {
+	schemas := []string{m.Schema}
+	if index := m.findKeyIndex(keyColumns); index != nil {
+		for _, name := range index.Columns {
+			schemas = append(schemas, index.Orderings[name].Schemas...)
+		}
+	}
+	return schemas
 }
 
 // checkReplication lists the identities before the table's publication: a published table without one rejects updates.
