@@ -29,7 +29,8 @@ type Result struct {
 	Value []byte
 	// Version rises with each write of the key. It is 0 for a key that was never written, until its family has a gap.
 	Version uint64
-	// Node is the name of the gateway or cache node that answered.
+	// Node is the name of the cache node or gateway that answered. It is NAME@HOST:RPC_PORT for a
+	// gateway, and for a node whose name a process at another address may still hold.
 	Node   string
 	Exists bool
 	// IsStale marks a reply that may be older than the staleness bound. It

@@ -56,12 +56,11 @@ func (c *removeRegionCommand) Run(ctx context.Context) error {
 type releaseNameCommand struct {
 	removalFlags  `embed:""`
 	nodeShardFlag `embed:""`
-	Node          string `arg:"" help:"Name that has moved. If its former process still runs, reads under the name can go backwards."`
+	Node          string `arg:"" help:"Name that has moved."`
 }
 
-func (c *releaseNameCommand) Run(ctx context.Context) error {
-	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
-		operator.NodeShard = c.Shard
-		return c.Node + " is released, and answers every family within 5 s unless the log's leader changes.", operator.ReleaseName(ctx, c.Node)
-	})
+// Run changes nothing: nobody can confirm that a process has stopped, and its successor does not wait for that.
+func (c *releaseNameCommand) Run() error {
+	_, err := fmt.Printf("%s needs no release, and nothing was changed: a node that has moved answers every family within 15 s of its start.\n", c.Node)
+	return err
 }

@@ -13,13 +13,12 @@ func TestRemoveDeadNodesAndRegion(t *testing.T) {
 	f.expectResult(false, "expected a dead node", "remove-node", "cache-r1-0")
 	f.expectResult(false, `no cache node named "typo"`, "remove-node", "typo")
 	f.expectResult(false, `no cache node in region "r9"`, "remove-region", "r9")
-	f.expectResult(false, "expected one that a former address may still hold", "release-name", "cache-r1-0")
 
 	f.signalProcess("cache-r1-0", syscall.SIGKILL)
 	f.waitForOutput(`(?s)lost 1 cache node.*\ncache-r1-0 `, "status")
 	f.expectResult(false, "expected a dead node", "remove-region", "r1")
 	f.expectResult(true, "cache-r1-0 is removed", "remove-node", "cache-r1-0")
-	f.expectResult(true, "cache-r1-0 is released", "release-name", "cache-r1-0")
+	f.expectResult(true, "cache-r1-0 needs no release", "release-name", "cache-r1-0")
 
 	f.signalProcess("cache-r1-1", syscall.SIGKILL)
 	f.signalProcess("cache-r1-2", syscall.SIGKILL)

@@ -120,7 +120,7 @@ func TestOperatorCommandsOnShards(t *testing.T) {
 	f.expectResult(false, "no cache node named", "remove-node", "cache-r1-2", "--shard=1")
 	f.expectResult(true, "cache-r1-2 is removed", "remove-node", "cache-r1-2")
 	f.expectResult(true, "r1 and its 2 cache nodes are removed", "remove-region", "r1")
-	f.expectResult(true, "cache-r1-1 is released", "release-name", "cache-r1-1", "--shard=1")
+	f.expectResult(true, "cache-r1-1 needs no release", "release-name", "cache-r1-1", "--shard=1")
 }
 
 func TestShardsNeverExceedTheFleetsBudget(t *testing.T) {

@@ -207,6 +207,7 @@ func TestCreateLogReplacesALostLog(t *testing.T) {
 	expectValue(t, processes["cache-r1-0"], "price:%7B1%7D", "before")
 	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/price:%7B1%7D", "after")
 	expectValue(t, processes["cache-r1-0"], "price:%7B1%7D", "after")
+	expectQualifiedName(t, processes["cache-r1-0"].RESPAddr, "price:{1}", "cache-r1-0")
 	up.stopWithSignal(syscall.SIGTERM, "")
 }
 

@@ -131,6 +131,7 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 	if n.log.GetID() != 0 {
 		n.metrics.logGaps.Inc()
 		n.options.Logger.Warn("the log was replaced; discarding all entries", "previous", n.makeOffset(n.log.GetHead()), "head", head)
+		n.env.After(0, n.sendHeartbeat) // The new log needs the earlier leases before it gives a name away.
 	}
 	for index := range n.partitions {
 		p := &n.partitions[index]

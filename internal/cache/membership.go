@@ -59,7 +59,7 @@ func (n *Node) getOwner(region *placement.Region, id keyspace.Partition) *fill.P
 func (n *Node) sendHeartbeat() {
 	m := &n.membership
 	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
-	heartbeat.AliveEpoch = n.lease.GetAliveEpoch(n.log.GetID())
+	heartbeat.AliveEpoch, heartbeat.EarlierLeases = n.lease.GetAliveEpoch(n.log.GetID()), n.lease.SampleEarlierLeases(n.log.GetID())
 	hasMap := m.region != nil && m.mapLogID == n.log.GetID()
 	if hasMap {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
@@ -82,8 +82,9 @@ func (n *Node) sendHeartbeat() {
 	}
 }
 
-// confirmName asks a random witness while the log does not renew the lease.
+// confirmName revokes the former holders' leases, and asks a random witness while the log does not renew this node's.
 func (n *Node) confirmName() {
+	n.lease.SendRevocations()
 	if !n.isStarted || !n.lease.NeedsConfirmation() {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
@@ -36,13 +37,16 @@ func TestNodeWithoutItsNameIsNotReady(t *testing.T) {
 	f.waitUntil(5*time.Second, "the node is ready", func() bool { return node.CheckReady() == nil })
 }
 
-// moveName gives the first node's name to a new process at another address, and
-// cuts the former holder off from the log, so that it never sees that map.
-func (f *testFleet) moveName() (former, successor *testNode) {
+// moveName gives the first node's name to a new process at another address, and cuts the former holder off
+// from the log, so that it never sees that map, and from its successor unless isReachable.
+func (f *testFleet) moveName(isReachable bool) (former, successor *testNode) {
 	own := f.backend.placement.Nodes[0]
 	former = f.nodes[own.Name]
+	isCutOff := func(address rpc.Address) bool {
+		return address == backendAddress || !isReachable && address.HostPort == "moved:1"
+	}
 	f.world.IsBlocked = func(from, to rpc.Address) bool {
-		return from.HostPort == own.RPCAddr && to == backendAddress || from == backendAddress && to.HostPort == own.RPCAddr
+		return from.HostPort == own.RPCAddr && isCutOff(to) || isCutOff(from) && to.HostPort == own.RPCAddr
 	}
 	f.setRPCAddress("moved:1")
 	f.backend.placement.FormerHolders = []placement.FormerHolder{{Name: own.Name, RPCAddr: own.RPCAddr, Epoch: f.backend.placement.Epoch}}
@@ -55,28 +59,98 @@ func TestTwoProcessesNeverAnswerUnderOneName(t *testing.T) {
 		f := startFleet(t, 2)
 		f.write(key)
 		f.run(time.Second)
-		former, successor := f.moveName()
+		// Its witness in the region never learns of the move either.
+		f.nodes["r0-1"].process.Do(func() { f.nodes["r0-1"].log.SetReplicas([]rpc.Address{{Region: "r0", HostPort: "absent"}}) })
+		former, successor := f.moveName(false)
 		// The controller does this once the test fleet's max_stale of one minute has passed.
 		f.backend.env.After(placement.AddClockDrift(time.Minute+placement.FormerHolderMargin), func() {
 			f.setRPCAddress("moved:1")
 			f.backend.placement.FormerHolders = nil
 		})
-		var formerCount, successorCount int
+		var formerCount, successorCount, plainNameCount, overlapCount int
 		for end := f.world.GetElapsed() + timeout; f.world.GetElapsed() < end; f.run(200 * time.Millisecond) {
 			f.write(key)
 			if successor.get(key).wait().Status == frontend.StatusOK {
-				successorCount++
+				if successorCount++; successor.GetIdentity() == former.GetIdentity() {
+					plainNameCount++
+				}
 			}
 			if former.get(key).wait().Status != frontend.StatusOK {
 				continue
 			}
-			if formerCount++; successorCount > 0 {
+			if formerCount++; plainNameCount > 0 || key == priceKey && successorCount > 0 {
 				t.Fatalf("the former holder answered %q after its successor had", key)
 			}
+			overlapCount += min(successorCount, 1)
 		}
 		if formerCount == 0 || successorCount == 0 || !successor.IsReady() {
 			t.Fatalf("%q has %d answers of the former holder and %d of the successor, expected both and a ready successor", key, formerCount, successorCount)
 		}
+		if key == catalogKey && (overlapCount == 0 || plainNameCount == 0) {
+			t.Fatalf("%d answers overlap and %d have the plain name, expected a qualified name during the former lease and the plain one after it", overlapCount, plainNameCount)
+		}
+	}
+}
+
+func TestSuccessorRevokesTheLeaseOfAReachableHolder(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	// A region's only live node needs no witness.
+	f.publishNodes(func(nodes []placement.Node) []placement.Node {
+		nodes[1].IsAlive = false
+		return nodes
+	})
+	former, successor := f.moveName(true)
+	f.waitUntil(15*time.Second, "the successor is ready", successor.IsReady)
+	f.write(catalogKey)
+	f.run(time.Second)
+	successor.get(catalogKey).expectValue(2, false)
+	former.get(catalogKey).expectStatus(frontend.StatusRefused)
+}
+
+func TestRevocationVoidsOnlyItsHoldersEarlierHeads(t *testing.T) {
+	f := startFleet(t, 1)
+	node, logID := f.nodes["r0-0"], f.backend.logID
+	node.process.Do(func() {
+		node.lease.HandleRevocation(&wire.NameRevocation{Holder: wire.NameHolder{Name: "other", RPCAddr: "r0-0"}, LogID: logID})
+		if !node.lease.IsHeld() {
+			t.Error("the revocation of another name ended the lease")
+		}
+		node.lease.HandleRevocation(&wire.NameRevocation{Holder: node.GetMember().GetHolder(), LogID: logID})
+		if node.lease.Renew(logID, node.process.Now().Add(-time.Millisecond)); node.lease.IsHeld() {
+			t.Error("a head query from before the revocation renewed the lease")
+		}
+	})
+	f.waitUntil(time.Second, "the log renews the lease", node.lease.IsHeld)
+}
+
+func TestLongLeaseEndsWithTheBoundInTheMap(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.setRPCAddress("r0-0")
+	f.backend.placement.LongestLease = placement.NameLease + time.Second
+	f.run(time.Second)
+	expectStaleAfterShortLease(f, false, func() {})
+}
+
+func TestNodeOfAReplacementLogReportsEarlierLeasesAndQualifiesItsName(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	f.backend.replaceLog()
+	f.setRPCAddress("r0-0")
+	f.backend.placement.FormerHolders = []placement.FormerHolder{{RPCAddr: "*", Epoch: 1}}
+	countReportedHolders := func() (count int) {
+		for _, consumer := range f.backend.consumers {
+			count += len(consumer.heartbeat.EarlierLeases.Holders)
+		}
+		return count
+	}
+	f.run(time.Second)
+	node := f.nodes["r0-0"]
+	if node.get(catalogKey).expectValue(1, false); node.GetIdentity() != "r0-0@r0-0" || countReportedHolders() != 4 {
+		t.Fatalf("identity is %q with %d reported holders, expected the qualified name and 2 from each node", node.GetIdentity(), countReportedHolders())
+	}
+	f.setRPCAddress("r0-0")
+	f.backend.placement.FormerHolders = nil
+	if f.run(placement.NameLease); node.GetIdentity() != "r0-0" || countReportedHolders() != 0 {
+		t.Fatalf("identity is %q with %d reported holders, expected the plain name and none", node.GetIdentity(), countReportedHolders())
 	}
 }
 

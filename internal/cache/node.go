@@ -137,6 +137,9 @@ func (n *Node) GetPlacement() *placement.Map { return n.placement.Load() }
 // GetMember implements frontend.Node.
 func (n *Node) GetMember() wire.Member { return n.options.Member }
 
+// GetIdentity implements frontend.Node.
+func (n *Node) GetIdentity() string { return n.lease.GetIdentity() }
+
 // IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return n.isReady.Load() }
 
@@ -175,7 +178,7 @@ func (n *Node) startRequest(request *frontend.Request) {
 		n.refuseRequest(request, fill.ReasonWrongShard)
 	case !n.isStarted:
 		n.postponeRequest(request)
-	case n.lease.IsNameInUse(request.Key, request.ReceivedAt):
+	case n.lease.IsNameInUse(request.ReceivedAt):
 		n.refuseRequest(request, fill.ReasonNameInUse)
 	case n.hasFloorOfOtherLog(request):
 		n.refuseRequest(request, fill.ReasonLogReplaced)

@@ -41,6 +41,8 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 		n.handleFetch(conn, message)
 	case *wire.NameQuery:
 		n.lease.HandleQuery(conn, message)
+	case *wire.NameRevocation:
+		n.lease.HandleRevocation(message)
 	case *wire.TransferRequest:
 		n.donor.HandleRequest(conn, message)
 		n.scheduleTick()

@@ -61,7 +61,7 @@ func (n *Node) refuseWaiter(w *fill.Waiter, refusal frontend.Result, lastKnown *
 	case refusal.Code == frontend.RefusalInvalidKey:
 		request.Done(frontend.Result{Status: frontend.StatusInvalid, Reason: refusal.Reason})
 	case lastKnown != nil && lastKnown.AsOf >= w.Required && request.AllowsStale && !request.IsStrict && request.MinVersion == 0 &&
-		n.lease.CanAnswerKey(request.Key) && lastKnown.ValidAt >= n.lease.GetExclusiveAt(request.Key):
+		n.lease.CanAnswerKey(request.Key) && lastKnown.ValidAt >= n.lease.GetExclusiveAt():
 		result := lastKnown.MakeResult(n.log.GetID(), w.ReceivedAt)
 		result.IsStale = true
 		n.metrics.staleReads.Inc()

@@ -132,7 +132,7 @@ func (r *raftDriver) startController() {
 	}
 	r.leadership.controller = placement.NewController(placement.ControllerOptions{
 		PartitionCount: r.storage.PartitionCount, Shard: r.options.Shard, InitialNodes: r.options.InitialNodes, FailureGrace: r.options.FailureGrace,
-		MaxStale: r.options.MaxStale, LockedNodes: r.options.LockedNodes,
+		MaxStale: r.options.MaxStale, LockedNodes: r.options.LockedNodes, IsReplacementLog: r.storage.LogID.IsReplacement(),
 	}, committed, r.env.Now())
 }
 

@@ -11,10 +11,5 @@ func (r *Replica) RemoveNodes(removal *status.Removal) error {
 	if !r.isServingLeader() {
 		return errors.New("this replica is not the log's leader")
 	}
-	if removal.ReleasedName != "" {
-		if err := r.leadership.controller.ReleaseName(removal.ReleasedName); err != nil {
-			return err
-		}
-	}
 	return r.leadership.controller.RemoveNodes(removal.Names)
 }

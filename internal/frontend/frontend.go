@@ -30,6 +30,9 @@ type Node interface {
 	GetPlacement() *placement.Map
 	// GetMember describes this node.
 	GetMember() wire.Member
+	// GetIdentity returns the name under which versions never fall: the member's, or its qualified one.
+	// It changes before any result that needs the change.
+	GetIdentity() string
 	// IsReady reports whether the node has a recent head, a map and connections
 	// to its peers, and has finished loading its disk.
 	IsReady() bool

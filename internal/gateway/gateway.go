@@ -167,9 +167,12 @@ func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []f
 // until it has stopped answering, so no two processes answer under one name (I5).
 func (g *Gateway) GetMember() wire.Member {
 	member := g.options.Member
-	member.Name += "@" + member.RPCAddr
+	member.Name = g.GetIdentity()
 	return member
 }
+
+// GetIdentity implements frontend.Node.
+func (g *Gateway) GetIdentity() string { return g.options.Member.GetQualifiedName() }
 
 // GetPlacement implements frontend.Node. A gateway belongs to no shard.
 func (g *Gateway) GetPlacement() *placement.Map { return nil }

@@ -16,11 +16,12 @@ type LogID uint64
 const (
 	progressTagMask LogID = 0xffff << 48
 	progressTag     LogID = 0xe57e << 48
+	replacementBit  LogID = 1 << 47
 )
 
 // NewLogID makes the ID of a fleet's only log from random bits.
 func NewLogID(random uint64, needsProgress bool) LogID {
-	id := LogID(random | 1)
+	id := LogID(random|1) &^ replacementBit
 	switch {
 	case needsProgress:
 		return id&^progressTagMask | progressTag
@@ -35,6 +36,12 @@ func NewLogID(random uint64, needsProgress bool) LogID {
 // so that a head must cover the origin's progress (I4). It is part of the ID, so
 // that no replica's configuration or lost disk can omit the rule.
 func (id LogID) NeedsProgress() bool { return id&progressTagMask == progressTag }
+
+// AsReplacement turns an ID from NewLogID into that of a log that succeeds another.
+func (id LogID) AsReplacement() LogID { return id | replacementBit }
+
+// IsReplacement reports whether an earlier log may have granted name leases. In an ID of an earlier release it is random.
+func (id LogID) IsReplacement() bool { return id&replacementBit != 0 }
 
 // The ID of a fleet's only log is odd. Any other is even, and its next bits hold its Shard.
 const shardMask LogID = 1<<(1+2*shardIndexBits) - 1

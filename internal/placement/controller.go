@@ -46,6 +46,8 @@ type ControllerOptions struct {
 	// LockedNodes are the RPC addresses of nodes that lock one data directory per name.
 	// A heartbeat from one shows that the former holders at the others have exited.
 	LockedNodes []string
+	// IsReplacementLog means that processes may hold leases of an earlier log.
+	IsReplacementLog bool
 }
 
 // Controller turns heartbeats into maps. It does no I/O, and equal inputs give
@@ -57,6 +59,7 @@ type Controller struct {
 	regions []*regionState // sorted by name
 
 	formerHolders []*formerHolder
+	longestLease  time.Duration
 	// departedAliveEpoch is at or past the last map that listed as alive an address which no member has any more.
 	departedAliveEpoch uint64
 
@@ -104,9 +107,17 @@ type member struct {
 func NewController(options ControllerOptions, committed *Map, now clock.Instant) *Controller {
 	options.FailureGrace = cmp.Or(options.FailureGrace, DefaultFailureGrace)
 	c := &Controller{options: options, members: map[string]*member{}, publishedAt: clock.Never, tickedAt: now, listeningSince: now}
-	if committed == nil {
-		return c
+	if committed != nil {
+		c.restoreMap(committed, now)
+	} else if options.IsReplacementLog {
+		c.appendFormerHolder(wire.NameHolder{RPCAddr: unknownAddress})
 	}
+	c.raiseLongestLease(max(NameLease, options.MaxStale))
+	return c
+}
+
+func (c *Controller) restoreMap(committed *Map, now clock.Instant) {
+	c.longestLease = committed.LongestLease
 	c.epoch, c.options.PartitionCount = committed.Epoch, committed.PartitionCount
 	members := make([]*member, len(committed.Nodes))
 	for index, node := range committed.Nodes {
@@ -115,12 +126,11 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 	c.departedAliveEpoch = committed.Epoch - 1
 	c.recordUnwitnessedNodes(committed)
 	for _, holder := range committed.FormerHolders {
-		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now, lease: c.getLongestLease()})
+		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now})
 	}
 	for _, assignment := range committed.Regions {
-		c.ensureRegion(assignment.Name).restoreAssignment(assignment, options.Shard, members, now)
+		c.ensureRegion(assignment.Name).restoreAssignment(assignment, c.options.Shard, members, now)
 	}
-	return c
 }
 
 // HandleHeartbeat records a node's heartbeat. It does not retain heartbeat.
@@ -128,6 +138,7 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
 	c.recordWitness(now, heartbeat)
+	c.recordEarlierLeases(&heartbeat.EarlierLeases)
 	if heartbeat.IsStopping {
 		c.recordStop(heartbeat)
 	}
@@ -278,7 +289,7 @@ func (c *Controller) removeMember(m *member) {
 }
 
 func (c *Controller) buildMap() *Map {
-	built := &Map{Epoch: c.epoch, PartitionCount: c.options.PartitionCount, Shard: c.options.Shard, Nodes: make([]Node, 0, len(c.members))}
+	built := &Map{Epoch: c.epoch, PartitionCount: c.options.PartitionCount, Shard: c.options.Shard, LongestLease: c.longestLease, Nodes: make([]Node, 0, len(c.members))}
 	for _, region := range c.regions {
 		for _, m := range region.members {
 			m.index = NodeIndex(len(built.Nodes))

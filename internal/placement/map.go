@@ -5,6 +5,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -44,6 +45,8 @@ type Map struct {
 	Regions []Region
 	// FormerHolders lists the addresses that may still answer under a name that they have lost.
 	FormerHolders []FormerHolder
+	// LongestLease bounds every name lease that the log has granted, and never falls. An earlier release leaves it 0.
+	LongestLease time.Duration
 }
 
 // FindRegion returns the region with this name, or nil.
@@ -79,7 +82,7 @@ func (m *Map) Code(c *wire.Codec) {
 			m.checkAssignment(c, region.Successors)
 		}
 	})
-	wire.TrailingSlice(c, &m.FormerHolders, codeFormerHolder)
+	m.codeLeases(c)
 }
 
 // codeRange packs the shard above the partition count, so the only shard of a fleet takes no bytes.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +16,8 @@ const (
 	// FormerHolderMargin is the least time between a former holder's last answer
 	// and the first map without it. It exceeds the age of any fresh answer.
 	FormerHolderMargin = 4 * time.Second
+	// unknownAddress, without a name, is the FormerHolder that stands for all holders under a replaced log.
+	unknownAddress = "*"
 )
 
 // AddClockDrift returns a duration that outlasts lease on another machine's clock.
@@ -36,6 +37,46 @@ func codeFormerHolder(c *wire.Codec, holder *FormerHolder) {
 	wire.Int(c, &holder.Epoch)
 }
 
+// codeLeases stores LongestLease as a last FormerHolder without a name or an address. Earlier
+// releases reject a further field, but pass such an element on, because they never reach its epoch.
+func (m *Map) codeLeases(c *wire.Codec) {
+	holders := m.FormerHolders
+	if !c.IsDecoding() && m.LongestLease != 0 {
+		holders = append(slices.Clip(holders), FormerHolder{Epoch: uint64(m.LongestLease)})
+	}
+	if wire.TrailingSlice(c, &holders, codeFormerHolder); !c.IsDecoding() {
+		return
+	}
+	m.FormerHolders, m.LongestLease = nil, 0
+	for _, holder := range holders {
+		if holder.Name == "" && holder.RPCAddr == "" {
+			m.LongestLease = time.Duration(holder.Epoch)
+		} else {
+			m.FormerHolders = append(m.FormerHolders, holder)
+		}
+	}
+}
+
+// HasUnknownHolders reports whether a process at any address may answer under any name, with a lease of a replaced log.
+func (m *Map) HasUnknownHolders() bool {
+	return slices.ContainsFunc(m.FormerHolders, FormerHolder.isUnknown)
+}
+
+func (h FormerHolder) isUnknown() bool { return h.Name == "" && h.RPCAddr == unknownAddress }
+
+// ListHolders returns the address of each node and of each known former holder.
+func (m *Map) ListHolders() (holders []wire.NameHolder) {
+	for _, node := range m.Nodes {
+		holders = append(holders, node.GetHolder())
+	}
+	for _, holder := range m.FormerHolders {
+		if !holder.isUnknown() {
+			holders = append(holders, wire.NameHolder{Name: holder.Name, RPCAddr: holder.RPCAddr})
+		}
+	}
+	return holders
+}
+
 // FindHandover returns the epoch in which the last former holder of own's name at
 // another address lost it, or 0 if there is none.
 func (m *Map) FindHandover(own wire.Member) (epoch uint64) {
@@ -52,8 +93,8 @@ type formerHolder struct {
 	FormerHolder
 	// committedAt is clock.Never until the map of Epoch is known to be committed.
 	committedAt clock.Instant
-	// lease is how long the process may answer from committedAt.
-	lease time.Duration
+	// hasShortLease means that the process may answer for NameLease from committedAt, instead of the longest lease.
+	hasShortLease bool
 	// witnesses holds the RPC addresses that may still confirm its name.
 	witnesses map[string]bool
 }
@@ -68,30 +109,59 @@ func (c *Controller) HandleCommit(now clock.Instant, epoch uint64) {
 		if holder.committedAt == clock.Never {
 			holder.committedAt = now
 		}
-		isExpired := now.Sub(holder.committedAt) > AddClockDrift(holder.lease+FormerHolderMargin)
+		lease := c.longestLease
+		if holder.hasShortLease {
+			lease = NameLease
+		}
+		isExpired := now.Sub(holder.committedAt) > AddClockDrift(lease+FormerHolderMargin)
 		c.hasChanges = c.hasChanges || isExpired
 		return isExpired
 	})
 }
 
+func (c *Controller) appendFormerHolder(holder wire.NameHolder) *formerHolder {
+	added := &formerHolder{FormerHolder: FormerHolder{Name: holder.Name, RPCAddr: holder.RPCAddr, Epoch: c.epoch + 1}, committedAt: clock.Never}
+	c.formerHolders, c.hasChanges = append(c.formerHolders, added), true
+	return added
+}
+
 func (c *Controller) addFormerHolder(m *member) {
-	lease := c.getLongestLease()
-	if m.hasStopped {
-		lease = NameLease
-	}
-	c.formerHolders = append(c.formerHolders, &formerHolder{
-		FormerHolder: FormerHolder{Name: m.Name, RPCAddr: m.RPCAddr, Epoch: c.epoch + 1}, committedAt: clock.Never, lease: lease,
-		witnesses: c.listWitnesses(m),
+	holder := c.appendFormerHolder(m.GetHolder())
+	holder.hasShortLease, holder.witnesses = m.hasStopped, c.listWitnesses(m)
+}
+
+// removeFormerHolder forgets the former holders that returned excludes.
+func (c *Controller) removeFormerHolder(returned wire.Member) {
+	c.formerHolders = slices.DeleteFunc(c.formerHolders, func(holder *formerHolder) bool {
+		return holder.Name == returned.Name && c.areAddressesExclusive(holder.RPCAddr, returned.RPCAddr)
 	})
 }
 
-// removeFormerHolder forgets an address that has its name again, and the locked former holders of a locked node's name.
-func (c *Controller) removeFormerHolder(returned wire.Member) {
-	isLocked := slices.Contains(c.options.LockedNodes, returned.RPCAddr)
-	c.formerHolders = slices.DeleteFunc(c.formerHolders, func(holder *formerHolder) bool {
-		sharesLock := isLocked && slices.Contains(c.options.LockedNodes, holder.RPCAddr)
-		return holder.Name == returned.Name && (sharesLock || holder.RPCAddr == returned.RPCAddr)
-	})
+// areAddressesExclusive reports whether a port or a lock keeps processes with one name from running at both.
+func (c *Controller) areAddressesExclusive(first, second string) bool {
+	return first == second || slices.Contains(c.options.LockedNodes, first) && slices.Contains(c.options.LockedNodes, second)
+}
+
+// raiseLongestLease never lowers it, because a lease may outlast the configuration that granted it.
+func (c *Controller) raiseLongestLease(lease time.Duration) {
+	if lease > c.longestLease {
+		c.longestLease, c.hasChanges = lease, true
+	}
+}
+
+// recordEarlierLeases lists the holders under a replaced log, for as long as their leases may last.
+func (c *Controller) recordEarlierLeases(earlier *wire.EarlierLeases) {
+	if len(earlier.Holders) == 0 || !slices.ContainsFunc(c.formerHolders, (*formerHolder).isUnknown) {
+		return
+	}
+	c.raiseLongestLease(earlier.LongestLease)
+	for _, holder := range earlier.Holders {
+		m := c.members[holder.Name]
+		isListed := slices.ContainsFunc(c.formerHolders, func(other *formerHolder) bool { return other.Name == holder.Name && other.RPCAddr == holder.RPCAddr })
+		if holder.Name != "" && !isListed && (m == nil || !c.areAddressesExclusive(holder.RPCAddr, m.RPCAddr)) {
+			c.appendFormerHolder(holder)
+		}
+	}
 }
 
 // recordStop shortens a stopping process's lease to NameLease. Its heartbeat counts
@@ -104,12 +174,10 @@ func (c *Controller) recordStop(heartbeat *wire.Heartbeat) {
 	}
 	for _, holder := range c.formerHolders {
 		if holder.Name == sender.Name && holder.RPCAddr == sender.RPCAddr && heartbeat.MapEpoch >= holder.Epoch {
-			holder.lease = min(holder.lease, NameLease)
+			holder.hasShortLease = true
 		}
 	}
 }
-
-func (c *Controller) getLongestLease() time.Duration { return max(NameLease, c.options.MaxStale) }
 
 func (m *member) recordLock(now clock.Instant, lock wire.DirectoryLock) {
 	if m.hasReported && lock.ID != m.lock.ID {
@@ -124,18 +192,6 @@ func (m *member) recordLock(now clock.Instant, lock wire.DirectoryLock) {
 // hasPassedLock reports whether the sender of next has acquired the lock that every
 // process at m's address held. All of them have then exited, and their leases are void.
 func (c *Controller) hasPassedLock(now clock.Instant, m *member, next wire.DirectoryLock) bool {
-	isOnlyLock := now.Sub(m.lockChangedAt) > AddClockDrift(c.getLongestLease()+FormerHolderMargin)
+	isOnlyLock := now.Sub(m.lockChangedAt) > AddClockDrift(c.longestLease+FormerHolderMargin)
 	return isOnlyLock && next.ID != 0 && next.ID == m.lock.ID && next.AcquiredAt > m.lock.AcquiredAt
-}
-
-// ReleaseName ends the leases of name's former holders, which the operator has stopped.
-func (c *Controller) ReleaseName(name string) error {
-	err := fmt.Errorf("name is %q, expected one that a former address may still hold", name)
-	for _, holder := range c.formerHolders {
-		if holder.Name == name {
-			holder.committedAt, holder.lease = clock.Never, 0
-			err = nil
-		}
-	}
-	return err
 }

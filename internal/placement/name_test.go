@@ -99,3 +99,47 @@ func TestLockedNodeWaitsOnlyForAnUnlockedFormerHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseOutlastsALeaderWithALowerMaxStale(t *testing.T) {
+	for _, movesFirst := range []bool{true, false} {
+		f := startTestFleet(t, 1)
+		node := f.nodes[0]
+		if movesFirst {
+			node.RPCAddr = "moved"
+			f.run(2 * heartbeatTimeout)
+		}
+		f.options.MaxStale = 5 * time.Second
+		f.changeLeader()
+		node.RPCAddr = "moved"
+		if f.run(testMaxStale); f.current.FindHandover(node.Member) == 0 || f.current.LongestLease != testMaxStale {
+			t.Fatalf("map = %+v before the end of the granted lease, expected the former holder and that lease", f.current)
+		}
+		if f.run(testMaxStale / 4); len(f.current.FormerHolders) > 0 {
+			t.Fatalf("former holders = %+v after the lease, expected none", f.current.FormerHolders)
+		}
+	}
+}
+
+func TestReplacementLogWaitsOutTheEarlierLeases(t *testing.T) {
+	f := newTestFleet(t, 256, 2)
+	f.options.IsReplacementLog, f.options.MaxStale = true, time.Minute
+	f.changeLeader()
+	kept, moved := f.addNodes("r0", 1), f.addNodes("r0", 1)
+	report := &wire.Heartbeat{Member: kept.Member, EarlierLeases: wire.EarlierLeases{
+		Holders: []wire.NameHolder{kept.GetHolder(), {Name: moved.Name, RPCAddr: "former"}}, LongestLease: testMaxStale,
+	}}
+	for range 2 {
+		f.controller.HandleHeartbeat(f.now, report)
+		f.run(time.Second)
+	}
+	f.changeLeader()
+	f.run(testMaxStale)
+	if !f.current.HasUnknownHolders() || f.current.FindHandover(moved.Member) == 0 || len(f.current.FormerHolders) != 2 {
+		t.Fatalf("former holders = %+v, expected the unknown ones and the moved node's", f.current.FormerHolders)
+	}
+	f.run(testMaxStale / 4)
+	f.controller.HandleHeartbeat(f.now, report)
+	if f.run(time.Second); len(f.current.FormerHolders) > 0 {
+		t.Fatalf("former holders = %+v after the lease, expected none", f.current.FormerHolders)
+	}
+}

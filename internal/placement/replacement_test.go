@@ -139,26 +139,3 @@ func TestOnlyLaterHolderOfSameLockSkipsHandover(t *testing.T) {
 		}
 	}
 }
-
-func TestReleasedNameWaitsOnlyForMargin(t *testing.T) {
-	f := startTestFleet(t, 1)
-	node := f.nodes[0]
-	if err := f.controller.ReleaseName(node.Name); err == nil {
-		t.Fatal("ReleaseName accepted a name without a former holder")
-	}
-	node.RPCAddr = "moved"
-	f.run(2 * heartbeatTimeout)
-	f.changeLeader()
-	f.run(testMaxStale)
-	if err := f.controller.ReleaseName(node.Name); err != nil {
-		t.Fatal(err)
-	}
-	f.run(FormerHolderMargin)
-	if f.current.FindHandover(node.Member) == 0 {
-		t.Fatal("the handover ended within FormerHolderMargin of the release")
-	}
-	f.run(time.Second)
-	if f.current.FindHandover(node.Member) != 0 {
-		t.Fatal("the handover continues after the release")
-	}
-}

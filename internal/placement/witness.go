@@ -52,8 +52,8 @@ func (c *Controller) recordWitness(now clock.Instant, heartbeat *wire.Heartbeat)
 			continue
 		}
 		delete(holder.witnesses, heartbeat.Member.RPCAddr)
-		if len(holder.witnesses) == 0 && holder.lease > NameLease {
-			holder.committedAt, holder.lease = now, NameLease
+		if len(holder.witnesses) == 0 && !holder.hasShortLease {
+			holder.committedAt, holder.hasShortLease = now, true
 		}
 	}
 }

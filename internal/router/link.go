@@ -157,7 +157,7 @@ func (r *Router) handleHello(l *link, hello *native.Hello) error {
 	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
 		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
 	}
-	if r.requiresName(l) && hello.Member.Name != l.member.Name {
+	if r.requiresName(l) && hello.Member.Name != l.member.Name && hello.Member.Name != l.member.GetQualifiedName() {
 		return fmt.Errorf("the process at %s is %q, expected %q", l.member.RESPAddr, hello.Member.Name, l.member.Name)
 	}
 	l.peer, l.connectError, l.servesOtherShard = &hello.Member, nil, false

@@ -35,19 +35,6 @@ func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount i
 	return len(nodes), o.removeNodes(ctx, nodes)
 }
 
-// ReleaseName tells the log that no process runs under name at a former address.
-func (o *Operator) ReleaseName(ctx context.Context, name string) (err error) {
-	var node status.Member
-	if o.NodeShard != nil {
-		node.Shard = *o.NodeShard
-	} else if o.countShards() > 1 {
-		if _, node, err = o.locateNode(ctx, name); err != nil {
-			return fmt.Errorf("%w; a node that was removed needs --shard", err)
-		}
-	}
-	return o.sendRemoval(ctx, node.Shard, status.Removal{ReleasedName: name})
-}
-
 // removeNodes removes none of the nodes unless all are dead.
 func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error {
 	isRunning := func(process *status.Process) bool {

@@ -36,11 +36,14 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 			return keyspace.Offset{}, err
 		}
 	}
-	return bindNewLog(fleet, originDirectory, dataRoot)
+	return bindNewLog(fleet, drawLogID(fleet).AsReplacement(), originDirectory, dataRoot)
 }
 
-func bindNewLog(fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
-	logID := keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil).WithShard(fleet.GetShard())
+func drawLogID(fleet *config.Fleet) keyspace.LogID {
+	return keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil).WithShard(fleet.GetShard())
+}
+
+func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, dataRoot string) (keyspace.Offset, error) {
 	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)

@@ -66,5 +66,5 @@ func createShardData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, err
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("create the origin: %w", err)
 	}
-	return bindNewLog(fleet, originDirectory, dataRoot)
+	return bindNewLog(fleet, drawLogID(fleet), originDirectory, dataRoot)
 }

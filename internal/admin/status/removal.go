@@ -6,6 +6,4 @@ const RemovalPath = "/v1/node-removals"
 // Removal removes dead cache nodes from the placement map.
 type Removal struct {
 	Names []string `json:"names"`
-	// ReleasedName, unless empty, is a name under which no process runs at a former address.
-	ReleasedName string `json:"released_name"`
 }

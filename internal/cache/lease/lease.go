@@ -2,9 +2,9 @@
 package lease
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +15,6 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-)
-
-const (
-
-	// notYetExclusive is past every instant, with room for adding a duration.
-	notYetExclusive clock.Instant = math.MaxInt64 / 2
 )
 
 var (
@@ -38,7 +32,8 @@ type Options struct {
 // Lease keeps two processes from answering under one name (I5). A replica
 // sends its map before a head, so a head shows that the node still had its name
 // when it sent the query. The node answers only for a lease from then, and a node
-// that takes over a name waits until the lease of the former holder has ended.
+// that takes over a name waits for NameLease, and revokes the former holder's lease.
+// For as long as the map lists that holder, the node answers under its qualified name.
 type Lease struct {
 	env        rpc.Env
 	options    Options
@@ -53,18 +48,24 @@ type Lease struct {
 	// listedAt and aliveAt are the latest instants as of which the map listed this node, and as alive.
 	listedAt, aliveAt clock.Instant
 	witnesses         witnesses
+	// longestLease is that of the last map that listed this node, or 0 if it gave none.
+	longestLease time.Duration
+	revocations  revocations
+	earlierLog   earlierLog
 
+	// isQualified is set while a process at another address may hold a lease of the name.
+	isQualified atomic.Bool
 	// The remaining fields are clock.Instant values that the hit path reads. hitsEndAt
 	// is the end of the lease, or clock.Never once the node has learned anything later.
 	hitsEndAt atomic.Int64
-	// No other process has answered under the name since exclusiveAt or, for the
-	// families that allow marked-stale replies, since staleExclusiveAt, which is no earlier.
-	exclusiveAt, staleExclusiveAt atomic.Int64
+	// No other process has answered under this one's identity since exclusiveAt.
+	exclusiveAt atomic.Int64
 }
 
 // New returns a lease that is not yet held. Its methods run in the turns of env, unless they say otherwise.
 func New(env rpc.Env, options Options) *Lease {
 	l := &Lease{env: env, options: options, listedAt: clock.Never, aliveAt: clock.Never, latestMap: new(placement.Map), witnesses: witnesses{confirmedAt: clock.Never}}
+	l.revocations.receivedAt, l.revocations.group = clock.Never, rpc.NewLinkGroup(env)
 	l.hitsEndAt.Store(int64(clock.Never))
 	return l
 }
@@ -80,34 +81,47 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 	}
 	hasKeptName := l.isListed && logID == l.mapLogID && next.Epoch == l.latestMap.Epoch+1
 	index := next.FindNode(own.Name)
+	if logID != l.mapLogID {
+		l.earlierLog = earlierLog{lastMap: l.latestMap, reportsEndAt: now.Add(placement.NameLease)}
+	}
 	l.mapLogID, l.latestMap = logID, next
 	l.isListed = index != placement.NoNode && next.Nodes[index].RPCAddr == own.RPCAddr
 	l.isAlive = l.isListed && next.Nodes[index].IsAlive
 	if l.isAlive {
 		l.witnesses.aliveMap, l.witnesses.logID, l.witnesses.areNeeded = next, logID, next.NeedsWitness(own)
 	}
+	l.connectFormerHolders()
 	if !l.isListed {
 		return
 	}
-	switch epoch := next.FindHandover(own); {
+	epoch := next.FindHandover(own)
+	isQualified := epoch != 0 || next.HasUnknownHolders()
+	switch {
 	case epoch != 0 && epoch != l.handoverEpoch:
-		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended, which takes up to max_stale for the families that have one")
-		l.handoverEpoch = epoch
-		l.staleExclusiveAt.Store(int64(notYetExclusive))
+		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended")
 		l.exclusiveAt.Store(int64(now.Add(placement.AddClockDrift(placement.NameLease))))
-	case epoch == 0 && (l.handoverEpoch != 0 || !l.IsHeld() && !hasKeptName):
+	case epoch == 0 && (l.handoverEpoch != 0 || l.isQualified.Load() && !isQualified || !l.IsHeld() && !hasKeptName):
 		// Without a lease, the maps that the node has missed may hold a whole handover.
-		exclusiveAt := int64(now.Add(-placement.FormerHolderMargin))
-		l.handoverEpoch = 0
-		l.exclusiveAt.Store(exclusiveAt)
-		l.staleExclusiveAt.Store(exclusiveAt)
+		l.exclusiveAt.Store(int64(now.Add(-placement.FormerHolderMargin)))
 	}
+	l.handoverEpoch, l.longestLease = epoch, next.LongestLease
+	if l.isQualified.Swap(isQualified) != isQualified {
+		l.options.Logger.Info("the node's identity in replies changed", "identity", l.GetIdentity())
+	}
+}
+
+// GetIdentity returns the name under which the node's versions never fall. It may run outside the turns.
+func (l *Lease) GetIdentity() string {
+	if l.isQualified.Load() {
+		return l.options.Member.GetQualifiedName()
+	}
+	return l.options.Member.Name
 }
 
 // Renew extends the lease with the reply to a head query that was sent at sentAt, from
 // a replica that sends each map before a head.
 func (l *Lease) Renew(logID keyspace.LogID, sentAt clock.Instant) {
-	if !l.isListed || l.mapLogID != logID {
+	if !l.isListed || l.mapLogID != logID || sentAt <= l.revocations.receivedAt {
 		return
 	}
 	l.listedAt = max(l.listedAt, sentAt)
@@ -124,13 +138,18 @@ func (l *Lease) IsHeld() bool { return l.env.Now().Sub(l.listedAt) < placement.N
 
 // CanAnswerKey reports whether the lease allows a reply that carries a version of key.
 func (l *Lease) CanAnswerKey(key []byte) bool {
-	return l.IsHeld() || !l.isDraining && l.isWitnessedWithin(placement.NameLease) && l.env.Now().Sub(l.aliveAt) < l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))]
+	return l.IsHeld() || !l.isDraining && l.isWitnessedWithin(placement.NameLease) && l.isLongLeaseHeld(l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))])
+}
+
+// isLongLeaseHeld applies the log's bound too, for which alone the controller waits.
+func (l *Lease) isLongLeaseHeld(maxStale time.Duration) bool {
+	return l.env.Now().Sub(l.aliveAt) < min(maxStale, cmp.Or(l.longestLease, maxStale))
 }
 
 // CanAnswerAnyFamilyStale reports whether the lease of a family with marked-stale replies continues.
 func (l *Lease) CanAnswerAnyFamilyStale() bool {
 	for _, maxStale := range l.options.MaxStaleByFamily {
-		if l.env.Now().Sub(l.aliveAt) < maxStale {
+		if l.isLongLeaseHeld(maxStale) {
 			return l.isWitnessedWithin(placement.NameLease)
 		}
 	}
@@ -145,19 +164,14 @@ func (l *Lease) CloseExpiredHits() {
 	}
 }
 
-// GetExclusiveAt returns the instant since which no other process has answered key
-// under this name. A version that was current since then is at or past all that it
+// GetExclusiveAt returns the instant since which no other process has answered under
+// this one's identity. A version that was current since then is at or past all that it
 // returned. It may run outside the turns.
-func (l *Lease) GetExclusiveAt(key []byte) clock.Instant {
-	if _, allowsStale := l.options.MaxStaleByFamily[string(keyspace.GetFamily(key))]; allowsStale {
-		return clock.Instant(l.staleExclusiveAt.Load())
-	}
-	return clock.Instant(l.exclusiveAt.Load())
-}
+func (l *Lease) GetExclusiveAt() clock.Instant { return clock.Instant(l.exclusiveAt.Load()) }
 
 // IsNameInUse reports whether a fresh answer to a request could predate a former holder's last one.
-func (l *Lease) IsNameInUse(key []byte, receivedAt clock.Instant) bool {
-	return freshness.IsFresh(clock.Instant(l.staleExclusiveAt.Load()), receivedAt) && freshness.IsFresh(l.GetExclusiveAt(key), receivedAt)
+func (l *Lease) IsNameInUse(receivedAt clock.Instant) bool {
+	return freshness.IsFresh(l.GetExclusiveAt(), receivedAt)
 }
 
 // Check returns why the node may answer no key under its name, or nil.
@@ -165,7 +179,7 @@ func (l *Lease) Check() error {
 	switch {
 	case !l.IsHeld():
 		return errNameUnconfirmed
-	case freshness.IsFresh(clock.Instant(l.exclusiveAt.Load()), l.env.Now()):
+	case l.IsNameInUse(l.env.Now()):
 		return errNameInUse
 	default:
 		return nil
@@ -174,13 +188,12 @@ func (l *Lease) Check() error {
 
 // DiscardUnleasedHits clears the results that the lease does not cover, and
 // returns their count. It follows the reads of the entries, outside the turns.
-func (l *Lease) DiscardUnleasedHits(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) (discardedCount int) {
-	isExpired := receivedAt >= clock.Instant(l.hitsEndAt.Load())
-	if !isExpired && !freshness.IsFresh(clock.Instant(l.staleExclusiveAt.Load()), receivedAt) {
+func (l *Lease) DiscardUnleasedHits(receivedAt clock.Instant, results []frontend.Result) (discardedCount int) {
+	if receivedAt < clock.Instant(l.hitsEndAt.Load()) && !l.IsNameInUse(receivedAt) {
 		return 0
 	}
 	for index := range results {
-		if results[index].Status == frontend.StatusOK && (isExpired || l.IsNameInUse(keys[index], receivedAt)) {
+		if results[index].Status == frontend.StatusOK {
 			results[index] = frontend.Result{}
 			discardedCount++
 		}

@@ -13,6 +13,7 @@ const (
 	typeTransferChunk
 	typeNameQuery
 	typeNameConfirmation
+	typeNameRevocation
 )
 
 func newCacheMessage(messageType Type) Message {
@@ -29,6 +30,8 @@ func newCacheMessage(messageType Type) Message {
 		return new(NameQuery)
 	case typeNameConfirmation:
 		return new(NameConfirmation)
+	case typeNameRevocation:
+		return new(NameRevocation)
 	default:
 		return nil
 	}

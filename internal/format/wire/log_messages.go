@@ -198,6 +198,8 @@ type Heartbeat struct {
 	Lock DirectoryLock
 	// AliveEpoch, also from Version2, is that of the node's last map that listed it as alive, or 0.
 	AliveEpoch uint64
+	// EarlierLeases is sent from Version3.
+	EarlierLeases EarlierLeases
 }
 
 // Type implements Message.
@@ -214,6 +216,9 @@ func (m *Heartbeat) Code(c *Codec) {
 		Int(c, &m.Lock.ID)
 		Int(c, &m.Lock.AcquiredAt)
 		Int(c, &m.AliveEpoch)
+	}
+	if c.HasFieldsOf(Version3) {
+		m.EarlierLeases.Code(c)
 	}
 }
 

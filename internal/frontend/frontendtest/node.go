@@ -5,6 +5,7 @@ package frontendtest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -39,6 +40,7 @@ type Counts struct {
 type Node struct {
 	mutex       sync.Mutex
 	member      wire.Member
+	identity    string
 	placement   *placement.Map
 	isReady     bool
 	warming     frontend.PartitionSet
@@ -95,6 +97,12 @@ func (n *Node) GetPlacement() *placement.Map { return get(n, &n.placement) }
 
 // GetMember implements frontend.Node.
 func (n *Node) GetMember() wire.Member { return get(n, &n.member) }
+
+// SetIdentity sets the result of GetIdentity, which is otherwise the member's name.
+func (n *Node) SetIdentity(identity string) { set(n, &n.identity, identity) }
+
+// GetIdentity implements frontend.Node.
+func (n *Node) GetIdentity() string { return cmp.Or(get(n, &n.identity), n.GetMember().Name) }
 
 // IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return get(n, &n.isReady) }

@@ -318,7 +318,7 @@ func (in *input) sendPlacement(placementMap *placement.Map) error {
 	default:
 		// Applications are upgraded after the fleet, and earlier clients reject FormerHolders.
 		routes := *placementMap
-		routes.FormerHolders = nil
+		routes.FormerHolders, routes.LongestLease = nil, 0
 		in.output.addFrame(TypeMap, &routes, in.now)
 	}
 	return nil

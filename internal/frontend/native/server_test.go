@@ -135,12 +135,12 @@ func newRead(id uint64, key string) Request { return Request{ID: id, Key: []byte
 // A client that predates Map.FormerHolders rejects a map with that field.
 func TestMapForClientsOmitsFormerHolders(t *testing.T) {
 	node := newFakeNode()
-	node.SetPlacement(&placement.Map{Epoch: 7, PartitionCount: 1, FormerHolders: []placement.FormerHolder{{Name: "n1", RPCAddr: "host:1", Epoch: 7}}})
+	node.SetPlacement(&placement.Map{Epoch: 7, PartitionCount: 1, LongestLease: time.Minute, FormerHolders: []placement.FormerHolder{{Name: "n1", RPCAddr: "host:1", Epoch: 7}}})
 	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
 	client.send(AppendFrame(nil, TypeMapQuery, nil))
 	var received placement.Map
 	requireNoError(t, client.frames.ReadMessage(TypeMap, &received))
-	if received.Epoch != 7 || received.FormerHolders != nil || len(node.GetPlacement().FormerHolders) != 1 {
+	if received.Epoch != 7 || received.FormerHolders != nil || received.LongestLease != 0 || len(node.GetPlacement().FormerHolders) != 1 {
 		t.Fatalf("received %+v of the node's %+v, expected former holders only on the node", received, node.GetPlacement())
 	}
 }

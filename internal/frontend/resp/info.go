@@ -23,7 +23,7 @@ func (c *connection) handleInfo(arguments [][]byte) []byte {
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\ntls_buffer_bytes:%d\n",
-			removeLineBreaks(member.Name), removeLineBreaks(member.Region), isReady,
+			removeLineBreaks(server.options.Node.GetIdentity()), removeLineBreaks(member.Region), isReady,
 			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes(), server.options.Budget.GetTLSBytes())},
 	}
 	isRequested := func(name string) bool {

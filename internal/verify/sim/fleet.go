@@ -173,6 +173,10 @@ func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 // createLog binds the stopped origin to a new log on the stopped replicas.
 func (f *fleet) createLog(s *shard) {
 	logID := keyspace.NewLogID(f.random.Uint64(), false).WithShard(s.Shard)
+	if s.hasLog {
+		logID = logID.AsReplacement()
+	}
+	s.hasLog = true
 	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
 	requireNoError(err)
 	for _, m := range s.replicas {

@@ -19,6 +19,7 @@ type shard struct {
 	replicas, admissions, caches []*machine
 	// truncatedFamily, unless nil, is truncated by the origin's next commit.
 	truncatedFamily *string
+	hasLog          bool
 }
 
 func (s *shard) listMachines() []*machine {
