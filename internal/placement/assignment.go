@@ -78,7 +78,7 @@ func (r *regionState) restoreAssignment(assignment Region, shard keyspace.Shard,
 			r.successors[partition] = members[successor]
 		}
 	}
-	// A map has no join times, but a node that is below its share has not finished joining.
+	// The map of an earlier release lists no added nodes, but a node that is below its share has not finished joining.
 	for _, m := range r.members {
 		if m.ownedCount < len(r.order)/len(r.members) {
 			m.addedAt = now
@@ -170,9 +170,17 @@ func (r *regionState) computeQuotas() {
 	slices.SortStableFunc(staying, func(first, second *member) int {
 		return cmp.Or(comparePlannedCounts(second, first), cmp.Compare(second.ownedCount, first.ownedCount))
 	})
+	partitionCount := len(r.order)
+	for rank, m := range slices.Backward(staying) {
+		// A dead member cannot grow, so the others share what it lacks.
+		if !m.IsAlive && m.plannedCount <= partitionCount/len(staying) {
+			m.quota, partitionCount = m.plannedCount, partitionCount-m.plannedCount
+			staying = slices.Delete(staying, rank, rank+1)
+		}
+	}
 	for rank, m := range staying {
-		m.quota = len(r.order) / len(staying)
-		if rank < len(r.order)%len(staying) {
+		m.quota = partitionCount / len(staying)
+		if rank < partitionCount%len(staying) {
 			m.quota++
 		}
 	}

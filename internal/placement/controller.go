@@ -81,7 +81,7 @@ type member struct {
 	// aliveAt is the time of the last heartbeat that was not from a stopping process.
 	aliveAt clock.Instant
 	// addedAt is when the node enlarged an assigned region. It is clock.Never for
-	// the region's first nodes, and once the node has replaced a dead one.
+	// the region's first nodes, once the node has replaced a dead one, and after replacementWindow.
 	addedAt clock.Instant
 	// lock is that of the process at this address. Before lockChangedAt, one there had another.
 	lock          wire.DirectoryLock
@@ -127,6 +127,11 @@ func (c *Controller) restoreMap(committed *Map, now clock.Instant) {
 	c.recordUnwitnessedNodes(committed)
 	for _, holder := range committed.FormerHolders {
 		c.formerHolders = append(c.formerHolders, &formerHolder{FormerHolder: holder, committedAt: now})
+	}
+	for _, name := range committed.AddedNodes {
+		if m := c.members[name]; m != nil {
+			m.addedAt = now
+		}
 	}
 	for _, assignment := range committed.Regions {
 		c.ensureRegion(assignment.Name).restoreAssignment(assignment, c.options.Shard, members, now)
@@ -197,8 +202,8 @@ func (c *Controller) Tick(now clock.Instant) *Map {
 		c.updateRegion(now, region)
 	}
 	c.regions = slices.DeleteFunc(c.regions, func(region *regionState) bool { return len(region.members) == 0 })
-	// A map that assigns nothing is of no use to the first nodes.
-	if !c.hasChanges || c.epoch == 0 && !slices.ContainsFunc(c.regions, (*regionState).isAssigned) {
+	// A map that assigns nothing is of use only to the nodes of an earlier log, whose leases it renews.
+	if !c.hasChanges || c.epoch == 0 && !c.options.IsReplacementLog && !slices.ContainsFunc(c.regions, (*regionState).isAssigned) {
 		return nil
 	}
 	c.epoch++
@@ -240,10 +245,13 @@ func (c *Controller) detectFailures(now clock.Instant, region *regionState) {
 }
 
 func (c *Controller) expireMembers(now clock.Instant, region *regionState) {
-	if region.hasUnreplacedMassFailure(now) {
+	if region.hasUnreplacedMassFailure() {
 		region.massFailureAt = now
 	}
 	for _, m := range region.members {
+		if m.addedAt != clock.Never && now.Sub(m.addedAt) > replacementWindow {
+			m.addedAt, c.hasChanges = clock.Never, true
+		}
 		// The grace restarts when a mass failure ends, so that the last nodes
 		// to return keep their partitions too.
 		graceStart := max(m.heartbeatAt.Add(heartbeatTimeout), region.massFailureAt, c.listeningSince)
@@ -296,6 +304,9 @@ func (c *Controller) buildMap() *Map {
 			built.Nodes = append(built.Nodes, m.Node)
 			if m.IsAlive {
 				m.aliveEpoch = c.epoch
+			}
+			if m.addedAt != clock.Never {
+				built.AddedNodes = append(built.AddedNodes, m.Name)
 			}
 		}
 		if region.isAssigned() {

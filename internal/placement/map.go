@@ -47,6 +47,8 @@ type Map struct {
 	FormerHolders []FormerHolder
 	// LongestLease bounds every name lease that the log has granted, and never falls. An earlier release leaves it 0.
 	LongestLease time.Duration
+	// AddedNodes names the nodes that have recently enlarged their region, for the next controller.
+	AddedNodes []string
 }
 
 // FindRegion returns the region with this name, or nil.
@@ -82,7 +84,7 @@ func (m *Map) Code(c *wire.Codec) {
 			m.checkAssignment(c, region.Successors)
 		}
 	})
-	m.codeLeases(c)
+	m.codeTrailer(c)
 }
 
 // codeRange packs the shard above the partition count, so the only shard of a fleet takes no bytes.

@@ -37,26 +37,6 @@ func codeFormerHolder(c *wire.Codec, holder *FormerHolder) {
 	wire.Int(c, &holder.Epoch)
 }
 
-// codeLeases stores LongestLease as a last FormerHolder without a name or an address. Earlier
-// releases reject a further field, but pass such an element on, because they never reach its epoch.
-func (m *Map) codeLeases(c *wire.Codec) {
-	holders := m.FormerHolders
-	if !c.IsDecoding() && m.LongestLease != 0 {
-		holders = append(slices.Clip(holders), FormerHolder{Epoch: uint64(m.LongestLease)})
-	}
-	if wire.TrailingSlice(c, &holders, codeFormerHolder); !c.IsDecoding() {
-		return
-	}
-	m.FormerHolders, m.LongestLease = nil, 0
-	for _, holder := range holders {
-		if holder.Name == "" && holder.RPCAddr == "" {
-			m.LongestLease = time.Duration(holder.Epoch)
-		} else {
-			m.FormerHolders = append(m.FormerHolders, holder)
-		}
-	}
-}
-
 // HasUnknownHolders reports whether a process at any address may answer under any name, with a lease of a replaced log.
 func (m *Map) HasUnknownHolders() bool {
 	return slices.ContainsFunc(m.FormerHolders, FormerHolder.isUnknown)

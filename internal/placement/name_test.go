@@ -143,3 +143,13 @@ func TestReplacementLogWaitsOutTheEarlierLeases(t *testing.T) {
 		t.Fatalf("former holders = %+v after the lease, expected none", f.current.FormerHolders)
 	}
 }
+
+func TestReplacementLogRenewsNamesBeforeItsFirstAssignment(t *testing.T) {
+	f := newTestFleet(t, 256, 2)
+	f.options.IsReplacementLog = true
+	f.changeLeader()
+	node := f.addNodes("r0", 1)
+	if f.run(time.Second); f.current == nil || !f.current.IsAlive(node.Member) || len(f.current.Regions) > 0 {
+		t.Fatalf("map = %+v while a node is missing, expected the other's name and no assignment", f.current)
+	}
+}

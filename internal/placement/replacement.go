@@ -29,9 +29,9 @@ func (r *regionState) hasMassFailure() bool {
 }
 
 // hasUnreplacedMassFailure compares all live nodes with the region's size before its recent additions.
-func (r *regionState) hasUnreplacedMassFailure(now clock.Instant) bool {
+func (r *regionState) hasUnreplacedMassFailure() bool {
 	earlierCount := r.countMembers(func(m *member) bool {
-		return m.ownedCount > 0 && (!m.IsAlive || now.Sub(m.addedAt) > replacementWindow)
+		return m.ownedCount > 0 && (!m.IsAlive || m.addedAt == clock.Never)
 	})
 	return isMassFailure(r.countMembers(func(m *member) bool { return m.IsAlive }), earlierCount)
 }

@@ -139,3 +139,34 @@ func TestOnlyLaterHolderOfSameLockSkipsHandover(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesAddedUnderAnEarlierLeaderOffsetMassFailure(t *testing.T) {
+	for growthAge, expectedToMove := range map[time.Duration]bool{time.Minute: true, replacementWindow + time.Second: false} {
+		f := startTestFleet(t, 2)
+		f.addNodes("r0", 2)
+		f.run(growthAge)
+		f.checkBalance("r0")
+		f.changeLeader()
+		f.run(2 * time.Second)
+		stopNodes(f.nodes[:2]...)
+		f.run(2 * testGrace)
+		if hasMoved := len(f.listOwned(f.nodes[0])) == 0; hasMoved != expectedToMove {
+			t.Errorf("hasMoved = %t %v after the growth, expected %t", hasMoved, growthAge, expectedToMove)
+		}
+	}
+}
+
+func TestNodeLeavesBesideADeadNode(t *testing.T) {
+	for _, nodeCount := range []int{4, 6, 9} {
+		f := startTestFleet(t, nodeCount)
+		dead, leaving := f.nodes[0], f.nodes[1]
+		expectedCount := len(f.listOwned(dead))
+		stopNodes(dead)
+		f.run(2 * time.Second)
+		leaving.isLeaving = true
+		f.run(testGrace / 2)
+		if leavingCount, deadCount := len(f.listOwned(leaving)), len(f.listOwned(dead)); leavingCount != 0 || deadCount != expectedCount {
+			t.Errorf("of %d nodes, the leaving one owns %d partitions and the dead one %d, expected 0 and %d", nodeCount, leavingCount, deadCount, expectedCount)
+		}
+	}
+}

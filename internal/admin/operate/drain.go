@@ -31,24 +31,34 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 		return 0, fmt.Errorf("%s: %w", name, err)
 	}
 	partitionCount = placement.OwnedPartitions[name]
-	return partitionCount, waitUntil(ctx, func() (string, error) {
+	// abandonedCount is what the node owned when it stopped answering.
+	var abandonedCount int
+	err = waitUntil(ctx, func() (string, error) {
 		// In this order, the map is no older than the one that made the node exit.
 		process := o.Client.FetchProcess(ctx, node, false)
 		if process.State != status.StateDraining && process.State != status.StateUnreachable {
 			return "", fmt.Errorf("%s has stopped draining, after a restart or a cancellation", name)
 		}
-		current, err := o.fetchPlacement(ctx, node.Shard)
+		leader, err := o.findFirst(ctx, o.listReplicas(node.Shard), true, func(replica *status.Process) bool {
+			return replica.Log != nil && replica.Log.IsLeader && replica.Placement != nil
+		})
 		if err != nil {
-			o.Progress.ReportText("Waiting for a log replica.")
+			o.Progress.ReportText("Waiting for the log's leader.")
 			return err.Error(), nil //nolint:nilerr // the log may return
 		}
-		remainingCount := current.OwnedPartitions[name]
+		remainingCount := leader.Placement.OwnedPartitions[name]
 		partitionCount = max(partitionCount, remainingCount)
-		switch isRunning := process.State != status.StateUnreachable; {
+		isRunning := process.State != status.StateUnreachable
+		if abandonedCount = max(abandonedCount, remainingCount); isRunning {
+			abandonedCount = 0
+		}
+		switch {
 		case isRunning && remainingCount > 0:
 			o.Progress.ReportCount("Draining "+name, int64(partitionCount-remainingCount), int64(partitionCount), "partitions")
 		case isRunning:
 			o.Progress.ReportText(fmt.Sprintf("Waiting: %s owns no partition, and exits after its --drain-delay.", name))
+		case remainingCount == 0 && abandonedCount > 0:
+			return "", fmt.Errorf("%s stopped answering before it had handed over %d of its %d partitions; they have moved, but may have lost entries", name, abandonedCount, partitionCount)
 		case remainingCount == 0:
 			return "", nil
 		default:
@@ -56,6 +66,7 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 		}
 		return fmt.Sprintf("%s still owns %d partitions, and goes on draining unless you run drain --cancel", name, remainingCount), nil
 	})
+	return partitionCount, err
 }
 
 // CancelDrain makes a draining node stay. The controller gives it partitions again.

@@ -317,9 +317,7 @@ func (in *input) sendPlacement(placementMap *placement.Map) error {
 		return fmt.Errorf("%w: the fleet has shards, which need protocol version 2: upgrade the client, or give it a gateway's address", wire.ErrMalformed)
 	default:
 		// Applications are upgraded after the fleet, and earlier clients reject FormerHolders.
-		routes := *placementMap
-		routes.FormerHolders, routes.LongestLease = nil, 0
-		in.output.addFrame(TypeMap, &routes, in.now)
+		in.output.addFrame(TypeMap, placementMap.OmitTrailer(), in.now)
 	}
 	return nil
 }

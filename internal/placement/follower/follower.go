@@ -39,6 +39,8 @@ func (s *Sequence) DecodeNewer(expected keyspace.Shard, message *wire.Placement)
 		return nil, fmt.Errorf("the log holds %v, expected %v as in the config file", next.Shard, expected)
 	case message.LogID == s.logID && next.Epoch <= s.epoch:
 		return nil, nil
+	case message.LogID != s.logID && len(next.Regions) == 0 && len(next.Nodes) > 0:
+		return nil, nil // The nodes keep the partitions of the earlier log's map until this log assigns some.
 	}
 	s.logID, s.epoch = message.LogID, next.Epoch
 	return next, nil

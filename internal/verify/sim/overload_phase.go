@@ -21,7 +21,6 @@ var transientFaultNames = []string{
 
 // checkOverloadRecovery checks I9 on the fleet that a seed's faults have left.
 func (s *simulation) checkOverloadRecovery() {
-	s.recovery.awaitStage("nodes have no map of the current log", 0, s.listNodesWithoutMap)
 	// The keys of a dead owner would depend on the origin's budget.
 	if s.fleet.isMappedNodeDown() {
 		for _, m := range s.fleet.caches {

@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/lodestar/internal/format/wire"
+)
+
+// addedNodePrefix precedes an element of Map.AddedNodes in the place of an address.
+const addedNodePrefix = "+"
+
+// codeTrailer stores LongestLease and AddedNodes among the former holders, as elements without a name. Earlier
+// releases reject a further field, but pass such elements on, because they never reach their epochs.
+func (m *Map) codeTrailer(c *wire.Codec) {
+	var elements []FormerHolder
+	if !c.IsDecoding() {
+		elements = m.listTrailerElements()
+	}
+	if wire.TrailingSlice(c, &elements, codeFormerHolder); !c.IsDecoding() {
+		return
+	}
+	m.FormerHolders, m.LongestLease, m.AddedNodes = nil, 0, nil
+	for _, element := range elements {
+		switch name, isAddedNode := strings.CutPrefix(element.RPCAddr, addedNodePrefix); {
+		case element.Name == "" && element.RPCAddr == "":
+			m.LongestLease = time.Duration(element.Epoch)
+		case element.Name == "" && isAddedNode:
+			m.AddedNodes = append(m.AddedNodes, name)
+		default:
+			m.FormerHolders = append(m.FormerHolders, element)
+		}
+	}
+}
+
+func (m *Map) listTrailerElements() []FormerHolder {
+	elements := slices.Clone(m.FormerHolders)
+	if m.LongestLease != 0 {
+		elements = append(elements, FormerHolder{Epoch: uint64(m.LongestLease)})
+	}
+	for _, name := range m.AddedNodes {
+		elements = append(elements, FormerHolder{RPCAddr: addedNodePrefix + name, Epoch: math.MaxUint64})
+	}
+	return elements
+}
+
+// OmitTrailer returns a copy with only the fields by which a client routes.
+func (m *Map) OmitTrailer() *Map {
+	routes := *m
+	routes.FormerHolders, routes.LongestLease, routes.AddedNodes = nil, 0, nil
+	return &routes
+}
