@@ -82,7 +82,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	otherShards := followLogs(process, node)
-	server.attachNode(node, resp.Options{Shedder: node.GetShedder(), Shard: fleet.GetShard(), OtherShards: otherShards})
+	server.attachNode(node, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, Shard: fleet.GetShard(), OtherShards: otherShards})
 	server.native.CoreCount = runtime.GOMAXPROCS(0)
 	server.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
 		// A fleet that needs no credentials cannot tell a gateway from an application.

@@ -31,7 +31,7 @@ func (f *removalFlags) runRemoval(ctx context.Context, remove func(context.Conte
 type removeNodeCommand struct {
 	removalFlags  `embed:""`
 	nodeShardFlag `embed:""`
-	Node          string `arg:"" help:"Name of the dead cache node."`
+	Node          string `arg:"" help:"Name of the dead cache node, or of a gateway that has stopped for good."`
 }
 
 func (c *removeNodeCommand) Run(ctx context.Context) error {

@@ -63,18 +63,23 @@ func (c *statusPageCommand) listenForViewers(operator *config.Operator, flagName
 	fmt.Printf("Status page: %s://%s/\n", scheme, tcp.Addr())
 	return func(ctx context.Context) error {
 		go credentials.Watch(ctx)
-		return statuspage.Serve(ctx, transport.NewListener(tcp, options), followOperator(operator, c.TokenFile, logger), credentials.Authenticator)
+		return statuspage.Serve(ctx, transport.NewListener(tcp, options), followOperator(operator, c.OperatorFlags, logger), credentials.Authenticator)
 	}, nil
 }
 
-// followOperator returns a function that supplies a status client with the current
-// token and authorities. It keeps the client, with its connections, until those rotate.
-func followOperator(current *config.Operator, tokenPath string, logger *slog.Logger) func() *status.Client {
+// followOperator returns a function that supplies a status client with the current servers, token and
+// authorities. It keeps the HTTP client, with its connections, until the token or the authorities rotate.
+func followOperator(current *config.Operator, flags config.OperatorFlags, logger *slog.Logger) func() *status.Client {
 	return func() *status.Client {
-		next, err := current.Fleet.LoadOperator(tokenPath)
+		if fleet, err := flags.LoadFleet(); err != nil {
+			logger.Error("cannot load the config file; the previous one stays in force", "error", err)
+		} else {
+			current.Fleet = fleet
+		}
+		next, err := current.Fleet.LoadOperator(flags.TokenFile)
 		if err != nil {
 			logger.Error("cannot load the token or the authorities; the previous ones stay in force", "error", err)
-		} else if next.Token != current.Token || next.TLS != nil && !next.TLS.RootCAs.Equal(current.TLS.RootCAs) {
+		} else if next.Token != current.Token || (next.TLS == nil) != (current.TLS == nil) || next.TLS != nil && !next.TLS.RootCAs.Equal(current.TLS.RootCAs) {
 			current = next
 		}
 		return current.NewStatusClient()
@@ -93,6 +98,7 @@ func (f statusPageFlags) startStatusPage(ctx context.Context, fleet *localcluste
 		return err
 	}
 	command := statusPageCommand{Listen: config.JoinHostPort("127.0.0.1", int(f.StatusPort)), Role: pki.RoleCache}
+	command.Config = fleet.GetConfigPath()
 	serve, err := command.listenForViewers(operator, "--status-port")
 	if err != nil {
 		return err

@@ -106,6 +106,12 @@ func TestUpServesItsStatusPage(t *testing.T) {
 		_, body := fetchText(t.Context(), http.DefaultClient, http.MethodGet, waitForStatusPageURL(up))
 		return strings.Contains(body, "All 7 processes are ready")
 	})
+	configPath := filepath.Join(directory, config.FileName)
+	writeTextFile(t, configPath, regexp.MustCompile(`127\.0\.0\.1(["'],?\s+http_port)`).ReplaceAllString(readTextFile(t, configPath), "127.0.0.2$1"))
+	waitUntil(t, "the page follows the servers to their new addresses", func() bool {
+		_, body := fetchText(t.Context(), http.DefaultClient, http.MethodGet, waitForStatusPageURL(up)+"v1/targets")
+		return strings.Contains(body, "127.0.0.2:")
+	})
 	startLodestar(t, "status-page", "--dir", directory, "--listen", "0.0.0.0:0").expectExit("expected a loopback address")
 	up.stopWithSignal(syscall.SIGINT, "")
 }

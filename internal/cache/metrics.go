@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,7 +18,7 @@ type metrics struct {
 	readsBySource            [frontend.SourceOrigin + 1]prometheus.Counter
 	staleReads, refusedReads prometheus.Counter
 	// refusalsByCode counts the refused reads and writes of clients.
-	refusalsByCode          [math.MaxUint8 + 1]uint64
+	refusalsByCode          [math.MaxUint8 + 1]atomic.Uint64
 	writesByStatus          [frontend.StatusInvalid + 1]prometheus.Counter
 	readWait, writeDuration prometheus.Histogram
 	transferQueueDelay      prometheus.Histogram
@@ -89,6 +90,13 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 	m.writesByStatus[frontend.StatusUnknown] = writes("unknown")
 	m.writesByStatus[frontend.StatusInvalid] = writes("invalid")
 	return m
+}
+
+// CountRefusals counts requests that a protocol server has refused by itself. It may run outside the turns.
+func (n *Node) CountRefusals(code frontend.RefusalCode, readCount, writeCount int) {
+	n.metrics.refusedReads.Add(float64(readCount))
+	n.metrics.writesByStatus[frontend.StatusRefused].Add(float64(writeCount))
+	n.metrics.refusalsByCode[code].Add(uint64(readCount + writeCount))
 }
 
 // countFreshRead counts a read that a turn answers. The hit path counts its own, and reads no clock for that.

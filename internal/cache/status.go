@@ -46,8 +46,8 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		},
 	}
 	section.RefusalsByCode = map[string]uint64{}
-	for code, count := range m.refusalsByCode {
-		if count > 0 {
+	for code := range m.refusalsByCode {
+		if count := m.refusalsByCode[code].Load(); count > 0 {
 			section.RefusalsByCode[frontend.RefusalCode(code).String()] += count
 		}
 	}

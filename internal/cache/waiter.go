@@ -68,7 +68,7 @@ func (n *Node) refuseWaiter(w *fill.Waiter, refusal frontend.Result, lastKnown *
 		request.Done(result)
 	default:
 		n.metrics.refusedReads.Inc()
-		n.metrics.refusalsByCode[refusal.Code]++
+		n.metrics.refusalsByCode[refusal.Code].Add(1)
 		request.Done(refusal)
 	}
 }

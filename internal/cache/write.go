@@ -33,7 +33,7 @@ func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) 
 		result = frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonNameExpired}
 	}
 	if result.Status == frontend.StatusRefused {
-		n.metrics.refusalsByCode[result.Code]++
+		n.metrics.refusalsByCode[result.Code].Add(1)
 	}
 	n.countWrite(request, result.Status)
 	request.Done(result)

@@ -171,6 +171,12 @@ func (g *Gateway) GetMember() wire.Member {
 	return member
 }
 
+// CountRefusals counts requests that a protocol server has refused by itself. It is safe for concurrent use.
+func (g *Gateway) CountRefusals(_ frontend.RefusalCode, readCount, writeCount int) {
+	g.outcomes.refusedReads.Add(float64(readCount))
+	g.outcomes.writesByStatus[frontend.StatusRefused].Add(float64(writeCount))
+}
+
 // GetIdentity implements frontend.Node.
 func (g *Gateway) GetIdentity() string { return g.options.Member.GetQualifiedName() }
 

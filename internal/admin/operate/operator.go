@@ -110,15 +110,23 @@ func waitUntil(ctx context.Context, check func() (waitReason string, err error))
 }
 
 // WaitUntilReady returns the fleet's status once every process is ready and warm.
+// It fails if a gateway leaves the list without a replacement, as one that stays down does after the failure grace.
 func (o *Operator) WaitUntilReady(ctx context.Context) (fleet *status.Fleet, err error) {
+	var firstGateways []status.Process
 	err = waitUntil(ctx, func() (string, error) {
 		fleet = status.Collect(ctx, o.Client)
+		gateways := fleet.GetProcesses(pki.RoleGateway)
+		if len(firstGateways) == 0 {
+			firstGateways = gateways
+		}
 		unready := slices.DeleteFunc(slices.Clone(fleet.Processes), func(process status.Process) bool { return process.State == status.StateReady })
 		waitReason := ""
 		if len(unready) > 0 {
 			waitReason = fmt.Sprintf("waiting for %d of %d processes; %s", len(unready), len(fleet.Processes), describeState(&unready[0]))
 		} else if len(fleet.ListShardsWithoutNodes()) > 0 {
 			waitReason = "waiting for the first placement of cache nodes"
+		} else if down := slices.IndexFunc(firstGateways, isDown); down >= 0 && len(gateways) < len(firstGateways) {
+			return "", fmt.Errorf("only %d of %d gateways are left; %s has not returned", len(gateways), len(firstGateways), firstGateways[down].Name)
 		}
 		if waitReason != "" {
 			o.Progress.ReportText(waitReason)
@@ -126,4 +134,8 @@ func (o *Operator) WaitUntilReady(ctx context.Context) (fleet *status.Fleet, err
 		return waitReason, nil
 	})
 	return fleet, err
+}
+
+func isDown(process status.Process) bool {
+	return process.State == status.StateUnreachable || process.State == status.StateDraining
 }

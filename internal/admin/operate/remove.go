@@ -8,15 +8,35 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/security/pki"
 )
 
-// RemoveNode removes a dead cache node from the fleet.
+// RemoveNode removes a dead cache node, or else a stopped gateway, from the fleet.
 func (o *Operator) RemoveNode(ctx context.Context, name string) error {
 	_, node, err := o.locateNode(ctx, name)
-	if err != nil {
+	if err == nil {
+		return o.removeNodes(ctx, []status.Member{node})
+	}
+	gateways := status.Collect(ctx, o.Client).GetProcesses(pki.RoleGateway)
+	index := slices.IndexFunc(gateways, func(gateway status.Process) bool { return gateway.Name == name })
+	if index < 0 {
 		return err
 	}
-	return o.removeNodes(ctx, []status.Member{node})
+	return o.removeGateway(ctx, &gateways[index])
+}
+
+// removeGateway skips a replica that does not answer, whose list ends with its process or the failure grace.
+func (o *Operator) removeGateway(ctx context.Context, gateway *status.Process) error {
+	if gateway.State != status.StateUnreachable {
+		return fmt.Errorf("%s, expected a stopped gateway", describeState(gateway))
+	}
+	return runConcurrently(o.listSeeds(pki.RoleLog), func(replica status.Member) error {
+		err := o.Client.CallMember(ctx, http.MethodPost, replica, status.RemovalPath, status.Removal{GatewayNames: []string{gateway.Name}}, new(struct{}))
+		if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
+			return fmt.Errorf("%s: %w", replica.Name, err)
+		}
+		return nil
+	})
 }
 
 // RemoveRegion removes all cache nodes of a region, which must be dead, and returns their count.

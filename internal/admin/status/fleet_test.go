@@ -2,6 +2,7 @@ package status
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,5 +22,17 @@ func TestCountTrafficSurvivesRestartsAndGaps(t *testing.T) {
 	})
 	if counts, expected := CountTraffic(previous, current).Regions, map[string]Outcomes{"steady": {Reads: Reads{Local: 30}}, "restarted": {Reads: Reads{Local: 7}}, "joined": {Reads: Reads{Local: 5}}}; !maps.Equal(counts, expected) {
 		t.Fatalf("counts = %v, expected %v", counts, expected)
+	}
+}
+
+func TestHeadlineNamesARegionThatLacksAShard(t *testing.T) {
+	newProcess := func(role pki.Role, region string, shard int) Process {
+		return Process{Member: Member{Name: region, Role: role, Region: region, Shard: shard}, State: StateReady}
+	}
+	fleet := NewFleet(time.Now(), []Process{
+		newProcess(pki.RoleOrigin, "r0", 1), newProcess(pki.RoleCache, "r0", 0), newProcess(pki.RoleCache, "r0", 1), newProcess(pki.RoleCache, "r1", 0),
+	})
+	if h := BuildHeadline(fleet, new(Traffic)); h.Health != HealthImpaired || !strings.HasPrefix(h.Causes[0], "No cache node of shard 1 is ready in r1,") {
+		t.Fatalf("headline = %+v, expected an impaired fleet and the missing shard", h)
 	}
 }

@@ -127,6 +127,8 @@ func (h *Headline) addShardCauses(fleet *Fleet) {
 	for _, shard := range fleet.Shards {
 		if countServingNodes(shard.NodeStates) == 0 {
 			h.addCause(HealthFailing, "No cache node of shard %d is ready, so slots %s fail.", shard.Index, shard.FormatSlots())
+		} else if regions := fleet.listRegionsWithoutShard(shard.Index); len(regions) > 0 {
+			h.addCause(HealthImpaired, "No cache node of shard %d is ready in %s, whose other nodes refuse slots %s.", shard.Index, strings.Join(regions, ", "), shard.FormatSlots())
 		}
 		h.addOriginCauses(fmt.Sprint("shard ", shard.Index), shard.Origin)
 	}

@@ -77,6 +77,22 @@ func (f *Fleet) ListShardsWithoutNodes() (indexes []int) {
 	return indexes
 }
 
+// listRegionsWithoutShard returns the regions in which only nodes of other shards serve.
+func (f *Fleet) listRegionsWithoutShard(shardIndex int) (names []string) {
+	for _, region := range f.Regions {
+		states := map[State]int{}
+		for _, node := range f.GetProcesses(pki.RoleCache) {
+			if node.Region == region.Name && node.Shard == shardIndex {
+				states[node.State]++
+			}
+		}
+		if countServingNodes(states) == 0 && countServingNodes(region.NodeStates) > 0 {
+			names = append(names, region.Name)
+		}
+	}
+	return names
+}
+
 // GetOrigins returns the origins' sections.
 func (f *Fleet) GetOrigins() (origins Origins) {
 	for _, shard := range f.Shards {

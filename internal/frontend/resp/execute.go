@@ -148,7 +148,7 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 	case c.expectsMulti && definition.name != "multi":
 		return c.rejectCommand(size, []byte(cachingReply))
 	case definition.format != 0 && c.server.hasForeignKey(definition.getKeys(arguments)):
-		return c.redirectCommand(definition.getKeys(arguments), size)
+		return c.redirectCommand(definition.getKeys(arguments), size, definition.isWrite())
 	case definition.name == "cluster" && c.server.isLoadingPlacements():
 		return statusNeedsPlacement
 	case c.transaction != nil && !isTransactionControl(definition):

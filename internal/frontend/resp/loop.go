@@ -36,7 +36,7 @@ type loop struct {
 	// now is the latest clock reading of this round, or 0.
 	now clock.Instant
 	// These counts are not yet in the server's counters.
-	commandCount, shedCount int
+	commandCount, shedCount, shedWriteCount int
 }
 
 // groupMember is a connection whose reads are in the workspace, before these ends.
@@ -123,7 +123,10 @@ func (l *loop) finishRound() (hasSubmitted bool) {
 	}
 	l.server.commandCounter.Add(float64(l.commandCount))
 	l.server.shedCounter.Add(float64(l.shedCount))
-	l.commandCount, l.shedCount, l.now = 0, 0, 0
+	if l.shedCount > 0 {
+		l.server.options.CountRefusals(frontend.RefusalOverloaded, l.shedCount-l.shedWriteCount, l.shedWriteCount)
+	}
+	l.commandCount, l.shedCount, l.shedWriteCount, l.now = 0, 0, 0, 0
 	if len(l.requests) == 0 {
 		return false
 	}

@@ -28,7 +28,7 @@ func (c *connection) executeReads(reads []batchedRead, keys [][]byte, lookup *lo
 			c.output.buffer, status = c.output.buffer[:start], statusYield
 		case c.server.hasForeignKey(keys[:read.keyCount]):
 			c.output.buffer = c.output.buffer[:start]
-			status = c.redirectCommand(keys[:read.keyCount], read.size)
+			status = c.redirectCommand(keys[:read.keyCount], read.size, false)
 		default:
 			encoded := c.output.buffer[start:]
 			c.output.buffer = c.output.buffer[:start]

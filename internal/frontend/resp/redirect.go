@@ -58,7 +58,7 @@ func (s *Server) hasForeignKey(keys [][]byte) bool {
 }
 
 // redirectCommand answers a command that has a foreign key as Redis Cluster would, and executes no part of it.
-func (c *connection) redirectCommand(keys [][]byte, size int) executionStatus {
+func (c *connection) redirectCommand(keys [][]byte, size int, isWrite bool) executionStatus {
 	options, slot := &c.server.options, keyspace.GetSlot(keys[0])
 	shardCount := options.Shard.GetCount()
 	shardIndex, errorReply := shardCount.LocateSlot(slot), noOwnerReply
@@ -72,6 +72,10 @@ func (c *connection) redirectCommand(keys [][]byte, size int) executionStatus {
 			// Clients split the address at its last colon, so an IPv6 host has no brackets.
 			host, port, _ := net.SplitHostPort(target.RESPAddr)
 			errorReply = appendErrorf(nil, "MOVED %d %s:%s", slot, host, port)
+		} else if isWrite {
+			options.CountRefusals(frontend.RefusalWrongShard, 0, len(keys))
+		} else {
+			options.CountRefusals(frontend.RefusalWrongShard, len(keys), 0)
 		}
 	}
 	c.rejectCommand(size, errorReply)

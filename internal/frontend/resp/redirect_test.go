@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
 )
@@ -71,4 +72,21 @@ func TestSlotMapWaitsForOtherShardsOnlyWhileTheyLoad(t *testing.T) {
 	others.latest.Store(makeShardMap(1, 0, makeNode("owner", "r0", "h:2", true)))
 	others.isLoading.Store(false)
 	client.expect("[[:0 :8191 [127.0.0.1 ...]] [:8192 :16383 [h :2 ...]]]", "-MOVED 15495 h:2")
+}
+
+func TestRefusalsForAShardWithoutNodesAreCounted(t *testing.T) {
+	var readTotal, writeTotal atomic.Int64
+	client := startFixture(t, defaultBudgetBytes, func(options *Options) {
+		options.Shard, options.OtherShards = twoShards.GetShard(0), new(mockShards)
+		options.CountRefusals = func(_ frontend.RefusalCode, readCount, writeCount int) {
+			readTotal.Add(int64(readCount))
+			writeTotal.Add(int64(writeCount))
+		}
+	}).connect()
+	const refusal = "-RETRYAFTER 1000 the key belongs to another shard..."
+	client.send("GET a", "MGET a a", "SET a v", "MGET a b")
+	client.expect(refusal, refusal, refusal, "-CROSSSLOT ...")
+	if readTotal.Load() != 3 || writeTotal.Load() != 1 {
+		t.Fatalf("counted %d reads and %d writes, expected 3 and 1", readTotal.Load(), writeTotal.Load())
+	}
 }

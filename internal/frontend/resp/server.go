@@ -53,6 +53,8 @@ type Options struct {
 	// AdoptNative returns the handler that takes over a stream after LS.NATIVE, which is an error if it is nil. The
 	// handler checks the grant's access, which can change, and closes the stream soon after ctx ends.
 	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
+	// CountRefusals, unless nil, reports reads and writes that were refused without reaching Node. It runs in any goroutine.
+	CountRefusals func(code frontend.RefusalCode, readCount, writeCount int)
 	// Shedder is shared by the process's servers. If it is nil, the server has its own.
 	Shedder *flow.Shedder
 	// Connections is shared likewise.
@@ -106,6 +108,9 @@ func NewServer(options Options) *Server {
 	}
 	if options.AuthenticationTimeout <= 0 {
 		options.AuthenticationTimeout = defaultAuthenticationTimeout
+	}
+	if options.CountRefusals == nil {
+		options.CountRefusals = func(frontend.RefusalCode, int, int) {}
 	}
 	if options.Shedder == nil {
 		options.Shedder = new(flow.Shedder)

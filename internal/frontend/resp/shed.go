@@ -37,10 +37,13 @@ func (c *connection) shouldShedInput(queueDelay time.Duration) bool {
 // shedNext refuses the next command if it is a complete data command outside a transaction.
 func (c *connection) shedNext() bool {
 	name, size := skipCommand(c.input.getUnexecuted())
-	if definition := findCommand(name); definition == nil || definition.format == 0 || !c.canBatch() {
+	definition := findCommand(name)
+	if definition == nil || definition.format == 0 || !c.canBatch() {
 		return false
 	}
-	c.loop.shedCount++
+	if c.loop.shedCount++; definition.isWrite() {
+		c.loop.shedWriteCount++
+	}
 	c.queueReply(overloadReplies[(int(c.id)+c.loop.shedCount)%len(overloadReplies)])
 	c.finishCommand(size)
 	return true

@@ -45,3 +45,16 @@ func TestFollowerConnectsOnlyWhileAMapIsInDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLogReplacesAMapOnlyWithAnAssignment(t *testing.T) {
+	var maps Sequence
+	next := placement.Map{Epoch: 1, PartitionCount: 1, Nodes: []placement.Node{{}}}
+	for _, isAssigned := range []bool{false, true} {
+		if isAssigned {
+			next.Regions = []placement.Region{{Owners: []placement.NodeIndex{0}}}
+		}
+		if decoded, err := maps.DecodeNewer(0, &wire.Placement{LogID: 1, Map: wire.Append(nil, &next)}); err != nil || (decoded != nil) != isAssigned {
+			t.Errorf("DecodeNewer returned %+v and %v for isAssigned = %t", decoded, err, isAssigned)
+		}
+	}
+}

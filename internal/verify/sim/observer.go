@@ -41,8 +41,6 @@ type observer struct {
 	fetches      map[uint64]observedFetch
 	// fetchEndCounts counts, for each key, the fetches that were answered or abandoned.
 	fetchEndCounts map[history.Key]int
-	// These are the logs of the latest map and head that the node has received.
-	mapLogID, headLogID keyspace.LogID
 }
 
 type observedFetch struct {
@@ -109,10 +107,6 @@ func (c *observedConn) HandleClose(_ rpc.Conn, cause error) { c.handler.HandleCl
 func (c *observedConn) HandleMessage(_ rpc.Conn, message wire.Message) {
 	n := c.node
 	switch message := message.(type) {
-	case *wire.Placement:
-		n.mapLogID = message.LogID
-	case *wire.HeadReply:
-		n.headLogID = message.Head.LogID
 	case *wire.FetchReply:
 		n.observeFetchReply(message)
 	case *wire.TransferChunk:

@@ -93,13 +93,3 @@ func (s *simulation) runOverloadTrigger(load *pageLoad) {
 
 // isMember reports whether m runs, and is not leaving.
 func (m *machine) isMember() bool { return m.isRunning() && !m.isSpare }
-
-// listNodesWithoutMap is empty once a log's replacement has ended. The new log's first map waits for missing nodes.
-func (s *simulation) listNodesWithoutMap() (names []string) {
-	for _, m := range filter(s.fleet.caches, (*machine).isMember) {
-		if n := m.process.node; n.mapLogID != n.headLogID {
-			names = append(names, m.String())
-		}
-	}
-	return names
-}

@@ -1,0 +1,38 @@
+package changelog
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/format/wire"
+)
+
+func TestStoppedGatewayIsListedUntilItIsReplacedOrRemoved(t *testing.T) {
+	var list gatewayList
+	sendHeartbeat := func(name, region, address string, isStopping bool) {
+		list.recordHeartbeat(0, &wire.GatewayHeartbeat{Member: wire.Member{Name: name, Region: region, HTTPAddr: address}, IsStopping: isStopping})
+	}
+	expectAddresses := func(expected string) {
+		t.Helper()
+		var addresses []string
+		for _, member := range list.listMembers(0) {
+			addresses = append(addresses, member.HTTPAddr)
+		}
+		if actual := strings.Join(addresses, " "); actual != expected {
+			t.Fatalf("addresses = %q, expected %q", actual, expected)
+		}
+	}
+	for _, isStopping := range []bool{false, true} {
+		sendHeartbeat("a", "r0", "a:1", isStopping)
+		sendHeartbeat("b", "r0", "b:1", isStopping)
+	}
+	sendHeartbeat("far", "r1", "far:1", false)
+	expectAddresses("a:1 b:1 far:1")
+	sendHeartbeat("a", "r0", "a:2", false)
+	expectAddresses("b:1 far:1 a:2")
+	sendHeartbeat("c", "r0", "c:1", false)
+	sendHeartbeat("b", "r0", "b:1", true)
+	expectAddresses("far:1 a:2 c:1")
+	list.removeMembers([]string{"far"})
+	expectAddresses("a:2 c:1")
+}
