@@ -10,4 +10,4 @@
   is closed before it gets another result. The separate wait by family is deleted.
 - **Tests.** `TestRegionAnswersEveryFamilyAtNewAddresses`, `TestTwoProcessesNeverAnswerUnderOneName`, `TestNoResultIsAttributedToANameThatTheNodeHasGivenUp`.
 - **Cost.** `Result.Node` and `INFO` can show the qualified name. A client that reaches both processes, while they cannot reach each other, can get a marked-stale value from the old address
-  after a newer one from the new address, as from any two nodes. Prices and stock cannot overlap.
+  after a newer one from the new address, as from any two nodes. Fresh answers overlap only in the 9 s after a log's replacement, with a holder that nobody remembers.

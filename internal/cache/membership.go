@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	// receives at most 8,000 per second from a fleet of any size.
 	writeIntervalPerNode = 125 * time.Microsecond
 )
+
+// ErrNameTaken ends the error of a node whose name the map gives to another address.
+var ErrNameTaken = errors.New("stop that node, or give this one a unique --name")
 
 // membership is the node's view of the placement map.
 type membership struct {
@@ -237,13 +241,13 @@ func (n *Node) checkName(current *placement.Map) error {
 		return nil
 	}
 	holder := current.Nodes[index]
-	return fmt.Errorf("the name %q belongs to the node at %s in region %s: stop that node, or give this one a unique --name", own.Name, holder.RPCAddr, holder.Region)
+	return fmt.Errorf("the name %q belongs to the node at %s in region %s: %w", own.Name, holder.RPCAddr, holder.Region, ErrNameTaken)
 }
 
-// handleNameConflict stops a displaced node. One that has not started waits,
+// handleNameConflict stops a displaced node. One that has never had the name waits,
 // because the holder may be its own earlier process.
 func (n *Node) handleNameConflict(conflict error) {
-	if n.membership.region != nil {
+	if n.membership.region != nil && n.lease.HasBeenListed() {
 		n.options.OnFatal(conflict)
 		return
 	}

@@ -232,3 +232,32 @@ func TestDrainingNodeHasOnlyTheShortLease(t *testing.T) {
 	node.process.Do(node.BeginDrain)
 	node.get(catalogKey).expectStatus(frontend.StatusRefused)
 }
+
+func TestExpiryOfTheLaterOfTwoFormerHoldersStartsNoWait(t *testing.T) {
+	f := startFleetWithProduct(t, 1)
+	holders := []placement.FormerHolder{{Name: "r0-0", RPCAddr: "first:1", Epoch: 1}, {Name: "r0-0", RPCAddr: "second:1", Epoch: 2}}
+	f.setRPCAddress("r0-0")
+	f.backend.placement.FormerHolders = holders
+	f.run(15 * time.Second)
+	f.setRPCAddress("r0-0")
+	f.backend.placement.FormerHolders = holders[:1]
+	f.run(time.Second)
+	f.nodes["r0-0"].get(catalogKey).expectValue(1, false)
+}
+
+// A lagging replica can send a map from before the name's former holder joined.
+func TestNodeThatNeverHadItsNameWaitsForIt(t *testing.T) {
+	f := startFleet(t, 1)
+	f.nodes["r0-0"].process.Kill()
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.publishNodes(func(nodes []placement.Node) []placement.Node {
+		nodes[0].Name = "other"
+		return nodes
+	})
+	f.publishNodes(func(nodes []placement.Node) []placement.Node {
+		nodes[0].Name, nodes[0].RPCAddr = "r0-0", "holder:1"
+		return nodes
+	})
+	f.setRPCAddress("r0-0")
+	f.waitUntil(5*time.Second, "the node is ready", node.IsReady)
+}

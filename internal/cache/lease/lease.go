@@ -44,6 +44,7 @@ type Lease struct {
 	latestMap         *placement.Map
 	isListed, isAlive bool
 	handoverEpoch     uint64
+	hasBeenListed     bool
 
 	// listedAt and aliveAt are the latest instants as of which the map listed this node, and as alive.
 	listedAt, aliveAt clock.Instant
@@ -83,9 +84,11 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 	index := next.FindNode(own.Name)
 	if logID != l.mapLogID {
 		l.earlierLog = earlierLog{lastMap: l.latestMap, reportsEndAt: now.Add(placement.NameLease)}
+		l.handoverEpoch = 0
 	}
 	l.mapLogID, l.latestMap = logID, next
 	l.isListed = index != placement.NoNode && next.Nodes[index].RPCAddr == own.RPCAddr
+	l.hasBeenListed = l.hasBeenListed || l.isListed
 	l.isAlive = l.isListed && next.Nodes[index].IsAlive
 	if l.isAlive {
 		l.witnesses.aliveMap, l.witnesses.logID, l.witnesses.areNeeded = next, logID, next.NeedsWitness(own)
@@ -97,7 +100,7 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 	epoch := next.FindHandover(own)
 	isQualified := epoch != 0 || next.HasUnknownHolders()
 	switch {
-	case epoch != 0 && epoch != l.handoverEpoch:
+	case epoch > l.handoverEpoch:
 		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended")
 		l.exclusiveAt.Store(int64(now.Add(placement.AddClockDrift(placement.NameLease))))
 	case epoch == 0 && (l.handoverEpoch != 0 || l.isQualified.Load() && !isQualified || !l.IsHeld() && !hasKeptName):
@@ -109,6 +112,9 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 		l.options.Logger.Info("the node's identity in replies changed", "identity", l.GetIdentity())
 	}
 }
+
+// HasBeenListed reports whether any map has given the name to this address.
+func (l *Lease) HasBeenListed() bool { return l.hasBeenListed }
 
 // GetIdentity returns the name under which the node's versions never fall. It may run outside the turns.
 func (l *Lease) GetIdentity() string {

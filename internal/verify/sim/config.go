@@ -74,6 +74,8 @@ type config struct {
 	HasScans bool
 	// HasDiscards makes the origin truncate families.
 	HasDiscards bool
+	// ReusesAddresses adds addressFaultKinds to the faults.
+	ReusesAddresses bool
 	// HasOverloadPhase adds checkOverloadRecovery.
 	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.
@@ -126,6 +128,7 @@ func drawConfig(seed uint64) config {
 	c.GatewayWriteShare = choose(r, 0, 0.1, 1)
 	c.HasScans = drawBool(r, 0.25)
 	c.HasDiscards = drawBool(r, 0.1)
+	c.ReusesAddresses = drawBool(r, 0.2)
 	return c
 }
 

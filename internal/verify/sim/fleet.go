@@ -49,13 +49,17 @@ type fleet struct {
 	shards                                []*shard
 	origins, replicas, admissions, caches []*machine
 	gateways, routedClients               []*machine
-	machinesByName                        map[string]*machine
+	machinesByName, machinesByAddress     map[string]*machine
 }
 
 // machine is what outlives a process: its address, clocks and disk.
 type machine struct {
-	role    role
+	role role
+	// name is the first address, which a cache node may exchange with another.
+	name    string
 	address rpc.Address
+	// formerAddresses lists those that the machine has given up.
+	formerAddresses []rpc.Address
 	// shard is nil for a gateway and a client.
 	shard *shard
 	// rank is the machine's index among those of its role and shard.
@@ -77,7 +81,7 @@ type machine struct {
 	invalidations map[history.Key]appliedRecord
 }
 
-func (m *machine) String() string { return m.address.HostPort }
+func (m *machine) String() string { return m.name }
 
 func (m *machine) getMember() wire.Member {
 	return wire.Member{Name: m.String(), Region: m.address.Region, RPCAddr: m.address.HostPort, RESPAddr: m.address.HostPort}
@@ -118,7 +122,7 @@ type process struct {
 
 // createFleet creates the machines and their disks, as lodestar up does.
 func (f *fleet) createFleet() {
-	f.machinesByName = map[string]*machine{}
+	f.machinesByName, f.machinesByAddress = map[string]*machine{}, map[string]*machine{}
 	for _, s := range f.shards {
 		f.addShardMachines(s)
 	}
@@ -159,14 +163,14 @@ func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 	if s != nil && !s.IsWhole() {
 		address.HostPort += fmt.Sprint("-s", s.GetIndex())
 	}
-	m := &machine{role: r, shard: s, rank: rank, address: address, disk: vfs.NewCrashableMem()}
+	m := &machine{role: r, name: address.HostPort, shard: s, rank: rank, address: address, disk: vfs.NewCrashableMem()}
 	if f.HasDrift {
 		m.clockDrift = choose(f.random, -1., 0, 1) * maxServerDrift
 		if r == roleCache || r == roleGateway {
 			m.clockDrift *= maxCacheDrift / maxServerDrift
 		}
 	}
-	f.machines, f.machinesByName[address.HostPort] = append(f.machines, m), m
+	f.machines, f.machinesByName[m.name], f.machinesByAddress[address.HostPort] = append(f.machines, m), m, m
 	return m
 }
 

@@ -58,7 +58,7 @@ func (n *network) getImpairment(from, to rpc.Address) (delay time.Duration, isBl
 	if len(n.impairments) == 0 {
 		return 0, false
 	}
-	sender, receiver := n.fleet.machinesByName[from.HostPort], n.fleet.machinesByName[to.HostPort]
+	sender, receiver := n.fleet.machinesByAddress[from.HostPort], n.fleet.machinesByAddress[to.HostPort]
 	for _, active := range n.impairments {
 		if slices.Contains(active.senders, sender) && slices.Contains(active.receivers, receiver) {
 			delay, isBlocked = max(delay, active.delay), isBlocked || active.delay == 0

@@ -27,9 +27,9 @@ func (f *fleet) getWallTime(m *machine) time.Time {
 	return wallEpoch.Add(m.wallOffset + time.Duration(float64(f.world.GetElapsed())*(1+m.clockDrift)))
 }
 
-// exitProcess handles a role's fatal error. Only an injected disk error excuses one.
+// exitProcess handles a role's fatal error. Only an injected disk error or change of address excuses one.
 func (f *fleet) exitProcess(p *process, cause error) {
-	if !errors.Is(cause, errorfs.ErrInjected) {
+	if !errors.Is(cause, errorfs.ErrInjected) && !p.machine.isDisplacedAfterReturn(cause) {
 		f.addViolation(fmt.Sprintf("%v exited: %v", p.machine, cause))
 	}
 	f.restartMachine(p.machine, 100*time.Millisecond)

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend/native"
@@ -62,7 +63,8 @@ func (r routedCall) HandleOutcome(outcome *router.Outcome) {
 		panic(fmt.Sprintf("the router of %v completed %v twice", c.process.machine, r.Key))
 	}
 	if outcome.Node != nil {
-		server := c.driver.fleet.machinesByName[outcome.Node.RESPAddr]
+		name, _, _ := strings.Cut(outcome.Node.Name, "@")
+		server := c.driver.fleet.machinesByName[name]
 		r.Node = server.historyID
 		c.count("router: outcome from a " + string(server.role))
 	}

@@ -50,7 +50,7 @@ func (d *routerDriver) handleTimer() {
 // Dial implements router.Transport.
 func (d *routerDriver) Dial(_, hostPort string, connection *router.Connection) router.Socket {
 	socket := &routerSocket{driver: d, connection: connection}
-	socket.Stream = d.process.DialStream(d.fleet.machinesByName[hostPort].address, socket)
+	socket.Stream = d.process.DialStream(d.fleet.machinesByAddress[hostPort].address, socket)
 	return socket
 }
 

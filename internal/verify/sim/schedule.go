@@ -58,6 +58,9 @@ func (i *faultInjector) runFaultSchedule() {
 		share := choose(i.random, 0.15, 0.3, 0.6)
 		i.enabled = filter(kinds, func(kind faultKind) bool { return len(i.listTargets(kind)) > 0 && drawBool(i.random, share) })
 	}
+	if i.ReusesAddresses {
+		i.enabled = append(i.enabled, addressFaultKinds...)
+	}
 	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
 	i.clients.startLoad()
 	i.repeatDuringFaults(i.FaultRate, i.drawFault)
@@ -99,7 +102,7 @@ func (i *faultInjector) fireTrigger(message wire.Message, from, to rpc.Address) 
 	if index >= 0 && i.isInjectingFaults() {
 		run := i.triggers[index].run
 		i.triggers = slices.Delete(i.triggers, index, index+1)
-		run(i.fleet.machinesByName[from.HostPort], i.fleet.machinesByName[to.HostPort])
+		run(i.fleet.machinesByAddress[from.HostPort], i.fleet.machinesByAddress[to.HostPort])
 	}
 }
 

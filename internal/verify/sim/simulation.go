@@ -111,7 +111,7 @@ func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 
 func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message wire.Message) {
 	s.network.recordDelivery(from, to, frame, message)
-	if owner := cmp.Or(s.fleet.machinesByName[from.HostPort].shard, s.fleet.machinesByName[to.HostPort].shard); owner != nil {
+	if owner := cmp.Or(s.fleet.machinesByAddress[from.HostPort].shard, s.fleet.machinesByAddress[to.HostPort].shard); owner != nil {
 		s.recorder.logs[owner.GetIndex()].observeMessage(s.world.GetElapsed(), message)
 	}
 	s.faults.fireTrigger(message, from, to)

@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 )
 
@@ -43,7 +44,7 @@ func TestQuickSeeds(t *testing.T) {
 		"record: plain invalidation during a fetch of its key", "record: replayed", "chunk: with an existence filter",
 		"origin: budget used fully in one second", "placement: a node handed over its partitions and left",
 	}
-	for _, kind := range faultKinds {
+	for _, kind := range slices.Concat(faultKinds, addressFaultKinds) {
 		expectedPaths = append(expectedPaths, "fault: "+kind.name)
 	}
 	for _, path := range expectedPaths {
