@@ -94,8 +94,12 @@ func TestGatewayJoinsASecuredFleetAndFollowsRotations(t *testing.T) {
 	d.waitForStatus(gateway, "GET /readyz", "", http.StatusServiceUnavailable)
 	d.waitForStatus(gateway, "GET /v1/keys/rotated", reader, http.StatusOK)
 	gateway.child.expectExit("")
+	if output := d.run("status"); !strings.Contains(output, gateway.Name+" is unreachable") {
+		t.Errorf("the status omits a gateway that has stopped:\n%s", output)
+	}
+	d.run("remove-node", gateway.Name)
 	if output := d.run("status", "--json", "--wait", "1m"); strings.Contains(output, gateway.Name) {
-		t.Errorf("the status lists a gateway that has drained:\n%s", output)
+		t.Errorf("the status lists a gateway that was removed:\n%s", output)
 	}
 	d.expectNoSecretInOutput()
 }
