@@ -8,12 +8,12 @@ import (
 )
 
 // canBypassOwner reports whether a node has refused a forward because it is cut off from the log
-// or from admission, and this node is not. That node then counts as unreachable for the round.
+// or from admission, and this node is not, or after its stall deadline. That node then counts as unreachable for the round.
 func (m *Manager) canBypassOwner(sent *fetch, reply *wire.FetchReply) bool {
 	if sent.Mode != wire.FetchForward || reply.Status != wire.FetchRefused {
 		return false
 	}
-	return reply.Reason == ReasonNoHead && m.log.HasRecentHead() || reply.Reason == ReasonNoAdmission && m.planOriginFetch(sent.fill).kind != stepRefuse
+	return !m.isResponsive(sent.fill, sent.peer) || reply.Reason == ReasonNoHead && m.log.HasRecentHead() || reply.Reason == ReasonNoAdmission && m.planOriginFetch(sent.fill).kind != stepRefuse
 }
 
 // keepStaleEntry keeps the entry of a refusal, if it has one, for a marked-stale reply.
@@ -37,7 +37,7 @@ func (m *Manager) getStaleEntry(f *Fill) *Observation {
 // node fetches the key instead. A forwarded fill is refused, because its sender can bypass this node.
 func (m *Manager) planRelay(f *Fill) step {
 	if !f.demand.isForwarded && !f.route.hasRelayed {
-		if relay := m.host.SelectRelay(uint64(f.hash)+uint64(f.startedAt), f.canQueryPeer); relay != nil {
+		if relay := m.host.SelectRelay(uint64(f.hash)+uint64(f.startedAt), func(p *Peer) bool { return m.canQueryPeer(f, p) }); relay != nil {
 			return step{kind: stepRelay, target: relay}
 		}
 	}

@@ -71,6 +71,8 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 		sent.Region, sent.Timeout = m.options.Region, m.options.RequestTimeout-ReplyMargin
 		sent.WaiterCount = max(sent.WaiterCount, uint32(f.missCount))
 		target.Link.SetMinBatchInterval(m.getAdmissionInterval())
+	} else {
+		m.wakeAtStallDeadline(sent)
 	}
 	m.fetches.add(sent)
 	if target.state == peerIdle {

@@ -6,6 +6,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -75,6 +76,42 @@ func (m *Manager) throttleFetch(target *Peer) bool {
 // why target does not answer. Slowness is not failure: its keys then go neither to
 // another region nor to the origin (I9).
 func (m *Manager) isSilentFromOverload(target *Peer) bool {
+	return target != nil && target.Link.GetState() == rpc.LinkStalled && m.hasOverload(target)
+}
+
+// hasOverload reports whether this node is overloaded, or target recently was.
+func (m *Manager) hasOverload(target *Peer) bool {
 	now := m.env.Now()
-	return target != nil && target.Link.GetState() == rpc.LinkStalled && (now < target.overloadedUntil || m.options.Shedder.GetLoad(now) == flow.LoadOverloaded)
+	return now < target.overloadedUntil || m.options.Shedder.GetLoad(now) == flow.LoadOverloaded
+}
+
+// getStallDeadline returns when f stops waiting for the cache node target, or routing.Forever if
+// target has not stalled while the oldest read has waited. A node that is short of CPU ends each stall with a pong, so
+// rpc.BriefStallDuration bounds all of its stalls together, and not each of them.
+func (m *Manager) getStallDeadline(f *Fill, target *Peer) clock.Instant {
+	// If every ping is late from the handshake on, the link takes the stalls for its round trip.
+	maxRoundTrip := rpc.BriefStallDuration
+	if target.Link.GetAddress().Region == m.options.Region {
+		maxRoundTrip = routing.StallMargin
+	}
+	waitingSince := f.startedAt
+	if len(f.waiters) > 0 {
+		waitingSince = max(waitingSince, f.waiters[0].ReceivedAt)
+	}
+	if target.Link.HasBeenUpSince(waitingSince) && target.Link.GetRoundTrip() <= maxRoundTrip || m.hasOverload(target) {
+		return routing.Forever
+	}
+	return waitingSince.Add(min(rpc.BriefStallDuration, m.options.RequestTimeout/2))
+}
+
+// wakeAtStallDeadline has f continue when it stops waiting for sent.
+func (m *Manager) wakeAtStallDeadline(sent *fetch) {
+	if deadline := m.getStallDeadline(sent.fill, sent.peer); deadline != routing.Forever {
+		m.wakeFillBy(sent.fill, deadline)
+	}
+}
+
+// isResponsive reports whether f can expect a reply from the cache node target.
+func (m *Manager) isResponsive(f *Fill, target *Peer) bool {
+	return target.isUp() && m.env.Now() < m.getStallDeadline(f, target)
 }

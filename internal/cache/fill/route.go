@@ -204,6 +204,14 @@ func (m *Manager) isAwaitingFetch(f *Fill) bool {
 				m.wakeFillBy(f, dueAt)
 			}
 		}
+		if pending.Mode != wire.FetchOrigin {
+			if !m.isResponsive(f, pending.peer) {
+				continue
+			}
+			m.wakeAtStallDeadline(pending)
+		} else if len(f.waiters) > 0 && m.canForward(f) {
+			continue // The owner has returned, and may hold the key.
+		}
 		isOverdue := m.env.Now() >= dueAt
 		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
 			return true
@@ -221,8 +229,8 @@ func (m *Manager) isNewToFleet(f *Fill) bool {
 }
 
 // hasSlowOwner reports whether a cache node that is alive has not yet answered f.
-func (f *Fill) hasSlowOwner() bool {
-	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.Mode == wire.FetchLookup && pending.peer.isUp() })
+func (m *Manager) hasSlowOwner(f *Fill) bool {
+	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.Mode == wire.FetchLookup && m.isResponsive(f, pending.peer) })
 }
 
 // expediteFill applies UrgentReadCount to the step that f has already taken.
@@ -247,7 +255,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 		// No peer has a proof either, and waiting reads would displace those of other families.
 		return step{kind: stepRefuse, reason: ReasonFamilyLagging}
 	case f.demand.isForwarded:
-	case f.canQueryPeer(owner):
+	case m.canQueryPeer(f, owner):
 		return step{kind: stepForward, target: owner}
 	case m.isSilentFromOverload(owner):
 		return step{kind: stepRefuse, reason: ReasonOverloaded}
@@ -272,7 +280,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 	case m.hasOwner(p, m.isSilentFromOverload):
 		return step{kind: stepRefuse, reason: ReasonOverloaded}
 	case f.route.possibleHolder == holderBusy, f.route.possibleHolder == holderRestoring && !isNewKey,
-		!m.isNewToFleet(f) && (f.hasSlowOwner() || m.shouldAwaitStalledOwner(f)):
+		!m.isNewToFleet(f) && (m.hasSlowOwner(f) || m.shouldAwaitStalledOwner(f)):
 		return step{kind: stepRestartRound, reason: reasonOwnerBusy}
 	}
 	if next := m.planOriginFetch(f); next.kind != stepRefuse {
@@ -289,14 +297,19 @@ func (m *Manager) shouldAwaitRestore(f *Fill) bool {
 }
 
 // canQueryPeer reports whether candidate is responsive and has not been asked in this round.
-func (f *Fill) canQueryPeer(candidate *Peer) bool {
-	return candidate != nil && candidate.isUp() && !slices.Contains(f.route.asked, candidate)
+func (m *Manager) canQueryPeer(f *Fill, candidate *Peer) bool {
+	return candidate != nil && m.isResponsive(f, candidate) && !slices.Contains(f.route.asked, candidate)
+}
+
+// canForward reports whether the next step of f can be a forward to the region's owner.
+func (m *Manager) canForward(f *Fill) bool {
+	return !f.demand.isForwarded && m.canQueryPeer(f, m.options.Owners.GetLocal(f.partition.ID))
 }
 
 // findNearestOwner returns the nearest owner that this round has not asked, or nil.
 func (m *Manager) findNearestOwner(f *Fill) *Peer {
 	return m.options.Owners.SelectNearest(f.partition.ID, int(f.partition.ID), func(owner *Peer) routing.Route {
-		return routing.Route{IsUsable: f.canQueryPeer(owner), IsBusy: m.env.Now() < owner.overloadedUntil, RoundTrip: owner.Link.GetRoundTrip()}
+		return routing.Route{IsUsable: m.canQueryPeer(f, owner), IsBusy: m.env.Now() < owner.overloadedUntil, RoundTrip: owner.Link.GetRoundTrip()}
 	})
 }
 
@@ -307,12 +320,12 @@ func (m *Manager) shouldAwaitStalledOwner(f *Fill) bool {
 	if f.demand.isUrgent() && f.route.absence != absenceUnknown {
 		return false
 	}
-	return m.hasOwner(f.partition, (*Peer).isBrieflyStalled)
+	return m.hasOwner(f.partition, func(owner *Peer) bool { return owner.isBrieflyStalled() && m.env.Now() < m.getStallDeadline(f, owner) })
 }
 
 // dialOwners connects the owners that f is about to need, ahead of the queue of dials.
 func (m *Manager) dialOwners(f *Fill) {
-	if !f.demand.isForwarded && f.canQueryPeer(m.options.Owners.GetLocal(f.partition.ID)) {
+	if m.canForward(f) {
 		return
 	}
 	for owner := range m.options.Owners.ListAll(f.partition.ID) {

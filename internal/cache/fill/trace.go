@@ -10,7 +10,7 @@ import (
 
 // TraceRoute follows one round of a fill that is never registered, with the other processes' answers from request.
 func (m *Manager) TraceRoute(isResident bool, request *status.ExplainRequest) (steps []status.Step) {
-	f := &Fill{key: request.Key, hash: keyspace.HashKey(request.Key), partition: m.locateKey(request.Key), demand: demand{isForwarded: request.IsForwarded}}
+	f := &Fill{key: request.Key, hash: keyspace.HashKey(request.Key), partition: m.locateKey(request.Key), startedAt: m.env.Now(), demand: demand{isForwarded: request.IsForwarded}}
 	for {
 		switch next := m.planStep(f, isResident); next.kind {
 		case stepForward:

@@ -83,6 +83,8 @@ type Link struct {
 	// lastRoundTrip is the latest ping's, which ended at pongReceivedAt, and baseRoundTrip the connection's least.
 	lastRoundTrip, baseRoundTrip time.Duration
 	pongReceivedAt               clock.Instant
+	// upSince is the end of the latest handshake or stall.
+	upSince clock.Instant
 }
 
 // NewLink starts connecting to address, in a group of its own. It must be called in a turn of env.
@@ -229,6 +231,7 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 	// A pong can wait behind a bulk transfer, so any message ends a stall.
 	if l.core.GetState() == routing.StateStalled {
 		l.core.SetStalled(false)
+		l.upSince = l.env.Now()
 		l.group.scheduleCheck(l.core.GetOverdueAt())
 	}
 	if pong, isPong := message.(*wire.Pong); !isPong {
@@ -247,7 +250,7 @@ func (l *Link) handlePong() {
 		l.baseRoundTrip = min(sample, driftedBase)
 		return
 	}
-	l.phase = phaseRunning
+	l.phase, l.upSince = phaseRunning, now
 	if l.callbacks.OnConnect != nil {
 		l.callbacks.OnConnect()
 	}

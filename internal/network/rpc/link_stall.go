@@ -1,6 +1,10 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+)
 
 // BriefStallDuration is how long a silent peer still counts as reachable when the
 // alternative is costly, such as an origin read.
@@ -10,4 +14,9 @@ const BriefStallDuration = 500 * time.Millisecond
 func (l *Link) IsBrieflyStalled() bool {
 	state := l.GetState()
 	return (state == LinkStalled || state == LinkStarting) && l.GetSilence() < BriefStallDuration
+}
+
+// HasBeenUpSince reports whether the link has been LinkUp without interruption since start.
+func (l *Link) HasBeenUpSince(start clock.Instant) bool {
+	return l.GetState() == LinkUp && l.upSince <= start
 }
