@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -36,6 +37,10 @@ func executeSQL(t *testing.T, server *postgrestest.Server, statements string) st
 	return ""
 }
 
+// postgresChaosCoreCount is the core count from which the chaos run gets its whole load. That load, of values
+// of up to 32 KB that do not fit in memory, needs about 8 cores without any fault, and other fleets run beside it.
+const postgresChaosCoreCount = 16
+
 func TestScenariosOnPostgres(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"region-wipe", "long-pause", "log-trim", "all-wipe-warm", "chaos"} {
@@ -45,6 +50,9 @@ func TestScenariosOnPostgres(t *testing.T) {
 			loaded, err := (&verifyCommand{Scenario: name, Chaos: name == "chaos", Duration: 10 * time.Second, Size: scenario.SizeSmall, Postgres: server.GetURL()}).loadScenario()
 			if err != nil {
 				t.Fatal(err)
+			}
+			if name == "chaos" {
+				loaded.LoadScale = min(float64(runtime.GOMAXPROCS(0))/postgresChaosCoreCount, 1)
 			}
 			var progress outputBuffer
 			report, err := scenario.Run(t.Context(), loaded, scenario.RunOptions{Executable: executable, Progress: &progress, PostgresURL: server.GetURL()})
