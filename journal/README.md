@@ -181,13 +181,16 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [small-writes-cost-origin-reads.md](small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
 | [stalls-prolong-shedding.md](stalls-prolong-shedding.md) | Stalls prolonged shedding after a spike |
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
+| [starved-owner-fails-reads.md](starved-owner-fails-reads.md) | A restarting node that was short of CPU failed other nodes' reads |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [suspected-wrong-answers.md](suspected-wrong-answers.md) | Suspected wrong answers that did not show |
+| [tests-on-two-cores.md](tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [weakened-scenarios.md](weakened-scenarios.md) | Scenarios and simulated checks had been loosened |
 | [write-behind-reads-after-pause.md](write-behind-reads-after-pause.md) | A write behind reads outlasted the refusals after a pause |
 | [write-burst-blocks-transfer.md](write-burst-blocks-transfer.md) | A burst of writes to one partition blocked its transfer |
 | [write-hold-outlasts-restart.md](write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |

@@ -68,6 +68,20 @@ func TestScanUsesTheBudgetThatMissesLeaveOrATwentieth(t *testing.T) {
 	}
 }
 
+func TestScanAtAnExplicitRateSharesASaturatedBudget(t *testing.T) {
+	for _, budget := range []int{100, 1000} {
+		f := startProductionFleet(t, 1, budget)
+		f.startScan(5000, time.Minute)
+		f.startSaturatingLoad(time.Minute)
+		f.scannedRowCount = 0
+		f.world.Run(10 * time.Second)
+		f.checkBudgetInUse(budget)
+		if share := float64(f.scannedRowCount) / float64(10*budget); share < 0.04 || share > 0.05 {
+			t.Errorf("the scan used %.3f of a budget of %d, expected 0.04 to 0.05", share, budget)
+		}
+	}
+}
+
 func TestExplicitRateIsALimitWithinTheBudget(t *testing.T) {
 	const budget = 1000
 	for _, test := range []struct{ rowsPerSecond, minRate, maxRate int }{{5000, 900, budget}, {500, 495, 505}, {7, 6, 7}} {

@@ -1,30 +1,42 @@
 package postgres
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+// dialStartError carries the start time of an attempt to the requests that share it.
+type dialStartError struct{ startedAt time.Time }
+
+func (e dialStartError) Error() string { return "the dial started at " + e.startedAt.String() }
+
 func TestSlowServerGetsNoBacklogOfDials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var history dialHistory
 		release := make(chan struct{})
-		dials := map[*dial]bool{}
+		// dials holds the time of each dial's last request.
+		dials := map[*dial]time.Time{}
 		for range maxRunningDials + 3 {
 			dials[history.shareDial(func() error {
+				startedAt := time.Now()
 				<-release
-				return nil
-			})] = true
+				return dialStartError{startedAt}
+			})] = time.Now()
 			time.Sleep(2 * dialInterval)
 		}
 		close(release)
 		if len(dials) != maxRunningDials+1 {
 			t.Errorf("the requests made %d dials, expected %d running and 1 queued", len(dials), maxRunningDials)
 		}
-		for shared := range dials {
+		for shared, requestedAt := range dials {
 			<-shared.done
+			var start dialStartError
+			if !errors.As(shared.err, &start) || start.startedAt.Before(requestedAt) {
+				t.Errorf("err = %v, expected a start at or after the request at %v", shared.err, requestedAt)
+			}
 		}
 	})
 }

@@ -22,6 +22,9 @@ const (
 // chaosGatewayClients are the clients of each region that has gateways.
 const chaosGatewayClients = "native=4,standalone=2,cluster=2"
 
+// missRecoveryChecks apply to a seed whose values do not fit in memory, or whose origin's every tenth reply outlasts the request timeout.
+const missRecoveryChecks = `recovery_checks = ["fresh_at_any_latency >= 80%", "acknowledged >= 99%"]`
+
 //go:embed chaos.toml
 var chaosFile []byte
 
@@ -48,7 +51,9 @@ func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRe
 		}
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
-	s.drawSettings(random)
+	if err := s.drawSettings(random); err != nil {
+		return nil, err
+	}
 	s.SetShardCount(shardCount)
 	s.Steps = planChaos(random, s.Fleet.ListMembers(s.SpareNodes), len(s.SpareNodes), duration)
 	s.addSurges(random)
@@ -57,7 +62,7 @@ func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRe
 }
 
 // drawSettings varies the settings that decide which paths a fault reaches.
-func (s *Scenario) drawSettings(random *rand.Rand) {
+func (s *Scenario) drawSettings(random *rand.Rand) error {
 	fleet := &s.Fleet
 	fleet.Items = choose[uint64](random, 16, 100, 1000)
 	fleet.Partitions = choose(random, 4, 16, 64)
@@ -71,10 +76,15 @@ func (s *Scenario) drawSettings(random *rand.Rand) {
 	fleet.FailureGrace.Duration = choose(random, time.Second, 5*time.Minute)
 	fleet.TransferRate = choose[config.ByteSize](random, 256<<10, 64<<20)
 	s.Load.LargeKeyShare = choose(random, 0, 0.3)
-	if isEvicting := random.IntN(4) == 0; isEvicting {
+	isEvicting := random.IntN(4) == 0
+	if isEvicting {
 		fleet.Items, fleet.CacheMemory, fleet.TransferRate, fleet.OriginBudget = 1000, config.MinCacheMemory, 8<<20, 2000
 		fleet.ValueSizes = config.ValueSizes{Price: 4000, Stock: 12_000, Catalog: 32_000}
 	}
+	if isEvicting || fleet.OriginSlowShare > 0 && fleet.OriginSlowLatency.Duration > time.Second {
+		return s.applyLayer(layer{"chaos with misses", []byte(missRecoveryChecks)})
+	}
+	return nil
 }
 
 // addSurges puts thousands of pipelined commands in flight just before some

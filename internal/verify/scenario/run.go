@@ -77,6 +77,7 @@ type run struct {
 	cores coreAssignment
 	// fleetBudget is that of the config file, which bounds the sum of the shards' budgets.
 	fleetBudget int
+	budgets     budgetSchedule
 	// peakRate and capacityNote are set by applyCapacityShare.
 	peakRate     float64
 	capacityNote string
@@ -174,7 +175,7 @@ func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err erro
 	options := loadgen.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
-		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(), ExplainsMisses: explainsMisses,
+		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(len(r.fleet.GetProcesses(servingRoles...))), ExplainsMisses: explainsMisses,
 	}
 	if r.scenario.IsSampled {
 		options.Sample = new(loadgen.Sample)
@@ -354,7 +355,7 @@ func (r *run) listRecoveryCheck(ctx context.Context) []finalCheck {
 		return nil
 	}
 	err := r.waitForRecovery(ctx)
-	return []finalCheck{{"every region serves its load again", func(context.Context) error { return err }}}
+	return []finalCheck{{"every region and node serves its load again", func(context.Context) error { return err }}}
 }
 
 func (r *run) listFinalChecks() []finalCheck {

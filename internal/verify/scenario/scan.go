@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
-	"strconv"
 	"strings"
 )
 
@@ -26,17 +25,6 @@ func (i *invocation) getScaledCount() int {
 		return int(math.Ceil(float64(i.step.Count) * i.scenario.LoadScale))
 	}
 	return i.step.Count
-}
-
-// setBudget runs lodestar budget with the configured budget plus the step's count.
-func (i *invocation) setBudget(ctx context.Context) error {
-	budget := i.scenario.Fleet.OriginBudget + i.getScaledCount()
-	i.fleetBudget = max(i.fleetBudget, budget)
-	command := exec.CommandContext(ctx, i.executable, "budget", "--dir", i.directory, "--reply-timeout=20s", strconv.Itoa(budget))
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("lodestar budget %d: %w: %s", budget, err, output)
-	}
-	return nil
 }
 
 func (i *invocation) startScan(ctx context.Context) error {

@@ -11,19 +11,34 @@ import (
 )
 
 // A run's history scores some intervals as their operations end. Its tallies are, in order:
-// one per region for waitForRecovery; and if the history is only a sample, one per region
-// for the plots, and one per window.
+// one per region for waitForRecovery; if the history is only a sample, one per region
+// for the plots, and one per window; and at the small size, one per node for waitForRecovery.
 
 // farFuture stands for the time until a mark that the run has not reached.
 const farFuture = 1000 * time.Hour
 
 // listEmptyFilters returns a filter for each tally, which selects nothing.
-func (s *Scenario) listEmptyFilters() []history.Filter {
-	count, now := s.Fleet.Regions, time.Now()
-	if s.IsSampled {
-		count += s.Fleet.Regions + len(s.getWindows())
+func (s *Scenario) listEmptyFilters(nodeCount int) []history.Filter {
+	count, now := s.getFirstNodeTally(), time.Now()
+	if s.Size == SizeSmall {
+		count += nodeCount
 	}
 	return slices.Repeat([]history.Filter{{From: now, To: now}}, count)
+}
+
+func (s *Scenario) getFirstNodeTally() int {
+	if s.IsSampled {
+		return 2*s.Fleet.Regions + len(s.getWindows())
+	}
+	return s.Fleet.Regions
+}
+
+// watchNodes restarts the last tallies.
+func (r *run) watchNodes(filter history.Filter, nodes []*process) {
+	for index, node := range nodes {
+		filter.Nodes = []string{node.Name}
+		r.history.SetTallyFilter(r.scenario.getFirstNodeTally()+index, filter)
+	}
 }
 
 // watchRegions restarts the first tallies.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/security/pki"
-	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/scoring"
 )
@@ -29,7 +28,7 @@ func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scori
 		Name: window.Name, Filter: filter, Score: r.scoreFilter(index, filter), History: r.history,
 		Start: r.marks[markStart], FaultAt: r.marks[markFault], PeakRate: r.peakRate,
 		OriginReads:  r.monitor.audits.CountReads(filter.From, filter.To),
-		OriginBudget: max(fleet.OriginBudget, int(checker.FindBudget(r.monitor.audits.GetAudits(), filter.From))),
+		OriginBudget: r.budgets.computeMean(fleet.OriginBudget, filter.From, filter.To),
 	}
 	if len(window.Regions) > 0 {
 		scored.PeakRate *= float64(len(window.Regions)) / float64(fleet.Regions)

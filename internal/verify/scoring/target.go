@@ -101,6 +101,9 @@ func (t *Target) Evaluate(window *Window) TargetResult {
 	return TargetResult{Target: t.text, Measured: t.unit.formatValue(value), Value: &value, IsMet: comparisons[t.comparison](value, t.bound)}
 }
 
+// IsShare reports whether the bound is a share, and so also applies to a part of the load.
+func (t *Target) IsShare() bool { return t.unit == unitShare }
+
 // Needs says which fields of a Window a measure uses. Each level includes those below it.
 type Needs int
 

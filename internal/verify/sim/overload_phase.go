@@ -11,7 +11,9 @@ import (
 const (
 	// phaseKeyCost is so high that a few hundred reads per second saturate the core.
 	phaseKeyCost     = 2 * time.Millisecond
-	phaseUtilization = 0.6
+	phaseUtilization = 0.8
+	// maxLargeKeyCount large values fit in the smallest store, with room for one that is being replaced.
+	maxLargeKeyCount = 2
 )
 
 // transientFaultNames are the faults that stop no process, so that the fleet has the same capacity afterwards.
@@ -58,8 +60,10 @@ func (s *simulation) startSteadyLoad() *pageLoad {
 		m.process.CPU = cpu
 	}
 	keys := s.keys.listServedKeys(nodes[0])
-	if s.LargeValueShare > 0 || s.Memory.MaxFillCount < len(keys) {
-		keys = keys[:1] // Such a node cannot serve more.
+	// Each key that is forwarded at the same time needs a fill, and a node refuses those above its limit.
+	keys = keys[:min(len(keys), s.Memory.MaxFillCount)]
+	if s.LargeValueShare > 0 {
+		keys = keys[:min(len(keys), maxLargeKeyCount)]
 	}
 	pageCount := 0
 	drawPage := func() []*call {
