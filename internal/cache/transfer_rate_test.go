@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -90,4 +93,58 @@ func TestRecipientPrefersTheDonorWithTheShorterQueue(t *testing.T) {
 	f.run(time.Second)
 	f.nodes["r0-0"].setTransferRate(16 << 10)
 	f.waitUntil(5*time.Second, "warm", f.startNode("r1-0", vfs.NewMem()).isWarm)
+}
+
+// The donor's link carries its chunks and its replies to reads in one queue. Its capacity falls during the transfer.
+func TestTransferKeepsReadLatencyBounded(t *testing.T) {
+	const (
+		earlierCapacity, laterCapacity = 16 << 20, 4 << 20
+		valueBytes, keyCount           = 4000, 12_000
+		maxLatency, maxSettledLatency  = 250 * time.Millisecond, 50 * time.Millisecond
+	)
+	f := startFleet(t, 2)
+	getKey := func(item int) string { return fmt.Sprintf("catalog:{%d}", item) }
+	f.memoryLimit = 256 << 20
+	donor := f.startNode("r1-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "the donor", donor.isWarm)
+	for item := range keyCount {
+		value := make([]byte, valueBytes)
+		for index := 0; index < valueBytes; index += 8 {
+			binary.LittleEndian.PutUint64(value[index:], f.world.Random().Uint64())
+		}
+		if f.backend.commit(getKey(item), value); item%500 == 0 {
+			f.run(10 * time.Millisecond) // The mock sends all new records in one frame.
+		}
+	}
+	f.run(time.Second)
+	capacity, idleAt := earlierCapacity, time.Duration(0)
+	f.world.GetSendDelay = func(from rpc.Address, byteCount int) time.Duration {
+		if from.HostPort != "r1-0" {
+			return 0
+		}
+		idleAt = max(idleAt, f.world.GetElapsed()) + time.Duration(byteCount)*time.Second/time.Duration(capacity)
+		return idleAt - f.world.GetElapsed()
+	}
+	recipient := f.startNode("r0-0", vfs.NewMem())
+	measureLatency := func(duration time.Duration) (highest time.Duration) {
+		var reads []*call
+		for range duration / (10 * time.Millisecond) {
+			reads = append(reads, f.nodes["r1-1"].get(getKey(f.world.Random().IntN(keyCount))))
+			f.run(10 * time.Millisecond)
+		}
+		for _, read := range reads {
+			highest = max(highest, read.expectStatus(frontend.StatusOK).latency)
+		}
+		return highest
+	}
+	if latency := measureLatency(time.Second); latency > maxLatency {
+		t.Errorf("the highest latency is %v at the transfer's start, expected at most %v", latency, maxLatency)
+	}
+	capacity = laterCapacity
+	if latency := measureLatency(2 * time.Second); latency > maxLatency {
+		t.Errorf("the highest latency is %v after the capacity fell, expected at most %v", latency, maxLatency)
+	}
+	if latency := measureLatency(2 * time.Second); latency > maxSettledLatency || recipient.isWarm() {
+		t.Errorf("the highest latency is %v from 2s later, and isWarm = %v, expected at most %v during the transfer", latency, recipient.isWarm(), maxSettledLatency)
+	}
 }
