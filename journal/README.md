@@ -174,6 +174,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
 | [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
 | [rueidis-shared-read.md](rueidis-shared-read.md) | A late DoCache got a replaced value |
+| [scan-deadline-ignored-budget.md](scan-deadline-ignored-budget.md) | The simulation's deadline for a scan ignored the budget |
 | [scans-exceed-the-budget.md](scans-exceed-the-budget.md) | Scans and exports exceeded the budget |
 | [shard-returns-with-old-budget.md](shard-returns-with-old-budget.md) | A shard returned with its old budget |
 | [slow-client-closed.md](slow-client-closed.md) | A slow client was closed as if it had stopped |
@@ -186,6 +187,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [suspected-wrong-answers.md](suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [tests-on-two-cores.md](tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
+| [transfer-latency-test.md](transfer-latency-test.md) | A weakened test no longer showed that transfers yield to reads |
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |

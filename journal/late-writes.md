@@ -7,6 +7,6 @@
   After a pause longer than the request timeout, a server refuses writes for one more. The socket's own timestamp was rejected, because it dates the newest byte.
   See also [postgres-earlier-writer.md](postgres-earlier-writer.md).
 - **Relayed writes** were left out: see [late-relayed-writes.md](late-relayed-writes.md).
-- **Trial.** With the added pings, seed 27 of `TestScanSeeds` missed its deadline for a scan. It passed after later commits of other fixes; the cause was not established.
+- **Trial.** With the added pings, seed 27 of `TestScanSeeds` missed its deadline for a scan. [The deadline was wrong](scan-deadline-ignored-budget.md).
 - **Tests.** `TestWriteThatArrivesAfterItsDeadlineIsNotApplied`, `TestWriteThatMayHaveWaitedThroughAPauseIsRefused`, `TestSessionWaitsForTheDeadlineOfItsUnknownWrite`.
 - **Cost.** Version 3 of the messages between roles, a ping per node and second, a round trip per connection to the origin, and those refusals.
