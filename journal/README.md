@@ -92,8 +92,10 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
 | [dependent-pipeline-overload.md](dependent-pipeline-overload.md) | SET, GET pipelines were refused as overload |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
+| [drain-beside-a-dead-node.md](drain-beside-a-dead-node.md) | drain stalled beside a dead node, and succeeded for a crashed one |
 | [earlier-reply-marks-stale-as-fresh.md](earlier-reply-marks-stale-as-fresh.md) | An earlier reply made a marked-stale one fresh |
 | [empty-replaced-log-host.md](empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
+| [expired-holder-restarted-the-wait.md](expired-holder-restarted-the-wait.md) | A node that had moved twice stopped answering again |
 | [expired-read-backlog.md](expired-read-backlog.md) | Replies to expired reads filled a connection |
 | [export-ignored-by-replacement-nodes.md](export-ignored-by-replacement-nodes.md) | Replacement nodes ignored their installed export |
 | [export-omits-undecoded-rows.md](export-omits-undecoded-rows.md) | An export omitted rows with unchanged TOAST values |
@@ -101,6 +103,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
 | [filter-answers-unmapped-family.md](filter-answers-unmapped-family.md) | An existence filter answered for a family that it was not built from |
 | [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
+| [first-map-outlasts-the-name-lease.md](first-map-outlasts-the-name-lease.md) | A new log's first map could outlast the name lease |
 | [full-log-disk.md](full-log-disk.md) | Log replicas with full disks never started again |
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
@@ -111,6 +114,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
+| [joins-forgotten-by-a-new-leader.md](joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
@@ -165,6 +169,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md) | A redis-py cluster pipeline resent writes |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [refused-keys-block-family-misses.md](refused-keys-block-family-misses.md) | Refused keys blocked the other misses of their family |
+| [region-refused-catalog-at-new-addresses.md](region-refused-catalog-at-new-addresses.md) | A region at new addresses refused the catalog |
 | [region-without-nodes.md](region-without-nodes.md) | A Go client could not start in a region without nodes |
 | [rejected-value-executed.md](rejected-value-executed.md) | A rejected value ran as commands |
 | [repeated-changes-evict-at-restart.md](repeated-changes-evict-at-restart.md) | Repeated writes of one key caused evictions at a restart |
@@ -184,6 +189,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [standby-export-after-restore.md](standby-export-after-restore.md) | A standby export had rows of a lost history |
 | [starved-owner-fails-reads.md](starved-owner-fails-reads.md) | A restarting node that was short of CPU failed other nodes' reads |
 | [status-hid-node-at-reused-address.md](status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
+| [status-omitted-refusals-and-moved-hosts.md](status-omitted-refusals-and-moved-hosts.md) | The status omitted refusals, and its page kept a replaced host |
+| [status-omitted-stopped-gateway.md](status-omitted-stopped-gateway.md) | A rolling restart could stop every gateway |
 | [strict-reads-keep-old-fill.md](strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [suspected-wrong-answers.md](suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [tests-on-two-cores.md](tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
@@ -191,6 +198,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
+| [versions-fell-under-a-moved-name.md](versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
 | [weakened-scenarios.md](weakened-scenarios.md) | Scenarios and simulated checks had been loosened |
 | [write-behind-reads-after-pause.md](write-behind-reads-after-pause.md) | A write behind reads outlasted the refusals after a pause |
