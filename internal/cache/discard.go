@@ -42,9 +42,10 @@ func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
 	}
 }
 
-// discardFamily keeps the other families' entries and fills, and the progress of the transfer.
+// discardFamily keeps the other families' entries, fills and filter, and the progress of the transfer.
 func (n *Node) discardFamily(p *coverage.Partition, record *keyspace.Record) {
 	n.handlePartitionGap(p)
+	n.filters.ExcludeFamily(p.ID, record.Key)
 	p.Floor = max(p.Floor, record.Index)
 	n.recipient.AbandonChunk(p.ID) // It may carry a part of a filter that precedes the gap.
 	n.scan.HandleDiscard(p.ID, record.Key)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,22 @@ func TestFilterWithoutScopeAnswersNoKeyOfExternalOrigin(t *testing.T) {
 	recipient.get(priceKey).expectFresh(1, frontend.SourceLocal)
 	recipient.get(catalogKey).expectFresh(1, frontend.SourceOrigin)
 	donor.get(catalogKey).expectValue(1, false)
+}
+
+// After a gap, a key that was never written has a version, and a filter that arrives after its entry lacks it.
+func TestFirstWriteAfterAGapReachesAFilterThatLacksTheEntry(t *testing.T) {
+	f := startFleet(t, 2)
+	f.backend.logID = keyspace.NewLogID(1, true)
+	f.writeUnseen(priceKey)
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.run(3 * time.Second)
+	node.get(priceKey).expectValue(1, false)
+	sample, err := os.ReadFile("testdata/scoped_filter.bin")
+	f.requireNoError(err)
+	f.requireNoError(node.filters.InstallPart(pricePartition, sample, slices.Values([]keyspace.Hash{})))
+	f.write(priceKey)
+	f.run(time.Second)
+	if !node.filters.GetFilter(pricePartition).MayContain(keyspace.HashKey([]byte(priceKey))) {
+		t.Fatal("the filter lacks the written key, expected it to have it")
+	}
 }

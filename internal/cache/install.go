@@ -65,8 +65,9 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 		}
 		result, previous := n.store.Exchange(p.ID, o.Hash, &o.Entry, mode)
 		// The filter has the key of an older written version, or will when that
-		// version's record is replayed. Skipping it saves a cache miss.
-		isInFilter := 0 < previous && previous < o.Version
+		// version's record is replayed. Skipping it saves a cache miss. With an external
+		// database, a key that was never written has a version too after a gap.
+		isInFilter := 0 < previous && previous < o.Version && !n.log.GetID().NeedsProgress()
 		if o.Version > 0 && !isInFilter {
 			n.filters.AddKey(p.ID, o.Hash)
 		}

@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -148,8 +149,10 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
-		} else if kind == 0 && n.isNeverWritten(&n.partitions[lookup.Partition], lookup.Hash, lookup.Key) {
-			kind, version, value = keyspace.KindAbsent, 0, nil
+		} else if kind == 0 {
+			if absence, isAbsent := n.findAbsence(&n.partitions[lookup.Partition], lookup.Hash, lookup.Key); isAbsent {
+				kind, version, value = keyspace.KindAbsent, absence.Version, nil
+			}
 		}
 		// A composite literal would be built on the stack and copied, which stalls store forwarding.
 		result := &results[index]
@@ -163,18 +166,20 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 	return hitCount
 }
 
-// isNeverWritten reports whether the partition's existence filter excludes the key.
-func (n *Node) isNeverWritten(p *coverage.Partition, hash keyspace.Hash, key []byte) bool {
+// findAbsence reports whether the partition's existence filter excludes the key.
+func (n *Node) findAbsence(p *coverage.Partition, hash keyspace.Hash, key []byte) (absence existence.Absence, isAbsent bool) {
 	filter := n.filters.GetFilter(p.ID)
 	switch {
 	case filter == nil || filter.MayContain(hash):
-		return false
+		return absence, false
 	case filter.Scope == nil:
 		// Only the simulated origin's filters cover every key. Of any other, the families are unknown.
 		logID := keyspace.LogID(n.logID.Load())
-		return logID != 0 && !logID.NeedsProgress()
+		return absence, logID != 0 && !logID.NeedsProgress()
 	default:
-		return filter.Scope.ContainsKey(key)
+		// The evidence of an answer has the partition's WrittenAt.
+		absence, isAbsent = filter.Scope.FindAbsence(key)
+		return absence, isAbsent && uint64(absence.WrittenAt) <= p.WrittenAt.Load()
 	}
 }
 
@@ -193,8 +198,13 @@ func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byt
 	case lookup.Kind == keyspace.KindValue || lookup.Kind == keyspace.KindAbsent:
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value
 		o.WrittenAt, o.AsOf = p.GetFloor(), p.GetApplied()
-	case lookup.Kind == 0 && n.isNeverWritten(p, hash, key):
-		o.Kind, o.AsOf = keyspace.KindAbsent, p.GetCompleteThrough()
+	case lookup.Kind == 0:
+		absence, isAbsent := n.findAbsence(p, hash, key)
+		if !isAbsent {
+			return fill.Observation{}, false
+		}
+		o.Kind, o.Version = keyspace.KindAbsent, absence.Version
+		o.WrittenAt, o.AsOf = absence.WrittenAt, p.GetCompleteThrough()
 	default:
 		return fill.Observation{}, false
 	}

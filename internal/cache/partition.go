@@ -32,6 +32,7 @@ func (n *Node) followPartition(p *coverage.Partition, state coverage.State) {
 func (n *Node) dropPartition(p *coverage.Partition) {
 	p.EndProof()
 	n.handlePartitionGap(p)
+	n.filters.DropFilter(p.ID)
 	p.Floor, p.AheadFloor = p.GetFloor(), 0
 	p.Epoch++
 	n.recipient.StopTransfer(p.ID)
@@ -42,9 +43,8 @@ func (n *Node) dropPartition(p *coverage.Partition) {
 }
 
 // handlePartitionGap ends whatever needs a record of every change: held invalidations,
-// the snapshot's changes and the existence filter.
+// and the snapshot's changes. The caller ends or narrows the existence filter.
 func (n *Node) handlePartitionGap(p *coverage.Partition) {
 	n.fills.ReleaseInvalidations(p.ID)
 	n.snapshots.EndCoverage(p.ID)
-	n.filters.DropFilter(p.ID)
 }

@@ -135,6 +135,19 @@ func (s *Set) InstallPart(partition keyspace.Partition, encoded []byte, laterHas
 	return nil
 }
 
+// ExcludeFamily keeps the partition's filter from answering for family.
+func (s *Set) ExcludeFamily(partition keyspace.Partition, family []byte) {
+	filter := s.filters[partition].Load()
+	if filter == nil {
+		return
+	}
+	if narrowed := filter.ExcludeFamily(string(family)); narrowed != nil {
+		s.filters[partition].Store(narrowed)
+	} else {
+		s.DropFilter(partition)
+	}
+}
+
 // DropFilter removes the partition's filter.
 func (s *Set) DropFilter(partition keyspace.Partition) {
 	if filter := s.filters[partition].Swap(nil); filter != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/keyspace/keytemplate"
@@ -18,14 +19,29 @@ const (
 
 // KeyPattern holds the arguments of keytemplate.Parse for one family.
 type KeyPattern struct {
-	Keys      string `json:"keys"`
-	KeyColumn string `json:"key_column,omitempty"`
+	Keys      string  `json:"keys"`
+	KeyColumn string  `json:"key_column,omitempty"`
+	Absence   Absence `json:"absence,omitzero"`
+}
+
+// Absence is the version of a family's keys that are not in the filter, and the index of its record. It is zero before the family's first gap.
+type Absence struct {
+	Version   keyspace.Version `json:"version"`
+	WrittenAt keyspace.Index   `json:"written_at"`
+}
+
+func (p *KeyPattern) getFamily() string { return string(keyspace.GetFamily([]byte(p.Keys))) }
+
+type scopedFamily struct {
+	template *keytemplate.Template
+	absence  Absence
 }
 
 // Scope is the set of keys for which a filter of an external database was built. It is immutable.
 type Scope struct {
-	templatesByFamily map[string]*keytemplate.Template
-	encoded           string
+	patterns []KeyPattern
+	families map[string]scopedFamily
+	encoded  string
 }
 
 // NewScope returns the scope of these families.
@@ -42,21 +58,38 @@ func parseScope(encoded []byte) (*Scope, error) {
 	if err := json.Unmarshal(encoded, &patterns); err != nil {
 		return nil, fmt.Errorf("existence filter has invalid key patterns: %w", err)
 	}
-	scope := &Scope{templatesByFamily: map[string]*keytemplate.Template{}, encoded: string(encoded)}
+	scope := &Scope{patterns: patterns, families: map[string]scopedFamily{}, encoded: string(encoded)}
 	for _, pattern := range patterns {
 		template, err := keytemplate.Parse(pattern.Keys, pattern.KeyColumn)
 		if err != nil {
 			return nil, fmt.Errorf("existence filter has key pattern %q, %w", pattern.Keys, err)
 		}
-		scope.templatesByFamily[string(keyspace.GetFamily([]byte(pattern.Keys)))] = template
+		scope.families[pattern.getFamily()] = scopedFamily{template, pattern.Absence}
 	}
 	return scope, nil
 }
 
-// ContainsKey is true only for keys that the origin maps to a row, and cannot reject as invalid.
-func (s *Scope) ContainsKey(key []byte) bool {
-	template := s.templatesByFamily[string(keyspace.GetFamily(key))]
-	return template != nil && template.IsCanonicalKey(key)
+// FindAbsence finds only keys that the origin maps to a row, and cannot reject as invalid.
+func (s *Scope) FindAbsence(key []byte) (_ Absence, isFound bool) {
+	family, isFound := s.families[string(keyspace.GetFamily(key))]
+	return family.absence, isFound && family.template.IsCanonicalKey(key)
+}
+
+// ExcludeFamily returns a filter that replaces f, shares its memory and answers no key of family. It returns nil if that would answer no key at all.
+func (f *Filter) ExcludeFamily(family string) *Filter {
+	if f.Scope == nil || !f.IsComplete() {
+		return nil
+	}
+	patterns := slices.DeleteFunc(slices.Clone(f.Scope.patterns), func(p KeyPattern) bool { return p.getFamily() == family })
+	if len(patterns) == 0 {
+		return nil
+	}
+	narrowed := new(Filter)
+	narrowed.Scope, _ = NewScope(patterns) // They were parsed before.
+	narrowed.layers.Store(f.layers.Load())
+	narrowed.setBitCount.Store(f.setBitCount.Load())
+	narrowed.mergedEnd.Store(uint32(EndCursor))
+	return narrowed
 }
 
 // isEqual accepts nil scopes.

@@ -47,6 +47,10 @@ type applier struct {
 	streamUsableAt time.Time
 	// backlogWindowBytes belongs to the turns. Tests pause the backlog with 0.
 	backlogWindowBytes int
+	// tasks carries the work of runInApplier.
+	tasks chan func() error
+	// isScanned is set unless a key was deleted since the last pass of pruning began.
+	isScanned bool
 
 	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
 	server  probeResult
@@ -68,7 +72,7 @@ type applier struct {
 }
 
 func newApplier(b *backend) (*applier, error) {
-	a := &applier{backend: b, state: state{usedPermitCount: allPermits}, backlogWindowBytes: defaultBacklogWindowBytes}
+	a := &applier{backend: b, state: state{usedPermitCount: allPermits}, backlogWindowBytes: defaultBacklogWindowBytes, tasks: make(chan func() error)}
 	encoded, err := b.LoadState()
 	if err == nil && encoded != nil {
 		err = wire.Decode(encoded, &a.state)
@@ -85,7 +89,7 @@ func newApplier(b *backend) (*applier, error) {
 func (a *applier) restoreTrackers(families []savedFamily) {
 	a.trackers = nil
 	for _, saved := range families {
-		t := &tracker{name: saved.name, phase: phaseBlocked, generation: saved.generation, definition: saved.definition}
+		t := &tracker{name: saved.name, phase: phaseBlocked, generation: saved.generation, horizon: saved.horizon, definition: saved.definition}
 		if saved.isReadable {
 			t.phase = phaseReadable
 		} else if saved.definition.Layout != (mapping.Layout{}) {
@@ -169,6 +173,8 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 			if len(a.pending) > 0 && a.unobservedBytes == 0 {
 				err = a.observeAndApply(s)
 			}
+		case task := <-a.tasks:
+			err = task()
 		case t := <-input:
 			err = a.handleTransaction(s, t)
 		}
@@ -249,6 +255,9 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 		return err
 	}
 	if err := a.expediteMarkerKeys(m); err != nil {
+		return err
+	}
+	if err := a.renewAbsentKeys(t, m); err != nil {
 		return err
 	}
 	a.state.cursor.anchor, a.hasMarker = t.position, true
@@ -388,6 +397,7 @@ func (a *applier) addChange(t *transaction, change origin.Write, overtaken []*la
 	if t.commitLSN > a.state.cursor.anchor.commitLSN {
 		a.state.cursor.anchor = t.position
 	}
+	a.isScanned = a.isScanned && !change.IsDelete
 	a.group.addChange(change, source)
 }
 

@@ -38,6 +38,8 @@ type exporter struct {
 
 // export implements host.ExportFunc.
 func (b *backend) export(ctx context.Context, options host.ExportOptions) (offset keyspace.Offset, err error) {
+	b.exportCount.Add(1)
+	defer b.exportCount.Add(-1)
 	e := &exporter{backend: b, options: options, families: familyViews{}, scans: map[*familyView]*tableScan{}}
 	e.limiter = b.host.NewExportLimiter(cmp.Or(options.RowsPerSecond, defaultExportRate))
 	_, err = b.awaitSession()
@@ -105,20 +107,28 @@ func (e *exporter) scanEntries(ctx context.Context, partition keyspace.Partition
 	return undecoded.flushKeys(ctx)
 }
 
-// buildFilter returns nil after a gap: a filter answers with version 0, which is below the version that
-// an absent key then has. It also does for times in keys, whose misspellings cache nodes cannot recognize.
+// isInFilter is false if a filter would answer below the versions of pruned tombstones,
+// and for times in keys, whose misspellings cache nodes cannot recognize.
+func (v *familyView) isInFilter() bool { return !v.isPruned() && !v.HasTimeKey() }
+
 func (e *exporter) buildFilter(partition keyspace.Partition) ([]byte, error) {
 	var patterns []existence.KeyPattern
 	for _, name := range slices.Sorted(maps.Keys(e.families)) {
 		family := e.families[name]
-		if family.generation.baseIndex != 0 || family.HasTimeKey() {
-			return nil, nil
+		if !family.isInFilter() {
+			continue
 		}
-		patterns = append(patterns, existence.KeyPattern{Keys: family.Settings.Keys, KeyColumn: family.Settings.KeyColumn})
+		absent := family.generation.buildBaseRow(&origin.Write{IsDelete: true})
+		patterns = append(patterns, existence.KeyPattern{
+			Keys: family.Settings.Keys, KeyColumn: family.Settings.KeyColumn, Absence: existence.Absence{Version: absent.Version, WrittenAt: absent.Index},
+		})
+	}
+	if len(patterns) == 0 {
+		return nil, nil
 	}
 	var hashes []keyspace.Hash
 	err := e.scanKeys(partition, func(key []byte, _ origin.Row, _ bool) error {
-		if existence.GetSizeBytes(len(hashes)) < existence.MaxBytes {
+		if existence.GetSizeBytes(len(hashes)) < existence.MaxBytes && e.families[string(keyspace.GetFamily(key))].isInFilter() {
 			hashes = append(hashes, keyspace.HashKey(key))
 		}
 		return nil

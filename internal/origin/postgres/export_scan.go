@@ -58,7 +58,7 @@ func (e *exporter) scanTables(ctx context.Context) (*rowstore.View, error) {
 
 // dropOutdatedScans returns the families of current that then have no scan.
 func (e *exporter) dropOutdatedScans(current familyViews) familyViews {
-	maps.DeleteFunc(e.families, func(_ string, scanned *familyView) bool { return !current.continues(scanned) })
+	maps.DeleteFunc(e.families, func(_ string, scanned *familyView) bool { return !current.hasSameHorizon(scanned) })
 	unscanned := maps.Clone(current)
 	maps.DeleteFunc(unscanned, func(name string, _ *familyView) bool { return e.families[name] != nil })
 	return unscanned
@@ -103,14 +103,14 @@ func (e *exporter) scanFamilies(ctx context.Context, families familyViews) error
 	return nil
 }
 
-// connectToSource returns a connection to a server that has every transaction before the families' generations.
+// connectToSource returns a connection to a server that has every transaction before the families' generations and horizons.
 func (e *exporter) connectToSource(ctx context.Context, families familyViews) (*pgconn.PgConn, error) {
 	if e.options.Server != host.ServerStandby {
 		return connectToPrimary(ctx, e.backend.config, exportApplicationName, exportSettings)
 	}
 	var startLSN pglogrepl.LSN
 	for _, family := range families {
-		startLSN = max(startLSN, family.generation.startLSN)
+		startLSN = max(startLSN, family.generation.startLSN, family.horizon.commitLSN)
 	}
 	return e.backend.connectToStandby(ctx, startLSN)
 }

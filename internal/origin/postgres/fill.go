@@ -48,9 +48,7 @@ func (b *backend) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.R
 func (s *session) attemptFills(fills []*fill, reserve origin.ReserveFunc) {
 	var queries []*keyRead
 	views, deadline := s.getViews(), time.Now().Add(readTimeout)
-	keys := make([][]byte, len(fills))
-	for index, f := range fills {
-		keys[index] = f.key
+	for _, f := range fills {
 		f.query = keyRead{reserve: reserve, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
 		needsQuery, err := s.prepareFill(f, views)
 		f.query.err = err
@@ -59,6 +57,17 @@ func (s *session) attemptFills(fills []*fill, reserve origin.ReserveFunc) {
 		}
 	}
 	s.queryKeys(queries)
+	if unversioned := s.completeFills(fills); len(unversioned) > 0 {
+		s.completeFills(unversioned)
+	}
+}
+
+// completeFills sets the results after a marker. It returns the fills to whose keys the next marker gives a version.
+func (s *session) completeFills(fills []*fill) (unversioned []*fill) {
+	keys := make([][]byte, len(fills))
+	for index, f := range fills {
+		keys[index] = f.key
+	}
 	_, evidenceErr := s.awaitProgress(keys...)
 	for _, f := range fills {
 		switch {
@@ -69,7 +78,12 @@ func (s *session) attemptFills(fills []*fill, reserve origin.ReserveFunc) {
 		default:
 			f.result.Row, f.result.Err = s.completeFill(f)
 		}
+		if errors.Is(f.result.Err, errNoVersion) {
+			s.watches.markAbsent(f.watch, f.query.family)
+			unversioned = append(unversioned, f)
+		}
 	}
+	return unversioned
 }
 
 func (b *backend) prepareFill(f *fill, views familyViews) (needsQuery bool, err error) {
@@ -96,6 +110,10 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 		return row, err
 	case !b.getViews().continues(family):
 		return origin.Row{}, errGenerationEnded
+	case (row.Kind == 0 || row.Kind == keyspace.KindInvalidated) && !b.getViews().hasSameHorizon(family):
+		return origin.Row{}, errRowChanged
+	case row.Kind == 0 && f.mayHaveLostVersion():
+		return origin.Row{}, errNoVersion
 	case row.Kind == 0:
 		return family.generation.buildBaseRow(queried), nil
 	case row.Kind != keyspace.KindInvalidated:
@@ -111,6 +129,11 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 	}
 }
 
+// mayHaveLostVersion reports whether the queried state may be that of a pruned tombstone. An impossible key never had one.
+func (f *fill) mayHaveLostVersion() bool {
+	return f.query.family.isPruned() && f.query.state.IsDelete && f.query.texts != nil
+}
+
 // buildQueriedRow returns the queried state of a key that has changed since f.queriedIndex, with the version that the query saw.
 func (b *backend) buildQueriedRow(f *fill) (origin.Row, error) {
 	if f.query.snapshot == nil {
@@ -118,7 +141,7 @@ func (b *backend) buildQueriedRow(f *fill) (origin.Row, error) {
 	}
 	queried := &f.query.state
 	switch index, isFound := b.watches.findVisibleIndex(f.watch, f.queriedIndex, f.query.snapshot); {
-	case !isFound:
+	case !isFound, index <= f.query.family.generation.baseIndex && f.mayHaveLostVersion():
 		return origin.Row{}, errRowChanged
 	case index <= f.query.family.generation.baseIndex:
 		return f.query.family.generation.buildBaseRow(queried), nil

@@ -18,8 +18,8 @@ import (
 var errGenerationEnded = errors.New("a gap occurred in the changes of the key's table")
 
 // generation is a stretch of one family's history without a gap. The row store has
-// every key that changed during it. Any other key still has the value with which
-// the generation began, so the database may be read for it at any time.
+// every key that changed during it, except for pruned tombstones. Any other key still has the
+// value with which the generation began, so the database may be read for it at any time.
 type generation struct {
 	// baseIndex is at or past the last record that discarded the previous generation, or 0.
 	baseIndex keyspace.Index
@@ -53,6 +53,7 @@ type familyView struct {
 	epoch uint64
 	// generation is valid if failure is nil.
 	generation generation
+	horizon    pruneHorizon
 	failure    error
 }
 

@@ -141,7 +141,7 @@ func (a *applier) encodeState() []byte {
 	for _, t := range a.trackers {
 		saved := savedFamily{name: t.name}
 		if t.phase == phaseReadable {
-			saved = savedFamily{name: t.name, isReadable: true, generation: t.generation, definition: t.definition}
+			saved = savedFamily{name: t.name, isReadable: true, generation: t.generation, horizon: t.horizon, definition: t.definition}
 			if t.newLabels != nil {
 				saved.definition = mapping.Definition{} // The state does not say which labels are new, so a restart is a gap.
 			}

@@ -23,8 +23,9 @@ type watchedChange struct {
 
 // keyWatch lists the records of one key during one fill.
 type keyWatch struct {
-	key     string
-	changes []watchedChange
+	key          string
+	changes      []watchedChange
+	absentFamily *familyView
 }
 
 // keyWatches holds the watches of the fills in progress.
@@ -75,4 +76,23 @@ func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Ind
 	}
 	// The delete of an absent key holds no row lock, so it can become visible out of order.
 	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.hasEnded(change.id) || change.overtakenIndex > index })
+}
+
+// markAbsent is called once the key is known to be absent whenever it has no row in the generation of family.
+func (w *keyWatches) markAbsent(watch *keyWatch, family *familyView) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	watch.absentFamily = family
+}
+
+// findAbsentFamily returns the argument of a markAbsent for key, or nil.
+func (w *keyWatches) findAbsentFamily(key []byte) *familyView {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, watch := range w.byKey[string(key)] {
+		if watch.absentFamily != nil {
+			return watch.absentFamily
+		}
+	}
+	return nil
 }

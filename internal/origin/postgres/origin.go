@@ -80,6 +80,8 @@ type backend struct {
 	views    atomic.Pointer[familyViews]
 	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
 	rowCounts atomic.Pointer[map[uint32]uint64]
+	// exportCount counts the exports in progress.
+	exportCount atomic.Int32
 	// spillBytes is maxTransactionBytes, unless a test lowers it.
 	spillBytes atomic.Int64
 	// silentStreamCount counts the streams that were silent since the last marker.
@@ -124,6 +126,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	ctx, stop := context.WithCancel(env.GetContext())
 	o := &Origin{Host: b.host, backend: b, stop: stop}
 	o.goroutines.Go(func() { b.monitorSlot(ctx) })
+	o.goroutines.Go(func() { b.pruneStore(ctx) })
 	o.goroutines.Go(func() {
 		if err := b.runSessions(ctx); errors.Is(err, errStore) {
 			env.Do(func() { b.host.Fail(err) })

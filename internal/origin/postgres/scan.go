@@ -128,11 +128,14 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 		keys[index] = request.states[index].Key
 	}
 	err := s.VisitRows(keys, func(index int, row origin.Row) error {
+		if request.states[index].IsDelete && family.isPruned() && !family.generation.hasRow(&row) {
+			return nil // Only a miss gives the key a version.
+		}
 		row = request.resolveRow(row, &request.states[index])
 		row.AddToPage(page, keys[index])
 		return nil
 	})
-	if !s.getViews().continues(family) {
+	if !s.getViews().hasSameHorizon(family) {
 		return errGenerationEnded
 	}
 	return err

@@ -15,6 +15,8 @@ import (
 const (
 	storeKind          = "PostgreSQL"
 	stateFormatVersion = 3
+	// prunedStateFormatVersion adds the horizons. It is written only if there is one, since a release that ignored it would lower versions.
+	prunedStateFormatVersion = 4
 )
 
 // Create creates the origin's data directory, without contacting the database.
@@ -93,14 +95,18 @@ type savedFamily struct {
 	isReadable bool
 	generation generation
 	definition mapping.Definition
+	horizon    pruneHorizon
 }
 
 // Code implements wire.Coder.
 func (s *state) Code(c *wire.Codec) {
 	version := stateFormatVersion
+	if slices.ContainsFunc(s.families, func(family savedFamily) bool { return family.horizon != pruneHorizon{} }) {
+		version = prunedStateFormatVersion
+	}
 	wire.Int(c, &version)
-	if version < 1 || version > stateFormatVersion {
-		c.Fail("format version is %d, expected 1 to %d", version, stateFormatVersion)
+	if version < 1 || version > prunedStateFormatVersion {
+		c.Fail("format version is %d, expected 1 to %d", version, prunedStateFormatVersion)
 	}
 	if version < stateFormatVersion {
 		s.decodeLegacy(c, version)
@@ -119,5 +125,9 @@ func (s *state) Code(c *wire.Codec) {
 		wire.Bool(c, &family.isReadable)
 		family.generation.Code(c)
 		family.definition.Code(c)
+		if version >= prunedStateFormatVersion {
+			wire.Int(c, &family.horizon.index)
+			wire.Int(c, &family.horizon.commitLSN)
+		}
 	})
 }

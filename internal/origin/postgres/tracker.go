@@ -63,6 +63,7 @@ type tracker struct {
 	// definition is the latest, except for its layout, which is from before each transaction that is not yet applied.
 	definition mapping.Definition
 	generation generation
+	horizon    pruneHorizon
 	// newLabels may be nil.
 	newLabels *newLabels
 
@@ -83,6 +84,7 @@ func (t *tracker) restart(scope gapScope, epoch uint64) {
 	if t.phase != phaseReadable {
 		scope = max(scope, t.scope)
 	}
+	t.horizon = pruneHorizon{}
 	t.phase, t.scope, t.epoch, t.newLabels = phaseRestarted, scope, epoch, nil
 	if t.deferredProblem != nil {
 		t.family, t.problem, t.deferredProblem = nil, t.deferredProblem, nil
@@ -155,7 +157,7 @@ func (t *tracker) advanceRecovery(m *marker, markerLSN, streamLSN pglogrepl.LSN)
 }
 
 func (t *tracker) buildView() *familyView {
-	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation}
+	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation, horizon: t.horizon}
 	switch {
 	case t.problem != nil:
 		view.failure = fmt.Errorf("family %q: %w", t.name, t.problem)

@@ -135,3 +135,12 @@ func addRows(batch *pebble.Batch, sorted []slottedWrite, hasValue func(key []byt
 	}
 	return nil
 }
+
+// RemoveRows deletes the rows of keys without a record. That need not be durable. It must not overlap a commit.
+func (s *Store) RemoveRows(keys [][]byte) (err error) {
+	batch := s.pebble.NewBatch()
+	for _, key := range keys {
+		err = errors.Join(err, batch.Delete(AppendRowKey(nil, keyspace.GetSlot(key), key), nil))
+	}
+	return s.commitBatch(batch, pebble.NoSync, err)
+}
