@@ -102,6 +102,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [family-discard-restarts-transfers.md](family-discard-restarts-transfers.md) | A discard of any family restarted every transfer |
 | [fill-survives-discard.md](fill-survives-discard.md) | A fill in flight survived a discard |
 | [filter-answers-unmapped-family.md](filter-answers-unmapped-family.md) | An existence filter answered for a family that it was not built from |
+| [filters-off-after-a-gap.md](filters-off-after-a-gap.md) | Existence filters stayed off after a gap |
 | [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
 | [first-map-outlasts-the-name-lease.md](first-map-outlasts-the-name-lease.md) | A new log's first map could outlast the name lease |
 | [full-log-disk.md](full-log-disk.md) | Log replicas with full disks never started again |
@@ -162,6 +163,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-skipped-update-inserted.md](postgres-skipped-update-inserted.md) | A skipped UPDATE ran an INSERT |
 | [postgres-skipped-write-acknowledged.md](postgres-skipped-write-acknowledged.md) | A write that a trigger undid was acknowledged |
 | [postgres-statement-triggers.md](postgres-statement-triggers.md) | SET ran the statement triggers of both INSERT and UPDATE |
+| [postgres-store-growth.md](postgres-store-growth.md) | The PostgreSQL origin's disk grew with every deleted key |
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
 | [postgres-write-after-migration.md](postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](postgres-write-back.md) | Writing a value back changed json and xml text |
