@@ -91,6 +91,8 @@ func TestStoreDropsTheRowsOfEndedGenerations(t *testing.T) {
 func TestPruningKeepsATombstoneThatOvertookTheBacklog(t *testing.T) {
 	f := startFleetWithPausedBacklog(t)
 	f.rewritePages("x", "")
+	f.expectValue("price:{1}", "1.00")
+	f.backend.spillBytes.Store(maxTransactionBytes) // The next transaction must overtake.
 	f.execute("INSERT INTO pages SELECT generate_series(1001, 2000); DELETE FROM pages WHERE id = 1 OR id > 1000")
 	f.runPrunePasses(0, 2)
 	if !f.backend.getViews()["body"].isPruned() {
