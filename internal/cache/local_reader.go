@@ -194,11 +194,11 @@ func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byt
 	lookup := &lookups[0]
 	// The store keeps no offsets, so the floor and the applied index stand in for them.
 	o := fill.Observation{Entry: keyspace.Entry{Key: key}, Hash: hash, ValidAt: p.GetKeyProof(key)}
-	switch {
-	case lookup.Kind == keyspace.KindValue || lookup.Kind == keyspace.KindAbsent:
+	switch lookup.Kind {
+	case keyspace.KindValue, keyspace.KindAbsent:
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value
 		o.WrittenAt, o.AsOf = p.GetFloor(), p.GetApplied()
-	case lookup.Kind == 0:
+	case 0:
 		absence, isAbsent := n.findAbsence(p, hash, key)
 		if !isAbsent {
 			return fill.Observation{}, false
