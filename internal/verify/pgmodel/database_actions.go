@@ -138,6 +138,14 @@ func fenceByReadOnly(r *stepRun) error {
 // failOver crashes the primary and promotes the standby, which loses what the standby has not received.
 // If the URL lists both servers, the former primary then restarts, and takes writes.
 func failOver(r *stepRun) error {
+	former := r.cluster.primary.Load()
+	if err := r.crashAndPromote(); err != nil || r.cluster.sessionAttributes == "" || !r.isOnlyStep || r.options.IsFirstRelease {
+		return err
+	}
+	return r.restartFormerPrimary(former)
+}
+
+func (r *stepRun) crashAndPromote() error {
 	c := r.cluster
 	if c.standbyState != standbyStopped {
 		if err := c.restoreStandby(r.ctx); err != nil {
@@ -150,7 +158,6 @@ func failOver(r *stepRun) error {
 	if r.cancellerCount == 0 {
 		c.erasedSince.Store(new(c.blockedSince))
 	}
-	former := c.primary.Load()
 	err := r.replacePrimary(!c.isSynchronous, func() error {
 		c.erasedSince.Store(nil)
 		return r.promoteStandby(false)
@@ -158,10 +165,7 @@ func failOver(r *stepRun) error {
 	if err != nil {
 		return err
 	}
-	if err := c.restoreStandby(r.ctx); err != nil || c.sessionAttributes == "" || !r.isOnlyStep || r.options.IsFirstRelease {
-		return err
-	}
-	return r.restartFormerPrimary(former)
+	return c.restoreStandby(r.ctx)
 }
 
 // restartFormerPrimary gives former the standby's host in the URL for a while, after the origins have followed the new primary.
@@ -200,14 +204,17 @@ func (r *stepRun) replacePrimary(mayLoseCommits bool, startNext func() error) er
 	return r.sampleNewPrimary(mayLoseCommits)
 }
 
+// unloggedQuery takes a table's name. A table that a step has renamed may be any table's.
+const unloggedQuery = `SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r' AND (relname ^@ '%s' OR relname !~ '^t[0-9]'))`
+
 // sampleNewPrimary runs while the application is paused. Neither a crash nor a standby keeps an unlogged table's rows.
 func (r *stepRun) sampleNewPrimary(mayLoseCommits bool) error {
-	hasUnloggedTable, err := runQuery(r.ctx, r.cluster.primary.Load(), "SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u')")
-	if err != nil {
-		return err
-	}
 	for _, t := range r.tables {
-		if mayLoseCommits || hasUnloggedTable == "t" {
+		isUnlogged, err := runQuery(r.ctx, r.cluster.primary.Load(), fmt.Sprintf(unloggedQuery, t.name))
+		if err != nil {
+			return err
+		}
+		if mayLoseCommits || isUnlogged == "t" {
 			clear(t.acknowledged)
 		}
 		t.disconnectLocked(r.ctx)

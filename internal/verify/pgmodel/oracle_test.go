@@ -47,7 +47,11 @@ func TestOracleAcceptsOnlyValuesWithinTheBound(t *testing.T) {
 }
 
 func TestPlansUseEveryActionAndSurviveTheirText(t *testing.T) {
-	drawn := drawPlan(rand.New(rand.NewPCG(1, planStream)), 2000, 0, nil).String()
+	steps := drawPlan(rand.New(rand.NewPCG(1, planStream)), 2000, 0, nil)
+	for seed := range uint64(2 * len(directedActions)) {
+		steps = append(steps, drawSeedPlan(seed)...)
+	}
+	drawn := steps.String()
 	if parsed, err := parsePlan(drawn); err != nil || parsed.String() != drawn {
 		t.Errorf("the parsed plan differs from the drawn one, with the error %v", err)
 	}

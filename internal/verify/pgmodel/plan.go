@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// topLevelStepCount is the length of a drawn plan. The fleet must recover after each of these steps.
+	// topLevelStepCount is the number of drawn steps in a plan. The fleet must recover after each.
 	topLevelStepCount = 5
 	maxNestingDepth   = 2
 	stepSeedCount     = 1000
@@ -58,7 +58,10 @@ type action struct {
 	run     func(*stepRun) error
 }
 
-var actions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions, warmActions)
+var (
+	grammarActions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions, warmActions)
+	actions        = slices.Concat(grammarActions, directedActions)
+)
 
 func findAction(name string) *action {
 	index := slices.IndexFunc(actions, func(a action) bool { return a.name == name })
@@ -89,9 +92,16 @@ func (p plan) String() string {
 	return strings.Join(texts, " ")
 }
 
+// drawSeedPlan ends with one of directedActions. Consecutive seeds take them in turn, each on two versions of PostgreSQL.
+func drawSeedPlan(seed uint64) plan {
+	random := rand.New(rand.NewPCG(seed, planStream))
+	p := drawPlan(random, topLevelStepCount, 0, nil)
+	return append(p, step{action: findAction(directedActions[seed/2%uint64(len(directedActions))].name), seed: random.Uint64N(stepSeedCount)})
+}
+
 func drawPlan(random *rand.Rand, stepCount, depth int, related []string) (p plan) {
 	var weighted []string
-	for _, a := range actions {
+	for _, a := range grammarActions {
 		weighted = append(weighted, slices.Repeat([]string{a.name}, max(a.weight, 1))...)
 	}
 	for range stepCount {
@@ -173,6 +183,13 @@ func (s *step) getTableIndex() int {
 		return partitionedTableIndex
 	}
 	return int(s.seed % tableCount)
+}
+
+// hasAction reports whether any step on a table has the named action.
+func (p plan) hasAction(name string, tableIndex int) bool {
+	return slices.ContainsFunc(p, func(s step) bool {
+		return s.action.name == name && s.getTableIndex() == tableIndex || s.nested.hasAction(name, tableIndex)
+	})
 }
 
 // getImpact returns the highest impact of any step on a table.

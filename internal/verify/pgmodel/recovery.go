@@ -42,7 +42,8 @@ func (s *schedule) expectImpacts(p plan) (keptKeys []string) {
 		t.isUndisturbed.Store(highest == impactNone)
 		for familyIndex, f := range t.families {
 			// A new column changes a mapping of all columns.
-			if highest == impactNone || highest == impactRefusal && !slices.Contains(f.columns, "*") {
+			hasNewColumn := slices.Contains(f.columns, "*") && p.hasAction("add-empty-column", index)
+			if highest <= impactRefusal && !hasNewColumn {
 				keptKeys = append(keptKeys, t.keys[familyIndex][firstQuietRow:firstColdRow]...)
 			}
 		}

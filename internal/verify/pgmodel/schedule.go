@@ -20,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -63,9 +64,9 @@ type Options struct {
 	Plan string
 	// Without names actions that are replaced by their nested steps, so that a known fault hides no other.
 	Without []string
-	// ForbidsRefusals makes any refused read of an undisturbed table a violation. It needs a machine with idle cores.
-	ForbidsRefusals bool
-	Statistics      *Statistics
+	// OnRefusal, unless nil, takes the refused reads of an undisturbed table that a stall may have caused. They are then no violation. Calls can overlap.
+	OnRefusal  func(error)
+	Statistics *Statistics
 }
 
 // schedule is one run.
@@ -100,7 +101,7 @@ type schedule struct {
 
 // RunSchedule returns the first violation, or a failure of the servers.
 func RunSchedule(ctx context.Context, options Options) (err error) {
-	steps := drawPlan(rand.New(rand.NewPCG(options.Seed, planStream)), topLevelStepCount, 0, nil)
+	steps := drawSeedPlan(options.Seed)
 	if options.Plan != "" {
 		if steps, err = parsePlan(options.Plan); err != nil {
 			return err
@@ -108,7 +109,7 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 	}
 	steps = steps.removeActions(options.Without)
 	if options.IsFirstRelease {
-		steps = steps.removeActions([]string{"warm", "warm-empty-fleet"})
+		steps = steps.removeActions([]string{"warm", "warm-empty-fleet", "return-former-primary"})
 	}
 	trace, err := os.Create(filepath.Join(options.Directory, "steps.log"))
 	if err != nil {
@@ -222,7 +223,7 @@ func (s *schedule) readContinuously(t *table, random *rand.Rand) {
 	}
 }
 
-// readAndCountRefusal allows a refusal, unless the table is undisturbed and the options forbid it.
+// readAndCountRefusal allows a refusal, unless the table is undisturbed.
 func (s *schedule) readAndCountRefusal(t *table, firstRow, endRow int, isStrict bool) {
 	wasUndisturbed := t.isUndisturbed.Load()
 	err := s.client.readRows(s.ctx, s.client.drawServer(), t, firstRow, endRow, isStrict)
@@ -234,8 +235,12 @@ func (s *schedule) readAndCountRefusal(t *table, firstRow, endRow int, isStrict 
 		return
 	}
 	s.options.Statistics.addCheckCount("pages of undisturbed tables that had a refusal", 1)
-	if s.options.ForbidsRefusals {
-		s.fail(fmt.Errorf("not isolated: refused during a step on another table: %w", err))
+	err = fmt.Errorf("not isolated: refused during a step on another table: %w", err)
+	namesOtherTable := slices.ContainsFunc(s.tables, func(other *table) bool { return other != t && strings.Contains(err.Error(), "public."+other.name) })
+	if s.options.OnRefusal == nil || namesOtherTable {
+		s.fail(err)
+	} else {
+		s.options.OnRefusal(err)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 var (
@@ -24,7 +25,7 @@ var (
 	versionList     = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
 	planText        = flag.String("plan", "", "steps to run instead of each seed's own")
 	withoutList     = flag.String("without", "", "comma-separated actions to leave out")
-	forbidsRefusals = flag.Bool("forbid-refusals", false, "fail if a step on one table refuses any read of the other; this needs idle cores")
+	forbidsRefusals = flag.Bool("forbid-refusals", false, "fail if a step refuses any read of a table that it does not concern; this needs idle cores")
 	executablePath  = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
 	isFirstRelease  = flag.Bool("first-release", false, "use only the settings and promises of the first release")
 )
@@ -78,9 +79,13 @@ func TestSchedules(t *testing.T) {
 			requireNoError(t, ctx.Err())
 			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
 			requireNoError(t, err)
+			onRefusal := func(symptom error) { knownissue.ExpectIntermittentFailure(t, symptom) }
+			if *forbidsRefusals {
+				onRefusal = nil
+			}
 			err = RunSchedule(ctx, Options{
 				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
-				Plan: *planText, Without: strings.Split(*withoutList, ","), ForbidsRefusals: *forbidsRefusals, Statistics: statistics,
+				Plan: *planText, Without: strings.Split(*withoutList, ","), OnRefusal: onRefusal, Statistics: statistics,
 			})
 			if err != nil {
 				t.Fatalf("-versions %d -seed %d: %v\nlogs are in %s", template.Version, seed, err, directory)

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,6 +30,7 @@ const ownerRole = "platform"
 // shop is a marketplace's database, fleet and clients.
 type shop struct {
 	shopSize
+	shopVariant
 	t                 *testing.T
 	primary, standby  *postgrestest.Server
 	fleet             *fleet
@@ -54,7 +57,7 @@ func findPython(t *testing.T) string {
 // startDatabase does what a managed service would. Nothing else uses the superuser, except to promote the standby.
 func (s *shop) startDatabase() {
 	s.primary = postgrestest.StartAtLeastForTest(s.t, minSlotCopyVersion, append([]string{"max_slot_wal_keep_size = 10GB"}, s.serverSettings...)...)
-	s.listenOnTCP(s.primary)
+	s.addToURL(s.primary)
 	_, err := runQuery(s.t.Context(), s.primary, "CREATE ROLE "+ownerRole+" LOGIN CREATEROLE REPLICATION", "ALTER DATABASE postgres OWNER TO "+ownerRole)
 	requireNoError(s.t, err)
 	s.runSQL(fmt.Sprintf(shopDDL, s.productCount))
@@ -63,11 +66,14 @@ func (s *shop) startDatabase() {
 	s.standby, err = s.primary.StartStandby("listen_addresses = ''", "primary_slot_name = 'standby'", "hot_standby_feedback = on", "sync_replication_slots = on")
 	requireNoError(s.t, err)
 	s.t.Cleanup(func() { requireNoError(s.t, s.standby.Close()) })
-	s.listenOnTCP(s.standby)
+	s.addToURL(s.standby)
 }
 
-// listenOnTCP adds server to the URL. A Unix socket buffers only a few hundred decoded rows, unlike the connection to a managed service.
-func (s *shop) listenOnTCP(server *postgrestest.Server) {
+func (s *shop) addToURL(server *postgrestest.Server) {
+	if s.usesUnixSocket {
+		s.databaseAddresses = append(s.databaseAddresses, filepath.Dir(server.GetDataDirectory()))
+		return
+	}
 	ports, releasePorts, err := localcluster.ReservePorts(1, s.t.TempDir())
 	requireNoError(s.t, err)
 	s.t.Cleanup(releasePorts)
@@ -77,6 +83,9 @@ func (s *shop) listenOnTCP(server *postgrestest.Server) {
 
 // getURL lists both servers.
 func (s *shop) getURL(role string) string {
+	if s.usesUnixSocket {
+		return "postgres:///postgres?" + url.Values{"host": {strings.Join(s.databaseAddresses, ",")}, "user": {role}, "target_session_attrs": {"read-write"}}.Encode()
+	}
 	return "postgres://" + role + "@" + strings.Join(s.databaseAddresses, ",") + "/postgres?sslmode=disable&target_session_attrs=read-write"
 }
 
@@ -149,13 +158,17 @@ func (s *shop) waitUntilReadable(f *shopFamily) {
 }
 
 // startShoppers starts redis-py at each gateway, alternately as a cluster client and a standalone one.
-// Each family has its own processes, so that a slow one delays no other.
 func (s *shop) startShoppers(python string) {
 	s.shoppers = map[*localcluster.Process]string{}
+	familiesPerShopper := 1
+	if s.sharesShoppers {
+		familiesPerShopper = len(shopFamilies)
+	}
 	for index, gateway := range s.fleet.gateways {
 		mode := []string{"cluster", "standalone"}[index%2]
-		for _, f := range shopFamilies {
-			s.startShopper(f, gateway.Name, python, "-B", "testdata/shopper.py", gateway.RESPAddr, mode, strconv.Itoa(s.productCount), strconv.Itoa(s.pagesPerSecond))
+		for families := range slices.Chunk(shopFamilies, familiesPerShopper) {
+			s.startShopper(families, gateway.Name, python, "-B", "testdata/shopper.py", gateway.RESPAddr, mode,
+				strconv.Itoa(s.productCount), strconv.Itoa(s.productsPerSecond/s.productsPerPage), strconv.Itoa(s.productsPerPage))
 		}
 	}
 	for shopper := range s.shoppers {
@@ -168,11 +181,13 @@ func (s *shop) startShoppers(python string) {
 	}
 }
 
-func (s *shop) startShopper(f *shopFamily, gatewayName string, argv ...string) {
-	for _, qualifier := range f.qualifiers {
-		argv = append(argv, f.getKeyFormat(qualifier))
+func (s *shop) startShopper(families []*shopFamily, gatewayName string, argv ...string) {
+	for _, f := range families {
+		for _, qualifier := range f.qualifiers {
+			argv = append(argv, f.getKeyFormat(qualifier))
+		}
 	}
-	name := "shopper-" + f.name + "-" + gatewayName
+	name := "shopper-" + families[0].name + "-" + gatewayName
 	shopper := &localcluster.Process{Name: name, Argv: argv, LogFile: filepath.Join(s.fleet.directory, name+".jsonl"), Environment: []string{"PYTHONPATH=../../../examples/python"}}
 	requireNoError(s.t, shopper.Start())
 	s.shoppers[shopper] = gatewayName

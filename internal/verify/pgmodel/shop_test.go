@@ -8,27 +8,41 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 var isShopFullSize = flag.Bool("full-size", false, "run TestShop with 2M prices in three regions, and allow no lost read")
 
 type shopSize struct {
 	layout layout
-	// pagesPerSecond is the rate of each shopper, and updatesPerSecond the highest rate of each seller.
-	productCount, pagesPerSecond, updatesPerSecond int
-	serverSettings                                 []string
+	// productsPerSecond is the rate of each shopper, and updatesPerSecond the highest rate of each seller.
+	productCount, productsPerSecond, updatesPerSecond int
+	serverSettings                                    []string
 	// maxLostShare bounds the lost reads of the families that a step does not affect.
 	maxLostShare float64
 }
 
 var (
 	// smallShop shares its machine with other tests, which can stall it for longer than a request's timeout.
-	smallShop = shopSize{layout: layout{shardCount: 1, regionCount: 2, nodeCount: 1, hasGateways: true}, productCount: 20_000, pagesPerSecond: 4, updatesPerSecond: 20, maxLostShare: 0.1}
+	smallShop = shopSize{layout: layout{shardCount: 1, regionCount: 2, nodeCount: 1, hasGateways: true}, productCount: 20_000, productsPerSecond: 60, updatesPerSecond: 20, maxLostShare: 0.1}
 	fullShop  = shopSize{
-		layout: layout{shardCount: 1, regionCount: 3, nodeCount: 2, hasGateways: true}, productCount: 500_000, pagesPerSecond: 20, updatesPerSecond: 100,
+		layout: layout{shardCount: 1, regionCount: 3, nodeCount: 2, hasGateways: true}, productCount: 500_000, productsPerSecond: 300, updatesPerSecond: 100,
 		serverSettings: []string{"fsync = on", "shared_buffers = 1GB"},
 	}
 )
+
+// shopVariant is how the fleet reaches the database, and how the shoppers read.
+type shopVariant struct {
+	name string
+	// A Unix socket buffers only a few hundred decoded rows, unlike the connection to a managed service.
+	usesUnixSocket bool
+	// sharesShoppers lets a slow family delay the others.
+	sharesShoppers  bool
+	productsPerPage int
+}
+
+var shopVariants = []shopVariant{{name: "tcp", productsPerPage: 15}, {name: "unix", usesUnixSocket: true, sharesShoppers: true, productsPerPage: 3}}
 
 type shopStep struct {
 	name string
@@ -113,9 +127,18 @@ func (s *shop) promoteStandby() {
 func TestShop(t *testing.T) {
 	logging.Disable()
 	python := findPython(t)
-	s := &shop{shopSize: smallShop, t: t, history: shopHistory{cents: keyHistory{periods: []period{{value: "00"}}}}}
+	for _, variant := range shopVariants {
+		t.Run(variant.name, func(t *testing.T) { runShop(t, variant, python) })
+	}
+}
+
+func runShop(t *testing.T, variant shopVariant, python string) {
+	s := &shop{shopSize: smallShop, shopVariant: variant, t: t, history: shopHistory{cents: keyHistory{periods: []period{{value: "00"}}}}}
 	if *isShopFullSize {
 		s.shopSize = fullShop
+	}
+	if *forbidsRefusals {
+		s.maxLostShare = 0
 	}
 	s.sellerContext, s.cancelSellers = context.WithCancel(t.Context())
 	firstFamilies := []*shopFamily{productFamily, priceFamily, stockFamily}
@@ -142,4 +165,5 @@ func TestShop(t *testing.T) {
 	}
 	t.Logf("%d updates in SQL%s", s.tokens.count.Load(), s.history.formatCounts(endedAt))
 	requireNoError(t, s.history.checkAvailability(s.maxLostShare))
+	knownissue.ExpectIntermittentFailure(t, s.history.checkAvailability(0))
 }

@@ -1,6 +1,6 @@
 """Reads product pages with redis-py at a fixed rate, and prints one JSON line for each page, until SIGTERM.
 
-Usage: shopper.py ADDRESS cluster|standalone PRODUCT_COUNT PAGES_PER_SECOND KEY_FORMAT...
+Usage: shopper.py ADDRESS cluster|standalone PRODUCT_COUNT PAGES_PER_SECOND PRODUCTS_PER_PAGE KEY_FORMAT...
 """
 
 import json
@@ -13,8 +13,6 @@ import time
 from connect import Settings, create_client
 from redis.exceptions import RedisClusterException, RedisError
 
-PRODUCTS_PER_PAGE = 15
-
 
 def convert_reply(key: str, reply: object) -> dict[str, object]:
     """Returns the fields of a fresh LS.GET reply, or any other reply as an error."""
@@ -25,7 +23,7 @@ def convert_reply(key: str, reply: object) -> dict[str, object]:
 
 
 def main() -> None:
-    address, mode, product_count, pages_per_second, *key_formats = sys.argv[1:]
+    address, mode, product_count, pages_per_second, products_per_page, *key_formats = sys.argv[1:]
     client = create_client(Settings([address], is_cluster=mode == "cluster", protocol=2))
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
@@ -33,7 +31,7 @@ def main() -> None:
     while not stopped.is_set():
         scheduled_at += 10**9 // int(pages_per_second)
         time.sleep(max(scheduled_at - time.time_ns(), 0) / 1e9)
-        product_ids = {int(int(product_count) ** random.random()) for _ in range(PRODUCTS_PER_PAGE)}
+        product_ids = {int(int(product_count) ** random.random()) for _ in range(int(products_per_page))}
         keys = [key_format % product_id for product_id in product_ids for key_format in key_formats]
         sent_at = time.time_ns()
         try:

@@ -1,0 +1,19 @@
+# The PostgreSQL model had been loosened, and drew no trigger beside a write
+
+- **Found by** an independent model reviewer of the tests' history.
+- **Symptom.** The model passed on a release that acknowledged skipped writes and followed a former primary.
+- **Cause.** Several checks were exempted after they failed, and no action combined a write with a trigger or an unobserved migration.
+- **Fix.** Each plan ends with a directed step, so a seed keeps its five drawn steps.
+
+| Check | Now |
+| --- | --- |
+| Reads and writes after an unfenced switchover | No exemption remains. |
+| Kept entries of `columns = ["*"]` | Exempt only in a step that adds a column. |
+| Lost writes after a crash | Allowed only for the table that is unlogged. They are still unchecked while the value's column has another name. |
+| A catalog rewrite without the standby | `block-catalog-rewrite` opens its connection first, and the fleet recovers. |
+| The shop over a Unix socket, with shared readers and pages of 3 products | Runs beside the TCP form. Neither lost a read at CI's size. The full size was not run again. |
+| Refusals of an undisturbed table | One that names the other table fails. Others are logged as an expected failure, as are the shop's losses below 10%. Seeds 111 and 123 passed with `-forbid-refusals` on version 18. On loaded cores, 4 of 2,244 pages were refused, for a timeout or an unready node. |
+
+- **Test.** On 1b1f8b8, the directed steps fail 4 of 4 seeds for skipped writes, statement triggers and a former primary, and 2 of 4 for migrations.
+- **Failed attempt.** The migration step first passed there: the gap makes a wrongly converted write unknown, and the oracle accepts any effect of those. The step now checks the stored text.
+- **Cost.** A sixth step in each schedule, and a second shop of about 70 s.
