@@ -7,9 +7,9 @@
 **Cause.** Each record moved the start 2^47 ahead of the clock.
 
 **Fix.** A start is 2^52 plus the time, on which the command's clock and the database's must agree within 30 s. It therefore needs no record. The record holds that time too, and
-if the clocks are behind it, the start advances by 2^46 from the recorded one.
+if the clocks are behind it, the start advances from the recorded one: by a minute if the accepted skew explains that, and otherwise by 2^46.
 
-**Tests.** `TestVersionsRiseWithoutRecordsAndStayExactAsDoubles`, `TestVersionsRiseAboveARecordWithoutClocks`, `TestWrongClockReservesNoVersions`, `TestVersionsRiseAfterARestoreErasedTheLastRecord`.
+**Tests.** `TestVersionsRiseAfterAnAcceptedSkew`, `TestVersionsRiseWithoutRecordsAndStayExactAsDoubles`, `TestVersionsRiseAboveARecordWithoutClocks`, `TestWrongClockReservesNoVersions`, `TestVersionsRiseAfterARestoreErasedTheLastRecord`.
 
 **Failed.** The first fix accepted a wrong clock, and also advanced by a sixteenth of the WAL. Either put a start ahead of the clock, where only its record knew it. An independent model tester
 made versions fall with right clocks: 1 GiB of WAL, `create-log`, `vacuumlo`, `create-log`. Both rules are deleted. Two tests that ran with a wrong clock now expect the refusal, or plant the record of such a run.

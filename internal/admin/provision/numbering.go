@@ -47,8 +47,11 @@ type reservation struct{ start, unixMicro int64 }
 // thus do not depend on the records, which vacuumlo, a restore or a change of the role can hide, nor on the number of logs.
 func computeStart(last reservation, unixMicro int64) int64 {
 	advance := unixMicro - last.unixMicro
-	if last.unixMicro == 0 || advance <= 0 {
+	switch maxSkew := 2 * maxClockDisagreement.Microseconds(); {
+	case last.unixMicro == 0 || advance < -maxSkew:
 		advance = maxVersionsPerLog
+	case advance <= 0:
+		advance = maxSkew // The record's clock was ahead by an accepted amount, so at most this much time has passed.
 	}
 	return max(last.start+advance, clockOffset+unixMicro)
 }

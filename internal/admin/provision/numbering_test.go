@@ -54,3 +54,13 @@ func TestWrongClockReservesNoVersions(t *testing.T) {
 		t.Errorf("the log starts after %d, expected no start ahead of the clock", start)
 	}
 }
+
+func TestVersionsRiseAfterAnAcceptedSkew(t *testing.T) {
+	database, skew := startDatabase(t), maxClockDisagreement*2/3
+	firstReleaseStart := keyspace.Index(time.Now().UnixMicro()) // That release left no record.
+	ahead := reserveAt(t, database, time.Now().Add(skew))
+	start := reserveAt(t, database, time.Now())
+	if limit := clockOffset + time.Now().Add(3*maxClockDisagreement).UnixMicro(); ahead < firstReleaseStart+maxVersionsPerLog || start <= ahead || int64(start) > limit {
+		t.Errorf("the logs start after %d and %d, expected them to rise from %d to at most %d", ahead, start, firstReleaseStart+maxVersionsPerLog, limit)
+	}
+}
