@@ -17,9 +17,11 @@ took two round trips, and a host 125 ms away counted as slow and was not awaited
 expired. `TestConcurrentRequestsWaitForADistantEndpoint` failed before that.
 
 **A second fault,** found by an independent model tester of the operator's tools: the origin returned to a former primary whose timeline had the same number as its successor's, after
-two promotions without an archive or a start from a base backup. It now records that a timeline has forked. After that, another run of a server that has the origin's slot, and does not continue its
-position, needs the confirmation. `TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline` failed before. The cost: a second restore of a disk snapshot on one timeline needs it too, which the model
-now gives after such a step. Matching the abandoned position instead was rejected, because the successor's own slot can straddle it after a restart.
+two promotions without an archive or a start from a base backup. It now records where it left a history: at a lost position, or at a move to another address. Another run of a server that does not continue its
+position, and has the slot at or before that point, needs the confirmation. `TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline` failed before. The cost: a second restore of a disk snapshot on one timeline needs it too, which the model
+now gives after such a step. A first form recorded only that the timeline had forked. A second tester broke it three ways: a copied data directory left no mark, an invalidated slot was exempt, and a second
+`create-log` after a plain restart was refused. `TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation` has those cases. A former primary whose slot was dropped, or the first return to one behind an unchanged address
+after a move that lost no position, looks exactly like a first restore, and is followed.
 
 **Rejected, not built.** Always following the later timeline: after a mistaken promotion, applications with the same URL still write to the first host. The origin refuses then.
 

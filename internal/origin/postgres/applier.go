@@ -52,6 +52,8 @@ type applier struct {
 	// isScanned is set unless a key was deleted since the last pass of pruning began.
 	isScanned bool
 
+	// slotLSN is where the current session found the slot, or nil.
+	slotLSN *pglogrepl.LSN
 	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
 	server  probeResult
 	catalog *catalogReader
@@ -283,7 +285,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 		a.publishViews()
 	}
 	if m.id == 1 {
-		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(s.server.serverIdentity) }); err != nil {
+		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&s.server, t.commitLSN) }); err != nil {
 			return err
 		}
 	}

@@ -98,10 +98,11 @@ func (a *applier) handleGaps(gaps []gap) error {
 }
 
 // abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
-// hasSlot is true if the server has a usable slot at another position than the origin's.
-func (a *applier) abandonHistory(cause string, hasSlot bool) error {
+func (a *applier) abandonHistory(cause string) error {
 	if a.state.hasBeenReadable || a.GetCommitted() > 0 {
-		if err := a.lineage.runTransaction(func(l *lineage) error { return l.recordDiscontinuity(&a.server, hasSlot, a.config.GetSlot()) }); err != nil {
+		if err := a.lineage.runTransaction(func(l *lineage) error {
+			return l.recordDiscontinuity(&a.server, a.slotLSN, a.savedCursor.anchor.commitLSN, a.config.GetSlot())
+		}); err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,7 @@ func (a *applier) handleStreamError(err error) error {
 		return nil
 	}
 	a.isSlotUnusable = hasCode(err, codeSlotInvalidated, codeWALRemoved)
-	return a.abandonHistory(err.Error(), errors.Is(err, errDiscontinuous))
+	return a.abandonHistory(err.Error())
 }
 
 // advanceRecoveries is called at the marker m, once every transaction that has ended in its snapshot is applied or in the backlog.

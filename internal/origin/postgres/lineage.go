@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -35,9 +37,11 @@ type lineage struct {
 	token string
 	// needsStandbyRebuild is set from a possible restore on the same timeline until a confirmation.
 	needsStandbyRebuild bool
-	// forkedAt, unless zero, is the last server on which the origin lost its position without a change of the timeline.
-	// That timeline may have several histories, which no number orders.
-	forkedAt serverIdentity
+	// forkedAt, unless zero, is the last server to which the origin may have moved without a change of the timeline. That timeline
+	// may have several histories, which no number orders. The slots of those that the origin has left are at most at leftLSN.
+	forkedAt         serverIdentity
+	leftLSN          pglogrepl.LSN
+	followedEndpoint string
 }
 
 // timelineFloor is the latest timeline that any server of a system has shown. Earlier ones are superseded.
@@ -61,6 +65,8 @@ func (l *lineage) Code(c *wire.Codec) {
 	wire.Bool(c, &l.needsStandbyRebuild)
 	if version >= 2 {
 		codeServerIdentity(c, &l.forkedAt)
+		wire.Int(c, &l.leftLSN)
+		wire.String(c, &l.followedEndpoint)
 	}
 }
 
@@ -97,27 +103,43 @@ func (l *lineage) recordTimelines(results ...probeResult) {
 	}
 }
 
-// recordFollowed is called before anything from server is served.
-func (l *lineage) recordFollowed(server serverIdentity) {
+// recordFollowed is called at the first marker of server, before anything from it is served.
+func (l *lineage) recordFollowed(server *probeResult, markerLSN pglogrepl.LSN) {
 	if l.followed != (serverIdentity{}) && l.followed.SystemID != server.SystemID {
 		l.setFloor(l.followed.SystemID, replacedSystemTimeline)
 	}
-	l.followed = server
+	// A copy of the data directory continues the history, and the original may still exist.
+	if l.isOtherRun(server) && l.followedEndpoint != server.endpoint.String() {
+		l.recordFork(server, markerLSN)
+	}
+	l.followed, l.followedEndpoint = server.serverIdentity, server.endpoint.String()
 }
 
-// recordDiscontinuity is called if the origin has lost its position in the history of server.
+// isOtherRun reports whether server is a restart or a copy of the followed one.
+func (l *lineage) isOtherRun(server *probeResult) bool {
+	return l.followed != server.serverIdentity && l.followed.hasSameTimeline(server.serverIdentity)
+}
+
+func (l *lineage) recordFork(server *probeResult, leftLSN pglogrepl.LSN) {
+	if !l.forkedAt.hasSameTimeline(server.serverIdentity) {
+		l.leftLSN = 0
+	}
+	l.forkedAt, l.leftLSN = server.serverIdentity, max(l.leftLSN, leftLSN)
+}
+
+// recordDiscontinuity is called if server does not continue the origin's position, which is cursorLSN or, without one, 0.
+// slotLSN is that of the server's slot, or nil. A former primary still has the slot where the origin left it.
 // A restore needs a restart, and a standby cannot follow one that starts a new timeline behind it.
-// A former primary still has the origin's slot, which neither a base backup nor a new standby has.
-func (l *lineage) recordDiscontinuity(server *probeResult, hasSlot bool, publication string) error {
-	isRestarted := l.followed != server.serverIdentity && l.followed.hasSameTimeline(server.serverIdentity)
-	mayBeFormer := isRestarted && hasSlot && l.forkedAt != server.serverIdentity && l.forkedAt.hasSameTimeline(server.serverIdentity)
-	if mayBeFormer && server.publicationComment != l.formatConfirmation(confirmationRestored) {
-		return l.addConfirmationHint(fmt.Errorf("%v: %w by another history of that timeline", server, errSuperseded), publication)
+func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN, publication string) error {
+	if l.isOtherRun(server) {
+		hasLeftSlot := slotLSN != nil && *slotLSN <= l.leftLSN && l.forkedAt != server.serverIdentity && l.forkedAt.hasSameTimeline(server.serverIdentity)
+		if hasLeftSlot && server.publicationComment != l.formatConfirmation(confirmationRestored) {
+			l.leftLSN = max(l.leftLSN, cursorLSN) // A stream may have advanced the slot that far.
+			return l.addConfirmationHint(fmt.Errorf("%v: %w by another history of that timeline", server, errSuperseded), publication)
+		}
+		l.recordFork(server, cursorLSN)
 	}
-	if isRestarted {
-		l.forkedAt = server.serverIdentity
-	}
-	if isRestarted || l.followed == (serverIdentity{}) {
+	if l.isOtherRun(server) || l.followed == (serverIdentity{}) {
 		l.needsStandbyRebuild, l.token = true, rand.Text()
 	}
 	return nil

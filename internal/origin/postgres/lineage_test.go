@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
@@ -311,7 +313,7 @@ func TestSelectPrimary(t *testing.T) {
 		var known lineage
 		for _, server := range test.followed {
 			known.recordTimelines(server)
-			known.recordFollowed(server.serverIdentity)
+			known.recordFollowed(&server, 0)
 		}
 		if selected, err := known.selectPrimary(test.results, "lodestar"); selected != test.expected || !errors.Is(err, test.expectedErr) {
 			t.Errorf("%s: selectPrimary = %v, %v, expected %v, %v", name, &selected, err, &test.expected, test.expectedErr)
@@ -338,5 +340,43 @@ func TestLineageOfFormatVersion1IsRead(t *testing.T) {
 	encoded, err := os.ReadFile("testdata/lineage-v1.bin")
 	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
+	}
+}
+
+func TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation(t *testing.T) {
+	type run struct {
+		host string
+		// slotLSN is 0 without a slot, and cursorLSN without a position. A marker follows at markerLSN.
+		slotLSN, cursorLSN, markerLSN pglogrepl.LSN
+		isContinuous                  bool
+	}
+	for name, test := range map[string]struct {
+		runs      []run
+		isRefused bool
+	}{
+		"first restore of a snapshot": {runs: []run{{"a", 50, 200, 60, false}}},
+		"repeated create-log":         {runs: []run{{"a", 200, 0, 300, false}, {"a", 300, 0, 400, false}}},
+		"lost slot, then create-log":  {runs: []run{{"a", 0, 200, 300, false}, {"a", 300, 0, 400, false}}},
+		"two invalidated slots":       {runs: []run{{"a", 200, 200, 300, false}, {"a", 400, 400, 500, false}}},
+		"return after a base backup":  {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
+		"return after a move":         {runs: []run{{"b", 200, 200, 300, true}, {"a", 200, 400, 0, false}}, isRefused: true},
+		"return after create-log":     {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 0, 0, false}}, isRefused: true},
+	} {
+		var known lineage
+		var err error
+		known.recordFollowed(&probeResult{serverIdentity: serverIdentity{1, 1, 1}, endpoint: endpoint{host: "a"}}, 100)
+		for index, next := range test.runs {
+			server, slotLSN := &probeResult{serverIdentity: serverIdentity{1, 1, int64(index) + 2}, endpoint: endpoint{host: next.host}}, &next.slotLSN
+			if next.slotLSN == 0 {
+				slotLSN = nil
+			}
+			if !next.isContinuous {
+				err = errors.Join(err, known.recordDiscontinuity(server, slotLSN, next.cursorLSN, "lodestar"))
+			}
+			known.recordFollowed(server, next.markerLSN)
+		}
+		if errors.Is(err, errSuperseded) != test.isRefused {
+			t.Errorf("%s: error = %v, expected a refusal: %v", name, err, test.isRefused)
+		}
 	}
 }

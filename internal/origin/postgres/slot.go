@@ -46,11 +46,12 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	if err := queryObject(s.ctx, control, &facts, slotQuery, slot); err != nil {
 		return 0, err
 	}
+	a.slotLSN = facts.ConfirmedLSN
 	cause := facts.findDiscontinuity(&a.savedCursor)
 	if cause == "" {
 		return a.savedCursor.getStartLSN(), nil
 	}
-	if err := a.abandonHistory(cause, facts.ConfirmedLSN != nil); err != nil {
+	if err := a.abandonHistory(cause); err != nil {
 		return 0, err
 	}
 	if facts.ConfirmedLSN != nil && a.isSlotUnusable {

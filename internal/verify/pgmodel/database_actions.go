@@ -241,6 +241,7 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 		return err
 	}
 	c.servers = append(c.servers, backup)
+	r.restoreCount++
 	if r.random.IntN(2) == 0 { // A snapshot of the disk has the slot, unlike a base backup.
 		r.hasRestoredSlot = true
 		slot := "/pg_replslot/" + r.shard.slot

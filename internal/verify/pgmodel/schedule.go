@@ -88,6 +88,8 @@ type schedule struct {
 	hasLostSlot bool
 	// hasRestoredSlot is true if it has restored a copy with the slot, which looks like a former primary.
 	hasRestoredSlot bool
+	// restoreCount counts those of all steps. The first needs no confirmation.
+	restoreCount int
 	// repairs revert the current top-level step's changes of the schema.
 	repairs []func()
 	// isOnlyStep is true if the current top-level step has no nested one.
