@@ -110,6 +110,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
 | [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
+| [heap-above-its-share.md](heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
@@ -121,6 +122,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
+| [log-and-security-leads.md](log-and-security-leads.md) | Leads on the log, the clock and security |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
 | [log-restart-with-one-replica-down.md](log-restart-with-one-replica-down.md) | With one log replica down, restarting another stopped the log |
 | [longest-timeout-overflows.md](longest-timeout-overflows.md) | The longest timeout expired after 160 ms |

@@ -52,7 +52,15 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	}
 	var heapBytes atomic.Int64
 	heapBytes.Store(plan.HeapBytes)
-	defer heaplimit.Enforce(heapBytes.Load, func(excessBytes int64) {
+	var node *cache.Node
+	growHeap := func(requiredBytes int64) {
+		go process.Loop.Do(func() {
+			if node != nil {
+				node.ShrinkStore(requiredBytes - heapBytes.Load())
+			}
+		})
+	}
+	defer heaplimit.Enforce(heapBytes.Load, growHeap, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of cache.memory; raise cache.memory, or set cache.initial_nodes to the size of a region",
 			"share_bytes", heapBytes.Load(), "excess_bytes", excessBytes)
 	})()
@@ -70,7 +78,6 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	server := newKeyServer(ctx, process, &c.keyServerFlags)
-	var node *cache.Node
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
 		options.DirectoryLock = lock

@@ -41,6 +41,17 @@ func (h transferHost) connect() {
 	})
 }
 
+// ShrinkStore moves byteCount of the store's memory to the heap's share, or as much as the store can release.
+func (n *Node) ShrinkStore(byteCount int64) {
+	for byteCount > 0 {
+		releasedBytes := transferHost{n}.releaseStoreMemory()
+		if releasedBytes == 0 {
+			return
+		}
+		byteCount -= int64(releasedBytes)
+	}
+}
+
 // releaseStoreMemory moves a page of the store's memory to the heap's share.
 func (h transferHost) releaseStoreMemory() int {
 	releasedBytes := h.store.ReleasePage()

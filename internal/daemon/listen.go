@@ -36,12 +36,14 @@ const (
 // Listen binds address for clients. It fails if other machines could reach that
 // address and use it without credentials.
 func (c *Credentials) Listen(address string) (*net.TCPListener, error) {
-	listener, err := listenTCP(address)
-	if err == nil && !c.Authenticator.IsRequired() && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		return nil, errors.Join(
-			fmt.Errorf("listen address is %s, expected a loopback address, because clients.require_credentials is false", address), listener.Close())
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	return listener, err
+	if !c.Authenticator.IsRequired() && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen address is %s, expected a loopback address, because clients.require_credentials is false", address)
+	}
+	return listenTCP(resolved.String())
 }
 
 func listenTCP(address string) (*net.TCPListener, error) {

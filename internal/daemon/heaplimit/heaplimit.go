@@ -16,6 +16,7 @@ const headroomDivisor = 8
 
 type limiter struct {
 	getPlannedBytes func() int64
+	growPlan        func(requiredBytes int64)
 	onExcess        func(excessBytes int64)
 
 	mutex               sync.Mutex // guards the fields below
@@ -26,9 +27,10 @@ type limiter struct {
 
 // Enforce sets the memory limit to the planned bytes. After each collection it raises the limit
 // as far as the live heap requires, or lowers it again. It calls onExcess when the limit
-// first exceeds the plan, and whenever the excess has doubled. stop restores the previous limit.
-func Enforce(getPlannedBytes func() int64, onExcess func(excessBytes int64)) (stop func()) {
-	l := &limiter{getPlannedBytes: getPlannedBytes, limitBytes: getPlannedBytes(), onExcess: onExcess}
+// first exceeds the plan, and whenever the excess has doubled. Each time that it exceeds the plan, growPlan,
+// unless nil, is asked to take the memory from another user; it must not block. stop restores the previous limit.
+func Enforce(getPlannedBytes func() int64, growPlan func(requiredBytes int64), onExcess func(excessBytes int64)) (stop func()) {
+	l := &limiter{getPlannedBytes: getPlannedBytes, limitBytes: getPlannedBytes(), growPlan: growPlan, onExcess: onExcess}
 	previousBytes := debug.SetMemoryLimit(l.limitBytes)
 	l.scheduleAdjustment()
 	return func() {
@@ -61,6 +63,9 @@ func (l *limiter) adjustLimit() {
 	if excessBytes := l.limitBytes - l.getPlannedBytes(); excessBytes > 2*l.reportedExcessBytes {
 		l.reportedExcessBytes = excessBytes
 		l.onExcess(excessBytes)
+	}
+	if l.growPlan != nil && l.limitBytes > l.getPlannedBytes() {
+		l.growPlan(l.limitBytes)
 	}
 	l.scheduleAdjustment()
 }
