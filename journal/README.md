@@ -120,6 +120,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
+| [late-replies.md](late-replies.md) | Replies came after the request timeout |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-and-security-leads.md](log-and-security-leads.md) | Leads on the log, the clock and security |

@@ -133,12 +133,12 @@ func (c *connection) finishTurn(status executionStatus) {
 	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.TakeShedRequest():
 		c.phase = phaseClosing
 	}
-	if c.pipeline.overdueUntil != 0 && c.pipeline.isEmpty() && c.input.isEmpty() {
-		c.pipeline.overdueUntil = 0
-	}
 	c.checkStall()
 	if c.input.isEmpty() && !c.stream.HasInput() {
 		c.pipeline.backlogStartedAt = 0
+		if c.pipeline.isEmpty() {
+			c.pipeline.overdueUntil = 0
+		}
 	}
 	switch {
 	case status == statusStarved:

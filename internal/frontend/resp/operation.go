@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
@@ -89,10 +90,20 @@ func (p *pipeline) linkOperation(o *operation) (predecessor *operation) {
 
 func (p *pipeline) submitOperation(o *operation) {
 	o.state = stateSubmitted
-	o.request.ReceivedAt = max(o.request.ReceivedAt, p.reloadedAt)
+	if p.reloadedAt > o.request.ReceivedAt {
+		p.startTimeout(o, p.reloadedAt)
+	}
 	o.reply.awaitedCount.Add(1)
 	p.inFlightCount++
 	p.loop.requests = append(p.loop.requests, &o.request)
+}
+
+// startTimeout gives o a timeout from now, or none if it has waited for a whole one behind a command that failed.
+func (p *pipeline) startTimeout(o *operation, now clock.Instant) {
+	o.request.ReceivedAt = now
+	if now < p.overdueUntil {
+		o.request.Deadline = now
+	}
 }
 
 // collectResults takes the results that the node has delivered.
@@ -101,10 +112,12 @@ func (p *pipeline) collectResults() {
 		o := completed
 		completed, o.nextCompleted = o.nextCompleted, nil
 		p.inFlightCount--
-		if p.backpressureCount > 0 && o.result.Status != frontend.StatusOK {
+		// A marked-stale reply is a failure to answer fresh, and comes at the deadline too.
+		hasFailed := o.result.Status != frontend.StatusOK || o.result.IsStale
+		p.finishOperation(o)
+		if hasFailed && p.backpressureCount > 0 {
 			p.recordBlockingFailure(o)
 		}
-		p.finishOperation(o)
 	}
 }
 

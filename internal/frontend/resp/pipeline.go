@@ -53,10 +53,8 @@ func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 	r.mailbox, r.pendingCount = &p.mailbox, len(r.operations)
 	for index := range r.operations {
 		o := &r.operations[index]
-		o.request.ReceivedAt, o.request.Session = lookup.receivedAt, &p.session
-		if lookup.receivedAt < p.overdueUntil {
-			o.request.Deadline = lookup.receivedAt
-		}
+		p.startTimeout(o, lookup.receivedAt)
+		o.request.Session = &p.session
 		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlogStartedAt
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():

@@ -1,0 +1,15 @@
+# Replies came after the request timeout
+
+**Found by** independent model testers of recorded faults: up to 3.3 s with values of 1 MiB on nodes of 60 MiB.
+
+**Reproduction.** On four shared cores, with random faults, small values gave no late reply in 281,370 operations. With 30% large values, 1,115 RESP replies took over 1.25 s, up to 2.05 s. The examined ones took about two timeouts and coincided with faults, which points away from CPU wait. Without pipelines or faults, 64 connections with large values were answered within 0.75 s. Pipelines of 32,000 commands against a paused origin ended within 1.21 s.
+
+**Cause.** A value that does not fit in the connection's memory is dropped and read again, with a new timeout. So a command could wait for one timeout behind an earlier command, or for its own first read, and then for another.
+
+**Partial fix.** After a slow failure, or a marked-stale reply, which also comes at the deadline, the second read and the commands that wait for it get no timeout of their own. That rule existed only for commands that had not been parsed. It also ended while further commands were still in the socket.
+
+**Open.** After a slow success, the second read still gets a new timeout. Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ between runs, so they show no improvement. Keeping the first deadline was not built: a reply larger than the memory takes any number of reads in turn, and would then be refused on a healthy fleet. A fix needs memory for each value at its first arrival, or a deadline that pauses only while replies are being sent.
+
+**Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` is an expected failure.
+
+**Cost.** A dropped value behind a timeout is refused unless it is a hit.
