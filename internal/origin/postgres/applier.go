@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,7 +20,7 @@ import (
 const (
 	// commitInterval is how long decoded transactions wait for more, unless a marker follows them.
 	commitInterval = 5 * time.Millisecond
-	// visibilityPollInterval is the period of observations while commits are invisible. They can fill the queue, so that no marker arrives.
+	// visibilityPollInterval is the period of observations while commits are invisible.
 	visibilityPollInterval = 100 * time.Millisecond
 	// saveInterval is the longest that the cursor stays unsaved while no key changes.
 	saveInterval = 500 * time.Millisecond
@@ -343,6 +344,23 @@ func (a *applier) applyVisible(s *session) error {
 		}
 	}
 	a.pending = slices.DeleteFunc(a.pending, func(t *transaction) bool { return t.stage != stagePending })
+	return a.spillInvisible()
+}
+
+// spillInvisible moves the largest pending transactions to disk, until the others leave the decoder half of
+// its queue. Each of them holds a connection to the server while it waits, which bounds their number.
+func (a *applier) spillInvisible() error {
+	var reservedBytes int64
+	for _, t := range a.pending {
+		reservedBytes += t.reservedBytes
+	}
+	for reservedBytes > maxQueuedBytes/2 {
+		largest := slices.MaxFunc(a.pending, func(first, second *transaction) int { return cmp.Compare(first.reservedBytes, second.reservedBytes) })
+		reservedBytes -= largest.reservedBytes
+		if err := largest.spillAll(a.backend); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -28,7 +28,7 @@ const (
 // SQLSTATEs.
 const (
 	codeUniqueViolation       = "23505"
-	codeInvalidPassword       = "28P01"
+	classInvalidAuthorization = "28"
 	codeInsufficientPrivilege = "42501"
 	codeTooManyConnections    = "53300"
 	codeSlotInvalidated       = "55000"

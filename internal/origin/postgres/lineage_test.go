@@ -144,6 +144,7 @@ func TestProgressNeedsADialFromAfterTheRequest(t *testing.T) {
 func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 	for name, statement := range map[string]string{
 		"connection limit": "ALTER ROLE shop CONNECTION LIMIT 1", "changed password": "ALTER ROLE shop PASSWORD 'second'",
+		"disabled role": "ALTER ROLE shop NOLOGIN",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, proxy := startFleetWithPassword(t)
@@ -167,6 +168,31 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A family whose table gets a partition needs a new stream, and so a login.
+func TestStreamIsNotReplacedWhileLoginsAreRejected(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	f.execute(partitionedSchema + "; CREATE TABLE high (LIKE items INCLUDING ALL); GRANT ALL ON items TO shop")
+	f.stopOrigin()
+	f.config.Tables = append(f.config.Tables, itemTable)
+	f.setUpDatabase()
+	f.startOrigin()
+	f.expectValue("item:1", "first")
+	initial := f.backend.session.Load()
+	f.execute("ALTER ROLE shop PASSWORD 'second'")
+	f.waitUntil("a login is rejected", func() bool { return initial.lastRejection.Load() != nil })
+	f.execute("ALTER TABLE items ATTACH PARTITION high FOR VALUES FROM (10) TO (20); UPDATE products SET price = 7")
+	f.waitUntil("the family awaits a stream, or the session has ended", func() bool {
+		return errors.Is(f.backend.CheckAvailable(), errAwaitingStream) || f.backend.session.Load() != initial
+	})
+	time.Sleep(2 * idleMarkerInterval)
+	if f.backend.session.Load() != initial {
+		t.Fatal("the session ended, expected it to keep its stream")
+	}
+	f.expectValue("price:{1}", "7.00")
+	f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte("second"), 0o600))
+	f.expectValue("item:1", "first")
 }
 
 func TestFailedChecksKeepTheSessionWhileLoginsAreRejected(t *testing.T) {

@@ -171,7 +171,7 @@ func (s *session) attemptLogin() (isRejected bool, _ error) {
 		s.lastRejection.Store(nil)
 		return false, s.checkSameServer(ctx, conn)
 	}
-	isRejected = isSameAddress.Load() && hasCode(err, codeTooManyConnections, codeInvalidPassword)
+	isRejected = isSameAddress.Load() && hasCode(err, codeTooManyConnections, classInvalidAuthorization)
 	if isRejected && !isSuspended && s.lastRejection.Swap(&loginRejection{err, time.Now()}) == nil {
 		s.logger.Warn("PostgreSQL rejects new connections; the origin continues on its open ones, but could not reconnect", "error", err)
 	}

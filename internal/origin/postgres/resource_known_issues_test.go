@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,5 +17,18 @@ func TestBulkUpdateAboveTheStreamRateDelaysNoOtherFamily(t *testing.T) {
 	proxy.delay.Store(int64(20 * time.Millisecond))
 	f.execute("INSERT INTO pages SELECT generate_series(1, 200), repeat('x', 100000)")
 	_, symptom := f.readAtOrigin("price:{1}")
+	if symptom != nil && !errors.Is(symptom, errBehind) {
+		t.Fatal(symptom)
+	}
 	knownissue.ExpectIntermittentFailure(t, symptom)
+}
+
+func TestPublicationRejectsNoUpdateWhileAPrimaryKeyIsReplaced(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.execute("ALTER TABLE products DROP CONSTRAINT products_pkey")
+	symptom := f.connect().Exec(t.Context(), "UPDATE products SET price = 7").Close()
+	if symptom != nil && !strings.Contains(symptom.Error(), "does not have a replica identity") {
+		t.Fatal(symptom)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }

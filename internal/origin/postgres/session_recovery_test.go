@@ -12,16 +12,22 @@ import (
 	"example.com/lodestar/internal/origin"
 )
 
-func TestApplierResumesAfterInvisibleCommitsFilledItsQueue(t *testing.T) {
+func TestInvisibleCommitsAboveTheQueueSizeRefuseNoRead(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	f.backend.spillBytes.Store(1)
 	f.requireMissingStandby()
 	var commits []*pgconn.MultiResultReader
-	for index := range maxQueuedBytes / maxTransactionBytes {
+	const commitCount = maxQueuedBytes/maxTransactionBytes + 2
+	for index := range commitCount {
 		commits = append(commits, f.connect().Exec(t.Context(), fmt.Sprint("UPDATE products SET price = 7 WHERE id = ", index+1)))
 	}
-	f.waitForStatus(errBehind.Error())
+	f.waitUntil("the commits wait", func() bool {
+		return f.execute("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == fmt.Sprint(commitCount)
+	})
+	_, err := f.backend.AwaitProgress()
+	f.requireNoError(err)
+	f.expectValue("price:{1}", "1.00")
 	f.alterSystem("synchronous_standby_names = ''")
 	for _, commit := range commits {
 		f.requireNoError(commit.Close())

@@ -126,7 +126,7 @@ func (t *transaction) scanChanges(aborted abortedSet, visit func(origin.Write) e
 func (t *transaction) releaseReservation() {
 	if t.reservation != nil {
 		t.reservation.Release(t.reservedBytes)
-		t.reservation = nil
+		t.reservation, t.reservedBytes = nil, 0
 	}
 }
 
