@@ -139,6 +139,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |
 | [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
+| [postgres-bulk-changes-delay-markers.md](postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
 | [postgres-changing-toast-row.md](postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
 | [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
@@ -152,6 +153,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-locked-partition.md](postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses and scan pages read whole tables |
+| [postgres-maintenance-limits.md](postgres-maintenance-limits.md) | Limits that PostgreSQL's maintenance meets |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
 | [postgres-misses-starve-backlog.md](postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |
 | [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
