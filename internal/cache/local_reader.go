@@ -50,7 +50,7 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 	if len(keys) == 0 {
 		return 0
 	}
-	return r.answerLookups(receivedAt, keys, r.checkProofs(receivedAt, keys), results)
+	return r.answerLookups(receivedAt, r.checkProofs(receivedAt, keys), results)
 }
 
 // ReadLocalWithEvidence implements frontend.EvidenceReader. Lower bounds are loaded
@@ -67,7 +67,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetKeyProof(keys[index])), 0)}
 		r.isProved[index] = r.evidence[index].Age < freshness.Bound
 	}
-	count := r.answerLookups(receivedAt, keys, lookups, results)
+	count := r.answerLookups(receivedAt, lookups, results)
 	for index := range count {
 		result := &results[index]
 		result.Evidence = r.evidence[index]
@@ -83,10 +83,10 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 }
 
 // answerLookups sets the results of a prefix of lookups, and returns its length.
-func (r *localReader) answerLookups(receivedAt clock.Instant, keys [][]byte, lookups []store.Lookup, results []frontend.Result) int {
+func (r *localReader) answerLookups(receivedAt clock.Instant, lookups []store.Lookup, results []frontend.Result) int {
 	lookups = r.readEntries(lookups)
 	hitCount := r.buildResults(receivedAt, lookups, results)
-	hitCount -= r.node.lease.DiscardUnleasedHits(receivedAt, keys, results[:len(lookups)])
+	hitCount -= r.node.lease.DiscardUnleasedHits(receivedAt, results[:len(lookups)])
 	r.hits.Add(float64(hitCount))
 	return len(lookups)
 }

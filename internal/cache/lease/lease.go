@@ -194,7 +194,7 @@ func (l *Lease) Check() error {
 
 // DiscardUnleasedHits clears the results that the lease does not cover, and
 // returns their count. It follows the reads of the entries, outside the turns.
-func (l *Lease) DiscardUnleasedHits(receivedAt clock.Instant, _ [][]byte, results []frontend.Result) (discardedCount int) {
+func (l *Lease) DiscardUnleasedHits(receivedAt clock.Instant, results []frontend.Result) (discardedCount int) {
 	if receivedAt < clock.Instant(l.hitsEndAt.Load()) && !l.IsNameInUse(receivedAt) {
 		return 0
 	}
