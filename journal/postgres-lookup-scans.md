@@ -6,5 +6,6 @@
 - **Fix.** The catalog query describes how the key's index compares each column, and lookups, pages and writes compare in the same way. A composite lookup is one probe for each key. Read connections disable sequential and bitmap scans.
 - **Rejected.** Refusing such indexes in the set-up would have stopped working fleets. One probe for each key would make a single-column miss plan and lock every partition. Merging only the keys, and then probing for their rows, read each row twice.
 - **Regression.** The first form named the column's own collation too, which needs `USAGE` on its schema. An independent model tester of this fix found that. It is now implicit, and the set-up grants the schemas of the remaining names.
-- **Test.** TestOnlyACollationOfTheIndexNeedsItsSchema. TestStatementsUseTheKeyIndex counts the rows that the server reads for 11 kinds of index. TestRenamedCollationOfTheKeyIndexIsFollowed.
-- **Cost.** A page of an index with mixed operators merges up to one range for each column. The planner still chooses among the table's B-tree indexes by their statistics, and a write keeps the planner settings of an ordinary session.
+- **A secondary index.** The same tester showed 10,000 rows for each miss through an index on a skewed prefix of the key. The probe is now ordered by the key's first and last columns, which an index without both cannot serve without a sort. Ordering by the last alone made PostgreSQL 18 choose an index on that column.
+- **Test.** TestLookupAvoidsAnIndexOnAPartOfTheKey. TestOnlyACollationOfTheIndexNeedsItsSchema. TestStatementsUseTheKeyIndex counts the rows that the server reads for 11 kinds of index. TestRenamedCollationOfTheKeyIndexIsFollowed.
+- **Cost.** A page of an index with mixed operators merges up to one range for each column. A write keeps the planner settings of an ordinary session.

@@ -18,8 +18,8 @@ const (
 	catalogStatement = "catalog"
 )
 
-// plannerQuery makes the rest of a transaction reuse the plans of its prepared statements.
-const plannerQuery = "SELECT set_config('plan_cache_mode', 'force_generic_plan', true)"
+// plannerQuery makes the rest of a transaction reuse the plans of its prepared statements, which need sorts.
+const plannerQuery = "SELECT set_config('enable_sort', 'on', true), set_config('plan_cache_mode', 'force_generic_plan', true)"
 
 // mappingSet is one version of origin.postgres.tables. It is immutable.
 type mappingSet struct {

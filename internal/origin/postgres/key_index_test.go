@@ -75,7 +75,7 @@ func TestStatementsUseTheKeyIndex(t *testing.T) {
 		tables = append(tables, config.PostgresTable{Keys: keys, Table: name, ValueColumn: "price", Writes: config.WritesUpdate})
 	}
 	f := startFleet(t, "CREATE TYPE zone AS ENUM ('even', 'odd');"+schema.String()+"ANALYZE", tables...)
-	conn, err := connectToPrimary(t.Context(), f.config, "test", querySettings)
+	conn, err := connectToPrimary(t.Context(), f.config, "test", readSettings)
 	f.requireNoError(err)
 	defer closeConnection(conn)
 	catalog, err := newCatalogReader(t.Context(), conn, "{public}", f.config.GetSlot())
@@ -106,6 +106,28 @@ func TestStatementsUseTheKeyIndex(t *testing.T) {
 		change := family.BuildWriteStatements(row).Change
 		change.Arguments = row.Arguments
 		f.expectReadRowsAtMost(conn, change, 1)
+	}
+}
+
+func TestLookupAvoidsAnIndexOnAPartOfTheKey(t *testing.T) {
+	const rows = `INSERT INTO %[1]s SELECT id, id, 1 FROM generate_series(2, 60000) id UNION SELECT 1, id, 1 FROM generate_series(1, 300) id
+		UNION SELECT id, 1, 1 FROM generate_series(1, 300) id; CREATE INDEX ON %[1]s (user_id); CREATE INDEX ON %[1]s (product_id); ANALYZE %[1]s;`
+	f := startFleet(t, `CREATE TABLE carts (user_id bigint, product_id bigint, quantity int, PRIMARY KEY (user_id, product_id));
+		CREATE TABLE lists (LIKE carts INCLUDING ALL) PARTITION BY HASH (product_id);
+		CREATE TABLE even PARTITION OF lists FOR VALUES WITH (modulus 2, remainder 0); CREATE TABLE odd PARTITION OF lists FOR VALUES WITH (modulus 2, remainder 1);`+
+		fmt.Sprintf(rows, "carts")+fmt.Sprintf(rows, "lists"),
+		config.PostgresTable{Keys: "cart:<user_id>:<product_id>", Table: "carts", ValueColumn: "quantity"},
+		config.PostgresTable{Keys: "list:<product_id>:<user_id>", Table: "lists", ValueColumn: "quantity"})
+	conn, err := connectToPrimary(t.Context(), f.config, "test", readSettings)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	for _, name := range []string{"cart", "list"} {
+		f.expectValue(name+":1:300", "1")
+		f.expectReadRowsAtMost(conn, f.backend.getViews()[name].BuildLookup([][]string{{"1", "300"}, {"300", "1"}, {"1", "301"}, {"301", "1"}}), 4)
+	}
+	query := f.backend.getViews()["list"].BuildLookup([][]string{{"1", "1"}})
+	if plan := f.runStatement(conn, "EXPLAIN (ANALYZE, FORMAT JSON) ", query)[0][0]; !strings.Contains(string(plan), `"Actual Loops": 0`) {
+		t.Errorf("plan is %s, expected it to skip a partition", plan)
 	}
 }
 

@@ -18,8 +18,10 @@ const (
 	maxQueryKeys = 512
 )
 
-// A query that waits for its table's lock delays the other families' keys in its batch.
-var readSettings = extendQuerySettings(map[string]string{"statement_timeout": "1500ms", "lock_timeout": "25ms"})
+// A query that waits for its table's lock delays the other families' keys in its batch. Without sorts, a lookup needs the key's index.
+var readSettings = extendQuerySettings(map[string]string{
+	"statement_timeout": "1500ms", "lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off",
+})
 
 var errReadTimeout = errors.New("PostgreSQL's read connections are busy")
 

@@ -57,3 +57,14 @@ func TestSetChecksForANewStatementTrigger(t *testing.T) {
 	f.expectQueryResult(callsQuery, "UPDATE")
 	f.expectGapCount(0)
 }
+
+// The trigger inserts the key after the probe, and that row is rolled back, like one that another transaction has deleted again.
+func TestLostInsertRaceIsRefusedAfterTheRowIsGone(t *testing.T) {
+	f := startFleet(t, callsSchema+statementTrigger+`;
+		CREATE FUNCTION insert_first() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO products VALUES (NEW.id); RETURN NEW; END$$;
+		CREATE TRIGGER insert_first BEFORE INSERT ON products FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION insert_first()`, priceTable)
+	f.expectValue("price:{200}", absent)
+	if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{200}"), Value: []byte("201")}})()[0]; outcome.Status != wire.WriteRefused {
+		t.Errorf("outcome is %+v, expected a refusal", outcome)
+	}
+}

@@ -158,7 +158,7 @@ func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
 	w.template.check.send(pipeline, keyArguments)
 }
 
-// refuseIfInserted turns the error of a duplicate into a refusal unless its key still has no row.
+// refuseIfInserted turns the error of a duplicate into a refusal unless its key still has no row. It is for the duplicates whose index does not tell.
 func (w *pendingWrite) refuseIfInserted(ctx context.Context, conn *pgconn.PgConn) error {
 	if !w.isDuplicate {
 		return nil
@@ -208,7 +208,12 @@ func (w *pendingWrite) recordError(err error) error {
 		status = wire.WriteRefused
 	}
 	w.isLocked, w.isDuplicate = failure.Code == codeLockNotAvailable, w.isInsert && failure.Code == codeUniqueViolation
-	switch rollback := mapping.FindRollback(failure.Code, failure.Message); rollback {
+	rollback := mapping.FindRollback(failure.Code, failure.Message)
+	// An error from a trigger's statement has a context.
+	if w.isDuplicate && failure.Where == "" && w.family.IsDuplicateOfKey(failure.ConstraintName) {
+		rollback, w.isDuplicate = mapping.RollbackConcurrentInsert, false
+	}
+	switch rollback {
 	case mapping.RollbackMissingRow:
 		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
 	case mapping.RollbackEquatedKey:

@@ -119,10 +119,16 @@ FROM unnest(indkey::int2[], indcollation::oid[], indclass::oid[], indoption::int
 	LATERAL (SELECT json_object_agg(amopstrategy, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)) AS operators, array_agg(oprnamespace) AS operator_schemas
 		FROM pg_amop JOIN pg_operator ON pg_operator.oid = amopopr WHERE amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype) family`
 
-// columnObject is a column's catalog row. Converting an added default to jsonb can fail if it contains json, or a type with a cast to json.
+// mayBeInvalidJSONB is true for every added default whose json parts jsonb rejects: for a NUL, a lone surrogate, a huge number or deep nesting.
+const mayBeInvalidJSONB = `(regexp_replace(attmissingval::text, $$\\+ud[89ab]..\\+ud[c-f]$$, '', 'gi') ~* $$\\u(0000|d[89a-f])|[0-9]e[-+]?[0-9]{4}|([0-9]{250}){4}$$
+	OR length(attmissingval::text) - length(translate(attmissingval::text, '[{', '')) > 1000)`
+
+// columnObject is a column's catalog row. Stored hashes depend on its conversion to jsonb, so it has another form only
+// if that may fail: if an added default contains such json, or a type whose cast to json runs a user's function.
 const columnObject = `CASE WHEN atthasmissing AND EXISTS (
 		WITH RECURSIVE used(id) AS (SELECT atttypid UNION ` + nextTypesQuery + `)
-		SELECT FROM used WHERE id = 'json'::regtype OR id <> 'jsonb'::regtype AND EXISTS (SELECT FROM pg_cast WHERE castsource = id AND casttarget = 'json'::regtype))
+		SELECT FROM used WHERE id = 'json'::regtype AND ` + mayBeInvalidJSONB + ` OR EXISTS (SELECT FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
+			WHERE castsource = id AND casttarget = 'json'::regtype AND probin IS NULL))
 	THEN jsonb_build_object('fields', ROW(attrelid, attname, atttypid, attnum, atttypmod, attcollation, attgenerated, attinhcount, attmissingval::text)::text)
 	ELSE to_jsonb(a) END`
 

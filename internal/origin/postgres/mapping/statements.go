@@ -40,8 +40,7 @@ func (f *Family) buildSelect(condition string) string {
 func (f *Family) buildKeyCondition(key []string) string {
 	orderings := f.findKeyIndex().Orderings
 	return joinFormatted(f.template.Columns, " AND ", func(index int, name string) string {
-		column := buildTargetColumn(name)
-		return orderings[name].buildEquality(column, key[index]) + " AND " + column + " OPERATOR(pg_catalog.=) " + key[index]
+		return orderings[name].buildExactEquality(buildTargetColumn(name), key[index])
 	})
 }
 
@@ -61,13 +60,31 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 		s.Text = f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays))
 		return s
 	}
-	key := make([]string, len(names))
-	for index, name := range names {
-		key[index] = "requested." + QuoteIdentifier(name)
-	}
-	// OFFSET keeps the planner from making this a join, for which it may read the whole table.
-	s.Text = fmt.Sprintf("SELECT found.* FROM unnest(%s) AS requested(%s), LATERAL (%s OFFSET 0) found", arrays, QuoteIdentifiers(names), f.buildSelect(f.buildKeyCondition(key)))
+	s.Text = fmt.Sprintf("SELECT found.* FROM unnest(%s) AS requested(%s), LATERAL (%s) found", arrays, QuoteIdentifiers(names), f.buildProbe())
 	return s
+}
+
+// buildProbe returns a query for the row whose key is in the FROM item requested. Its LIMIT keeps the planner from making it a join, for which
+// that may read the whole table. Its order excludes an index on a part of the key, which looks as cheap if most of its values have one row.
+func (f *Family) buildProbe() string {
+	index := f.findKeyIndex()
+	var sortKeys []string
+	condition := joinFormatted(index.Columns, " AND ", func(columnIndex int, name string) string {
+		ordering, column, value := index.Orderings[name], buildTargetColumn(name), "requested."+QuoteIdentifier(name)
+		if columnIndex > 0 && columnIndex < len(index.Columns)-1 {
+			return ordering.buildExactEquality(column, value)
+		}
+		// An equality would make the column's order redundant. ANY selects a partition too.
+		sortKeys = append(sortKeys, ordering.buildSortKey(column))
+		array := "ARRAY[" + value + "]"
+		membership := column + " = ANY (" + array + ") AND "
+		if columnIndex == 0 {
+			return membership + ordering.buildMembership(column, array)
+		}
+		// Before PostgreSQL 17, an ordered scan can search for ANY only in the first column.
+		return membership + ordering.buildComparison(column, strategyAtLeast, value) + " AND " + ordering.buildComparison(column, strategyAtMost, value)
+	})
+	return f.buildSelect(condition + " ORDER BY " + strings.Join(sortKeys, ", ") + " LIMIT 1")
 }
 
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.

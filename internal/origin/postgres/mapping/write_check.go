@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -80,4 +81,20 @@ func (f *Family) buildDefinitionCondition(write *RowWrite) string {
 	}
 	return fmt.Sprintf(strings.ReplaceAll(format, " = ", " OPERATOR(pg_catalog.=) "),
 		f.Table.ID, quoteLiteral(f.TableName), f.findKeyIndex().ID, FormatNumbers(numbers), quoteLiteral(FormatArray(columns)), len(f.Fields), f.coversRow)
+}
+
+// IsDuplicateOfKey reports whether a violation of the named unique index shows that a row with exactly the inserted key exists.
+func (f *Family) IsDuplicateOfKey(indexName string) bool {
+	for _, index := range f.Table.FindMember(f.Table.ID).Indexes {
+		for _, field := range f.GetKeyFields() {
+			if ordering := index.Orderings[field.Name]; ordering != nil && !ordering.isExact(field.baseType) {
+				return false
+			}
+		}
+	}
+	return slices.ContainsFunc(f.Table.Members, func(member Member) bool {
+		return slices.ContainsFunc(member.Indexes, func(index Index) bool {
+			return (index.Name == indexName || index.Name == QuoteIdentifier(indexName)) && containsAll(index.Columns, f.template.Columns)
+		})
+	})
 }
