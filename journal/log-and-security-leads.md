@@ -18,7 +18,7 @@ Taking over the old ID instead would bypass the rule that keeps every larger log
 ## Not reproduced
 
 **`fsync` returns EIO.** strace injected it into one, two and three replicas of a real fleet. Each exited with the error. Writes went on with one, none was acknowledged with two or three, and every acknowledged write was readable after the restarts.
-The injection leaves the data intact. A kernel that drops it makes the disk an old or corrupt one, which other tests cover. The origin's store was not tried.
+The injection leaves the data intact. A kernel that drops it makes the disk an old or corrupt one, which other tests cover. The simulated origin also exited, and acknowledged nothing.
 
 **A rejoining replica stays behind the trim point.** On virtual time it was ready within 12 s in all 12 cases: 9.5 to 38 MB/s of writes, about 3 to 7 s of retention, round trips of 60 to 300 ms, and a leader's link of 2.4 to 3 times the writes.
 `TestRejoiningReplicaOvertakesTrimPoint` keeps one. Retention below the time that a snapshot takes to arrive was not tried.
