@@ -9,3 +9,5 @@
 **Tests.** `TestSlowReaderIsNotClosed`, `TestSlowSenderIsNotClosed`, `TestSlowClientIsNotClosed` and `TestOnlyAClientThatStopsIsClosed`, which fail without the fix.
 
 **Cost.** A slow client holds its buffers longer. HTTP writes values in parts of 64 KiB; the effect on speed was not measured. An HTTP batch response that exceeds the socket's buffer still needs a third of that buffer read per timeout.
+
+**A fault of the first fix.** A blocking socket wrote its queue in steps from one growing array, which retained up to 3 MB more than was unsent, and `TestLargestReplyIsStreamed` failed in 4 of 96 runs on shared cores. Each step now has its own allocation.

@@ -124,6 +124,13 @@ func (c *connection) finishTurn(status executionStatus) {
 	if c.phase != phaseBroken {
 		status = max(status, c.pipeline.advance(&c.output))
 	}
+	// This precedes the last write, to which the client may answer with new input.
+	if c.input.isEmpty() && !c.stream.HasInput() {
+		c.pipeline.backlogStartedAt = 0
+		if c.pipeline.isEmpty() {
+			c.pipeline.overdueUntil = 0
+		}
+	}
 	hasSent := c.output.returnBuffer(c.getReplyDelay())
 	c.input.returnBuffer()
 	switch {
@@ -134,12 +141,6 @@ func (c *connection) finishTurn(status executionStatus) {
 		c.phase = phaseClosing
 	}
 	c.checkStall()
-	if c.input.isEmpty() && !c.stream.HasInput() {
-		c.pipeline.backlogStartedAt = 0
-		if c.pipeline.isEmpty() {
-			c.pipeline.overdueUntil = 0
-		}
-	}
 	switch {
 	case status == statusStarved:
 		c.stream.WakeAfter(c.memory.getRetryDelay())

@@ -2,6 +2,7 @@ package multiplex
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"example.com/lodestar/internal/network/rawsocket"
@@ -20,8 +21,10 @@ type blockingSocket struct {
 	// consumed lets the reader reuse its buffer. Closing it ends the reader.
 	consumed chan struct{}
 
-	mutex            sync.Mutex // guards the fields below
-	received, queued []byte
+	mutex    sync.Mutex // guards the fields below
+	received []byte
+	// queued holds steps in allocations of their own, so that it retains no more than is unsent.
+	queued [][]byte
 	// unsentBytes covers queued and the write in progress.
 	unsentBytes       int
 	readErr, writeErr error
@@ -39,8 +42,11 @@ func (b *blockingSocket) runReader() {
 	buffer := make([]byte, blockingReadBytes)
 	for isOpen := true; isOpen; {
 		size, err := b.stream.conn.Read(buffer)
+		hasMore := size == len(buffer) || rawsocket.HasInput(b.stream.conn)
 		b.mutex.Lock()
 		b.received, b.readErr = buffer[:size], err
+		b.stream.isReadable.Store(true) // HasInput must not be false between these.
+		b.stream.isReadPending.Store(hasMore)
 		b.mutex.Unlock()
 		b.stream.wakeForInput()
 		if err != nil {
@@ -75,7 +81,9 @@ func (b *blockingSocket) write(data []byte) error {
 	if b.unsentBytes == 0 {
 		go b.runWriter()
 	}
-	b.queued = append(b.queued, data...)
+	for step := range slices.Chunk(data, blockingWriteBytes) {
+		b.queued = append(b.queued, slices.Clone(step))
+	}
 	b.unsentBytes += len(data)
 	return nil
 }
@@ -85,12 +93,12 @@ func (b *blockingSocket) runWriter() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.queued) > 0 && b.writeErr == nil {
-		data := b.queued[:min(len(b.queued), blockingWriteBytes)]
-		b.queued = b.queued[len(data):]
+		data := b.queued[0]
+		b.queued[0], b.queued = nil, b.queued[1:]
 		b.mutex.Unlock()
 		_, err := b.stream.conn.Write(data)
 		b.mutex.Lock()
-		b.unsentBytes, b.writeErr = len(b.queued), err
+		b.unsentBytes, b.writeErr = b.unsentBytes-len(data), err
 	}
 	b.queued, b.unsentBytes = nil, 0
 }

@@ -73,7 +73,9 @@ type stream struct {
 
 	// isReadable is false only if a read would return nothing.
 	isReadable, isWoken atomic.Bool
-	isInInputQueue      bool
+	// isReadPending is set while the reader of a blockingSocket has more to fetch than it has received.
+	isReadPending  atomic.Bool
+	isInInputQueue bool
 	// No unread input is older than waitingSince, and none after the next markedBytes is older than markedAt.
 	waitingSince, markedAt time.Duration
 	markedBytes            int
@@ -112,7 +114,7 @@ func (s *stream) advanceBacklog(size int) {
 	}
 }
 
-func (s *stream) HasInput() bool { return s.isReadable.Load() }
+func (s *stream) HasInput() bool { return s.isReadPending.Load() || s.isReadable.Load() }
 
 func (s *stream) Write(data []byte) error { return s.socket.write(data) }
 
