@@ -7,4 +7,4 @@
 - **Rejected.** A `DO` block takes no parameters, and a temporary function needs a further privilege.
 - **Regression.** A `SET` that lost a race with an insert got `ERR` if that row was deleted before a second probe. The violated index now decides, and the probe only where an index can equate keys. A trigger that changes the key to an existing one thus causes `RETRYAFTER`.
 - **Test.** TestLostInsertRaceIsRefusedAfterTheRowIsGone, TestSetRunsOnlyTheActionsOfItsOperation, TestSetChecksForANewStatementTrigger, TestSeparateInsertAfterAConcurrentOneIsRolledBack.
-- **Cost.** Two round trips for each `SET` of those tables, and two catalog lookups for other tables. Not measured.
+- **Cost.** Two round trips for each `SET` of those tables, and two catalog lookups for other tables. In one run on shared cores, 5,000 pipelined `SET`s of such a table took 4.4 s instead of 0.9 s.
