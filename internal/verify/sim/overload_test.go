@@ -62,6 +62,12 @@ type overloadRun struct {
 
 // runOverload runs one seed. Consecutive seeds cycle through the triggers, and then through the fleet sizes.
 func runOverload(seed uint64) (result *Result, report string) {
+	c, run := planOverload(seed)
+	result = newSimulation(seed, c, nil).execute(run.applyTrigger)
+	return result, run.report.String()
+}
+
+func planOverload(seed uint64) (config, *overloadRun) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	triggerCount := uint64(len(overloadTriggers))
 	c := config{
@@ -76,8 +82,7 @@ func runOverload(seed uint64) (result *Result, report string) {
 		trigger: overloadTriggers[seed%triggerCount], utilization: choose(random, 0.5, 0.65, 0.8),
 		sharesCore: c.NodesPerRegion > 1 && drawBool(random, 0.5), connectionsPerNode: choose(random, 16, 256),
 	}
-	result = newSimulation(seed, c, nil).execute(run.applyTrigger)
-	return result, run.report.String()
+	return c, run
 }
 
 // attachCPUs gives the running cache nodes finite CPUs.
@@ -124,10 +129,11 @@ func (r *overloadRun) startLoad(s *simulation) *pageLoad {
 	return load
 }
 
-func (r *overloadRun) applyTrigger(s *simulation) {
+// startCalibratedLoad returns a nil load if the fleet does not become warm.
+func (r *overloadRun) startCalibratedLoad(s *simulation) (*pageLoad, []*rpctest.CPU) {
 	s.world.Run(pollInterval)
 	if !s.recovery.awaitStage("roles are not ready", 0, s.recovery.listUnreadyRoles) || !s.recovery.awaitStage("nodes are cold", 0, s.recovery.listColdNodes) {
-		return
+		return nil, nil
 	}
 	s.world.Run(time.Second - s.world.GetElapsed()%time.Second)
 	cpus := r.attachCPUs(s)
@@ -138,7 +144,14 @@ func (r *overloadRun) applyTrigger(s *simulation) {
 	}
 	fmt.Fprintf(&r.report, "%s at %.0f%% of %d cores, %d nodes with %d connections each, %.0f keys/s, catalog of %d bytes\n", r.trigger.name, 100*r.utilization,
 		len(cpus), len(s.fleet.caches), r.connectionsPerNode, load.pageRates[0]*float64(s.Regions*itemsPerPage*len(dataset.Families)), s.Dataset.CatalogBytes)
+	return load, cpus
+}
 
+func (r *overloadRun) applyTrigger(s *simulation) {
+	load, cpus := r.startCalibratedLoad(s)
+	if load == nil {
+		return
+	}
 	steadyAt := s.world.GetElapsed()
 	triggerAt := steadyAt + time.Second
 	recoveredAt := triggerAt + freshTimeout + r.trigger.duration + maxRecoveryTime
@@ -178,15 +191,15 @@ func TestOverloadEndsWithItsTrigger(t *testing.T) {
 		}
 	}
 	if !meter.IsEnabled {
-		runSeed = buildMeteredRunner(t)
+		runSeed = buildMeteredRunner(t, map[string]string{})
 	}
 	for seed := range *overloadSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSeed(t, seed) })
 	}
 }
 
-func buildMeteredRunner(t *testing.T) func(*testing.T, uint64) {
-	sources := map[string]string{}
+// buildMeteredRunner builds the tests with the meter, and with sources in place of the files at their paths.
+func buildMeteredRunner(t *testing.T, sources map[string]string) func(*testing.T, uint64) {
 	overlay.AddMeter(t, "../..", sources)
 	executablePath, testName := overlay.BuildTests(t, ".", sources), t.Name()
 	return func(t *testing.T, seed uint64) {

@@ -42,6 +42,8 @@ type pageLoad struct {
 	isStopped bool
 	// pageRates holds the pages per second of each group.
 	pageRates []float64
+	// connections holds those of each group. A group without any loses its pages.
+	connections [][]*pageConnection
 	// samples counts each group's reads by the time at which they were offered.
 	samples []map[time.Duration]*loadSample
 }
@@ -54,7 +56,8 @@ func startPageLoad(e *environment, groups [][]*machine, options pageOptions) *pa
 	for group, nodes := range groups {
 		l.pageRates = append(l.pageRates, initialPageRate)
 		l.samples = append(l.samples, map[time.Duration]*loadSample{})
-		l.offerPages(group, connectPipelinedClients(nodes, options))
+		l.connections = append(l.connections, connectPipelinedClients(nodes, options))
+		l.offerPages(group)
 	}
 	return l
 }
@@ -69,11 +72,11 @@ func (l *pageLoad) getSample(group int, at time.Duration) *loadSample {
 	return l.samples[group][start]
 }
 
-func (l *pageLoad) offerPages(group int, connections []*pageConnection) {
+func (l *pageLoad) offerPages(group int) {
 	if l.isStopped {
 		return
 	}
-	l.world.Schedule(drawInterval(l.random, l.pageRates[group]), func() { l.offerPages(group, connections) })
+	l.world.Schedule(drawInterval(l.random, l.pageRates[group]), func() { l.offerPages(group) })
 	offeredAt := l.world.GetElapsed()
 	sample, reads := l.getSample(group, offeredAt), l.options.drawPage()
 	countReply := func(o *history.Operation) {
@@ -85,7 +88,9 @@ func (l *pageLoad) offerPages(group int, connections []*pageConnection) {
 		read.onFinish = countReply
 	}
 	sample.offeredCount += len(reads)
-	choose(l.random, connections...).sendPage(reads)
+	if connections := l.connections[group]; len(connections) > 0 {
+		choose(l.random, connections...).sendPage(reads)
+	}
 }
 
 // measureUtilization runs the world for duration, and returns the utilization of the busiest core.
