@@ -20,8 +20,11 @@ import (
 func TestSmallestGatewayStaysWithinItsMemory(t *testing.T) {
 	acquireFleetSlot(t)
 	const clientCount, phaseDuration = 128, 3 * time.Second
-	up, processes := startUp(t, t.TempDir(), "--regions", "1", "--gateways-per-region", "1", "--items", "1000",
-		"--gateway-memory", fmt.Sprint(config.MinGatewayMemory>>20, "MiB"))
+	directory := t.TempDir()
+	// Each thread costs memory, so GOMAXPROCS stands for a large machine.
+	up := startChild(t, "env", "GOMAXPROCS=32", executable, "up", "--dir", directory, "--base-port", "0",
+		"--regions", "1", "--gateways-per-region", "1", "--items", "1000", "--gateway-memory", fmt.Sprint(config.MinGatewayMemory>>20, "MiB"))
+	processes := waitForManifest(t, up, directory)
 	gateway, origin := processes["gateway-r0-0"], processes["origin"]
 	value := strings.Repeat("v", keyspace.MaxValueBytes)
 	fetchUntilOK(t, gateway, http.MethodPut, "/v1/keys/catalog:large", value)

@@ -38,6 +38,11 @@ func startUp(t *testing.T, directory string, flags ...string) (*child, map[strin
 func startUpOfBuild(t *testing.T, executablePath, directory string, flags ...string) (*child, map[string]manifestEntry) {
 	t.Helper()
 	up := startChild(t, append([]string{executablePath, "up", "--dir", directory, "--base-port", "0"}, flags...)...)
+	return up, waitForManifest(t, up, directory)
+}
+
+func waitForManifest(t *testing.T, up *child, directory string) map[string]manifestEntry {
+	t.Helper()
 	up.waitForOutput("The fleet is ready")
 	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 	if err != nil {
@@ -51,7 +56,7 @@ func startUpOfBuild(t *testing.T, executablePath, directory string, flags ...str
 	for _, entry := range manifest.Processes {
 		entries[entry.Name] = entry
 	}
-	return up, entries
+	return entries
 }
 
 // sendRequest returns status 0 if there is no reply.

@@ -9,8 +9,6 @@ import (
 const (
 	// ExecutableBytes is reserved for the pages of the executable and its libraries that a node uses. See package codepages.
 	ExecutableBytes = 34 << 20
-	// bytesPerThread keeps the Go runtime's per-thread caches a small part of the heap.
-	bytesPerThread = 32 << 20
 	// fillBytes is an upper estimate of the heap that one fill holds.
 	fillBytes = 1 << 10
 	// idlePeerBytes is the heap and stack of the two TLS connections with one other node.
@@ -48,7 +46,7 @@ func PlanMemory(limitBytes int64) (MemoryPlan, error) {
 		ClientBytes:    min(max(limitBytes/16, 4<<20), 128<<20),
 		FilterBytes:    limitBytes / 48,
 		PeerBytes:      int(workingBytes / 8),
-		MaxThreadCount: int(max(limitBytes/bytesPerThread, 2)),
+		MaxThreadCount: config.ComputeMaxThreadCount(limitBytes),
 		MaxFillCount:   int(workingBytes / 4 / fillBytes),
 		MaxWaiterCount: int(workingBytes / 512),
 	}

@@ -28,3 +28,10 @@ const (
 func CanServeFamilyStale(family string) bool {
 	return family != "" && family != "price" && family != "stock"
 }
+
+// ComputeMaxThreadCount returns the bound on GOMAXPROCS for a process with memoryBytes. It keeps
+// the per-thread caches and buffers, of the Go runtime and of the servers, a small part of the heap.
+func ComputeMaxThreadCount(memoryBytes int64) int {
+	const bytesPerThread = 32 << 20
+	return int(max(memoryBytes/bytesPerThread, 2))
+}
