@@ -109,6 +109,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
+| [gateway-threads-exceed-memory.md](gateway-threads-exceed-memory.md) | A small gateway exceeded its memory on a machine with many cores |
 | [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [heap-above-its-share.md](heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
@@ -134,6 +135,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [old-log-map-hides-nodes.md](old-log-map-hides-nodes.md) | A map of the old log hid every new node |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
+| [overload-at-fixed-rates.md](overload-at-fixed-rates.md) | Reported collapses, repeated at fixed rates |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
 | [periodic-discard-restarts-scan.md](periodic-discard-restarts-scan.md) | A periodic TRUNCATE restarted every scan of all families |
 | [postgres-added-default-null.md](postgres-added-default-null.md) | The NULL of a column with an added default |

@@ -1,0 +1,35 @@
+# Reported collapses, repeated at fixed rates
+
+- **Found by:** model reviews of the large runs.
+- **Symptoms:** no recovery within 3 s at 80% of the capacity; a wiped region or dead shard cost the others reads; a cold fleet answered 5% of its reads late; Go clients timed out long after other clients had recovered.
+- **Method:** one run each on three or four cores of a shared machine. The rate is fixed within a run, and the time before its trigger is the control. Recovery is scored from 3 s after the trigger's end.
+
+| Fleet and trigger | Before | During or after |
+| --- | --- | --- |
+| Nodes on one core, 74,000 keys/s (80%): log pause of 4 s; tenfold spike | 100% fresh | 100%; 99.98% |
+| Nodes at 0.1 core, 40,000 keys/s (80%): log pause | 99.27%, with late reads only | Go clients 99.996%, RESP clients 99.22% |
+| Gateways at 0.06 core, 15,600 keys/s (80%): log pause; fivefold spike | 98.30% | 99.98%; 99.95% |
+| Gateways at 0.15 core, 96,000 keys/s (80%): log pause; tenfold spike | 99.98% | **94%; 10%**. No verdict: the generator shared the cores, and sent 3.5% and 83% of those reads over 100 ms late. |
+| 18 nodes at 0.08 core, 12,000 keys/s: eightfold load on half the CPU time | 100% | 100% for Go and cluster clients, within 2 s |
+| `shard-death` at a tenth of its load | | The live shard: 99.97% from the fault, and 100% from 1 s later |
+| `all-wipe-pipelined` at 27,000 keys/s | | 100% answered or refused in time |
+| The same on nodes at 0.15 core, 18,000 keys/s: sixfold load | 99.86% in time | **88.9%** during it, and 99.94% after it. Every read got its reply within the timeout. |
+| Nodes at 0.15 core, 48,000 keys/s: a region wiped, with three times its load | 100% | The others **99.95%** while it is down, **99.84%** while it warms, and none refused; then 100% |
+
+Where the generator kept up, no run stayed below its control, so none showed a state that sustains itself.
+
+## A wiped region on simulated cores
+
+`TestWipedRegionCostsTheOthersNoRead` wipes a region while the others are at 80%, without a host's noise. At first 3 of 8 seeds failed, with the others as low as 78% for a second.
+Lookups were not the cause: the cold region throttled them to a few dozen per second. Transfers were, because their least and first rates are in bytes per second, and a simulated core is 50 times slower.
+With those two rates divided by 50, the others are 100% fresh on 16 seeds. The test fails if a busy node answers every lookup.
+So a donor loses reads if it lacks the capacity for the least transfer rate of 2 MiB/s, which is kept so that a region always becomes warm.
+
+## Writes after `all-wipe-warm`
+
+At a tenth of the load on three cores, 96.7% of the writes from readiness were acknowledged, against 99.9%. Without the clients' retries it was 100%, so the redial is not the cause.
+The retries of the outage's reads reached 14 times the load, and the generator's Go clients refused calls for 3 s for lack of CPU. The target stays strict.
+
+- **Failed attempt:** a retry-after that grows with the outage. It only postponed the retries, and its one run, on busier cores, acknowledged 76%. It was not kept.
+- **Not repeated:** fleets of 136 nodes or more, and `churn` at its full size.
+- **Fix and cost:** none; these are shortages of capacity.
