@@ -7,10 +7,13 @@ import (
 
 func TestHeadsContinueWithTwoSlowDisks(t *testing.T) {
 	for name, latencies := range map[string][3]time.Duration{
-		"leader and last":   {5 * time.Second, 0, 5 * time.Second},
-		"leader and next":   {2300 * time.Millisecond, 2300 * time.Millisecond, 0},
-		"all":               {2300 * time.Millisecond, 2300 * time.Millisecond, 2300 * time.Millisecond},
-		"one less than 2 s": {5 * time.Second, 0, 1800 * time.Millisecond},
+		"leader and last":            {5 * time.Second, 0, 5 * time.Second},
+		"leader and next":            {2300 * time.Millisecond, 2300 * time.Millisecond, 0},
+		"all":                        {2300 * time.Millisecond, 2300 * time.Millisecond, 2300 * time.Millisecond},
+		"one less than 2 s":          {5 * time.Second, 0, 1800 * time.Millisecond},
+		"one near the vote timeout":  {5 * time.Second, 0, 450 * time.Millisecond},
+		"next near the vote timeout": {5 * time.Second, 450 * time.Millisecond, 0},
+		"one at the limit":           {5 * time.Second, 0, maxElectionWriteDuration},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)

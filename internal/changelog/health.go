@@ -6,8 +6,8 @@ const (
 	// slowWriteDuration is how long a write may take on a healthy replica.
 	slowWriteDuration = 2 * time.Second
 	// maxElectionWriteDuration lets an election and the new term's first commit, which each
-	// wait for the disks of a quorum, end before the proofs expire.
-	maxElectionWriteDuration = 500 * time.Millisecond
+	// wait for the disks of a quorum, end before the proofs expire. A vote takes two writes, within its timeout.
+	maxElectionWriteDuration = voteTimeoutTicks * tickInterval / 2
 	// diskProbeInterval is the idle time after which a disk with slow writes is measured again.
 	diskProbeInterval = 2 * time.Second
 	// maxReadyLag is by how much a ready replica may trail the commits, beyond the two round trips of a ReadIndex.
