@@ -20,3 +20,5 @@ The second has one old disk, which the guarantees allow, and serving would prove
 
 Removing a silent C from the voters would end that, and was rejected without being built: a loss of A just as C returns would then stop the log, which today it survives. The way out is to start C, or
 [replace it](../docs/operations.md#replace-a-log-replica), by which the operator declares C's disk the lost one.
+
+An independent model tester showed two remainders. A replica that gets SIGTERM within 300 ms of the other's loss, or before it, has no witness, and waits for the lost one as after a crash.
