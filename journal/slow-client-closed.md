@@ -8,6 +8,8 @@
 
 **Tests.** `TestSlowReaderIsNotClosed`, `TestSlowSenderIsNotClosed`, `TestSlowClientIsNotClosed` and `TestOnlyAClientThatStopsIsClosed`, which fail without the fix.
 
-**Cost.** A slow client holds its buffers longer. HTTP writes values in parts of 64 KiB; the effect on speed was not measured. An HTTP batch response that exceeds the socket's buffer still needs a third of that buffer read per timeout.
+**Cost.** A slow client holds its buffers longer. HTTP writes values in parts of 64 KiB; the effect on speed was not measured. An HTTP client that stops is closed up to 2 s later.
+
+**Large HTTP responses.** After the first fix, a batch response that exceeded the socket's buffer still needed a third of that buffer read per timeout. A blocked write now checks each second whether the client has acknowledged more bytes, and then restarts its timeout. Retrying the write is not possible, because a timeout ends a TLS connection. `TestSlowReaderOfALargeBatchIsNotClosed` fails without this.
 
 **A fault of the first fix.** A blocking socket wrote its queue in steps from one growing array, which retained up to 3 MB more than was unsent, and `TestLargestReplyIsStreamed` failed in 4 of 96 runs on shared cores. Each step now has its own allocation.

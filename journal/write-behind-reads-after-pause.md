@@ -4,11 +4,13 @@
 
 **Cause.** After a pause, writes were [refused for one request timeout](late-writes.md). The connection parsed this one later, once the reads had freed memory.
 
-**Fix.** A RESP request carries the time since which its connection has had unexecuted input, and the guard judges that time instead of the present. Refusing every write that is more than a timeout behind its pipeline's start was rejected, because it would break bulk loads on a healthy node. The native protocol refuses instead of waiting for memory, so it has no such backlog while its client reads. Pipelined HTTP requests are not covered.
+**Fix.** A RESP or HTTP request carries the time since which its connection has had unexecuted input, and the guard judges that time instead of the present. Refusing every write that is more than a timeout behind its pipeline's start was rejected, because it would break bulk loads on a healthy node. The native protocol refuses instead of waiting for memory, so it has no such backlog while its client reads.
 
-**Tests.** `TestWriteBehindReadsHasTheirBacklogsStart` and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
+**HTTP.** The first fix left it out, and an independent model tester showed a `PUT` behind four misses that overwrote a later write. An HTTP backlog ends if the socket was empty before a response's last write and nothing is buffered after it. A read whose deadline has passed finds the buffered input, also that of TLS. Checking the socket only after the response was rejected: a busy client's next request would often be there already.
 
-**Cost.** After a pause, a connection's writes are refused until its backlog has ended once.
+**Tests.** `TestWriteBehindReadsHasTheirBacklogsStart`, for each protocol, and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
+
+**Cost.** After a pause, a connection's writes are refused until its backlog has ended once. Each write to an HTTP socket takes one more system call; the effect on speed was not measured.
 
 **A fault of the first fix.** Its test failed in a full run on a loaded machine. A blocking socket reads 4 KiB at a time, and between two reads the backlog seemed to have ended. It now reports input while
 its last read was full or the kernel held more. The test then passed 96 runs on two shared cores, of which over half had failed. Small TLS records that the library has buffered stay invisible on such a socket.

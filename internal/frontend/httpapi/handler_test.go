@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -46,9 +47,17 @@ func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture 
 }
 
 func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
+	return startFixtureOnListener(t, authenticator, limitBytes, func(listener net.Listener) net.Listener { return listener })
+}
+
+func startFixtureWithTLS(t *testing.T, config *tls.Config) *fixture {
+	return startFixtureOnListener(t, auth.NewAuthenticator(auth.AccessWrite), budgetBytes, func(listener net.Listener) net.Listener { return tls.NewListener(listener, config) })
+}
+
+func startFixtureOnListener(t *testing.T, authenticator *auth.Authenticator, limitBytes int64, wrapListener func(net.Listener) net.Listener) *fixture {
 	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), budget: frontend.NewBufferBudget(limitBytes)}
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{Node: f.node, Budget: f.budget, Authenticator: authenticator, Shedder: new(flow.Shedder)})
+	server.Listener = Attach(server.Config, http.NewServeMux(), wrapListener(server.Listener), Options{Node: f.node, Budget: f.budget, Authenticator: authenticator, Shedder: new(flow.Shedder)})
 	f.listener = server.Listener.(*limitedListener)
 	f.listener.port.Table.ReadClock = func() clock.Instant { return cmp.Or(clock.Instant(f.fixedTime.Load()), clock.Now()) }
 	idleBytes := f.budget.GetUsedBytes()

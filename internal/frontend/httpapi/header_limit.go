@@ -29,6 +29,9 @@ func (c *limitedConn) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	size, err := c.readLine(destination)
+	if size > 0 {
+		c.startBacklog()
+	}
 	c.recordLine(destination[:size], isInHeader || len(destination) == 1)
 	return size, err
 }

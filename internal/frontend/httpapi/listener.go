@@ -102,6 +102,11 @@ type limitedConn struct {
 	headerLineCount atomic.Int64
 	// hasTransferEncoding is true if one of those lines is a Transfer-Encoding header.
 	hasTransferEncoding atomic.Bool
+	// backlogStartedAt is the clock.Instant since which the connection has had unexecuted input, or 0.
+	backlogStartedAt atomic.Int64
+	// hadInputAtWrite is true if the socket had unread bytes before the latest Write.
+	hadInputAtWrite bool
+	progress        writeProgress
 
 	// Only Read uses the fields below. linePrefix[:linePrefixBytes] starts the current header line.
 	reader          *bufio.Reader
@@ -164,6 +169,7 @@ func markRequestEnd(socket net.Conn, state http.ConnState) {
 		connection.headerLineCount.Store(0)
 		connection.hasTransferEncoding.Store(false)
 		connection.isInRequest.Store(false)
+		connection.endBacklog()
 		if connection.slot != nil {
 			connection.slot.MarkIdle(connection.listener.port.Table.ReadClock())
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,4 +68,27 @@ func TestOnlyAClientThatStopsIsClosed(t *testing.T) {
 		_, _ = client.Write(part)
 		readSlowly(http.StatusRequestTimeout, 0)
 	})
+}
+
+func TestSlowReaderOfALargeBatchIsNotClosed(t *testing.T) {
+	t.Parallel()
+	const valueCount, partBytes, stepCount = 12, 16 << 10, 60
+	f := startFixtureWithBudget(t, auth.NewAuthenticator(auth.AccessWrite), 64<<20)
+	f.node.Put("k", strings.Repeat("v", keyspace.MaxValueBytes))
+	client := f.connect()
+	_, _ = fmt.Fprintf(client.socket, "GET /v1/batch?key=k%s HTTP/1.1\r\nHost: node\r\n\r\n", strings.Repeat("&key=k", valueCount-1))
+	response, err := http.ReadResponse(client.reader, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	// The steps outlast stallTimeout, and take less than a third of the socket's buffer within it.
+	for range stepCount {
+		_, _ = io.CopyN(io.Discard, response.Body, partBytes) // The total shows a failure.
+		time.Sleep(stallTimeout / 50)
+	}
+	restBytes, err := io.Copy(io.Discard, response.Body)
+	if totalBytes := int(restBytes) + stepCount*partBytes; err != nil || totalBytes < valueCount*keyspace.MaxValueBytes {
+		t.Errorf("received %d bytes with error %v, expected %d values of %d", totalBytes, err, valueCount, keyspace.MaxValueBytes)
+	}
 }

@@ -9,3 +9,6 @@ import (
 
 // GetInputAge is 0 except on Linux.
 func GetInputAge(net.Conn) time.Duration { return 0 }
+
+// GetAcknowledgedBytes is 0 except on Linux.
+func GetAcknowledgedBytes(net.Conn) uint64 { return 0 }
