@@ -6,7 +6,7 @@
 - **Cause.** The controller waited for its own `max_stale`, not for the one under which the lease was granted. A new log knew no leases. `release-name` took the operator's word.
 - **Fix.** No lease is cut short any more, because [nobody has to wait for it](region-refused-catalog-at-new-addresses.md).
   - The map holds the longest lease that the log has granted. It never falls, and it bounds each node's lease, so hosts need not agree on `max_stale`.
-  - A bit in the ID marks a log from `create-log`. Its map lists unknown former holders for one longest lease. Running nodes report the old map's addresses and lease.
+  - A bit in the ID marks a log from `create-log`. Its map lists unknown former holders for 24 hours, which bounds every lease. Running nodes report the old map's addresses and lease.
   - A successor revokes the lease of each former holder that it can reach, which then answers nothing.
   - `release-name` changes nothing. It remains so that runbooks keep working.
 - **Rejected.** A further field in the map: released nodes and replicas reject it, so the bound travels as a former holder without a name.
@@ -14,5 +14,5 @@
 - **Tests.** `TestLeaseOutlastsALeaderWithALowerMaxStale`, `TestLongLeaseEndsWithTheBoundInTheMap`, `TestReplacementLogWaitsOutTheEarlierLeases`,
   `TestSuccessorRevokesTheLeaseOfAReachableHolder`, `TestNodeOfAReplacementLogReportsEarlierLeasesAndQualifiesItsName`, `TestCreateLogReplacesALostLog`.
 - **Cost.** A message and a heartbeat field in version 3, and one random bit of a log's ID. A higher `max_stale` takes full effect only once the log's leader has it.
-- **What cannot be decided.** If the log is lost, `max_stale` is lowered at the same time, and every reachable node has restarted, no process knows the earlier value.
-  The new log then waits for the configured one, so the procedure says to lower it afterwards.
+- **First attempt.** The new log waited for its configured `max_stale`, or for one that a running node remembered. An independent model tester of the fix lowered the setting,
+  restarted every reachable node, and saw versions fall. The fixed bound needs no memory. It ends marked-stale replies after 24 hours without the log, whatever `max_stale` is.

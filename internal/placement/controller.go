@@ -87,6 +87,8 @@ type member struct {
 	lock          wire.DirectoryLock
 	lockChangedAt clock.Instant
 	hasReported   bool
+	// isSilent is that of the latest tick: the node has not been alive since its region's last addition.
+	isSilent bool
 	// isExpired means dead for longer than the failure grace.
 	isExpired  bool
 	ownedCount int
@@ -133,6 +135,11 @@ func (c *Controller) restoreMap(committed *Map, now clock.Instant) {
 			m.addedAt = now
 		}
 	}
+	for _, name := range committed.SilentNodes {
+		if m := c.members[name]; m != nil {
+			m.aliveAt, m.isSilent = clock.Never, true
+		}
+	}
 	for _, assignment := range committed.Regions {
 		c.ensureRegion(assignment.Name).restoreAssignment(assignment, c.options.Shard, members, now)
 	}
@@ -143,7 +150,7 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 	node := Node{Member: heartbeat.Member, IsAlive: !heartbeat.IsStopping}
 	m := c.members[node.Name]
 	c.recordWitness(now, heartbeat)
-	c.recordEarlierLeases(&heartbeat.EarlierLeases)
+	c.recordEarlierLeases(now, &heartbeat.EarlierLeases)
 	if heartbeat.IsStopping {
 		c.recordStop(heartbeat)
 	}
@@ -219,6 +226,7 @@ func (c *Controller) updateRegion(now clock.Instant, region *regionState) {
 		c.removeReplacedMembers(region)
 		c.expireMembers(now, region)
 	}
+	c.markSilentMembers(region)
 	switch {
 	case !region.isAssigned():
 		if c.isReadyForAssignment(now, region) {
@@ -307,6 +315,9 @@ func (c *Controller) buildMap() *Map {
 			}
 			if m.addedAt != clock.Never {
 				built.AddedNodes = append(built.AddedNodes, m.Name)
+			}
+			if m.isSilent {
+				built.SilentNodes = append(built.SilentNodes, m.Name)
 			}
 		}
 		if region.isAssigned() {

@@ -49,6 +49,8 @@ type Map struct {
 	LongestLease time.Duration
 	// AddedNodes names the nodes that have recently enlarged their region, for the next controller.
 	AddedNodes []string
+	// SilentNodes names the nodes that have not been heard from since such an addition, which may replace them.
+	SilentNodes []string
 }
 
 // FindRegion returns the region with this name, or nil.

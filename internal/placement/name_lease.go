@@ -13,6 +13,8 @@ const (
 	// showed that it held the name. For a family that allows marked-stale replies,
 	// a process that was listed as alive and is not stopping has max_stale, if longer (witness.go).
 	NameLease = 9 * time.Second
+	// MaxLease bounds every lease, whatever max_stale is, so that a new log can wait out those of a lost one.
+	MaxLease = 24 * time.Hour
 	// FormerHolderMargin is the least time between a former holder's last answer
 	// and the first map without it. It exceeds the age of any fresh answer.
 	FormerHolderMargin = 4 * time.Second
@@ -92,6 +94,8 @@ func (c *Controller) HandleCommit(now clock.Instant, epoch uint64) {
 		lease := c.longestLease
 		if holder.hasShortLease {
 			lease = NameLease
+		} else if holder.isUnknown() {
+			lease = MaxLease
 		}
 		isExpired := now.Sub(holder.committedAt) > AddClockDrift(lease+FormerHolderMargin)
 		c.hasChanges = c.hasChanges || isExpired
@@ -124,14 +128,17 @@ func (c *Controller) areAddressesExclusive(first, second string) bool {
 
 // raiseLongestLease never lowers it, because a lease may outlast the configuration that granted it.
 func (c *Controller) raiseLongestLease(lease time.Duration) {
-	if lease > c.longestLease {
+	if lease = min(lease, MaxLease); lease > c.longestLease {
 		c.longestLease, c.hasChanges = lease, true
 	}
 }
 
 // recordEarlierLeases lists the holders under a replaced log, for as long as their leases may last.
-func (c *Controller) recordEarlierLeases(earlier *wire.EarlierLeases) {
-	if len(earlier.Holders) == 0 || !slices.ContainsFunc(c.formerHolders, (*formerHolder).isUnknown) {
+func (c *Controller) recordEarlierLeases(now clock.Instant, earlier *wire.EarlierLeases) {
+	mayHoldLease := func(holder *formerHolder) bool {
+		return holder.isUnknown() && (holder.committedAt == clock.Never || now.Sub(holder.committedAt) < max(earlier.LongestLease, c.longestLease))
+	}
+	if len(earlier.Holders) == 0 || !slices.ContainsFunc(c.formerHolders, mayHoldLease) {
 		return
 	}
 	c.raiseLongestLease(earlier.LongestLease)

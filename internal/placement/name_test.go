@@ -137,8 +137,14 @@ func TestReplacementLogWaitsOutTheEarlierLeases(t *testing.T) {
 	if !f.current.HasUnknownHolders() || f.current.FindHandover(moved.Member) == 0 || len(f.current.FormerHolders) != 2 {
 		t.Fatalf("former holders = %+v, expected the unknown ones and the moved node's", f.current.FormerHolders)
 	}
+	// The earlier log may have had any max_stale.
 	f.run(testMaxStale / 4)
+	f.now = f.now.Add(MaxLease - 2*testMaxStale)
 	f.controller.HandleHeartbeat(f.now, report)
+	if f.run(time.Second); !f.current.HasUnknownHolders() || len(f.current.FormerHolders) != 1 {
+		t.Fatalf("former holders = %+v before MaxLease, expected only the unknown ones", f.current.FormerHolders)
+	}
+	f.now = f.now.Add(MaxLease / 4)
 	if f.run(time.Second); len(f.current.FormerHolders) > 0 {
 		t.Fatalf("former holders = %+v after the lease, expected none", f.current.FormerHolders)
 	}
@@ -151,5 +157,15 @@ func TestReplacementLogRenewsNamesBeforeItsFirstAssignment(t *testing.T) {
 	node := f.addNodes("r0", 1)
 	if f.run(time.Second); f.current == nil || !f.current.IsAlive(node.Member) || len(f.current.Regions) > 0 {
 		t.Fatalf("map = %+v while a node is missing, expected the other's name and no assignment", f.current)
+	}
+}
+
+func TestNoLeaseExceedsMaxLease(t *testing.T) {
+	f := newTestFleet(t, 256, 1)
+	f.options.MaxStale = 2 * MaxLease
+	f.changeLeader()
+	f.addNodes("r0", 1)
+	if f.run(time.Second); f.current.LongestLease != MaxLease {
+		t.Fatalf("LongestLease = %v, expected %v", f.current.LongestLease, MaxLease)
 	}
 }

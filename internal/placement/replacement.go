@@ -53,6 +53,19 @@ func (c *Controller) removeReplacedMembers(region *regionState) {
 	}
 }
 
+// markSilentMembers lets the next controller finish a replacement, although a map has no times.
+func (c *Controller) markSilentMembers(region *regionState) {
+	addedAt := clock.Never
+	for _, m := range region.members {
+		addedAt = max(addedAt, m.addedAt)
+	}
+	for _, m := range region.members {
+		if isSilent := m.aliveAt < addedAt; isSilent != m.isSilent {
+			m.isSilent, c.hasChanges = isSilent, true
+		}
+	}
+}
+
 // RemoveNodes removes the named nodes, or none if one is alive. Their partitions
 // move at once. It ignores a name that it does not know.
 func (c *Controller) RemoveNodes(names []string) error {

@@ -170,3 +170,13 @@ func TestNodeLeavesBesideADeadNode(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementSurvivesAChangeOfLeader(t *testing.T) {
+	f := startTestFleet(t, 2)
+	stopNodes(f.nodes[1])
+	f.addNodes("r0", 1)
+	f.run(900 * time.Millisecond)
+	f.changeLeader()
+	f.run(heartbeatTimeout + time.Second)
+	f.checkNodeCount(2)
+}

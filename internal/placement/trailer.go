@@ -9,10 +9,13 @@ import (
 	"example.com/lodestar/internal/format/wire"
 )
 
-// addedNodePrefix precedes an element of Map.AddedNodes in the place of an address.
-const addedNodePrefix = "+"
+// These precede an element of Map.AddedNodes or Map.SilentNodes in the place of an address.
+const (
+	addedNodePrefix  = "+"
+	silentNodePrefix = "-"
+)
 
-// codeTrailer stores LongestLease and AddedNodes among the former holders, as elements without a name. Earlier
+// codeTrailer stores LongestLease and the lists of names among the former holders, as elements without a name. Earlier
 // releases reject a further field, but pass such elements on, because they never reach their epochs.
 func (m *Map) codeTrailer(c *wire.Codec) {
 	var elements []FormerHolder
@@ -22,13 +25,15 @@ func (m *Map) codeTrailer(c *wire.Codec) {
 	if wire.TrailingSlice(c, &elements, codeFormerHolder); !c.IsDecoding() {
 		return
 	}
-	m.FormerHolders, m.LongestLease, m.AddedNodes = nil, 0, nil
+	m.FormerHolders, m.LongestLease, m.AddedNodes, m.SilentNodes = nil, 0, nil, nil
 	for _, element := range elements {
 		switch name, isAddedNode := strings.CutPrefix(element.RPCAddr, addedNodePrefix); {
 		case element.Name == "" && element.RPCAddr == "":
 			m.LongestLease = time.Duration(element.Epoch)
 		case element.Name == "" && isAddedNode:
 			m.AddedNodes = append(m.AddedNodes, name)
+		case element.Name == "" && strings.HasPrefix(element.RPCAddr, silentNodePrefix):
+			m.SilentNodes = append(m.SilentNodes, element.RPCAddr[len(silentNodePrefix):])
 		default:
 			m.FormerHolders = append(m.FormerHolders, element)
 		}
@@ -43,12 +48,15 @@ func (m *Map) listTrailerElements() []FormerHolder {
 	for _, name := range m.AddedNodes {
 		elements = append(elements, FormerHolder{RPCAddr: addedNodePrefix + name, Epoch: math.MaxUint64})
 	}
+	for _, name := range m.SilentNodes {
+		elements = append(elements, FormerHolder{RPCAddr: silentNodePrefix + name, Epoch: math.MaxUint64})
+	}
 	return elements
 }
 
 // OmitTrailer returns a copy with only the fields by which a client routes.
 func (m *Map) OmitTrailer() *Map {
 	routes := *m
-	routes.FormerHolders, routes.LongestLease, routes.AddedNodes = nil, 0, nil
+	routes.FormerHolders, routes.LongestLease, routes.AddedNodes, routes.SilentNodes = nil, 0, nil, nil
 	return &routes
 }
