@@ -8,7 +8,7 @@
 | Each seed's overload check | 60% load; one key on nodes with few fills or large values; waited for a new log's map | 80%; as many keys as the node has fills, or two large values; no wait |
 | `all-wipe-warm` | Writes counted from 1 s after the scan's start | From readiness |
 | `region-new-addresses`, `region-new-names` | Earlier figures 10 to 15 s after the pause | Also 3 to 5 s after it |
-| `churn` | Read 100,000 keys back | All of them, under a raised budget |
+| `churn` | Read 100,000 keys back | All of them, under a raised budget, with another minute per 2 million writes |
 | `log-pause`, `gateway-overload` | A shared core instead of a CPU quota | Both; the quota is in `log-pause-quota` and `gateway-overload-quota` |
 | Recovery at the small size | Per region; 80% in every chaos run; one local read in `slow-origin` | Also per node; 99.9% unless the seed's misses cannot all be served; 60% |
 | `origin_use` | A share of the budget that the origin reported at the window's start | A share of what the steps requested, over the window; the step also checks the audit |

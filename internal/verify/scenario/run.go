@@ -29,9 +29,10 @@ const (
 	// stepTimeout bounds each action, so that a fleet that never recovers fails the run.
 	// Only a data set whose transfer takes over half of it gets more.
 	stepTimeout = 3 * time.Minute
-	// finalCheckTimeout bounds each final check.
-	finalCheckTimeout = time.Minute
-	primeBatchItems   = 256
+	// finalCheckTimeout bounds each final check, once more for each writesPerFinalCheckTimeout writes that are read back.
+	finalCheckTimeout          = time.Minute
+	writesPerFinalCheckTimeout = 2_000_000
+	primeBatchItems            = 256
 )
 
 // servingRoles are the roles that clients connect to. Each is a node in the promises.
@@ -392,8 +393,9 @@ func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients f
 		Capacity: r.capacityNote, OriginBudget: r.scenario.Fleet.OriginBudget,
 	}
 	r.generator.Stop()
+	timeout := finalCheckTimeout * time.Duration(1+r.history.GetTotals()[history.Writes]/writesPerFinalCheckTimeout)
 	for _, check := range checks {
-		ctx, cancel := withTimeout(ctx, finalCheckTimeout)
+		ctx, cancel := withTimeout(ctx, timeout)
 		report.FinalChecks = append(report.FinalChecks, newCheckResult(check.description, check.perform(ctx)))
 		cancel()
 	}
