@@ -118,9 +118,10 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		return &gap{t, scopePublication, "the family is new or repaired"}
 	case !family.Definition.IsPublishedLike(&t.definition):
 		return &gap{t, scopePublication, "the publication or the partitions of " + family.TableName + " changed"}
-	case family.MayHaveAlteredType(&t.definition):
-		return &gap{t, scopePublication, "the mapping, the mapped columns or their types changed in " + family.TableName}
 	case !family.Definition.Continues(&t.definition):
+		if family.MayHaveAlteredType(&t.definition) {
+			return &gap{t, scopePublication, "the mapping, the mapped columns or their types changed in " + family.TableName}
+		}
 		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, lost a partition, or its mapping or mapped columns changed"}
 	}
 	if firstID := family.Definition.FindFirstNewLabelID(&t.definition); firstID != 0 {
