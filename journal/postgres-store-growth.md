@@ -17,5 +17,8 @@ the next scan saves a horizon and removes the tombstones before it. The next mis
 
 **Tests.** `TestStoreDropsTheRowsOfDeletedKeys` was an expected failure that wanted the row gone at once; it now runs two scans, and checks versions through a restart, `warm` and an export. The other tests in `pruning_test.go`, and the mutants in `pruning.toml`, cover each condition above.
 
+On real processes with 1.1M deleted keys, pruning began after 20 minutes, and the origin then restarted without a gap. The sampled keys were still cached, so that run showed no new version, and the disk's size was not measured.
+A build that pruned every tombstone each 1.5 s passed 16 schedules of the model test on versions 14 and 18, once absent keys were exempt from the rule that an unchanged key keeps its version. With that rule, 2 of 4 schedules failed, as the design implies.
+
 **Cost.** In a pruned family, the first miss of an absent key takes a second marker and a record, and no new filter answers it. The saved position has format 4 while a family is pruned, which earlier releases cannot open.
 An export in progress postpones the next horizon.
