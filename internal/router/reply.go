@@ -38,7 +38,7 @@ func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
 func (r *Router) deliverReply(l *link, id uint64) {
 	reply := &r.reply
 	reply.Node, reply.ReceivedAt = l.peer, r.now
-	l.window.recordReply(id, len(reply.Value))
+	l.window.recordReply(r.now, id, len(reply.Value))
 	isShed := reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverloaded
 	// An attempt that is not found has expired.
 	for found := l.attempts.find(id); found != nil && id < l.attempts.unsentID; found = l.attempts.find(id) {

@@ -19,21 +19,21 @@ const (
 
 // replyWindow bounds the replies that queue on a connection, where nothing can expire them (I9). A server reads
 // requests in order, and none while its output is blocked, so a reply or pong acknowledges all earlier requests.
-// The window admits twice the requests that the link has answered in a round trip plus routing.StallMargin.
+// The window admits twice the requests that the server has read in a round trip plus routing.StallMargin.
 type replyWindow struct {
 	// unacknowledged holds the attempts that the server may not have read, oldest first.
 	unacknowledged      []sentBatch
 	unacknowledgedCount int
 	// pingedID is the first ID that follows the pending ping.
 	pingedID uint64
-	// replyCount and replyBytes decay with that time constant.
-	replyCount, replyBytes float64
+	// readCount and replyBytes decay with that time constant.
+	readCount, replyBytes float64
 	updatedAt              clock.Instant
 	// minRoundTrip excludes the backlog, which would otherwise enlarge the window.
 	minRoundTrip time.Duration
 	// congestedUntil is in the future if the link has had a backlog within congestionDuration.
 	congestedUntil clock.Instant
-	// size is a number of attempts, or 0 before the first reply.
+	// size is a number of attempts, or 0 before the first acknowledgement.
 	size int
 }
 
@@ -50,17 +50,21 @@ func (w *replyWindow) recordBatch(batch sentBatch) {
 func (w *replyWindow) acknowledgeBefore(endID uint64) {
 	for len(w.unacknowledged) > 0 && w.unacknowledged[0].firstID < endID {
 		oldest := &w.unacknowledged[0]
-		w.unacknowledgedCount -= int(min(oldest.endID, endID) - oldest.firstID)
+		count := int(min(oldest.endID, endID) - oldest.firstID)
+		w.unacknowledgedCount, w.readCount = w.unacknowledgedCount-count, w.readCount+float64(count)
 		if oldest.firstID = endID; endID >= oldest.endID {
 			w.unacknowledged = slices.Delete(w.unacknowledged, 0, 1)
 		}
 	}
 }
 
-func (w *replyWindow) recordReply(id uint64, valueBytes int) {
+// recordReply detects a backlog by a reply, because silence can also be that of a slow miss.
+func (w *replyWindow) recordReply(now clock.Instant, id uint64, valueBytes int) {
 	w.acknowledgeBefore(id + 1)
-	w.replyCount++
 	w.replyBytes += float64(valueBytes)
+	if w.hasBacklog(now) {
+		w.congestedUntil = now.Add(congestionDuration)
+	}
 }
 
 func (w *replyWindow) getTimeConstant() time.Duration { return w.minRoundTrip + routing.StallMargin }
@@ -70,15 +74,15 @@ func (w *replyWindow) hasBacklog(now clock.Instant) bool {
 }
 
 func (w *replyWindow) updateSize(now clock.Instant) {
-	// At least one reply remains, which keeps the mean size across an idle period.
-	factor := max(math.Exp(-float64(now.Sub(w.updatedAt).Abs())/float64(w.getTimeConstant())), min(1/w.replyCount, 1))
-	w.replyCount, w.replyBytes, w.updatedAt = w.replyCount*factor, w.replyBytes*factor, now
-	repliesPerByte := w.replyCount / (w.replyBytes + 1)
-	minSize := uncongestedWindowBytes * repliesPerByte
+	// At least one request remains, which keeps the mean size across an idle period.
+	factor := max(math.Exp(-float64(now.Sub(w.updatedAt).Abs())/float64(w.getTimeConstant())), min(1/w.readCount, 1))
+	w.readCount, w.replyBytes, w.updatedAt = w.readCount*factor, w.replyBytes*factor, now
+	readsPerByte := w.readCount / (w.replyBytes + 1)
+	minSize := uncongestedWindowBytes * readsPerByte
 	if now < w.congestedUntil {
-		minSize = min(maxBatchBytes*repliesPerByte, maxBatchOperations)
+		minSize = min(maxBatchBytes*readsPerByte, maxBatchOperations)
 	}
-	w.size = int(math.Ceil(max(2*w.replyCount, minSize)))
+	w.size = int(math.Ceil(max(2*w.readCount, minSize)))
 }
 
 // countSendable returns the number of unsent attempts that fit in l's window.
@@ -96,7 +100,7 @@ func (l *link) isWindowFull() bool { return l.countSendable() < l.attempts.count
 func (r *Router) maintainWindow(l *link) {
 	wasFull := l.isWindowFull()
 	l.window.minRoundTrip = min(cmp.Or(l.window.minRoundTrip, l.GetRoundTrip()), l.GetRoundTrip())
-	if l.window.hasBacklog(r.now) || wasFull && r.now < l.window.congestedUntil {
+	if wasFull && r.now < l.window.congestedUntil {
 		l.window.congestedUntil = r.now.Add(congestionDuration)
 	}
 	l.window.updateSize(r.now)

@@ -89,3 +89,15 @@ func TestWindowRefusesNoBurstThatTheLinkCarriesInTime(t *testing.T) {
 		t.Errorf("%d reads failed after a burst that takes half of the timeout, expected 0", failedCount)
 	}
 }
+
+func TestLargeReplyDoesNotDelayLaterMisses(t *testing.T) {
+	s := newSlowLink(1<<20, 1)
+	s.offerReads(t, 1, TickInterval)
+	s.runFor(300*time.Millisecond, 0, 1)
+	for index := range 2000 {
+		s.start(Operation{Key: fmt.Append(nil, index)})
+	}
+	if s.runFor(5*TickInterval, 0, 1); s.links[0].attempts.countUnsent() > 0 {
+		t.Errorf("%d reads are unsent after five pongs, expected 0", s.links[0].attempts.countUnsent())
+	}
+}
