@@ -10,7 +10,7 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
-func TestLogSurvivesCrashWhileOneReplicaIsDown(t *testing.T) {
+func TestLogSurvivesRestartWhileOneReplicaIsDown(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publishRecords(10)
 	c.killReplica(2)

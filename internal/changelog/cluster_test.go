@@ -40,8 +40,6 @@ type testCluster struct {
 	origin       *testOrigin
 	// isDuplicating puts a duplicator before each replica that starts.
 	isDuplicating bool
-	// hasCleanStops adds restarts with a drain to the random faults.
-	hasCleanStops bool
 }
 
 // duplicator delivers one in five Raft messages a second time, up to 3 s later.

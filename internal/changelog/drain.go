@@ -17,14 +17,9 @@ func (r *raftDriver) BeginDrain() {
 	r.handOverLeadership()
 }
 
-// IsDrained reports whether the replica may exit.
+// IsDrained reports whether the replica's exit would cause no election that it can prevent.
 func (r *raftDriver) IsDrained() bool {
-	return r.env.Now().Sub(r.drainStartedAt) > handoverTimeout || (r.cleanStop.hasLeftRaft() || r.hasHandedOver()) && !r.isWaitingForWitness()
-}
-
-// hasHandedOver reports whether the replica's exit would cause no election that it can prevent.
-func (r *raftDriver) hasHandedOver() bool {
-	if !r.recovery.isVerified() || r.findSuccessor() == nil {
+	if !r.recovery.isVerified() || r.findSuccessor() == nil || r.env.Now().Sub(r.drainStartedAt) > handoverTimeout {
 		return true
 	}
 	status := r.node.BasicStatus()

@@ -27,22 +27,20 @@ type faultInjector struct {
 
 // TestRandomFaults asserts that no head is stale and no record is wrong (both
 // in testConsumer), that no committed record is lost, and that the log recovers.
-func TestRandomFaults(t *testing.T) { runSeeds(t, func(*testCluster) {}) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, false) }
 
-func TestRandomFaultsWithDuplicateMessages(t *testing.T) {
-	runSeeds(t, func(c *testCluster) { c.isDuplicating = true })
-}
+func TestRandomFaultsWithDuplicateMessages(t *testing.T) { runSeeds(t, true) }
 
-func runSeeds(t *testing.T, configure func(*testCluster)) {
+func runSeeds(t *testing.T, isDuplicating bool) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed, configure)
+			runRandomFaults(t, seed, isDuplicating)
 		})
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64, configure func(*testCluster)) {
+func runRandomFaults(t *testing.T, seed uint64, isDuplicating bool) {
 	isTrimming, replicaCount := seed%2 == 1, 3
 	if seed%6 >= 4 {
 		replicaCount = 5
@@ -53,7 +51,7 @@ func runRandomFaults(t *testing.T, seed uint64, configure func(*testCluster)) {
 			options.Retention, options.RetentionBytes = 2*time.Second, 64<<10
 		}
 	})
-	configure(c)
+	c.isDuplicating = isDuplicating
 	c.GetDelay = func(from, to rpc.Address) time.Duration {
 		switch {
 		case from.Region == to.Region:
@@ -105,10 +103,6 @@ func (f *faultInjector) injectFault() {
 	f.oldDisks[other] = append(f.oldDisks[other], f.copyDisk(other))
 	kind := random.IntN(12)
 	f.t.Logf("%v: fault kind %d, replicas %d and %d", f.GetElapsed(), kind, rank, other)
-	if f.hasCleanStops && random.IntN(3) == 0 {
-		f.stopReplica(other)
-		f.startReplica(other)
-	}
 	switch kind {
 	case 0:
 		f.killReplica(rank)

@@ -35,19 +35,12 @@ type peer struct {
 	healthyCount int
 	// leastPosition is the least last position that the peer has reported.
 	leastPosition storage.LogPosition
-
-	// contactNumber and finalStatus serve the peer's cleanStop. The number starts at a random value in each run.
-	contactNumber uint64
-	finalStatus   *wire.ReplicaStatus
 }
 
 func (r *raftDriver) newPeer(rank int) *peer {
-	p := &peer{rank: rank, contactNumber: r.recovery.runID}
+	p := &peer{rank: rank}
 	ignoreMessage := func(wire.Message) {}
-	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: func() {
-		p.contactNumber++
-		r.broadcastStatus()
-	}})
+	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: r.broadcastStatus})
 	p.entryLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnDisconnect: func() {
 		if r.recovery.isVerified() {
 			r.node.ReportUnreachable(uint64(r.storage.Applied.Members[rank].ID))
@@ -85,7 +78,7 @@ func sendIfWritable(link *rpc.Link, message wire.Message) bool {
 
 func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 	p := r.findPeer(storage.MemberID(message.GetTo()).GetRank())
-	if p == nil || r.cleanStop.hasLeftRaft() {
+	if p == nil {
 		return
 	}
 	link := p.controlLink
@@ -115,7 +108,7 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 
 func (r *raftDriver) broadcastStatus() {
 	last := r.storage.GetLastPosition()
-	status := wire.ReplicaStatus{
+	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: len(r.options.Replicas), RunID: r.recovery.runID,
 		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort, ReplicaList: r.formatReplicaList(),
 		LogID: r.storage.LogID, MemberID: uint64(r.storage.MemberID),
@@ -126,7 +119,7 @@ func (r *raftDriver) broadcastStatus() {
 		HasOrigin: r.origin.isSteady(), HasSlowWrites: r.hasSlowWrites(),
 	}
 	for _, p := range r.peers {
-		sendIfWritable(p.controlLink, r.addContactNumbers(status, p))
+		sendIfWritable(p.controlLink, status)
 	}
 }
 
@@ -161,7 +154,6 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	if !status.IsVerified && r.isServingLeader() {
 		r.confirmLeadership(p, status.RunID)
 	}
-	r.witnessCleanStop(p)
 	r.advanceRecovery()
 	return nil
 }

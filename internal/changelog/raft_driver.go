@@ -40,7 +40,6 @@ type raftDriver struct {
 	successorRank int
 
 	recovery   recovery
-	cleanStop  cleanStop
 	election   election
 	leadership leadership
 	origin     originContact
@@ -94,7 +93,6 @@ func (r *raftDriver) handleTick() {
 		p.silentTicks++
 	}
 	if r.recovery.isVerified() {
-		r.leaveRaft()
 		r.tickElection()
 		r.heads.retryQueries()
 		r.scheduleFlush()

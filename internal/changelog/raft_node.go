@@ -154,7 +154,7 @@ func (r *raftDriver) applyEntries(message *raftpb.Message) {
 }
 
 func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage) error {
-	if !r.recovery.isVerified() || r.cleanStop.hasLeftRaft() || envelope.LogID != r.storage.LogID {
+	if !r.recovery.isVerified() || envelope.LogID != r.storage.LogID {
 		return nil
 	}
 	message := new(raftpb.Message)
@@ -164,7 +164,6 @@ func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage
 	if storage.MemberID(message.GetTo()) != r.storage.MemberID {
 		return nil
 	}
-	r.recordRaftContact(storage.MemberID(message.GetFrom()).GetRank())
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		if p := r.findPeer(storage.MemberID(message.GetFrom()).GetRank()); p != nil {

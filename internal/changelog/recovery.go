@@ -17,8 +17,7 @@ type recoveryPhase uint8
 const (
 	// phaseUnverified takes no part in Raft: even an acknowledgement could give a deposed
 	// leader a quorum. The replica learns the highest term and log position that it could
-	// have promised, from every other replica, from a leader that has a quorum without it,
-	// or from the witness of its cleanStop.
+	// have promised, from every other replica or from a leader that has a quorum without it.
 	phaseUnverified recoveryPhase = iota
 	// phaseVerified follows leaders of that term or later. It does not campaign, and it
 	// votes only for a candidate whose log reaches that position.
@@ -113,16 +112,11 @@ func (r *raftDriver) canVoteFor(request *raftpb.Message) bool {
 // confirmLeadership runs a ReadIndex round for an unverified peer, which takes no part in it.
 func (r *raftDriver) confirmLeadership(p *peer, runID uint64) {
 	r.heads.awaitHead(func() {
-		if r.isServingLeader() {
-			r.sendConfirmation(p, runID)
+		if last := r.storage.GetLastPosition(); r.isServingLeader() {
+			sendIfWritable(p.controlLink, &wire.Confirmation{
+				RunID: runID, LogID: r.storage.LogID, PartitionCount: r.storage.PartitionCount, Term: last.Term, LastIndex: last.Index,
+			})
 		}
-	})
-}
-
-func (r *raftDriver) sendConfirmation(p *peer, runID uint64) {
-	last := r.storage.GetLastPosition()
-	sendIfWritable(p.controlLink, &wire.Confirmation{
-		RunID: runID, LogID: r.storage.LogID, PartitionCount: r.storage.PartitionCount, Term: last.Term, LastIndex: last.Index,
 	})
 }
 

@@ -46,9 +46,6 @@ type ReplicaStatus struct {
 	HasOrigin bool
 	// HasSlowWrites, from Version3, means that the sender's disk would hold up an election.
 	HasSlowWrites bool
-	// ContactNumber, from Version3, rises with each event that could verify a new run of the recipient.
-	// FinalContactNumber is 0 until the sender has left Raft to stop, and then the recipient's ContactNumber at that time.
-	ContactNumber, FinalContactNumber uint64
 }
 
 // Type implements Message.
@@ -74,18 +71,16 @@ func (m *ReplicaStatus) Code(c *Codec) {
 	Bool(c, &m.HasOrigin)
 	if c.HasFieldsOf(Version3) {
 		Bool(c, &m.HasSlowWrites)
-		Int(c, &m.ContactNumber)
-		Int(c, &m.FinalContactNumber)
 	}
 }
 
 // Confirmation tells an unverified replica that the sender was the leader, with
-// a quorum, after the run with this RunID started, or that it witnessed the clean stop of the run before.
+// a quorum, after the run with this RunID started.
 type Confirmation struct {
 	RunID          uint64
 	LogID          keyspace.LogID
 	PartitionCount keyspace.PartitionCount
-	// Term and LastIndex identify the leader's last Raft entry, whose term is the highest that the replica could have voted in.
+	// Term and LastIndex identify the leader's last Raft entry, which is of its own term.
 	Term, LastIndex uint64
 }
 
