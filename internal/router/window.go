@@ -28,7 +28,7 @@ type replyWindow struct {
 	pingedID uint64
 	// readCount and replyBytes decay with that time constant.
 	readCount, replyBytes float64
-	updatedAt              clock.Instant
+	updatedAt             clock.Instant
 	// minRoundTrip excludes the backlog, which would otherwise enlarge the window.
 	minRoundTrip time.Duration
 	// congestedUntil is in the future if the link has had a backlog within congestionDuration.
