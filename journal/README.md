@@ -122,6 +122,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [late-replies.md](late-replies.md) | Replies came after the request timeout |
+| [overdue-window-ended-in-stall.md](overdue-window-ended-in-stall.md) | A stall gave overdue commands a second timeout |
+| [pause-refused-streaming-writes.md](pause-refused-streaming-writes.md) | After a pause, a bulk loader was refused without bound |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
 | [log-and-security-leads.md](log-and-security-leads.md) | Leads on the log, the clock and security |

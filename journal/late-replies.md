@@ -8,8 +8,12 @@
 
 **Partial fix.** After a slow failure, or a marked-stale reply, which also comes at the deadline, the second read and the commands that wait for it get no timeout of their own. That rule existed only for commands that had not been parsed. It also ended while further commands were still in the socket.
 
-**Open.** After a slow success, the second read still gets a new timeout. Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ between runs, so they show no improvement. Keeping the first deadline was not built: a reply larger than the memory takes any number of reads in turn, and would then be refused on a healthy fleet. A fix needs memory for each value at its first arrival, or a deadline that pauses only while replies are being sent.
+Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ between runs, so they show no improvement.
 
-**Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` is an expected failure.
+**Second fix.** After a slow success, the second read still got a new timeout. Keeping the first deadline was rejected: a reply larger than the memory takes any number of reads in turn, and would be refused on a healthy fleet. The timeout now pauses instead, from the last result of the connection's first reads until the value is read again. The runs with random faults were not repeated.
 
-**Cost.** A dropped value behind a timeout is refused unless it is a hit.
+**Remaining.** The wait for memory, for the client and for the second reads of earlier values is extra, so several slow second reads in one pipeline add up.
+
+**Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. So do `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` and `TestTimeoutPausesWhileEarlierValuesAreReadAgain`.
+
+**Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout.

@@ -10,7 +10,7 @@
 
 **Tests.** `TestWriteBehindReadsHasTheirBacklogsStart`, for each protocol, and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
 
-**Cost.** After a pause, a connection's writes are refused until its backlog has ended once. Each write to an HTTP socket takes one more system call; the effect on speed was not measured.
+**Cost.** After a pause, a connection's writes are refused until its backlog has ended once or [has advanced](pause-refused-streaming-writes.md). Each write to an HTTP socket takes one more system call; the effect on speed was not measured.
 
 **A fault of the first fix.** Its test failed in a full run on a loaded machine. A blocking socket reads 4 KiB at a time, and between two reads the backlog seemed to have ended. It now reports input while
 its last read was full or the kernel held more. The test then passed 96 runs on two shared cores, of which over half had failed. Small TLS records that the library has buffered stay invisible on such a socket.

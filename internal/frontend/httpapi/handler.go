@@ -115,7 +115,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
-	operation.BacklogStartedAt = getConnection(request).getBacklogStart()
+	operation.BacklogStartedAt = getConnection(request).backlog.GetStart()
 	result := h.execute(operation, account, h.shouldShed(request, len(request.RequestURI)+len(operation.Value)))
 	setWriteTimeout(writer)
 	switch {

@@ -29,9 +29,7 @@ func (c *limitedConn) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	size, err := c.readLine(destination)
-	if size > 0 {
-		c.startBacklog()
-	}
+	c.readBytes.Add(int64(size))
 	c.recordLine(destination[:size], isInHeader || len(destination) == 1)
 	return size, err
 }

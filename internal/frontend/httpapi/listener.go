@@ -102,8 +102,10 @@ type limitedConn struct {
 	headerLineCount atomic.Int64
 	// hasTransferEncoding is true if one of those lines is a Transfer-Encoding header.
 	hasTransferEncoding atomic.Bool
-	// backlogStartedAt is the clock.Instant since which the connection has had unexecuted input, or 0.
-	backlogStartedAt atomic.Int64
+	backlog             frontend.Backlog
+	// readBytes counts the input that net/http has taken, and requestOffset what it had taken before the current request.
+	readBytes     atomic.Int64
+	requestOffset int64
 	// hadInputAtWrite is true if the socket had unread bytes before the latest Write.
 	hadInputAtWrite bool
 	progress        writeProgress
@@ -154,6 +156,7 @@ func markRequestStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		c := getConnection(request)
 		c.isInRequest.Store(true)
+		c.advanceBacklog()
 		if c.slot != nil {
 			c.slot.MarkBusy()
 		} else {

@@ -93,10 +93,9 @@ func (c *connection) ServeStream() {
 // runTurn runs a turn, or leaves it to the loop's group. It returns what it did with new input.
 func (c *connection) runTurn() admission {
 	verdict := admitCommands
-	if c.pipeline.backlogStartedAt == 0 {
-		c.pipeline.backlogStartedAt = c.loop.getRoundTime()
-	}
+	c.pipeline.backlog.Advance(c.loop.getRoundTime(), c.input.getExecutedBytes(), c.input.countWaitingBytes)
 	if c.canExecute() {
+		c.pipeline.overdue.advance(c.loop.getRoundTime())
 		queueDelay := c.stream.GetQueueDelay()
 		hasReceived := c.input.receive(c.loop.lendInput(getLoanBytes(c.memory.current)))
 		if hasReceived {
@@ -126,9 +125,9 @@ func (c *connection) finishTurn(status executionStatus) {
 	}
 	// This precedes the last write, to which the client may answer with new input.
 	if c.input.isEmpty() && !c.stream.HasInput() {
-		c.pipeline.backlogStartedAt = 0
+		c.pipeline.backlog.End()
 		if c.pipeline.isEmpty() {
-			c.pipeline.overdueUntil = 0
+			c.pipeline.overdue = overdueWindow{}
 		}
 	}
 	hasSent := c.output.returnBuffer(c.getReplyDelay())

@@ -30,6 +30,8 @@ type input struct {
 	discard          discardState
 	// progressBytes have been received since takeProgress last returned true.
 	progressBytes int
+	// receivedBytes counts all input that has entered buffer.
+	receivedBytes int64
 
 	// backlog was received while the output was blocked, and follows buffer.
 	backlog       []*buffer
@@ -81,7 +83,15 @@ func (i *input) receive(loan []byte) bool {
 		size = i.readStream(free)
 	}
 	i.buffer = i.buffer[:len(i.buffer)+size]
+	i.receivedBytes += int64(size)
 	return size > 0
+}
+
+func (i *input) getExecutedBytes() int64 { return i.receivedBytes - int64(len(i.getBuffered())) }
+
+// countWaitingBytes returns how much input has arrived and is not executed.
+func (i *input) countWaitingBytes() int {
+	return len(i.getBuffered()) + len(i.backlog)*backlogChunkBytes + multiplex.CountUnreadBytes(i.stream.GetConn())
 }
 
 func (i *input) readStream(destination []byte) int {

@@ -38,7 +38,9 @@ type operation struct {
 	needsValue bool
 	// hasPredecessor is true while an earlier operation on the key is unsettled.
 	hasPredecessor bool
-	keyHash        uint32
+	// wasPaused is true if its timeout has paused for a value that was read again.
+	wasPaused bool
+	keyHash   uint32
 	// reservedBytes is the memory that is reserved for the node's value.
 	reservedBytes int
 	// earlier is the highest result of the earlier reads in the chain, or nil.
@@ -91,19 +93,26 @@ func (p *pipeline) linkOperation(o *operation) (predecessor *operation) {
 func (p *pipeline) submitOperation(o *operation) {
 	o.state = stateSubmitted
 	if p.reloadedAt > o.request.ReceivedAt {
-		p.startTimeout(o, p.reloadedAt)
+		p.resumeTimeout(o)
 	}
 	o.reply.awaitedCount.Add(1)
 	p.inFlightCount++
 	p.loop.requests = append(p.loop.requests, &o.request)
 }
 
-// startTimeout gives o a timeout from now, or none if it has waited for a whole one behind a command that failed.
-func (p *pipeline) startTimeout(o *operation, now clock.Instant) {
-	o.request.ReceivedAt = now
-	if now < p.overdueUntil {
-		o.request.Deadline = now
+// startTimeout gives o a timeout from startedAt, or none if it has waited for a whole one behind a command that failed.
+func (p *pipeline) startTimeout(o *operation, startedAt clock.Instant) {
+	o.request.ReceivedAt = startedAt
+	if p.overdue.isOpen() {
+		o.request.Deadline = startedAt
 	}
+}
+
+// resumeTimeout gives o what was left of its timeout at answeredAt. Since then it has waited for memory and for earlier replies to be sent.
+func (p *pipeline) resumeTimeout(o *operation) {
+	usedTime := max(0, min(p.answeredAt, p.reloadedAt).Sub(o.request.ReceivedAt))
+	o.wasPaused, o.request.ReadyAt = true, max(o.request.ReadyAt, p.reloadedAt)
+	p.startTimeout(o, p.reloadedAt.Add(-usedTime))
 }
 
 // collectResults takes the results that the node has delivered.
@@ -112,6 +121,9 @@ func (p *pipeline) collectResults() {
 		o := completed
 		completed, o.nextCompleted = o.nextCompleted, nil
 		p.inFlightCount--
+		if !o.wasPaused {
+			p.answeredAt = p.loop.getRoundTime()
+		}
 		// A marked-stale reply is a failure to answer fresh, and comes at the deadline too.
 		hasFailed := o.result.Status != frontend.StatusOK || o.result.IsStale
 		p.finishOperation(o)
@@ -125,7 +137,7 @@ func (p *pipeline) collectResults() {
 // With a timeout of its own for each part of a long pipeline, the last reply would take many.
 func (p *pipeline) recordBlockingFailure(o *operation) {
 	if now := p.loop.readClock(); now.Sub(o.request.ReceivedAt) > flow.LatencyTarget {
-		p.overdueUntil = now.Add(flow.MaxQueueDelay)
+		p.overdue.open(now)
 	}
 }
 

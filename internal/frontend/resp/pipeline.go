@@ -25,10 +25,10 @@ type pipeline struct {
 	backpressureCount int
 	// reloadedAt is when dropped values were last read again. The operations behind those waited for the client.
 	reloadedAt clock.Instant
-	// Until overdueUntil, commands count as having waited for a whole timeout behind one that failed.
-	overdueUntil clock.Instant
-	// backlogStartedAt is since when the connection has had unexecuted input, or 0.
-	backlogStartedAt clock.Instant
+	// answeredAt is the time of the latest result that preceded such a wait. Timeouts pause from then until reloadedAt.
+	answeredAt clock.Instant
+	overdue    overdueWindow
+	backlog    frontend.Backlog
 }
 
 func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
@@ -55,7 +55,7 @@ func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 		o := &r.operations[index]
 		p.startTimeout(o, lookup.receivedAt)
 		o.request.Session = &p.session
-		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlogStartedAt
+		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlog.GetStart()
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():
 			p.deferred = append(p.deferred, o)

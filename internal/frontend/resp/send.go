@@ -183,7 +183,8 @@ func (p *pipeline) abandonReply(r *reply) {
 // are sent, so they take optional memory or wait for a later call.
 func (p *pipeline) reloadValues() executionStatus {
 	head, windowBytes := p.replies.head, 0
-	p.reloadedAt = p.loop.readClock()
+	p.reloadedAt = p.loop.getRoundTime()
+	p.overdue.advance(p.reloadedAt)
 	for o := range head.iterateOperations() {
 		if o.state != stateDropped {
 			continue

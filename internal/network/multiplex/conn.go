@@ -199,13 +199,18 @@ func (p *polledSocket) write(data []byte) error {
 	return err
 }
 
-func (p *polledSocket) countUnreadBytes() (size int) {
-	p.conn.mutex.Lock()
-	defer p.conn.mutex.Unlock()
-	if p.conn.stream != nil {
-		size, _ = unix.IoctlGetInt(p.conn.descriptor, unreadBytesRequest) // The next read reports a failure.
+func (p *polledSocket) countUnreadBytes() int { return CountUnreadBytes(p.conn) }
+
+// CountUnreadBytes is rawsocket.CountUnreadBytes, also for a connection that a loop watches.
+func CountUnreadBytes(conn net.Conn) int {
+	if c := findConn(conn); c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.stream != nil {
+			return rawsocket.CountDescriptorUnreadBytes(c.descriptor)
+		}
 	}
-	return size
+	return rawsocket.CountUnreadBytes(conn)
 }
 
 // getUnsentBytes tries to send first. The kernel reports room only once a third of its

@@ -5,6 +5,3 @@ import "errors"
 func newSystemPoller() (poller, error) { return newChannelPoller(), nil }
 
 func newPacedPoller(Pacer) (poller, error) { return nil, errors.ErrUnsupported }
-
-// unreadBytesRequest is FIONREAD.
-const unreadBytesRequest = 0x4004667f

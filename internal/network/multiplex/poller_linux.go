@@ -16,9 +16,6 @@ import (
 // to roundDuration. Waiting in the runtime's poller left a fifth of four cores idle.
 const minBusyEventCount = 4
 
-// unreadBytesRequest is FIONREAD.
-const unreadBytesRequest = unix.SIOCINQ
-
 var signalIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 // epollPoller is an epoll instance that the Go runtime's own poller waits for. It holds no

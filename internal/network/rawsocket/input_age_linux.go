@@ -26,3 +26,6 @@ func getTCPInfo(conn net.Conn) (result unix.TCPInfo) {
 	})
 	return result
 }
+
+// unreadBytesRequest is FIONREAD.
+const unreadBytesRequest = unix.SIOCINQ

@@ -64,6 +64,18 @@ func HasDescriptorInput(descriptor int) bool {
 	return err == nil && size > 0
 }
 
+// CountUnreadBytes returns how much input the kernel holds for conn, or 0 if conn is not an open socket.
+func CountUnreadBytes(conn net.Conn) (size int) {
+	controlSocket(conn, func(descriptor int) { size = CountDescriptorUnreadBytes(descriptor) })
+	return size
+}
+
+// CountDescriptorUnreadBytes is CountUnreadBytes for the descriptor of an open socket.
+func CountDescriptorUnreadBytes(descriptor int) int {
+	size, _ := unix.IoctlGetInt(descriptor, unreadBytesRequest) // The next read reports a failure.
+	return size
+}
+
 // LimitUnsentBytes makes a blocked Write on conn continue as soon as the kernel has fewer than about limitBytes left to send.
 func LimitUnsentBytes(conn net.Conn, limitBytes int) {
 	// It fails only on a socket that is not TCP, or is broken, which the next Write reports.

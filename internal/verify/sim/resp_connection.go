@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -192,6 +193,8 @@ func (c *respConnection) Write(data []byte) error {
 func (c *respConnection) Yield() { c.isWoken = true }
 
 func (c *respConnection) HasInput() bool { return len(c.input) > 0 }
+
+func (*respConnection) GetConn() net.Conn { return nil }
 
 func (*respConnection) GetUnsentBytes() int { return 0 }
 
