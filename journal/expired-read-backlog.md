@@ -8,5 +8,5 @@
 - **Tests.** `TestRepliesToExpiredReadsDoNotOutlastASpike` failed without it. `TestWindowRefusesNoBurstThatTheLinkCarriesInTime` guards the other side. The finder's script passes with 100% answered.
 - **Failed.** A least window of 256 KiB held 2.6 s of 100-byte replies on a slow link, so under a backlog it is also at most one batch. The smoothed round trip includes the backlog, so the window uses the least one.
 - **A fault of the first fix,** found by an independent model tester: after one large value, a burst of small misses on an idle fleet was partly refused. Only replies enlarged the window, and one slow miss counted
-  as a backlog. Pongs now enlarge it too, and a backlog needs a reply with late requests behind it. `TestLargeReplyDoesNotDelayLaterMisses` failed before.
+  as a backlog. Pongs now enlarge it too, and a backlog needs a reply with late requests behind it. That still split the burst over 20 ms, and its later parts timed out at the distant origin, so an idle link now also forgets the size of its replies. `TestLargeReplyDoesNotDelayLaterMisses` failed before.
 - **Cost.** Under overload, answered reads take up to half of the timeout longer. A burst that needs more than that on its link is partly refused, where before it could use the whole timeout.

@@ -74,9 +74,13 @@ func (w *replyWindow) hasBacklog(now clock.Instant) bool {
 }
 
 func (w *replyWindow) updateSize(now clock.Instant) {
-	// At least one request remains, which keeps the mean size across an idle period.
-	factor := max(math.Exp(-float64(now.Sub(w.updatedAt).Abs())/float64(w.getTimeConstant())), min(1/w.readCount, 1))
-	w.readCount, w.replyBytes, w.updatedAt = w.readCount*factor, w.replyBytes*factor, now
+	decay := math.Exp(-float64(now.Sub(w.updatedAt).Abs()) / float64(w.getTimeConstant()))
+	// At least one request remains. Its size does too while replies are due, which on a slow link are far apart.
+	countFactor := max(decay, min(1/w.readCount, 1))
+	if w.unacknowledgedCount > 0 || now < w.congestedUntil {
+		decay = countFactor
+	}
+	w.readCount, w.replyBytes, w.updatedAt = w.readCount*countFactor, w.replyBytes*decay, now
 	readsPerByte := w.readCount / (w.replyBytes + 1)
 	minSize := uncongestedWindowBytes * readsPerByte
 	if now < w.congestedUntil {
