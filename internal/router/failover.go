@@ -132,6 +132,9 @@ func (r *Router) assign(operation *Operation, l *link) {
 }
 
 func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
+	if r.now.Sub(l.window.updatedAt) > TickInterval {
+		l.window.updateSize(r.now) // An idle router has no ticks.
+	}
 	id := l.attempts.add(operation, r.now)
 	r.batches.recordOperation(r.now, l)
 	return attemptRef{l, id}
