@@ -70,8 +70,11 @@ func (b *BufferBudget) GetReserveBytes() int64 { return b.reserveBytes }
 // GetAvailableConnectionBytes returns what further connections may take. All connections get 3/4 of the limit, so idle ones
 // leave room for requests. They get it even while requests hold it, which then exceeds the limit until those have ended.
 func (b *BufferBudget) GetAvailableConnectionBytes() int64 {
-	return b.limitBytes*3/4 - b.ForConnections().classBytes.Load() - max(b.tlsBytes.Load()-b.limitBytes, 0)
+	return b.limitBytes*3/4 - b.ForConnections().classBytes.Load() - b.GetExcessTLSBytes()
 }
+
+// GetExcessTLSBytes returns the part of GetTLSBytes that counts against new connections.
+func (b *BufferBudget) GetExcessTLSBytes() int64 { return max(b.tlsBytes.Load()-b.limitBytes, 0) }
 
 // AddTLSBytes charges the growth of a connection's TLS input buffer, or releases it if size is negative. Growth cannot be
 // refused, and lasts while the connection is idle. So it takes nothing from requests: it has a second limit of

@@ -26,6 +26,7 @@ import (
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const (
@@ -227,6 +228,43 @@ func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 		return s.budget.GetAvailableConnectionBytes() == idleAvailableBytes && s.budget.GetTLSBytes() == idleTLSBytes
 	})
 	s.expectNewClientsAreServed()
+}
+
+// growPool connects nine tenths of the RESP port's limit, and writes a large value on each connection.
+// It returns the reply to a further client's first command.
+func (s *keyServer) growPool() string {
+	pool := s.fillRESPPort()
+	availableBytes, closedCount := s.budget.GetAvailableConnectionBytes(), len(pool)/10
+	for _, client := range pool[:closedCount] {
+		_ = client.Close()
+	}
+	waitUntil(s.t, "the closed connections are released", func() bool {
+		return s.budget.GetAvailableConnectionBytes() >= availableBytes+int64(closedCount*transport.GetTLSBytes(&transport.TLSConn{}))
+	})
+	write := "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n" + strings.Repeat("v", 200_000) + "\r\n"
+	for _, client := range pool[closedCount:] {
+		client.expectOK(write)
+	}
+	return s.connect(s.respAddress).sendCommand(authCommand)
+}
+
+// OpenSSL sends records of the full size from the start.
+func TestPoolThatHasSentFullTLSRecordsKeepsNoClientOut(t *testing.T) {
+	s := startKeyServer(t, math.MaxInt)
+	s.clientConfig.DynamicRecordSizingDisabled = true
+	if reply := s.growPool(); reply != "+OK\r\n" {
+		t.Errorf("reply to a new client = %q, expected OK", reply)
+	}
+}
+
+func TestPoolThatHasSentGrowingTLSRecordsKeepsNoClientOut(t *testing.T) {
+	var symptom error
+	if reply := startKeyServer(t, math.MaxInt).growPool(); strings.HasPrefix(reply, limitReply) && strings.Contains(reply, "TLS buffers") {
+		symptom = fmt.Errorf("reply to a new client = %q", reply)
+	} else if reply != "+OK\r\n" {
+		t.Fatalf("reply to a new client = %q, expected OK or an error that names the TLS buffers", reply)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }
 
 func waitUntil(t *testing.T, description string, isMet func() bool) {

@@ -59,6 +59,10 @@ func (s *Server) getMaxConnectionCount(socket net.Conn) int {
 }
 
 func (s *Server) explainLimit(socket net.Conn) []byte {
+	if excessBytes := s.options.Budget.GetExcessTLSBytes(); excessBytes > 0 && int(s.connectionCount.Load()) < s.getMaxConnectionCount(socket) {
+		return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and their TLS buffers exceed this node's buffer memory by %d bytes",
+			s.connectionCount.Load(), excessBytes)
+	}
 	return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory and max_connections allow at most %d",
 		s.connectionCount.Load(), s.getMaxConnectionCount(socket))
 }

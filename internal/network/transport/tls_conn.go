@@ -65,6 +65,7 @@ type recordStream struct {
 	// handshake is nil once the handshake has ended.
 	handshake *handshake
 	input     inputEstimate
+	cursor    recordCursor
 
 	// mutex orders a batch and the alerts that a concurrent Read or Close sends.
 	mutex sync.Mutex
@@ -91,16 +92,26 @@ func (s *recordStream) NetConn() net.Conn { return s.Conn }
 func (s *recordStream) Read(destination []byte) (int, error) {
 	s.input.recordRead(len(destination))
 	if s.handshake == nil {
-		return s.Conn.Read(destination)
+		return s.readRecords(destination)
 	}
 	s.handshake.releaseSlot()
 	if s.handshake.receivedBytes > maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake has %d bytes, expected at most %d", s.handshake.receivedBytes, maxHandshakeBytes)
 	}
-	size, err := s.Conn.Read(destination)
+	size, err := s.readRecords(destination)
 	if s.handshake.receivedBytes += size; err == nil {
 		err = s.handshake.acquireSlot()
 	}
+	return size, err
+}
+
+// readRecords takes more system calls for a connection whose memory has a budget, to keep its input buffer small.
+func (s *recordStream) readRecords(destination []byte) (int, error) {
+	if s.input.onGrowth != nil {
+		destination = destination[:min(len(destination), s.cursor.getReadLimit())]
+	}
+	size, err := s.Conn.Read(destination)
+	s.cursor.advance(destination[:size])
 	return size, err
 }
 
