@@ -40,3 +40,23 @@ func checkDirectory(fs vfs.FS, directory string) error {
 		return fmt.Errorf("%w in %s", ErrNoDatabase, directory)
 	}
 }
+
+// createDirectory durably creates directory and its missing parents.
+func createDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if _, err := fs.Stat(directory); !errors.Is(err, iofs.ErrNotExist) || parent == directory {
+		return err
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	return errors.Join(fs.MkdirAll(directory, 0o755), syncDirectory(fs, parent))
+}
+
+func syncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

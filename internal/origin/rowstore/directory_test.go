@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -12,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func createBoundStore(t *testing.T, fs vfs.FS) {
@@ -81,7 +78,6 @@ func TestTruncatedManifestIsRefusedUnchanged(t *testing.T) {
 	files := readFiles(t, complete)
 	manifestNames := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
 	manifestName := manifestNames[len(manifestNames)-1]
-	var symptom error
 	for byteCount := range len(files[manifestName]) {
 		fs := vfs.NewMem()
 		if _, err := vfs.Clone(complete, fs, "/origin", "/origin"); err != nil {
@@ -96,10 +92,9 @@ func TestTruncatedManifestIsRefusedUnchanged(t *testing.T) {
 		}
 		expectedFiles := readFiles(t, fs)
 		if store, err := Open(fs, "/origin", "test", Options{Logger: slog.Default()}); err == nil {
-			symptom = errors.Join(fmt.Errorf("the store opened with %d bytes of the manifest, expected a refusal", byteCount), store.Close())
+			t.Fatalf("the store opened with %d bytes of the manifest, expected a refusal; Close returned %v", byteCount, store.Close())
 		} else if !maps.Equal(readFiles(t, fs), expectedFiles) {
 			t.Fatalf("with %d bytes of the manifest, a refused start changed the directory", byteCount)
 		}
 	}
-	knownissue.ExpectFailure(t, symptom)
 }

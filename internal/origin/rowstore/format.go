@@ -14,6 +14,7 @@ import (
 
 // formatVersion identifies this layout of Pebble keys and values:
 //
+//	"c"                      empty; the directory has a checksum file
 //	"d"                      the descriptor
 //	"l"                      the lineage of an external database
 //	"m" + name               an index marker, as 8 bytes
@@ -34,8 +35,9 @@ const (
 )
 
 var (
-	descriptorKey = []byte("d")
-	stateKey      = []byte("t")
+	hasChecksumsKey = []byte("c")
+	descriptorKey   = []byte("d")
+	stateKey        = []byte("t")
 	// committedKey marks the last commit.
 	committedKey = []byte("mcommitted")
 	// trimPointKey marks the sequenced index that the outbox starts after.

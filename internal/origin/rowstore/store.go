@@ -31,7 +31,7 @@ var ErrNoDatabase = errors.New("no origin database")
 // Store implements origin.OutboxStore and origin.SettingsStore.
 type Store struct {
 	descriptor
-	pebble       *pebble.DB
+	pebble       *database
 	logger       *slog.Logger
 	inlineLimit  int
 	isCommitting atomic.Bool
@@ -57,10 +57,10 @@ type Description struct {
 // Create creates a store whose first record follows start. It fails if directory
 // has one already.
 func Create(fs vfs.FS, directory string, description Description, start keyspace.Index) (err error) {
-	if err := checkDirectory(fs, directory); err != nil && !errors.Is(err, ErrNoDatabase) {
+	if err = checkDirectory(fs, directory); err != nil && !errors.Is(err, ErrNoDatabase) {
 		return err
 	}
-	db, err := openPebble(fs, directory, slog.Default())
+	db, err := openDatabase(fs, directory, errors.Is(err, ErrNoDatabase), slog.Default())
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
 	if err := checkDirectory(fs, directory); err != nil {
 		return nil, err
 	}
-	db, err := openPebble(fs, directory, options.Logger)
+	db, err := openDatabase(fs, directory, false, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +161,7 @@ func (s *Store) loadMetadata() error {
 	return s.completeCommit()
 }
 
-func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
+func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The memtables take up to 256 MiB of the cache. The rest must hold the Bloom filters,
@@ -175,11 +175,7 @@ func openPebble(fs vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, e
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := OpenPebble(fs.PathJoin(directory, databaseDirectory), options, logger)
-	if err != nil {
-		return nil, fmt.Errorf("open the origin database in %s, which no other process may be using: %w", directory, err)
-	}
-	return db, nil
+	return options
 }
 
 // commitBatch commits batch unless building it gave buildErr, and closes it.
