@@ -75,10 +75,11 @@ func (n *testNode) getContexts() (running, alive context.Context) {
 }
 
 // serveConn does the RESP server's part of the upgrade.
-func (n *testNode) serveConn(conn net.Conn) {
-	defer conn.Close()
+func (n *testNode) serveConn(socket net.Conn) {
+	defer socket.Close()
 	running, alive := n.getContexts()
-	defer context.AfterFunc(alive, func() { _ = conn.Close() })()
+	defer context.AfterFunc(alive, func() { _ = socket.Close() })()
+	conn := socket
 	if n.tlsConfig != nil {
 		conn = tls.Server(conn, n.tlsConfig)
 	}
