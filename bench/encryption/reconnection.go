@@ -34,7 +34,7 @@ func measureReconnection(ctx context.Context, env *harness.Env) error {
 	count := reconnectionFlags.Connections
 	_, err = env.Compare(ctx, fmt.Sprintf("%d clients", count), env.NewScopedContender("TLS, AUTH and GET", func(ctx context.Context) ([]harness.Figure, error) {
 		config := env.NewFleetConfig()
-		config.Items, config.SecureClients, config.GatewaysPerRegion = 1000, true, 1
+		config.Items, config.SecureClients, config.GatewaysPerRegion, config.GatewayMemory = 1000, true, 1, 2<<30
 		fleet, err := env.StartFleet(ctx, config, map[string]harness.Cores{"gateway-r0-0": measured})
 		if err != nil {
 			return nil, err

@@ -45,6 +45,9 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	plan.ReserveForPeers(len(fleet.Regions) * fleet.Cache.InitialNodes)
+	if fleet.Clients.TLS {
+		plan.ReserveForTLS()
+	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
 	process, err := c.startProcess(fleet, pki.RoleCache, member, plan.ClientBytes)
 	if err != nil {
@@ -89,7 +92,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		return err
 	}
 	otherShards := followLogs(process, node)
-	server.attachNode(node, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, Shard: fleet.GetShard(), OtherShards: otherShards})
+	server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, Shard: fleet.GetShard(), OtherShards: otherShards})
 	server.native.CoreCount = runtime.GOMAXPROCS(0)
 	server.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
 		// A fleet that needs no credentials cannot tell a gateway from an application.

@@ -68,7 +68,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount))
 			},
 		})
-		server.attachNode(node, resp.Options{Shedder: shedder, CountRefusals: node.CountRefusals, GetEndpoints: node.GetEndpoints})
+		server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: shedder, CountRefusals: node.CountRefusals, GetEndpoints: node.GetEndpoints})
 		server.native.GetGateways, server.native.GetShardPlacement = node.GetGateways, node.GetShardPlacement
 	})
 	process.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {

@@ -103,10 +103,11 @@ func (s *keyServer) openClientPort() {
 	s.respListeners <- listener
 }
 
-// attachNode creates the servers. options has what is particular to the role.
-func (s *keyServer) attachNode(node frontend.Node, options resp.Options) {
+// attachNode creates the servers. tlsBytes is from the role's memory plan, and options has what else is particular to it.
+func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.Options) {
 	p, budget := s.process, s.flags.ClientBudget
 	options.Connections = quota.NewConnectionTable(budget, p.Fleet.GetMaxConnections(p.Self.Role))
+	options.Connections.TLSBytes = tlsBytes
 	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{
 		Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
 	})

@@ -23,6 +23,8 @@ type MemoryPlan struct {
 	HeapBytes int64
 	// ClientBytes bounds the buffers of client connections.
 	ClientBytes int64
+	// TLSBytes is the part of StoreBytes that the store has only until the clients' TLS buffers need it.
+	TLSBytes int64
 	// FilterBytes bounds the existence filters.
 	FilterBytes int64
 	// PeerBytes bounds each of: pending writes, one peer's unsent replies, transfer
@@ -62,3 +64,6 @@ func (p *MemoryPlan) ReserveForPeers(peerCount int) {
 	p.StoreBytes -= reservedBytes
 	p.HeapBytes += reservedBytes
 }
+
+// ReserveForTLS sets TLSBytes, for a node whose clients use TLS. It follows ReserveForPeers.
+func (p *MemoryPlan) ReserveForTLS() { p.TLSBytes = p.StoreBytes / 4 }

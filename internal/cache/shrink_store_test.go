@@ -18,3 +18,16 @@ func TestStoreGivesMemoryToTheHeapUpToAQuarter(t *testing.T) {
 	}
 	node.get(priceKey).expectValue(1, false)
 }
+
+func TestStoreAlsoReleasesTheMemoryPlannedForTLS(t *testing.T) {
+	node := startFleetWithProduct(t, 1).nodes["r0-0"]
+	var movedBytes int64
+	node.options.OnHeapGrowth = func(addedBytes int64) { movedBytes += addedBytes }
+	node.options.Memory.ReserveForTLS()
+	storeBytes := node.options.Memory.StoreBytes
+	node.process.Do(func() { node.ShrinkStore(storeBytes) })
+	if movedBytes < storeBytes*3/8 || movedBytes > storeBytes/2 {
+		t.Errorf("movedBytes = %d, expected a little under %d", movedBytes, storeBytes/2)
+	}
+	node.get(priceKey).expectValue(1, false)
+}

@@ -26,7 +26,9 @@ type transferHost struct{ *Node }
 func (h transferHost) connect() {
 	memory := h.options.Memory
 	h.server.fetchCount = prometheus.NewCounter(prometheus.CounterOpts{}) // only for the pacing
-	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: h.releaseStoreMemory})
+	h.filters = filters.NewSet(h.options.PartitionCount, filters.Limits{
+		TotalBytes: memory.FilterBytes, GrownBytes: memory.PeerBytes, BorrowMemory: func() int { return h.releaseStoreMemory(0) },
+	})
 	h.pacing = transfer.NewPacing(h.env, transfer.PacingOptions{
 		MaxSendRate: h.options.TransferRate, CountRequests: h.countRequests, Peers: h.listPeerLinks,
 		GetLookupDelay: h.getLookupDelay, Shedder: &h.shedder, QueueDelay: h.metrics.transferQueueDelay,
@@ -44,7 +46,7 @@ func (h transferHost) connect() {
 // ShrinkStore moves byteCount of the store's memory to the heap's share, or as much as the store can release.
 func (n *Node) ShrinkStore(byteCount int64) {
 	for byteCount > 0 {
-		releasedBytes := transferHost{n}.releaseStoreMemory()
+		releasedBytes := transferHost{n}.releaseStoreMemory(n.options.Memory.TLSBytes)
 		if releasedBytes == 0 {
 			return
 		}
@@ -52,9 +54,9 @@ func (n *Node) ShrinkStore(byteCount int64) {
 	}
 }
 
-// releaseStoreMemory moves a page of the store's memory to the heap's share.
-func (h transferHost) releaseStoreMemory() int {
-	releasedBytes := h.store.ReleasePage()
+// releaseStoreMemory moves a page of the store's memory to the heap's share. extraBytes is that of store.ReleasePage.
+func (h transferHost) releaseStoreMemory(extraBytes int64) int {
+	releasedBytes := h.store.ReleasePage(extraBytes)
 	if h.options.OnHeapGrowth != nil {
 		h.options.OnHeapGrowth(int64(releasedBytes))
 	}

@@ -19,10 +19,8 @@ var reserveDivisors = [classCount]int64{classReads: 8, classWrites: 16, classCon
 // Reads, writes and connections share the limit, and each has a reserve that the
 // others leave free (I9). A BufferBudget charges one of these classes.
 type BufferBudget struct {
-	classes    *[classCount]BufferBudget
-	totalBytes *atomic.Int64
-	// tlsBytes is the growth of the connections' TLS input buffers. It is not in totalBytes.
-	tlsBytes     *atomic.Int64
+	classes      *[classCount]BufferBudget
+	totalBytes   *atomic.Int64
 	limitBytes   int64
 	reserveBytes int64
 	classBytes   atomic.Int64
@@ -30,9 +28,9 @@ type BufferBudget struct {
 
 // NewBufferBudget returns a budget of limitBytes that charges reads.
 func NewBufferBudget(limitBytes int64) *BufferBudget {
-	classes, totalBytes, tlsBytes := new([classCount]BufferBudget), new(atomic.Int64), new(atomic.Int64)
+	classes, totalBytes := new([classCount]BufferBudget), new(atomic.Int64)
 	for class, divisor := range reserveDivisors {
-		classes[class] = BufferBudget{classes: classes, totalBytes: totalBytes, tlsBytes: tlsBytes, limitBytes: limitBytes, reserveBytes: limitBytes / divisor}
+		classes[class] = BufferBudget{classes: classes, totalBytes: totalBytes, limitBytes: limitBytes, reserveBytes: limitBytes / divisor}
 	}
 	return &classes[classReads]
 }
@@ -67,22 +65,14 @@ func (b *BufferBudget) Release(size int) {
 // GetReserveBytes returns the reserve of the class.
 func (b *BufferBudget) GetReserveBytes() int64 { return b.reserveBytes }
 
-// GetAvailableConnectionBytes returns what further connections may take. All connections get 3/4 of the limit, so idle ones
-// leave room for requests. They get it even while requests hold it, which then exceeds the limit until those have ended.
+// GetMaxConnectionBytes returns what all connections may take, so that idle ones leave room for requests.
+// They get it even while requests hold it, which then exceeds the limit until those have ended.
+func (b *BufferBudget) GetMaxConnectionBytes() int64 { return b.limitBytes * 3 / 4 }
+
+// GetAvailableConnectionBytes returns what further connections may take.
 func (b *BufferBudget) GetAvailableConnectionBytes() int64 {
-	return b.limitBytes*3/4 - b.ForConnections().classBytes.Load() - b.GetExcessTLSBytes()
+	return b.GetMaxConnectionBytes() - b.ForConnections().classBytes.Load()
 }
-
-// GetExcessTLSBytes returns the part of GetTLSBytes that counts against new connections.
-func (b *BufferBudget) GetExcessTLSBytes() int64 { return max(b.tlsBytes.Load()-b.limitBytes, 0) }
-
-// AddTLSBytes charges the growth of a connection's TLS input buffer, or releases it if size is negative. Growth cannot be
-// refused, and lasts while the connection is idle. So it takes nothing from requests: it has a second limit of
-// the same size, and what exceeds that counts against new connections.
-func (b *BufferBudget) AddTLSBytes(size int) { b.tlsBytes.Add(int64(size)) }
-
-// GetTLSBytes returns the sum of AddTLSBytes.
-func (b *BufferBudget) GetTLSBytes() int64 { return b.tlsBytes.Load() }
 
 // GetLimitBytes returns the size of the budget.
 func (b *BufferBudget) GetLimitBytes() int64 { return b.limitBytes }

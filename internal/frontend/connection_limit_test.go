@@ -26,12 +26,15 @@ import (
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const (
 	authCommand = "AUTH secret\r\n"
 	limitReply  = "-ERR max number of clients reached"
+	// plannedTLSBytes has the ratio to the buffer budget that it has on a default node.
+	plannedTLSBytes = 10 << 20
+	// maxTLSBufferBytes is the size that the input buffer of crypto/tls reaches with a client in Go.
+	maxTLSBufferBytes = 32 << 10
 )
 
 // keyServer has the client ports of the smallest node, with TLS and credentials. Only the test advances its connection table's clock.
@@ -63,6 +66,7 @@ func startKeyServer(t *testing.T, maxPortCount int) *keyServer {
 		})
 	}
 	node, logger, table := frontendtest.NewNode(wire.Member{}), slog.New(slog.DiscardHandler), quota.NewConnectionTable(s.budget, maxPortCount)
+	table.TLSBytes = plannedTLSBytes
 	table.ReadClock = func() clock.Instant { return clock.Instant(s.now.Load()) }
 	s.now.Store(int64(clock.Now()))
 	authenticator := auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("writer", auth.AccessWrite, "secret"))
@@ -199,72 +203,67 @@ func TestFullPoolCanWriteOnEachConnection(t *testing.T) {
 func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 	s := startKeyServer(t, math.MaxInt)
 	s.connect(s.respAddress).expectOK(authCommand) // The loops have reserved their buffers after this.
-	idleAvailableBytes, idleTLSBytes := s.budget.GetAvailableConnectionBytes(), s.budget.GetTLSBytes()
+	idleAvailableBytes, idleUsedBytes := s.budget.GetAvailableConnectionBytes(), s.budget.GetUsedBytes()
 	value := strings.Repeat("v", 200_000)
 	var pool []*testClient
-	for s.budget.GetAvailableConnectionBytes() >= 32<<10 {
+	for s.budget.GetAvailableConnectionBytes() >= 64<<10 {
 		address, write := s.httpAddress, "PUT /v1/keys/k HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer secret\r\nContent-Length: 200000\r\n\r\n"+value
+		plaintextBytes, previousBytes := int64(24<<10), s.budget.GetAvailableConnectionBytes()
 		if len(pool)%4 > 0 {
-			address, write = s.respAddress, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n"+value+"\r\n"
+			address, write, plaintextBytes = s.respAddress, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n"+value+"\r\n", 2<<10
 		}
-		client, previousBytes := s.connect(address), s.budget.GetTLSBytes()
+		client := s.connect(address)
 		if pool = append(pool, client); address == s.respAddress {
 			client.expectOK(authCommand)
 		}
 		if reply := client.sendCommand(write); !strings.HasSuffix(reply, "OK\r\n") {
 			t.Fatalf("reply to the write = %q, expected OK", reply)
 		}
-		// The fixed cost covers 2 KiB of a record.
-		waitUntil(t, "the input buffer is charged for a record", func() bool { return s.budget.GetTLSBytes()-previousBytes >= 14<<10 })
+		chargedBytes := previousBytes - s.budget.GetAvailableConnectionBytes() - plaintextBytes
+		if reservedBytes := chargedBytes + chargedBytes*plannedTLSBytes/s.budget.GetMaxConnectionBytes(); reservedBytes < maxTLSBufferBytes {
+			t.Fatalf("connection %d has %d bytes reserved for TLS, expected at least %d", len(pool), reservedBytes, maxTLSBufferBytes)
+		}
 	}
-	others := s.fillRESPPort()
-	if heldBytes := s.budget.GetTLSBytes() + s.budget.GetUsedBytes(); heldBytes > 2*s.budget.GetLimitBytes() {
-		t.Errorf("%d connections hold %d bytes, expected at most twice the budget", len(pool)+len(others), heldBytes)
+	if pool = append(pool, s.fillRESPPort()...); s.budget.GetAvailableConnectionBytes() < 0 {
+		t.Errorf("%d connections exceed their part of the budget by %d bytes", len(pool), -s.budget.GetAvailableConnectionBytes())
 	}
-	for _, client := range append(pool, others...) {
+	s.expectStatus("/v1/keys/absent", http.StatusServiceUnavailable)
+	for _, client := range pool {
 		_ = client.Close()
 	}
 	waitUntil(t, "the memory is released", func() bool {
-		return s.budget.GetAvailableConnectionBytes() == idleAvailableBytes && s.budget.GetTLSBytes() == idleTLSBytes
+		return s.budget.GetAvailableConnectionBytes() == idleAvailableBytes && s.budget.GetUsedBytes() == idleUsedBytes
 	})
 	s.expectNewClientsAreServed()
 }
 
-// growPool connects nine tenths of the RESP port's limit, and writes a large value on each connection.
-// It returns the reply to a further client's first command.
-func (s *keyServer) growPool() string {
-	pool := s.fillRESPPort()
-	availableBytes, closedCount := s.budget.GetAvailableConnectionBytes(), len(pool)/10
-	for _, client := range pool[:closedCount] {
-		_ = client.Close()
+// expectBusyPoolReachesMaxClients writes a large value on each new connection, until there are as many as INFO allows.
+func (s *keyServer) expectBusyPoolReachesMaxClients() {
+	first, maxClientCount := s.connect(s.respAddress), 0
+	first.expectOK(authCommand)
+	for line := first.sendCommand("INFO clients\r\n"); maxClientCount == 0; line = first.sendCommand("") {
+		_, _ = fmt.Sscanf(line, "maxclients:%d", &maxClientCount)
 	}
-	waitUntil(s.t, "the closed connections are released", func() bool {
-		return s.budget.GetAvailableConnectionBytes() >= availableBytes+int64(closedCount*transport.GetTLSBytes(&transport.TLSConn{}))
-	})
 	write := "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n" + strings.Repeat("v", 200_000) + "\r\n"
-	for _, client := range pool[closedCount:] {
+	for range maxClientCount - 1 {
+		client := s.connect(s.respAddress)
+		client.expectOK(authCommand)
 		client.expectOK(write)
 	}
-	return s.connect(s.respAddress).sendCommand(authCommand)
+	if extraCount := len(s.fillRESPPort()); extraCount > 0 || maxClientCount < 200 {
+		s.t.Errorf("maxclients = %d with %d further connections, expected at least 200 with none", maxClientCount, extraCount)
+	}
 }
 
 // OpenSSL sends records of the full size from the start.
 func TestPoolThatHasSentFullTLSRecordsKeepsNoClientOut(t *testing.T) {
 	s := startKeyServer(t, math.MaxInt)
 	s.clientConfig.DynamicRecordSizingDisabled = true
-	if reply := s.growPool(); reply != "+OK\r\n" {
-		t.Errorf("reply to a new client = %q, expected OK", reply)
-	}
+	s.expectBusyPoolReachesMaxClients()
 }
 
 func TestPoolThatHasSentGrowingTLSRecordsKeepsNoClientOut(t *testing.T) {
-	var symptom error
-	if reply := startKeyServer(t, math.MaxInt).growPool(); strings.HasPrefix(reply, limitReply) && strings.Contains(reply, "TLS buffers") {
-		symptom = fmt.Errorf("reply to a new client = %q", reply)
-	} else if reply != "+OK\r\n" {
-		t.Fatalf("reply to a new client = %q, expected OK or an error that names the TLS buffers", reply)
-	}
-	knownissue.ExpectFailure(t, symptom)
+	startKeyServer(t, math.MaxInt).expectBusyPoolReachesMaxClients()
 }
 
 func waitUntil(t *testing.T, description string, isMet func() bool) {

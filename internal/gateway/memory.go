@@ -16,6 +16,8 @@ type MemoryPlan struct {
 	HeapBytes int64
 	// ClientBytes bounds client connections, with their pending requests and unsent replies.
 	ClientBytes int64
+	// TLSBytes is for the clients' TLS buffers, beside their part of ClientBytes.
+	TLSBytes int64
 	// CopyBytes bounds the hot copies, and WriteBytes both the unsent and the relayed writes.
 	CopyBytes, WriteBytes int
 	// MaxPendingCount bounds the fills, and the pending writes. The shards divide the limits on unsent and pending writes equally.
@@ -28,7 +30,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 	dividedBytes := heapBytes - baseHeapBytes
 	return MemoryPlan{
 		HeapBytes: heapBytes, ClientBytes: dividedBytes / 2, CopyBytes: int(dividedBytes / 32), WriteBytes: int(min(dividedBytes/32, 32<<20)),
-		MaxPendingCount: int(dividedBytes / 8 / pendingBytes),
+		TLSBytes: dividedBytes / 8, MaxPendingCount: int(dividedBytes / 8 / pendingBytes),
 	}
 }
 

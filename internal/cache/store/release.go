@@ -7,11 +7,11 @@ import (
 )
 
 // ReleasePage lowers the memory limit by one page for good, evicting if necessary,
-// and returns the page's size. It returns 0 once a quarter of the pages are released,
-// or if the operating system cannot take a page back.
-func (s *Store) ReleasePage() (releasedBytes int) {
+// and returns the page's size. It returns 0 once a quarter of the pages and a further extraBytes
+// are released, or if the operating system cannot take a page back.
+func (s *Store) ReleasePage(extraBytes int64) (releasedBytes int) {
 	pageBytes := 1 << s.pageShift
-	if s.arena.releasedPageCount >= s.pageCount/4 || pageBytes < os.Getpagesize() {
+	if s.arena.releasedPageCount >= s.pageCount/4+int(extraBytes>>s.pageShift) || pageBytes < os.Getpagesize() {
 		return 0
 	}
 	for moveCount := 0; s.arena.freePageCount <= s.reservePageCount; {

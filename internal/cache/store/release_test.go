@@ -7,7 +7,7 @@ func TestReleasedPagesLowerTheLimitByAtMostAQuarter(t *testing.T) {
 	s := newTestStore(t, limit, 4)
 	putRange(s, 0, limit/valueBytes, valueBytes, PutDemanded)
 	releasedBytes := 0
-	for size := s.ReleasePage(); size > 0; size = s.ReleasePage() {
+	for size := s.ReleasePage(0); size > 0; size = s.ReleasePage(0) {
 		releasedBytes += size
 	}
 	storedCount := putRange(s, limit, limit+1000, valueBytes, PutDemanded)
@@ -16,4 +16,20 @@ func TestReleasedPagesLowerTheLimitByAtMostAQuarter(t *testing.T) {
 		t.Fatalf("released %d of %d bytes, then stored %d entries with stats %+v; expected a quarter, 1000 and a full store", releasedBytes, limit, storedCount, stats)
 	}
 	checkAllocations(t, s)
+}
+
+func TestStoreWorksAfterReleasingAnExtraQuarter(t *testing.T) {
+	const valueBytes = 2000
+	for _, limit := range []int{MinMemoryLimit, 5 << 20, 64 << 20} {
+		s := newTestStore(t, int64(limit), 4)
+		putRange(s, 0, limit/valueBytes, valueBytes, PutDemanded)
+		releasedBytes, extraBytes := 0, int64(limit/4)
+		for size := s.ReleasePage(extraBytes); size > 0; size = s.ReleasePage(extraBytes) {
+			releasedBytes += size
+		}
+		if storedCount := putRange(s, limit, limit+1000, valueBytes, PutDemanded); releasedBytes < limit*2/5 || releasedBytes > limit/2 || storedCount != 1000 {
+			t.Errorf("released %d of %d bytes, then stored %d entries; expected half and 1000", releasedBytes, limit, storedCount)
+		}
+		checkAllocations(t, s)
+	}
 }

@@ -47,8 +47,6 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	c := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes)}
 	if c.slot = l.port.Admit(c.getFixedBytes(), c.startClose); c.slot == nil {
 		l.addOverflow(c)
-	} else {
-		transport.ObserveTLSGrowth(socket, c.slot.AddTLSBytes)
 	}
 	return c, nil
 }
@@ -116,7 +114,9 @@ type limitedConn struct {
 	linePrefixBytes int
 }
 
-func (c *limitedConn) getFixedBytes() int { return connectionBytes + transport.GetTLSBytes(c.Conn) }
+func (c *limitedConn) getFixedBytes() int {
+	return connectionBytes + c.listener.port.Table.ComputeTLSCharge(transport.GetTLSBytes(c.Conn))
+}
 
 // CloseWrite lets net/http send FIN before it closes a connection with an unread body.
 func (c *limitedConn) CloseWrite() error {

@@ -28,6 +28,8 @@ const (
 type ConnectionTable struct {
 	budget       *frontend.BufferBudget
 	maxPortCount int
+	// TLSBytes is the memory outside the budget that is planned for TLS. Set it before the first connection.
+	TLSBytes int64
 	// ReadClock may be replaced before the first connection.
 	ReadClock func() clock.Instant
 
@@ -42,6 +44,12 @@ type ConnectionTable struct {
 // NewConnectionTable returns a table that admits up to maxPortCount connections on each port, as far as budget allows.
 func NewConnectionTable(budget *frontend.BufferBudget, maxPortCount int) *ConnectionTable {
 	return &ConnectionTable{budget: budget, maxPortCount: maxPortCount, ReadClock: clock.Now}
+}
+
+// ComputeTLSCharge returns the part of a connection's largest TLS memory, maxBytes, that it reserves in the budget. The rest
+// is in TLSBytes. The parts are in proportion to the two limits, so connections that fit in the budget also fit in TLSBytes.
+func (t *ConnectionTable) ComputeTLSCharge(maxBytes int) int {
+	return maxBytes - int(int64(maxBytes)*t.TLSBytes/(t.TLSBytes+t.budget.GetMaxConnectionBytes()))
 }
 
 // Port is one listener's part of Table. Its exported fields are required.
@@ -66,8 +74,6 @@ type Slot struct {
 	isAuthenticated atomic.Bool
 	// element is guarded by the table's mutex. It is nil after release.
 	element *list.Element
-	// tlsBytes is guarded likewise.
-	tlsBytes int
 }
 
 // Admit reserves size bytes for a connection, or returns nil if no eviction makes room. onEvict must
@@ -178,17 +184,6 @@ func (s *Slot) MarkAuthenticated() {
 	}
 }
 
-// AddTLSBytes charges the growth of the connection's TLS input buffer until its release.
-func (s *Slot) AddTLSBytes(size int) {
-	t := s.port.Table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if s.element != nil {
-		s.tlsBytes += size
-		t.budget.AddTLSBytes(size)
-	}
-}
-
 // MarkIdle restarts the connection's idle time.
 func (s *Slot) MarkIdle(now clock.Instant) { s.idleSince.Store(int64(now)) }
 
@@ -213,5 +208,4 @@ func (s *Slot) releaseLocked() {
 	t.authenticated.Remove(s.element)
 	s.element, p.count, p.usedBytes = nil, p.count-1, p.usedBytes-s.size
 	t.budget.ForConnections().Release(s.size)
-	t.budget.AddTLSBytes(-s.tlsBytes)
 }

@@ -34,10 +34,15 @@ func (s *connectionSlot) handleEviction() {
 	}
 }
 
-// admitConnection reserves a connection's memory, with tlsBytes for its TLS state, or returns nil.
+// getConnectionBytes returns the reservation of a connection whose TLS takes up to tlsBytes.
+func (s *Server) getConnectionBytes(tlsBytes int) int {
+	return connectionBytes + s.port.Table.ComputeTLSCharge(tlsBytes)
+}
+
+// admitConnection reserves the memory of such a connection, or returns nil.
 func (s *Server) admitConnection(tlsBytes int) *connectionSlot {
 	slot := new(connectionSlot)
-	if slot.Slot = s.port.Admit(connectionBytes+tlsBytes, slot.handleEviction); slot.Slot == nil {
+	if slot.Slot = s.port.Admit(s.getConnectionBytes(tlsBytes), slot.handleEviction); slot.Slot == nil {
 		return nil
 	}
 	if !s.options.Authenticator.IsRequired() {
@@ -55,14 +60,10 @@ func (s *Server) removeConnection() {
 
 // getMaxConnectionCount returns the limit on connections like socket.
 func (s *Server) getMaxConnectionCount(socket net.Conn) int {
-	return s.port.GetMaxCount(connectionBytes + transport.GetTLSBytes(socket))
+	return s.port.GetMaxCount(s.getConnectionBytes(transport.GetTLSBytes(socket)))
 }
 
 func (s *Server) explainLimit(socket net.Conn) []byte {
-	if excessBytes := s.options.Budget.GetExcessTLSBytes(); excessBytes > 0 && int(s.connectionCount.Load()) < s.getMaxConnectionCount(socket) {
-		return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and their TLS buffers exceed this node's buffer memory by %d bytes",
-			s.connectionCount.Load(), excessBytes)
-	}
 	return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory and max_connections allow at most %d",
 		s.connectionCount.Load(), s.getMaxConnectionCount(socket))
 }

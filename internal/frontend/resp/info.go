@@ -22,9 +22,9 @@ func (c *connection) handleInfo(arguments [][]byte) []byte {
 		{"Persistence", "loading:0\n"},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
-		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\ntls_buffer_bytes:%d\n",
+		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\n",
 			removeLineBreaks(server.options.Node.GetIdentity()), removeLineBreaks(member.Region), isReady,
-			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes(), server.options.Budget.GetTLSBytes())},
+			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes())},
 	}
 	isRequested := func(name string) bool {
 		return slices.ContainsFunc(arguments, func(argument []byte) bool { return isKeyword(argument, name) })

@@ -185,7 +185,6 @@ func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, a
 		switch {
 		case err == nil:
 			if slot := s.admitConnection(transport.GetTLSBytes(socket)); slot != nil {
-				transport.ObserveTLSGrowth(socket, slot.AddTLSBytes)
 				attachers[index%len(attachers)](socket, slot)
 			} else {
 				s.rejectConnection(socket)

@@ -39,7 +39,7 @@ func NewHandshaker() *Handshaker {
 
 // SecureClient performs the client's handshake on stream. It closes stream on failure.
 func (h *Handshaker) SecureClient(ctx context.Context, stream net.Conn, config *tls.Config) (*TLSConn, error) {
-	conn, err := h.performHandshake(ctx, stream, config, tls.Client)
+	conn, err := h.performHandshake(ctx, &recordStream{Conn: stream}, config, tls.Client)
 	if err != nil {
 		_ = stream.Close()
 	}
@@ -47,10 +47,10 @@ func (h *Handshaker) SecureClient(ctx context.Context, stream net.Conn, config *
 }
 
 func (h *Handshaker) performHandshake(
-	ctx context.Context, stream net.Conn, config *tls.Config, newConn func(net.Conn, *tls.Config) *tls.Conn,
+	ctx context.Context, records *recordStream, config *tls.Config, newConn func(net.Conn, *tls.Config) *tls.Conn,
 ) (*TLSConn, error) {
-	records := &recordStream{Conn: stream, handshake: &handshake{ctx: ctx, slots: h.slots}}
-	conn := &TLSConn{Conn: newConn(records, config), records: records, canBatch: true}
+	records.handshake = &handshake{ctx: ctx, slots: h.slots}
+	conn := &TLSConn{Conn: newConn(records, config), records: records}
 	err := records.handshake.acquireSlot()
 	if err == nil {
 		err = conn.HandshakeContext(ctx)

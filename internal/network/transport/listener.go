@@ -46,7 +46,7 @@ type Options struct {
 	MaxHandshakeCount int
 	// PlaintextReply is sent to a client that does not speak TLS.
 	PlaintextReply string
-	// HasBufferBudget keeps connections from batching writes, whose buffers no budget counts.
+	// HasBufferBudget keeps each connection within GetTLSBytes: it batches no writes, and its reads end with their record.
 	HasBufferBudget bool
 }
 
@@ -113,7 +113,7 @@ func (l *Listener) secureSocket(s *socket) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.options.HandshakeTimeout)
 	defer cancel()
 	s.isInHandshake = true
-	conn, err := l.options.Handshaker.performHandshake(ctx, s, l.options.GetTLSConfig(), tls.Server)
+	conn, err := l.options.Handshaker.performHandshake(ctx, &recordStream{Conn: s, hasBufferBudget: l.options.HasBufferBudget}, l.options.GetTLSConfig(), tls.Server)
 	s.isInHandshake = false
 	defer l.removeHandshake(s) // The limit also bounds the connections that await Accept.
 	if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {
@@ -121,7 +121,6 @@ func (l *Listener) secureSocket(s *socket) {
 	}
 	switch {
 	case err == nil:
-		conn.canBatch = !l.options.HasBufferBudget
 		l.Push(conn)
 	case errors.Is(err, io.EOF): // A load balancer's TCP check.
 		_ = s.Close()

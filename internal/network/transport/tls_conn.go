@@ -23,10 +23,8 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 type TLSConn struct {
 	*tls.Conn
 	// OnClose, if not nil, runs in each call of Close. Set it before the connection is shared.
-	OnClose func()
-	records *recordStream
-	// canBatch is false for a connection whose memory has a budget.
-	canBatch   bool
+	OnClose    func()
+	records    *recordStream
 	writeMutex sync.Mutex
 }
 
@@ -34,7 +32,7 @@ type TLSConn struct {
 func (c *TLSConn) Write(data []byte) (writtenBytes int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if len(data) <= maxRecordBytes || !c.canBatch {
+	if len(data) <= maxRecordBytes || c.records.hasBufferBudget {
 		return c.Conn.Write(data)
 	}
 	batch := batchPool.Get().(*[]byte)
@@ -64,8 +62,9 @@ type recordStream struct {
 	net.Conn
 	// handshake is nil once the handshake has ended.
 	handshake *handshake
-	input     inputEstimate
-	cursor    recordCursor
+	// hasBufferBudget is Options.HasBufferBudget of an accepted connection.
+	hasBufferBudget bool
+	cursor          recordCursor
 
 	// mutex orders a batch and the alerts that a concurrent Read or Close sends.
 	mutex sync.Mutex
@@ -90,7 +89,6 @@ func (s *recordStream) sendBatch() error {
 func (s *recordStream) NetConn() net.Conn { return s.Conn }
 
 func (s *recordStream) Read(destination []byte) (int, error) {
-	s.input.recordRead(len(destination))
 	if s.handshake == nil {
 		return s.readRecords(destination)
 	}
@@ -107,7 +105,7 @@ func (s *recordStream) Read(destination []byte) (int, error) {
 
 // readRecords takes more system calls for a connection whose memory has a budget, to keep its input buffer small.
 func (s *recordStream) readRecords(destination []byte) (int, error) {
-	if s.input.onGrowth != nil {
+	if s.hasBufferBudget {
 		destination = destination[:min(len(destination), s.cursor.getReadLimit())]
 	}
 	size, err := s.Conn.Read(destination)
