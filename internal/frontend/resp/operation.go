@@ -14,7 +14,7 @@ var shutdownRefusal = frontend.Result{Status: frontend.StatusRefused, RetryAfter
 type operationState uint8
 
 const (
-	// stateWaiting is before the earlier operations on its key allow it to start.
+	// stateWaiting is before the earlier operations on its key, and for a write all earlier writes, allow it to start.
 	stateWaiting operationState = iota
 	stateSubmitted
 	// stateFinished has a result that may be older than an earlier operation's.
@@ -38,6 +38,8 @@ type operation struct {
 	needsValue bool
 	// hasPredecessor is true while an earlier operation on the key is unsettled.
 	hasPredecessor bool
+	// isBlockedByKey is true while those operations keep a waiting write from starting.
+	isBlockedByKey bool
 	// wasPaused is true if its timeout has paused for a value that was read again.
 	wasPaused bool
 	keyHash   uint32
@@ -74,6 +76,11 @@ func (p *pipeline) startOperation(o *operation, local *frontend.Result) {
 	predecessor := p.linkOperation(o)
 	switch {
 	case predecessor != nil && (predecessor.state == stateWaiting || predecessor.isRead() != o.isRead()):
+		if !o.isRead() {
+			o.isBlockedByKey, p.waitingWrites = true, append(p.waitingWrites, o)
+		}
+	case !o.isRead() && len(p.waitingWrites) > 0:
+		o.isBlockedByKey, p.waitingWrites = false, append(p.waitingWrites, o)
 	case local != nil && local.Status == frontend.StatusOK && local.Version >= o.request.MinVersion:
 		p.mailbox.storeLocalResult(o, local)
 		p.finishOperation(o)
@@ -98,6 +105,23 @@ func (p *pipeline) submitOperation(o *operation) {
 	o.reply.awaitedCount.Add(1)
 	p.inFlightCount++
 	p.loop.requests = append(p.loop.requests, &o.request)
+}
+
+// submitDelayed submits an operation that has waited for others. That wait is no queue delay.
+func (p *pipeline) submitDelayed(o *operation) {
+	o.request.ReadyAt = p.loop.getRoundTime()
+	p.submitOperation(o)
+}
+
+// startWaitingWrites submits the waiting writes, up to the first that its key blocks.
+func (p *pipeline) startWaitingWrites() {
+	for len(p.waitingWrites) > 0 && !p.waitingWrites[0].isBlockedByKey {
+		p.submitDelayed(p.waitingWrites[0])
+		p.waitingWrites[0], p.waitingWrites = nil, p.waitingWrites[1:]
+	}
+	if len(p.waitingWrites) == 0 {
+		p.waitingWrites = nil
+	}
 }
 
 // startTimeout gives o a timeout from startedAt, or none if it has waited for a whole one behind a command that failed.
@@ -165,9 +189,11 @@ func (p *pipeline) settleChain(o *operation) {
 		}
 		o.successor, o.earlier, next.hasPredecessor = nil, nil, false
 		for waiting := next; waiting != nil && waiting.state == stateWaiting && waiting.isRead() == next.isRead(); waiting = waiting.successor {
-			waiting.request.ReadyAt = p.loop.getRoundTime()
-			p.submitOperation(waiting)
+			if waiting.isBlockedByKey = false; waiting.isRead() {
+				p.submitDelayed(waiting)
+			}
 		}
+		p.startWaitingWrites()
 		o = next
 	}
 }
@@ -218,7 +244,7 @@ func (p *pipeline) abort() {
 	for _, o := range p.deferred {
 		p.linkOperation(o)
 	}
-	p.inFlightCount, p.deferred = 0, nil
+	p.inFlightCount, p.deferred, p.waitingWrites = 0, nil, nil
 	for o := range p.replies.head.iterateOperations() {
 		if o.state > stateSubmitted {
 			continue

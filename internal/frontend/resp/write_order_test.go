@@ -1,0 +1,29 @@
+package resp
+
+import "testing"
+
+func TestWriteDoesNotOvertakeOneThatWaitsForARead(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	client.send("GET a", "SET a 1", "SET b 2", "GET c", "DEL c d", "GET b", "GET e")
+	reads := f.takeExpected("read a, read c, read e")
+	f.node.Complete(reads[1:]...)
+	client.send("GET f")
+	f.node.Complete(f.takeExpected("read f")...)
+	f.node.Complete(reads[0])
+	f.node.Complete(f.takeExpected("set a, set b, delete c, delete d")...)
+	f.node.Complete(f.takeExpected("read b")...)
+	client.expect("nil", "+OK", "+OK", "nil", ":0", "2", "nil", "nil")
+}
+
+func TestWaitingWritesStartUpToOneThatAwaitsItsRead(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	client.send("GET a", "GET c", "DEL a b c d")
+	reads := f.takeExpected("read a, read c")
+	f.node.Complete(reads[0])
+	f.node.Complete(f.takeExpected("delete a, delete b")...)
+	client.send("GET e")
+	f.node.Complete(f.takeExpected("read e")...)
+	f.node.Complete(reads[1])
+	f.node.Complete(f.takeExpected("delete c, delete d")...)
+	client.expect("nil", "nil", ":0", "nil")
+}

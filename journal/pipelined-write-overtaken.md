@@ -1,0 +1,11 @@
+# A pipelined write behind a read was overtaken by the next write
+
+**Found by** an independent model tester, without any fault. In `GET a`, `SET a`, `SET b`, with a `GET` that was no hit, `b` committed first. Where both keys mapped one PostgreSQL row, both writes returned `OK` and the row kept the earlier value, in 50 of 50 pipelines. With a foreign key from `b` to `a`, the second write failed.
+
+**Cause.** A write waits for the earlier reads of its key, so that they do not see it. The RESP server ordered operations only by key, so the next write started at once.
+
+**Fix.** A connection's waiting writes form one queue, and no write starts while an earlier one is in it. HTTP runs one request at a time, and concurrent calls of the Go client have no order. A gateway that cannot reach the origin still orders [relayed writes](late-relayed-writes.md) only by key, as documented.
+
+**Tests.** `TestWriteDoesNotOvertakeOneThatWaitsForARead` and `TestWaitingWritesStartUpToOneThatAwaitsItsRead` fail without the fix.
+
+**Cost.** A slow read that precedes a write of its key delays all later writes of the connection. If it times out, they are refused.
