@@ -8,4 +8,6 @@
 
 **Tests.** `TestBacklogStartAdvancesInAPipelineThatNeverRunsEmpty`, which fails without the fix, and `TestBacklogStartTrailsTheBufferedInput`. A first test on a real socket passed without the fix, and was replaced by one with scripted input.
 
+**The same guard broke `bench read-cost`,** which stops a node between its runs and wrote to it as soon as it was ready. The benchmark now waits until a write is accepted. It was run before and after the change; it has no test, because it pins cores and counts any refusal as a failure.
+
 **Cost.** One system call per MiB of backlog. A write behind more than 8 MiB in the buffers of the client and its proxies counts as still on its way, for which there is no bound.

@@ -23,6 +23,8 @@ const (
 	lodestarName     = "Lodestar"
 	warmUpDuration   = 300 * time.Millisecond
 	resumeTimeout    = 10 * time.Minute
+	// probeKey is not in the data set.
+	probeKey = "price:{probe}"
 	// maxSupportCoreCount bounds the cores of the origin, the log, admission and other cache nodes.
 	maxSupportCoreCount = 6
 )
@@ -172,6 +174,13 @@ func (t *target) runResumed(ctx context.Context, function func() error) (err err
 	return t.finish(ctx)
 }
 
+// waitUntilWritable waits out the request timeout for which a resumed Lodestar node refuses writes.
+func (t *target) waitUntilWritable(ctx context.Context) error {
+	client := redis.NewClient(&redis.Options{Addr: t.Address})
+	err := t.fleet.WaitUntil(ctx, func() error { return client.Del(ctx, probeKey).Err() })
+	return errors.Join(err, client.Close())
+}
+
 // getMetric returns a metric of a running Lodestar node, or else 0.
 func (t *target) getMetric(ctx context.Context, name string) float64 {
 	if t.fleet == nil {
@@ -194,6 +203,11 @@ type sample struct {
 func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) (s sample, err error) {
 	traffic.Address, traffic.Protocol, traffic.ThreadCount = t.Address, t.protocol, b.threadCount
 	err = t.runResumed(ctx, func() error {
+		if t.fleet != nil && traffic.WriteRate > 0 {
+			if err := t.waitUntilWritable(ctx); err != nil {
+				return err
+			}
+		}
 		generator, err := load.Connect(traffic)
 		if err != nil {
 			return err
