@@ -218,29 +218,22 @@ func (n *cacheNode) isFetching(key history.Key) bool {
 // key was being fetched within holdMargin of holdDuration, or if the node has paused.
 func (n *cacheNode) applyAfterHold(key history.Key, record appliedRecord) {
 	faultCount := n.process.faultCount
-	n.process.After(holdDuration-holdMargin, func() {
+	var checkHold func(elapsed time.Duration)
+	checkHold = func(elapsed time.Duration) {
 		endCount := n.fetchEndCounts[key]
 		n.process.After(2*holdMargin, func() {
-			if n.process.faultCount == faultCount && n.fetchEndCounts[key] == endCount && !n.isFetching(key) {
+			switch elapsed += 2 * holdMargin; {
+			case n.process.faultCount != faultCount:
+				n.applyAfterHold(key, record)
+			case elapsed >= extendedHoldDuration+holdMargin || n.fetchEndCounts[key] == endCount && !n.isFetching(key):
 				n.markApplied(key, record)
-			} else {
+			default:
 				n.count("record: its hold may be extended")
-				n.applyAfterDuration(extendedHoldDuration-holdDuration, key, record)
+				checkHold(elapsed)
 			}
 		})
-	})
-}
-
-// applyAfterDuration marks record as applied once the node has run for duration without a pause.
-func (n *cacheNode) applyAfterDuration(duration time.Duration, key history.Key, record appliedRecord) {
-	faultCount := n.process.faultCount
-	n.process.After(duration, func() {
-		if n.process.faultCount == faultCount {
-			n.markApplied(key, record)
-		} else {
-			n.applyAfterDuration(duration, key, record)
-		}
-	})
+	}
+	n.process.After(holdDuration-holdMargin, func() { checkHold(holdDuration - holdMargin) })
 }
 
 func (n *cacheNode) markApplied(key history.Key, record appliedRecord) {
