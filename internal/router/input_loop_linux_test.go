@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,17 +18,25 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/security/auth"
 )
 
 const wideNodeCount = 256
 
 // wideFixture is a driver with TCP links to wideNodeCount nodes, all of which are one mock.
+// Only the test advances the router's clock, so the demand that the router sees does not depend on the machine's speed.
 type wideFixture struct {
 	*Driver
-	t       *testing.T
-	pending sync.WaitGroup
+	t                 *testing.T
+	now, pendingCount atomic.Int64
 }
+
+// undelayedStream keeps the mock from shedding on a loaded machine.
+type undelayedStream struct{ multiplex.Stream }
+
+func (undelayedStream) GetQueueDelay() time.Duration { return 0 }
 
 func startWideFixture(t *testing.T) *wideFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -36,7 +44,11 @@ func startWideFixture(t *testing.T) *wideFixture {
 		t.Fatal(err)
 	}
 	node, budget, logger := frontendtest.NewNode(wire.Member{Region: "r0"}), frontend.NewBufferBudget(64<<20), slog.New(slog.DiscardHandler)
-	server := resp.NewServer(resp.Options{Node: node, Budget: budget, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: native.NewServer(node, budget, logger).Adopt})
+	nativeServer := native.NewServer(node, budget, logger)
+	adoptStream := func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
+		return nativeServer.Adopt(ctx, undelayedStream{stream}, grant, version)
+	}
+	server := resp.NewServer(resp.Options{Node: node, Budget: budget, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: adoptStream})
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	go func() { _ = server.Serve(ctx, listener) }()
@@ -46,10 +58,12 @@ func startWideFixture(t *testing.T) *wideFixture {
 		placementMap.Regions[0].Owners = append(placementMap.Regions[0].Owners, placement.NodeIndex(index))
 		node.Put(fmt.Sprint(index), fmt.Sprint(index))
 	}
-	f := &wideFixture{Driver: NewDriver(Config{Region: "r0", Timeout: time.Minute}, DriverOptions{}), t: t}
+	f := &wideFixture{t: t}
+	f.now.Store(int64(clock.Now()))
+	f.Driver = NewDriver(Config{Region: "r0", Timeout: time.Minute}, DriverOptions{Now: func() clock.Instant { return clock.Instant(f.now.Load()) }})
 	t.Cleanup(f.Close)
 	f.Do(func(now clock.Instant) { f.Router.SetPlacement(now, placementMap) })
-	for readyCount := 0; readyCount < wideNodeCount; time.Sleep(time.Millisecond) {
+	for readyCount := 0; readyCount < wideNodeCount; f.advanceTime(time.Millisecond) {
 		f.Do(func(clock.Instant) { readyCount = f.Router.GetStatistics().ReadyLinkCount })
 	}
 	return f
@@ -65,11 +79,11 @@ func (r *checkedRead) HandleOutcome(outcome *Outcome) {
 	if isClosed := r.fixture.Router.isClosed && errors.Is(outcome.Cause, ErrClosed); !isClosed && string(outcome.Value) != string(r.Key) {
 		r.fixture.t.Errorf("outcome for %s = %+v, expected the key as its value", r.Key, outcome)
 	}
-	r.fixture.pending.Done()
+	r.fixture.pendingCount.Add(-1)
 }
 
 func (f *wideFixture) postPage() {
-	f.pending.Add(wideNodeCount)
+	f.pendingCount.Add(wideNodeCount)
 	f.Post(&Task{Run: func(now clock.Instant) {
 		for index := range wideNodeCount {
 			read := &checkedRead{Operation: Operation{Key: fmt.Append(nil, index)}, fixture: f}
@@ -79,12 +93,37 @@ func (f *wideFixture) postPage() {
 	}})
 }
 
-func (f *wideFixture) loadUntilPolled() {
-	for deadline := time.Now().Add(time.Minute); !f.isPolled.Load(); time.Sleep(5 * time.Millisecond) {
-		if f.postPage(); time.Now().After(deadline) {
-			f.t.Fatal("the input loop does not poll after a minute of rounds")
+// advanceTime returns after a posted task has run at the new time.
+func (f *wideFixture) advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	f.now.Add(int64(duration))
+	f.PostAndWait(func(clock.Instant) {})
+}
+
+// repeatUntil runs step until isMet.
+func (f *wideFixture) repeatUntil(description string, isMet func() bool, step func()) {
+	for deadline := time.Now().Add(time.Minute); !isMet(); step() {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("timeout while waiting until %s, with %d pending reads", description, f.pendingCount.Load())
 		}
 	}
+}
+
+func (f *wideFixture) loadUntilPolled() {
+	const maxPendingCount = 16 * wideNodeCount
+	f.repeatUntil("the input loop polls", f.isPolled.Load, func() {
+		f.postPage()
+		f.advanceTime(5 * time.Millisecond)
+		f.repeatUntil("the nodes catch up", func() bool { return f.pendingCount.Load() < maxPendingCount }, func() { time.Sleep(time.Millisecond) })
+	})
+}
+
+// waitForOutcomes posts nothing, which would run a lost task.
+func (f *wideFixture) waitForOutcomes() {
+	f.repeatUntil("all reads have ended", func() bool { return f.pendingCount.Load() == 0 }, func() {
+		time.Sleep(time.Millisecond)
+		f.now.Add(int64(time.Millisecond))
+	})
 }
 
 func TestNoTaskIsLostWhenPollingStartsOrEnds(t *testing.T) {
@@ -92,15 +131,19 @@ func TestNoTaskIsLostWhenPollingStartsOrEnds(t *testing.T) {
 	for range 3 {
 		f.loadUntilPolled()
 		f.postPage()
-		for f.isPolled.Load() {
-			f.PostAndWait(func(clock.Instant) {})
+		// Tasks are posted without a pause, so that one coincides with the end of polling.
+		for advancedAt := time.Now(); f.isPolled.Load(); f.PostAndWait(func(clock.Instant) {}) {
+			if time.Since(advancedAt) >= time.Millisecond {
+				f.now.Add(int64(time.Millisecond))
+				advancedAt = time.Now()
+			}
 		}
 		f.postPage()
-		f.pending.Wait()
+		f.waitForOutcomes()
 	}
 	f.loadUntilPolled()
 	f.postPage()
 	f.Close()
 	f.postPage()
-	f.pending.Wait()
+	f.waitForOutcomes()
 }
