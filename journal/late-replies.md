@@ -12,8 +12,8 @@ Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ 
 
 **Second fix.** After a slow success, the second read still got a new timeout. Keeping the first deadline was rejected: a reply larger than the memory takes any number of reads in turn, and would be refused on a healthy fleet. The timeout now pauses instead, from the last result of the connection's first reads until the value is read again. The runs with random faults were not repeated.
 
-**Remaining.** The wait for memory, for the client and for the second reads of earlier values is extra, so several slow second reads in one pipeline add up.
+**Third fix.** That pause included the second reads of earlier values, so several slow ones in a pipeline added up. A timeout now runs whenever the node has any request of the connection, and pauses only for the client and for other connections' memory. Hits are answered after the timeout too, so a node's own keys still have no limit on the size of a reply.
 
-**Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. So do `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` and `TestTimeoutPausesWhileEarlierValuesAreReadAgain`.
+**Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. So do `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` and `TestTimeoutRunsWhileEarlierValuesAreReadAgain`, which replaces a test that required the pause. `TestTimeoutPausesWhileTheClientReadsEarlierReplies` covers the pause that remains.
 
-**Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout.
+**Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout. All the forwarded values of one reply must be fetched, twice if they were dropped, within one timeout.

@@ -9,3 +9,12 @@
 **Test.** `TestOverdueWindowOutlastsAStallAndEndsWithFurtherTurns` stalls between the turns, and fails without the fix. The test that had failed is unchanged.
 
 **Cost.** On a starved node, or behind a slow reader, the window lasts for ten such steps, however long they take.
+
+## The same test under long pauses
+
+With its process stopped for up to 0.7 s after every 2 ms, the test failed once in about 100 runs, at request 1345. It took 500 ms without a new request for the wait for memory, which a pause also gives. It now reads that state from the connection after each turn, with the same workload and checks.
+
+## Other tests on one contended core
+
+- `TestNoTaskIsLostWhenPollingStartsOrEnds` failed in 4 of 4 concurrent runs with the race detector. Polling starts at a rate that such a core cannot serve, so it never started, or the mock shed the load. The test now advances the router's clock itself, as the mock keeps up, and the mock does not shed.
+- The Go client's test node had a data race between its TLS set-up and its shutdown.

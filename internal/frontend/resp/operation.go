@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -40,9 +41,9 @@ type operation struct {
 	hasPredecessor bool
 	// isBlockedByKey is true while those operations keep a waiting write from starting.
 	isBlockedByKey bool
-	// wasPaused is true if its timeout has paused for a value that was read again.
-	wasPaused bool
-	keyHash   uint32
+	keyHash        uint32
+	// startNodeTime is the reading of the pipeline's nodeClock at the operation's arrival.
+	startNodeTime time.Duration
 	// reservedBytes is the memory that is reserved for the node's value.
 	reservedBytes int
 	// earlier is the highest result of the earlier reads in the chain, or nil.
@@ -103,7 +104,9 @@ func (p *pipeline) submitOperation(o *operation) {
 		p.resumeTimeout(o)
 	}
 	o.reply.awaitedCount.Add(1)
-	p.inFlightCount++
+	if p.inFlightCount++; p.inFlightCount == 1 {
+		p.nodeClock.start(p.loop.getRoundTime())
+	}
 	p.loop.requests = append(p.loop.requests, &o.request)
 }
 
@@ -132,11 +135,12 @@ func (p *pipeline) startTimeout(o *operation, startedAt clock.Instant) {
 	}
 }
 
-// resumeTimeout gives o what was left of its timeout at answeredAt. Since then it has waited for memory and for earlier replies to be sent.
+// resumeTimeout gives o its timeout less the time for which the connection has awaited the node since its arrival.
+// For the rest of that time it has waited for the client, or for the memory of other connections.
 func (p *pipeline) resumeTimeout(o *operation) {
-	usedTime := max(0, min(p.answeredAt, p.reloadedAt).Sub(o.request.ReceivedAt))
-	o.wasPaused, o.request.ReadyAt = true, max(o.request.ReadyAt, p.reloadedAt)
-	p.startTimeout(o, p.reloadedAt.Add(-usedTime))
+	now := p.loop.getRoundTime()
+	o.request.ReadyAt = now
+	p.startTimeout(o, now.Add(o.startNodeTime-p.nodeClock.getTime(now)))
 }
 
 // collectResults takes the results that the node has delivered.
@@ -144,9 +148,8 @@ func (p *pipeline) collectResults() {
 	for completed := p.mailbox.takeCompleted(); completed != nil; {
 		o := completed
 		completed, o.nextCompleted = o.nextCompleted, nil
-		p.inFlightCount--
-		if !o.wasPaused {
-			p.answeredAt = p.loop.getRoundTime()
+		if p.inFlightCount--; p.inFlightCount == 0 {
+			p.nodeClock.stop(p.loop.getRoundTime())
 		}
 		// A marked-stale reply is a failure to answer fresh, and comes at the deadline too.
 		hasFailed := o.result.Status != frontend.StatusOK || o.result.IsStale

@@ -1,9 +1,12 @@
 package resp
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,20 +19,50 @@ import (
 	"example.com/lodestar/internal/network/multiplex"
 )
 
+// observedConnection publishes, after each turn that leaves commands waiting for memory, how many it has started.
+type observedConnection struct {
+	soleConnection
+	startedCount *atomic.Int64
+}
+
+func (c observedConnection) ServeStream() {
+	if c.soleConnection.ServeStream(); c.pipeline.backpressureCount > 0 {
+		c.startedCount.Store(int64(c.pipeline.replies.count))
+	}
+}
+
+// connectObserved returns the client of an observedConnection, which has a loop of its own.
+func (f *fixture) connectObserved(startedCount *atomic.Int64) *testClient {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer listener.Close()
+	var running sync.WaitGroup
+	f.t.Cleanup(running.Wait)
+	client := (&fixture{t: f.t, address: listener.Addr().String()}).connect()
+	socket, acceptErr := listener.Accept()
+	multiplexer, loopErr := multiplex.NewLoop()
+	if err := errors.Join(acceptErr, loopErr); err != nil {
+		f.t.Fatal(err)
+	}
+	multiplexer.Attach(frontendtest.WrapSocket(socket), func(stream multiplex.Stream) multiplex.Handler {
+		return observedConnection{f.server.NewHandler(stream).(soleConnection), startedCount}
+	})
+	multiplexer.Stop()
+	running.Go(func() { multiplexer.Run(func() bool { return false }) })
+	return client
+}
+
 func TestCommandsBehindATimeoutGetNoTimeoutOfTheirOwn(t *testing.T) {
 	f, keys := startFixture(t, 4<<20), makeKeys(4000)
-	client := f.connect()
+	var startedCount atomic.Int64
+	client := f.connectObserved(&startedCount)
 	f.node.SetHolding(true)
 	client.sendRaw("GET " + strings.Join(keys, "\r\nGET ") + "\r\n")
-	heldCount := 0
-	waitUntil(t, "the connection waits for memory", func() bool {
-		heldCount = f.node.GetHeldCount()
-		time.Sleep(2 * flow.LatencyTarget)
-		return heldCount > 0 && heldCount == f.node.GetHeldCount()
-	})
-	if heldCount == len(keys) {
-		t.Fatalf("heldCount = %d, expected that some commands wait for memory", heldCount)
-	}
+	waitUntil(t, "the connection waits for memory", func() bool { return startedCount.Load() > 0 })
+	time.Sleep(2 * flow.LatencyTarget)
+	heldCount := int(startedCount.Load())
 	refusal := frontendtest.Refuse(time.Second, "timeout")
 	for index := range keys {
 		request := f.node.TakeHeld(t, 1)[0]
@@ -102,27 +135,67 @@ func TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline(t *testing.T) {
 	client.expect("v")
 }
 
-// Otherwise a reply that is larger than the memory would be refused on a healthy fleet.
-func TestTimeoutPausesWhileEarlierValuesAreReadAgain(t *testing.T) {
+func TestTimeoutRunsWhileEarlierValuesAreReadAgain(t *testing.T) {
 	const firstWait, secondWait = 100 * time.Millisecond, 2 * flow.LatencyTarget
 	f, client := startDroppingFixture(t)
-	startedAt := clock.Now()
 	client.send("GET a", "GET b")
 	requests := f.takeExpected("read a, read b")
+	receivedAt := requests[1].ReceivedAt
 	time.Sleep(firstWait)
 	requests[1].Done(makeResult(1, largestValue))
 	requests[0].Done(makeResult(1, largestValue))
 	earlier := f.takeExpected("read a")[0]
-	maxWait := clock.Now().Sub(startedAt)
 	time.Sleep(secondWait)
 	earlier.Done(makeResult(1, "a"))
 	later := f.takeExpected("read b")[0]
-	if usedTime := later.ReadyAt.Sub(later.ReceivedAt); later.Deadline != 0 || usedTime < firstWait || usedTime > maxWait {
-		t.Errorf("the second read has Deadline %v and has used %v of its timeout, expected 0 and %v to %v", later.Deadline, usedTime, firstWait, maxWait)
+	if usedTime := later.ReadyAt.Sub(later.ReceivedAt); later.Deadline != 0 || usedTime < firstWait+secondWait || later.ReceivedAt < receivedAt {
+		t.Errorf("the second read has Deadline %v and has used %v of its timeout, expected 0 and %v to %v",
+			later.Deadline, usedTime, firstWait+secondWait, later.ReadyAt.Sub(receivedAt))
 	}
 	later.Done(makeResult(1, "b"))
 	client.expect("a", "b")
 }
+
+// Otherwise a slow client could not get a reply that is larger than the memory.
+func TestTimeoutPausesWhileTheClientReadsEarlierReplies(t *testing.T) {
+	const firstWait = 100 * time.Millisecond
+	node, handler := startScriptedConnection("GET a\r\nGET b\r\n")
+	c := handler.(soleConnection)
+	stream := &congestedStream{Stream: c.stream}
+	c.output.stream = stream
+	budget := c.server.options.Budget
+	budget.Reserve(int(smallestBudgetBytes - budget.GetUsedBytes() - 7*keyspace.MaxValueBytes/4))
+	startedAt := clock.Now()
+	handler.ServeStream()
+	requests := node.TakeHeld(t, 2)
+	time.Sleep(firstWait)
+	requests[1].Done(makeResult(1, largestValue))
+	requests[0].Done(makeResult(1, strings.Repeat("a", 200_000)))
+	handler.ServeStream()
+	maxWait := clock.Now().Sub(startedAt)
+	time.Sleep(2 * flow.LatencyTarget)
+	if heldCount := node.GetHeldCount(); heldCount != 0 {
+		t.Fatalf("heldCount = %d while the output is blocked, expected 0", heldCount)
+	}
+	stream.unsentBytes = 0
+	handler.ServeStream()
+	later := node.TakeHeld(t, 1)[0]
+	if usedTime := later.ReadyAt.Sub(later.ReceivedAt); later.Deadline != 0 || usedTime < firstWait || usedTime > maxWait {
+		t.Errorf("the second read has Deadline %v and has used %v of its timeout, expected 0 and %v to %v", later.Deadline, usedTime, firstWait, maxWait)
+	}
+}
+
+// congestedStream sends nothing until the test resets unsentBytes.
+type congestedStream struct {
+	multiplex.Stream
+	unsentBytes int
+}
+
+func (s *congestedStream) Write(data []byte) error {
+	s.unsentBytes += len(data)
+	return nil
+}
+func (s *congestedStream) GetUnsentBytes() int { return s.unsentBytes }
 
 // scriptedStream has all of its input at once, and discards its output. The test runs its turns.
 type scriptedStream struct {

@@ -27,8 +27,7 @@ type pipeline struct {
 	backpressureCount int
 	// reloadedAt is when dropped values were last read again. The operations behind those waited for the client.
 	reloadedAt clock.Instant
-	// answeredAt is the time of the latest result that preceded such a wait. Timeouts pause from then until reloadedAt.
-	answeredAt clock.Instant
+	nodeClock  nodeClock
 	overdue    overdueWindow
 	backlog    frontend.Backlog
 }
@@ -53,10 +52,11 @@ func (p *pipeline) pushEncoded(encoded []byte) {
 func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 	p.replies.push(r)
 	r.mailbox, r.pendingCount = &p.mailbox, len(r.operations)
+	nodeTime := p.nodeClock.getTime(p.loop.getRoundTime())
 	for index := range r.operations {
 		o := &r.operations[index]
 		p.startTimeout(o, lookup.receivedAt)
-		o.request.Session = &p.session
+		o.request.Session, o.startNodeTime = &p.session, nodeTime
 		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlog.GetStart()
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():

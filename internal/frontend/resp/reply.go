@@ -107,7 +107,6 @@ func (r *reply) setKeys(keys [][]byte, options readOptions) {
 	for index, key := range keys {
 		o := &r.operations[index]
 		o.state, o.needsValue, o.keyHash = stateWaiting, definition.format.includesValue(), uint32(keyspace.HashKey(key))
-		o.wasPaused = false
 		// A composite literal would be built on the stack and copied.
 		request := &o.request
 		*request = frontend.Request{}
