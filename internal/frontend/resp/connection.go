@@ -135,6 +135,8 @@ func (c *connection) finishTurn(status executionStatus) {
 	switch {
 	case c.output.err != nil:
 		c.phase = phaseBroken
+	case c.output.isTruncated && c.phase <= phaseNative:
+		c.phase = phaseClosing
 	case c.phase != phaseOpen || status != statusNeedsInput:
 	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.TakeShedRequest():
 		c.phase = phaseClosing

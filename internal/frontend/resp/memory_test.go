@@ -104,7 +104,7 @@ func TestRepliesLargerThanTheBudget(t *testing.T) {
 	client.expect(slices.Concat(values, []string{array, "+OK"}, slices.Repeat([]string{"+QUEUED"}, len(keys)), []string{array})...)
 }
 
-func TestRefusalAfterStreamingStartsIsAnElement(t *testing.T) {
+func TestRefusalAfterStreamingStartsClosesTheConnection(t *testing.T) {
 	f := startFixture(t, smallestBudgetBytes)
 	keys, readCounts := makeKeys(8), map[string]int{}
 	f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
@@ -115,7 +115,9 @@ func TestRefusalAfterStreamingStartsIsAnElement(t *testing.T) {
 	})
 	client := f.connect()
 	client.send("MGET "+strings.Join(keys, " "), "PING")
-	client.expect("["+strings.Repeat(largestValue+" ", 7)+"-RETRYAFTER 1000 busy]", "+PONG")
+	client.expectLines("*8")
+	client.expect(slices.Repeat([]string{largestValue}, 7)...)
+	client.expectEOF()
 }
 
 // The pipeline and its replies both exceed the socket buffers, so the server must keep reading while its writes block.

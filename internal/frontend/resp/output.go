@@ -34,7 +34,9 @@ type output struct {
 	unsentBytes, reservedBytes int
 	// hasProgressed is true if the client has read since takeProgress.
 	hasProgressed bool
-	err           error
+	// isTruncated is true once a reply that has begun cannot be completed. Nothing may follow it.
+	isTruncated bool
+	err         error
 }
 
 func (o *output) getFreeBytes() int { return cap(o.buffer) - len(o.buffer) }

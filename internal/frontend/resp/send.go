@@ -34,8 +34,12 @@ func (p *pipeline) advance(out *output) executionStatus {
 // sendHead makes progress on the first reply, or returns why it cannot.
 func (p *pipeline) sendHead(out *output) executionStatus {
 	r := p.replies.head
-	if r.pendingCount > 0 && !r.isStarted || out.isBlocked() {
+	if r.pendingCount > 0 && (!r.isStarted || out.isTruncated) || out.isBlocked() {
 		return statusBlocked
+	}
+	if out.isTruncated {
+		p.abandonReply(r)
+		return statusContinue
 	}
 	if !r.isStarted && !isReady(r) {
 		if failure := findFailure(r); failure != nil {
@@ -75,6 +79,11 @@ func (p *pipeline) sendResults(out *output, r *reply) executionStatus {
 			return statusYield
 		case o.state == stateDropped:
 			return p.reloadValues()
+		case o.result.Status != frontend.StatusOK && r.definition.hasArrayReply() && !r.definition.hasErrorPerKey():
+			// Redis has no error in the array of MGET, so a stock client would return its text as the value.
+			out.isTruncated = true
+			p.loop.server.closeCounters.WithLabelValues("truncated").Inc()
+			return statusContinue
 		default:
 			r.writeResult(out, o)
 			p.releaseValue(o)
