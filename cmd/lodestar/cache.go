@@ -48,6 +48,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if fleet.Clients.TLS {
 		plan.ReserveForTLS()
 	}
+	rpc.LimitIdleBuffers(plan.PeerBytes)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), plan.MaxThreadCount))
 	process, err := c.startProcess(fleet, pki.RoleCache, member, plan.ClientBytes)
 	if err != nil {

@@ -40,6 +40,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()))
+	rpc.LimitIdleBuffers(plan.WriteBytes)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.ComputeMaxThreadCount(int64(fleet.Gateway.GetMemory()))))
 	process, err := c.startProcess(fleet, pki.RoleGateway, member, plan.ClientBytes)
 	if err != nil {

@@ -27,7 +27,7 @@ type MemoryPlan struct {
 	TLSBytes int64
 	// FilterBytes bounds the existence filters.
 	FilterBytes int64
-	// PeerBytes bounds each of: pending writes, one peer's unsent replies, transfer
+	// PeerBytes bounds each of: pending writes, one peer's unsent replies, idle socket buffers, transfer
 	// chunks in flight, versions ahead of the log, and a snapshot's unwritten changes. All peers' replies get twice as much.
 	PeerBytes int
 	// MaxThreadCount bounds GOMAXPROCS.

@@ -15,12 +15,19 @@ const maxPooledBytes = 8 << 20
 
 // bufferPool holds the latest released buffers, oldest first.
 type bufferPool struct {
-	mutex     sync.Mutex
-	buffers   [][]byte
-	byteCount int
+	mutex                 sync.Mutex
+	buffers               [][]byte
+	byteCount, limitBytes int
 }
 
-var largeBuffers bufferPool
+var largeBuffers = bufferPool{limitBytes: maxPooledBytes}
+
+// LimitIdleBuffers bounds the idle buffers of all the process's sockets to limitBytes, if that is below the default. Call it before the first socket.
+func LimitIdleBuffers(limitBytes int) {
+	largeBuffers.mutex.Lock()
+	defer largeBuffers.mutex.Unlock()
+	largeBuffers.limitBytes = min(limitBytes, maxPooledBytes)
+}
 
 // takeBuffer returns nil if the pool is empty.
 func (p *bufferPool) takeBuffer() (buffer []byte) {
@@ -37,7 +44,7 @@ func (p *bufferPool) addBuffer(buffer []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.buffers, p.byteCount = append(p.buffers, buffer), p.byteCount+cap(buffer)
-	for p.byteCount > maxPooledBytes {
+	for p.byteCount > p.limitBytes {
 		p.byteCount -= cap(p.buffers[0])
 		p.buffers = slices.Delete(p.buffers, 0, 1)
 	}

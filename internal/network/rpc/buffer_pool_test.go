@@ -17,3 +17,19 @@ func TestPoolRetainsBoundedBytes(t *testing.T) {
 		t.Errorf("retainedBytes = %d, expected 1 to %d", retainedBytes, expectedMaxBytes)
 	}
 }
+
+func TestPoolRetainsNoMoreThanALowerLimit(t *testing.T) {
+	const bufferBytes, limitBytes = 1 << 20, 2 << 20
+	LimitIdleBuffers(limitBytes)
+	defer LimitIdleBuffers(maxPooledBytes)
+	for range 64 {
+		releaseIfLarge(make([]byte, bufferBytes))
+	}
+	retainedBytes := 0
+	for buffer := largeBuffers.takeBuffer(); buffer != nil; buffer = largeBuffers.takeBuffer() {
+		retainedBytes += cap(buffer)
+	}
+	if retainedBytes == 0 || retainedBytes > limitBytes {
+		t.Errorf("retainedBytes = %d, expected 1 to %d", retainedBytes, limitBytes)
+	}
+}
