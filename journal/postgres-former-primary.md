@@ -31,4 +31,13 @@ timeline needs one SQL statement. The store has one more key, which earlier rele
 **What cannot be decided.** Take two runs in which a listed host is silent: in one it is a standby that is off, in the other it was promoted behind a network partition.
 The former primary is told of neither, so the origin receives the same bytes in both. Refusing in the second means refusing whenever a standby is down. The same holds for a
 primary that `url` does not list.
-The record is lost with the origin's disk.
+
+**A lost or old record.** After `create-log` on a lost disk, the origin followed whichever server replied. `create-log` now needs a reply from every host, and stores their timelines and the primary. Unless
+the directory already names that run, it marks the record as incomplete: a server that has the slot and does not continue the position then needs the confirmation, at any LSN, unless its timeline is later.
+Tests: `TestSurveyReplacesALostLineage`, `TestOnlyALaterTimelineOrANewSlotFollowsASurvey`, `TestCreateLogNeedsEveryHostAndRecordsThePrimary`. The cost: a host that is down must be removed from `url`, and
+a restart of PostgreSQL before the origin's first start, or together with an invalidated slot, needs the confirmation. If `url` leads only to a former primary during `create-log`, nothing that is left shows it.
+A random tag in a large object would identify each history without a slot. It was not built: the origin would write one at each restart, and another role's `pg_dump` needs a grant on each.
+
+**A third fault,** found by an independent model tester of the PostgreSQL origin: three ways to leave a slot were not recorded. A confirmed restore readmitted the former primaries of its timeline, and `create-log`
+erased the position that bounded the slot. Both now mark the record as incomplete. A stream advanced a former primary's slot past the bound before it found the discontinuity, so the bound now rises before the stream starts.
+Tests: `TestConfirmedRestoreAdmitsNoFormerPrimary`, `TestInterruptedStreamAdmitsNoFormerPrimary`, and a case of `TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation`.

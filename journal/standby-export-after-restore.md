@@ -6,11 +6,15 @@
 
 **Cause.** A replayed marker was taken to prove all earlier WAL. PostgreSQL checks only that a record points to its predecessor's position.
 
-**Fix.** If the origin loses its position across a restart of the primary on one timeline, it stores that, and standby exports fail until the standby shows the operator's confirmation.
+**First fix.** If the origin lost its position across a restart of the primary, standby exports failed until the operator confirmed the standbys. That missed a restore before the fleet existed,
+or of a copy taken while the origin was stopped: `TestStandbyExportAfterAnUnobservedRestore` exported the price 999 instead of 1.
 
-**Tests.** `TestStandbyExportAfterARestoreNeedsAConfirmation`.
+**Fix.** No observation is needed any more. Every standby export needs a confirmation that names the primary's run, the standby's run, its replication connection and the origin's last discontinuity.
+No restore of either server keeps all four. It is checked before and after the scan.
 
-**Cost.** A slot lost across a restart, or a lost origin disk, needs the confirmation too.
+**Tests.** That test, and `TestStandbyConfirmationEndsWithTheRunOfEitherServer`.
 
-**What remains.** A restore that the origin cannot observe: before the fleet existed, or of a copy taken while the origin was stopped. The standby then differs from a healthy one only in
-its rows. Comparing them would decide it, but scans the primary, which a standby export exists to avoid; it was not built. `TestStandbyExportAfterAnUnobservedRestore` is an expected failure.
+**Rejected.** A unique value written after the export began proves nothing: the markers are such values, and the standby in that test replays them. It differs from a healthy one only in its rows.
+Comparing those would need no operator, but scans the primary, which a standby export exists to avoid.
+
+**Cost.** One SQL statement for the first standby export after any restart or reconnect, which also fails an export in progress. An operator who confirms a standby that predates a restore still gets its rows.

@@ -32,8 +32,15 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 		}
 	}
 	if database := fleet.Origin.Postgres; database != nil {
+		survey, err := postgres.SurveyServers(ctx, database)
+		if err != nil {
+			return keyspace.Offset{}, fmt.Errorf("find PostgreSQL's primary: %w", err)
+		}
 		if err := renumberOrigin(ctx, database, fleet.GetShard(), originDirectory, time.Now()); err != nil {
 			return keyspace.Offset{}, err
+		}
+		if err := postgres.SaveSurvey(vfs.Default, originDirectory, fleet.GetShard(), survey); err != nil {
+			return keyspace.Offset{}, fmt.Errorf("record PostgreSQL's primary in %s: %w", originDirectory, err)
 		}
 	}
 	return bindNewLog(fleet, drawLogID(fleet).AsReplacement(), originDirectory, dataRoot)

@@ -3,6 +3,8 @@ package provision
 import (
 	"fmt"
 	"log/slog"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +98,25 @@ func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
 	if start := replaceLog(t, database, t.TempDir(), time.Now()); start < minimum {
 		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
 	}
+}
+
+func TestCreateLogNeedsEveryHostAndRecordsThePrimary(t *testing.T) {
+	database, directory := startDatabase(t), t.TempDir()
+	withSilentHost := &config.Postgres{URL: strings.Replace(database.URL, "host=", "host="+url.QueryEscape(t.TempDir()+","), 1)}
+	_, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: withSilentHost}}, directory, t.TempDir())
+	if err == nil || !strings.Contains(err.Error(), "every host of url must reply") {
+		t.Fatalf("CreateLog with %s returned %v, expected a refusal", withSilentHost.URL, err)
+	}
+	requireNoError(t, checkEmpty(directory))
+	_, err = CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: database}}, directory, t.TempDir())
+	requireNoError(t, err)
+	requireNoError(t, rowstore.AccessStore(vfs.Default, directory, 0, func(store *rowstore.Store) error {
+		lineage, err := store.LoadLineage()
+		if lineage == nil {
+			t.Error("the new directory has no lineage")
+		}
+		return err
+	}))
 }
 
 func TestNewVolumeCountsAsEmpty(t *testing.T) {

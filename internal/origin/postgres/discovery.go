@@ -123,6 +123,13 @@ func discoverPrimary(ctx context.Context, c *config.Postgres, endpoints []endpoi
 	}
 }
 
+// findLatestPrimary selects from results alone.
+func findLatestPrimary(results []probeResult) (probeResult, error) {
+	var seen lineage
+	seen.recordTimelines(results...)
+	return seen.findPrimary(results)
+}
+
 // connectToPrimary connects to the primary with the latest timeline among the URL's hosts. It is for callers without a session.
 func connectToPrimary(ctx context.Context, c *config.Postgres, applicationName string, settings map[string]string) (*pgconn.PgConn, error) {
 	endpoints, err := resolveEndpoints(ctx, c)
@@ -131,12 +138,7 @@ func connectToPrimary(ctx context.Context, c *config.Postgres, applicationName s
 	}
 	primary := probeResult{endpoint: endpoints[0]}
 	if len(endpoints) > 1 {
-		var seen lineage
-		primary, err = discoverPrimary(ctx, c, endpoints, func(results []probeResult) (probeResult, error) {
-			seen.recordTimelines(results...)
-			return seen.findPrimary(results)
-		})
-		if err != nil {
+		if primary, err = discoverPrimary(ctx, c, endpoints, findLatestPrimary); err != nil {
 			return nil, err
 		}
 	}

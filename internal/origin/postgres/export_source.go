@@ -79,25 +79,13 @@ func (b *backend) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) 
 		err = fmt.Errorf("%w: standby_url is not a standby that has replayed past %v", host.ErrUnavailable, startLSN)
 	}
 	if err == nil {
-		err = b.checkStandbyRebuilt(ctx, conn)
+		err = s.checkStandbyConfirmed(ctx, conn)
 	}
 	if err != nil {
 		closeConnection(conn)
 		return nil, err
 	}
 	return conn, nil
-}
-
-// checkStandbyRebuilt precedes a scan. A later restore is a gap, which fails the export too.
-func (b *backend) checkStandbyRebuilt(ctx context.Context, conn *pgconn.PgConn) error {
-	comment, err := queryText(ctx, conn, publicationCommentQuery, b.config.GetSlot())
-	if err != nil {
-		return err
-	}
-	if err := b.lineage.runTransaction(func(l *lineage) error { return l.checkStandbysRebuilt(b.config.GetSlot(), comment) }); err != nil {
-		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
-	}
-	return nil
 }
 
 func (b *backend) identifyServer(ctx context.Context, serverURL string, adjustments ...func(*pgconn.Config)) (pglogrepl.IdentifySystemResult, error) {
@@ -152,6 +140,9 @@ func (b *backend) awaitEvidenceAfterScan(ctx context.Context, conn *pgconn.PgCon
 		}
 		switch {
 		case err == nil && server == host.ServerStandby:
+			if err := s.checkStandbyConfirmed(ctx, conn); err != nil {
+				return err
+			}
 			return b.awaitAppliedThrough(ctx, conn)
 		case err == nil:
 			// A crash could have erased commits that the scan saw before any marker flushed them. It would have ended conn.

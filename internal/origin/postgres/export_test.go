@@ -126,6 +126,11 @@ func TestExportFromALaggingStandby(t *testing.T) {
 		t.Fatalf("export from another system returned %v, expected a mismatch", err)
 	}
 	f.backend.config.StandbyURL = standby.GetURL()
+	f.waitUntilStreaming(standby)
+	f.confirmStandby()
+	f.awaitMarkers()
+	end := f.execute("SELECT pg_current_wal_flush_lsn()")
+	f.waitUntil("the standby's last commit is a marker", func() bool { return f.executeAt(standby, "SELECT pg_last_wal_replay_lsn() >= '"+end+"'") == "t" })
 	conn, err := connect(t.Context(), f.config, standby.GetURL(), "test", nil)
 	f.requireNoError(err)
 	f.executeOn(conn, "SELECT pg_wal_replay_pause()")
@@ -155,7 +160,10 @@ func TestExportFromAStandbyOfAnotherHistoryFails(t *testing.T) {
 	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
 	f.backend.config.StandbyURL = standby.GetURL()
 	// The markers must expose the standby even after a mistaken confirmation.
-	f.requireNoError(f.backend.lineage.applyChange(func(l *lineage) { l.needsStandbyRebuild = false }))
+	conn, err := connect(t.Context(), f.config, standby.GetURL(), "test", nil)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	f.execute(findConfirmationStatement(f.backend.session.Load().checkStandbyConfirmed(t.Context(), conn)))
 	if err := f.export("/export", host.ExportOptions{Server: host.ServerStandby}); !errors.Is(err, host.ErrUnavailable) {
 		t.Fatalf("export returned %v, expected a refusal", err)
 	}

@@ -14,13 +14,11 @@ import (
 )
 
 const (
-	lineageFormatVersion = 2
+	lineageFormatVersion = 3
 	// replacedSystemTimeline is the floor of a system that the origin has left for another.
 	replacedSystemTimeline = math.MaxUint32
 	// confirmationRestored starts the comment by which an operator confirms that a superseded history is the current one.
 	confirmationRestored = "restored"
-	// confirmationRebuilt starts the one by which an operator confirms that no standby predates a restore.
-	confirmationRebuilt = "standbys rebuilt"
 )
 
 var (
@@ -33,14 +31,17 @@ type lineage struct {
 	// followed is the server of the last applied marker, or zero.
 	followed serverIdentity
 	floors   []timelineFloor
-	// token is part of a confirmation. It changes with floors, so that no backup or former primary holds a valid one.
+	// token is part of a confirmation. It changes with floors and at a discontinuity, so that no backup or former primary holds a valid one.
 	token string
-	// needsStandbyRebuild is set from a possible restore on the same timeline until a confirmation.
-	needsStandbyRebuild bool
-	// forkedAt, unless zero, is the last server to which the origin may have moved without a change of the timeline. That timeline
-	// may have several histories, which no number orders. The slots of those that the origin has left are at most at leftLSN.
-	forkedAt         serverIdentity
-	leftLSN          pglogrepl.LSN
+	// leftTimeline, unless zero, and the earlier ones may each have several histories, which no number orders.
+	leftTimeline timelineFloor
+	// leftLSN bounds the slots of those that the origin has left, unless isIncomplete is set.
+	leftLSN      pglogrepl.LSN
+	isIncomplete bool
+	// forkedAt, unless zero, is the last server to which the origin may have moved from one of them.
+	forkedAt serverIdentity
+	// surveyed, unless zero, is the primary that create-log found while every host replied.
+	surveyed         serverIdentity
 	followedEndpoint string
 }
 
@@ -57,17 +58,28 @@ func (l *lineage) Code(c *wire.Codec) {
 		c.Fail("format version is %d, expected 1 to %d", version, lineageFormatVersion)
 	}
 	codeServerIdentity(c, &l.followed)
-	wire.Slice(c, &l.floors, func(c *wire.Codec, floor *timelineFloor) {
-		wire.Int(c, &floor.systemID)
-		wire.Int(c, &floor.timeline)
-	})
+	wire.Slice(c, &l.floors, codeTimelineFloor)
 	wire.String(c, &l.token)
-	wire.Bool(c, &l.needsStandbyRebuild)
+	if version < 3 {
+		wire.Bool(c, new(bool)) // The flag for a confirmation of the standbys, which is now always needed.
+	}
 	if version >= 2 {
 		codeServerIdentity(c, &l.forkedAt)
 		wire.Int(c, &l.leftLSN)
 		wire.String(c, &l.followedEndpoint)
 	}
+	if version < 3 {
+		l.leftTimeline = timelineFloor{l.forkedAt.SystemID, l.forkedAt.Timeline}
+		return
+	}
+	codeTimelineFloor(c, &l.leftTimeline)
+	wire.Bool(c, &l.isIncomplete)
+	codeServerIdentity(c, &l.surveyed)
+}
+
+func codeTimelineFloor(c *wire.Codec, floor *timelineFloor) {
+	wire.Int(c, &floor.systemID)
+	wire.Int(c, &floor.timeline)
 }
 
 func codeServerIdentity(c *wire.Codec, server *serverIdentity) {
@@ -112,7 +124,7 @@ func (l *lineage) recordFollowed(server *probeResult, markerLSN pglogrepl.LSN) {
 	if l.isOtherRun(server) && l.followedEndpoint != server.endpoint.String() {
 		l.recordFork(server, markerLSN)
 	}
-	l.followed, l.followedEndpoint = server.serverIdentity, server.endpoint.String()
+	l.followed, l.followedEndpoint, l.surveyed = server.serverIdentity, server.endpoint.String(), serverIdentity{}
 }
 
 // isOtherRun reports whether server is a restart or a copy of the followed one.
@@ -120,47 +132,67 @@ func (l *lineage) isOtherRun(server *probeResult) bool {
 	return l.followed != server.serverIdentity && l.followed.hasSameTimeline(server.serverIdentity)
 }
 
-func (l *lineage) recordFork(server *probeResult, leftLSN pglogrepl.LSN) {
-	if !l.forkedAt.hasSameTimeline(server.serverIdentity) {
-		l.leftLSN = 0
+func (l *lineage) raiseLeftTimeline(systemID int64, timeline uint32) {
+	if systemID != l.leftTimeline.systemID || timeline > l.leftTimeline.timeline {
+		l.leftTimeline = timelineFloor{systemID, timeline}
 	}
-	l.forkedAt, l.leftLSN = server.serverIdentity, max(l.leftLSN, leftLSN)
+}
+
+// recordFork takes the bound of the slot that the origin leaves for server, or 0 if that is unknown.
+func (l *lineage) recordFork(server *probeResult, leftLSN pglogrepl.LSN) {
+	l.raiseLeftTimeline(server.SystemID, server.Timeline)
+	l.forkedAt, l.leftLSN, l.isIncomplete = server.serverIdentity, max(l.leftLSN, leftLSN), l.isIncomplete || leftLSN == 0
+}
+
+// recordUnknownForks records that the origin may have left a slot at any LSN, on any timeline but the system's later ones.
+func (l *lineage) recordUnknownForks(systemID int64, timeline uint32) {
+	l.raiseLeftTimeline(systemID, timeline)
+	l.isIncomplete = true
+}
+
+// recordSurvey is called by create-log, for a lineage that may be empty or an old copy.
+func (l *lineage) recordSurvey(survey *Survey) {
+	l.recordTimelines(survey.results...)
+	if l.followed != survey.primary {
+		l.recordUnknownForks(survey.primary.SystemID, survey.primary.Timeline)
+		// The origin may have left the runs that an old copy names, and used its token.
+		l.surveyed, l.forkedAt, l.followed.StartUnixMicro, l.token = survey.primary, serverIdentity{}, 0, rand.Text()
+	}
+}
+
+// mayHaveLeft reports whether server can be a former primary, which still has the slot where the origin left it. slotLSN is nil without a slot.
+func (l *lineage) mayHaveLeft(server serverIdentity, slotLSN *pglogrepl.LSN) bool {
+	isLater := server.SystemID == l.leftTimeline.systemID && server.Timeline > l.leftTimeline.timeline
+	if slotLSN == nil || l.leftTimeline == (timelineFloor{}) || isLater || server == l.followed || server == l.forkedAt {
+		return false
+	}
+	return *slotLSN <= l.leftLSN || l.isIncomplete && server != l.surveyed
+}
+
+// recordStream precedes a stream from cursorLSN, which can advance a former primary's slot that far before it shows the discontinuity.
+func (l *lineage) recordStream(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN) {
+	if l.mayHaveLeft(server.serverIdentity, slotLSN) && *slotLSN <= l.leftLSN {
+		l.leftLSN = max(l.leftLSN, cursorLSN)
+	}
 }
 
 // recordDiscontinuity is called if server does not continue the origin's position, which is cursorLSN or, without one, 0.
-// slotLSN is that of the server's slot, or nil. A former primary still has the slot where the origin left it.
-// A restore needs a restart, and a standby cannot follow one that starts a new timeline behind it.
 func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN, publication string) error {
-	if l.isOtherRun(server) {
-		hasLeftSlot := slotLSN != nil && *slotLSN <= l.leftLSN && l.forkedAt != server.serverIdentity && l.forkedAt.hasSameTimeline(server.serverIdentity)
-		if hasLeftSlot && server.publicationComment != l.formatConfirmation(confirmationRestored) {
-			l.leftLSN = max(l.leftLSN, cursorLSN) // A stream may have advanced the slot that far.
-			return l.addConfirmationHint(fmt.Errorf("%v: %w by another history of that timeline", server, errSuperseded), publication)
-		}
+	needsConfirmation := l.mayHaveLeft(server.serverIdentity, slotLSN)
+	if needsConfirmation && server.publicationComment != l.formatConfirmation(confirmationRestored) {
+		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has the origin's slot, but does not continue its position", server, errSuperseded), publication)
+	}
+	isOtherSystem := l.leftTimeline != (timelineFloor{}) && l.leftTimeline.systemID != server.SystemID
+	if (needsConfirmation || isOtherSystem || l.isOtherRun(server)) && l.forkedAt != server.serverIdentity {
 		l.recordFork(server, cursorLSN)
 	}
-	if l.isOtherRun(server) || l.followed == (serverIdentity{}) {
-		l.needsStandbyRebuild, l.token = true, rand.Text()
-	}
+	l.token = rand.Text()
 	return nil
 }
 
 func (l *lineage) addConfirmationHint(err error, publication string) error {
-	return fmt.Errorf("%w\nif that history was restored on purpose, stop the servers of the later one, and run on the restored server: %s",
-		err, l.formatConfirmationStatement(publication, confirmationRestored))
-}
-
-// checkStandbysRebuilt takes the comment on the publication as a standby shows it. PostgreSQL lets a standby
-// that outlived a restore replay the new WAL over the rows of the lost history, and keeps no record of that.
-func (l *lineage) checkStandbysRebuilt(publication, comment string) error {
-	if comment == l.formatConfirmation(confirmationRebuilt) {
-		l.needsStandbyRebuild = false
-	}
-	if !l.needsStandbyRebuild {
-		return nil
-	}
-	return fmt.Errorf("the primary may have been restored on its own timeline, so the standby may hold rows of a lost history: "+
-		"if it was, rebuild the standbys from a new backup; then run on the primary: %s", l.formatConfirmationStatement(publication, confirmationRebuilt))
+	return fmt.Errorf("%w\nif that history is the current one, or was restored on purpose, stop the servers of any other, and run on this server: %s",
+		err, formatCommentStatement(publication, l.formatConfirmation(confirmationRestored)))
 }
 
 // findPrimary returns the first endpoint of the one server that takes writes and is not superseded.
@@ -201,8 +233,9 @@ func buildSeveralPrimariesError(first, second *probeResult) error {
 func (l *lineage) selectPrimary(results []probeResult, publication string) (probeResult, error) {
 	for _, result := range results {
 		if result.IsWritable && l.isSuperseded(result.serverIdentity) && result.publicationComment == l.formatConfirmation(confirmationRestored) {
+			l.recordUnknownForks(result.SystemID, l.getFloor(result.SystemID))
 			l.setFloor(result.SystemID, result.Timeline)
-			l.needsStandbyRebuild = true
+			l.forkedAt = result.serverIdentity
 		}
 	}
 	l.recordTimelines(results...)
@@ -223,6 +256,6 @@ func (l *lineage) selectPrimary(results []probeResult, publication string) (prob
 
 func (l *lineage) formatConfirmation(subject string) string { return subject + " " + l.token }
 
-func (l *lineage) formatConfirmationStatement(publication, subject string) string {
-	return fmt.Sprintf("COMMENT ON PUBLICATION %s IS '%s'", mapping.QuoteIdentifier(publication), l.formatConfirmation(subject))
+func formatCommentStatement(publication, comment string) string {
+	return fmt.Sprintf("COMMENT ON PUBLICATION %s IS '%s'", mapping.QuoteIdentifier(publication), comment)
 }

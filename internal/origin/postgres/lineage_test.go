@@ -361,7 +361,7 @@ func TestConfirmationOfARestoreIsValidOnce(t *testing.T) {
 }
 
 func TestLineageOfFormatVersion1IsRead(t *testing.T) {
-	expected := lineage{followed: serverIdentity{7, 2, 9}, floors: []timelineFloor{{7, 3}}, token: "abc", needsStandbyRebuild: true}
+	expected := lineage{followed: serverIdentity{7, 2, 9}, floors: []timelineFloor{{7, 3}}, token: "abc"}
 	var decoded lineage
 	encoded, err := os.ReadFile("testdata/lineage-v1.bin")
 	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
@@ -380,13 +380,14 @@ func TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation(t *testing.T) {
 		runs      []run
 		isRefused bool
 	}{
-		"first restore of a snapshot": {runs: []run{{"a", 50, 200, 60, false}}},
-		"repeated create-log":         {runs: []run{{"a", 200, 0, 300, false}, {"a", 300, 0, 400, false}}},
-		"lost slot, then create-log":  {runs: []run{{"a", 0, 200, 300, false}, {"a", 300, 0, 400, false}}},
-		"two invalidated slots":       {runs: []run{{"a", 200, 200, 300, false}, {"a", 400, 400, 500, false}}},
-		"return after a base backup":  {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
-		"return after a move":         {runs: []run{{"b", 200, 200, 300, true}, {"a", 200, 400, 0, false}}, isRefused: true},
-		"return after create-log":     {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 0, 0, false}}, isRefused: true},
+		"first restore of a snapshot":            {runs: []run{{"a", 50, 200, 60, false}}},
+		"repeated create-log":                    {runs: []run{{"a", 200, 0, 300, false}, {"a", 300, 0, 400, false}}},
+		"lost slot, then create-log":             {runs: []run{{"a", 0, 200, 300, false}, {"a", 300, 0, 400, false}}},
+		"two invalidated slots":                  {runs: []run{{"a", 200, 200, 300, false}, {"a", 400, 400, 500, false}}},
+		"return after a base backup":             {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
+		"return after a move":                    {runs: []run{{"b", 200, 200, 300, true}, {"a", 200, 400, 0, false}}, isRefused: true},
+		"return after a restore with create-log": {runs: []run{{"b", 0, 0, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
+		"return after create-log":                {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 0, 0, false}}, isRefused: true},
 	} {
 		var known lineage
 		var err error
@@ -395,6 +396,9 @@ func TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation(t *testing.T) {
 			server, slotLSN := &probeResult{serverIdentity: serverIdentity{1, 1, int64(index) + 2}, endpoint: endpoint{host: next.host}}, &next.slotLSN
 			if next.slotLSN == 0 {
 				slotLSN = nil
+			}
+			if next.cursorLSN == 0 {
+				known.recordSurvey(&Survey{primary: server.serverIdentity})
 			}
 			if !next.isContinuous {
 				err = errors.Join(err, known.recordDiscontinuity(server, slotLSN, next.cursorLSN, "lodestar"))

@@ -49,7 +49,8 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	a.slotLSN = facts.ConfirmedLSN
 	cause := facts.findDiscontinuity(&a.savedCursor)
 	if cause == "" {
-		return a.savedCursor.getStartLSN(), nil
+		err := s.lineage.applyChange(func(l *lineage) { l.recordStream(&s.server, a.slotLSN, a.savedCursor.anchor.commitLSN) })
+		return a.savedCursor.getStartLSN(), err
 	}
 	if err := a.abandonHistory(cause); err != nil {
 		return 0, err

@@ -2,11 +2,11 @@ package postgres
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
 func TestStandbyExportAfterARestoreNeedsAConfirmation(t *testing.T) {
@@ -24,17 +24,50 @@ func TestStandbyExportAfterARestoreNeedsAConfirmation(t *testing.T) {
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
 
-	options := host.ExportOptions{Server: host.ServerStandby}
-	err := f.export("/export", options)
-	statement := findConfirmationStatement(err)
-	if !errors.Is(err, host.ErrUnavailable) || statement == "" {
-		t.Fatalf("export returned %v, expected a refusal with the confirming statement", err)
-	}
-	f.execute(statement)
-	f.waitUntil("the standby has the confirmation", func() bool {
-		return f.executeAt(standby, "SELECT obj_description(oid, 'pg_publication') FROM pg_publication") != ""
+	f.waitUntilStreaming(standby)
+	f.confirmStandby()
+	f.requireNoError(f.export("/export", host.ExportOptions{Server: host.ServerStandby}))
+}
+
+func (f *testFleet) waitUntilStreaming(standby *postgrestest.Server) {
+	f.waitUntil("the standby streams", func() bool {
+		return f.executeAt(standby, "SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'") == "1"
 	})
-	f.requireNoError(f.export("/export", options))
+}
+
+// expectUnconfirmedStandby returns the statement that a refused export asks for.
+func (f *testFleet) expectUnconfirmedStandby(err error) string {
+	statement := findConfirmationStatement(err)
+	if f.Helper(); !errors.Is(err, host.ErrUnavailable) || statement == "" {
+		f.Fatalf("export returned %v, expected a refusal with the confirming statement", err)
+	}
+	return statement
+}
+
+func (f *testFleet) confirmStandby() {
+	f.Helper()
+	f.execute(f.expectUnconfirmedStandby(f.export("/export", host.ExportOptions{Server: host.ServerStandby})))
+}
+
+func TestStandbyConfirmationEndsWithTheRunOfEitherServer(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	standby := f.startStandby()
+	f.backend.config.StandbyURL = standby.GetURL()
+	f.waitUntilStreaming(standby)
+	f.confirmStandby()
+	f.requireNoError(errors.Join(standby.Stop("fast"), standby.Resume()))
+	f.waitUntilStreaming(standby)
+	f.confirmStandby()
+
+	// The connection is that of a scan during which the primary restarts.
+	conn, err := f.backend.connectToStandby(t.Context(), 0)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	f.requireNoError(errors.Join(f.server.Stop("immediate"), f.server.Resume()))
+	f.write("price:{1}", "9", frontend.StatusOK)
+	f.waitUntilStreaming(standby)
+	f.expectUnconfirmedStandby(f.backend.awaitEvidenceAfterScan(t.Context(), conn, host.ServerStandby))
 }
 
 // The origin's position precedes the restored copy, so it sees no discontinuity. A base backup ends both histories at one LSN.
@@ -60,10 +93,8 @@ func TestStandbyExportAfterAnUnobservedRestore(t *testing.T) {
 	f.config.StandbyURL = standby.GetURL()
 	f.startOrigin()
 	f.expectValue("price:{2}", "2.00")
-	var symptom error
 	err := f.export("/export", host.ExportOptions{Server: host.ServerStandby})
 	if price := f.executeAt(standby, "SELECT price FROM products WHERE id = 1"); err == nil && price != "1.00" {
-		symptom = fmt.Errorf("the export succeeded with the price %s, expected 1.00", price)
+		t.Fatalf("the export succeeded with the price %s, expected 1.00", price)
 	}
-	knownissue.ExpectIntermittentFailure(t, symptom)
 }

@@ -23,6 +23,11 @@ func (s *Store) SaveSettings(encoded []byte) error {
 
 // AccessSettings calls access with the settings of the stopped origin of shard in directory.
 func AccessSettings(fs vfs.FS, directory string, shard keyspace.Shard, access func(origin.SettingsStore) error) error {
+	return AccessStore(fs, directory, shard, func(s *Store) error { return access(s) })
+}
+
+// AccessStore calls access with the store of the stopped origin of shard in directory.
+func AccessStore(fs vfs.FS, directory string, shard keyspace.Shard, access func(*Store) error) error {
 	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
 	if err != nil {
 		return err

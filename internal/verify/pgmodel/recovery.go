@@ -80,7 +80,7 @@ func (s *schedule) checkRecovery() error {
 		for _, t := range s.tables {
 			err = cmp.Or(err, s.probeTable(t, random))
 		}
-		if err != nil && s.hasRestoredSlot && s.restoreCount > 1 {
+		if err != nil && (s.hasRestoredSlot && s.restoreCount > 1 || s.hasReplacedLog) {
 			s.confirmRestore()
 		}
 		violation = cmp.Or(s.fleet.checkExits(), s.checkReads())

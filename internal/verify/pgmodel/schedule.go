@@ -84,6 +84,8 @@ type schedule struct {
 	tokenSource tokenSource
 
 	goroutines, pendingCommits sync.WaitGroup
+	// hasReplacedLog is true after create-log, from which a slot that does not continue across a restart needs a confirmation.
+	hasReplacedLog bool
 	// hasLostSlot is true if the current top-level step has promoted a standby that may be unable to continue the stream.
 	hasLostSlot bool
 	// hasRestoredSlot is true if it has restored a copy with the slot, which looks like a former primary.

@@ -1,0 +1,74 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/rowstore"
+)
+
+// Survey holds a reply from every host of the URL. It replaces what a lost lineage knew about former primaries.
+type Survey struct {
+	results []probeResult
+	primary serverIdentity
+}
+
+// SurveyServers fails unless every host replies, because a silent one may have succeeded the others.
+func SurveyServers(ctx context.Context, c *config.Postgres) (*Survey, error) {
+	endpoints, err := resolveEndpoints(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]probeResult, len(endpoints))
+	var probes sync.WaitGroup
+	for index, target := range endpoints {
+		probes.Go(func() { results[index] = probeEndpoint(ctx, c, target) })
+	}
+	probes.Wait()
+	if err := checkHostsReplied(results); err != nil {
+		return nil, fmt.Errorf("every host of url must reply, since any may be the current primary; start this one, or remove it from url if it is not: %w", err)
+	}
+	primary, err := findLatestPrimary(results)
+	return &Survey{results: results, primary: primary.serverIdentity}, err
+}
+
+// checkHostsReplied requires all of a host's IPv4 addresses or all of its IPv6 addresses, which lead to the same servers.
+func checkHostsReplied(results []probeResult) (err error) {
+	type addressGroup struct {
+		host   string
+		port   uint16
+		isIPv6 bool
+	}
+	getGroup := func(e endpoint) addressGroup { return addressGroup{e.host, e.port, strings.Contains(e.address, ":")} }
+	failures := map[addressGroup]error{}
+	for _, result := range results {
+		group := getGroup(result.endpoint)
+		failures[group] = errors.Join(failures[group], result.err)
+	}
+	for _, result := range results {
+		other := getGroup(result.endpoint)
+		other.isIPv6 = !other.isIPv6
+		if otherErr, hasOther := failures[other]; !hasOther || otherErr != nil {
+			err = errors.Join(err, result.err)
+		}
+	}
+	return err
+}
+
+// SaveSurvey adds survey to the lineage of the stopped origin of shard in directory.
+func SaveSurvey(fs vfs.FS, directory string, shard keyspace.Shard, survey *Survey) error {
+	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
+		stored, err := openLineageStore(store)
+		if err != nil {
+			return err
+		}
+		return stored.applyChange(func(l *lineage) { l.recordSurvey(survey) })
+	})
+}
