@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // setUpPriceDatabase returns the flags of up for one node in front of a new table of 300 prices.
@@ -49,7 +48,7 @@ func TestCreateLogAcceptsNewVolumes(t *testing.T) {
 			requireSuccess(t, errors.Join(os.RemoveAll(process.DataDir), os.MkdirAll(filepath.Join(process.DataDir, "lost+found"), 0o700)))
 		}
 	}
-	runLodestar(t, "create-log", "--dir", directory)
+	runLodestar(t, "create-log", "--dir", directory, "--budget=40000")
 }
 
 func TestRestoredOriginDirectoryKeepsALoweredBudget(t *testing.T) {
@@ -62,15 +61,27 @@ func TestRestoredOriginDirectoryKeepsALoweredBudget(t *testing.T) {
 	up, processes := startUp(t, f.directory, flags...)
 	runLodestar(t, "budget", "--dir", f.directory, "100")
 	up.stopWithSignal(syscall.SIGINT, "")
-	for _, process := range processes {
-		requireSuccess(t, os.RemoveAll(process.DataDir))
+	requireSuccess(t, errors.Join(os.RemoveAll(originDirectory), os.CopyFS(originDirectory, os.DirFS(backup))))
+	// No row has changed since the copy.
+	var replicas []*child
+	for name, process := range processes {
+		if strings.HasPrefix(name, "log") {
+			replicas = append(replicas, startChild(t, process.Argv...))
+		}
 	}
-	requireSuccess(t, os.CopyFS(originDirectory, os.DirFS(backup)))
-	var symptom error
-	if output := runLodestar(t, "create-log", "--dir", f.directory); !strings.Contains(output, "budget of 100 ") {
-		symptom = fmt.Errorf("create-log printed %q, expected the budget 100", output)
+	startChild(t, processes["origin"].Argv...).expectExit("the origin is behind the log")
+	for _, replica := range replicas {
+		replica.stopWithSignal(syscall.SIGTERM, "")
 	}
-	knownissue.ExpectFailure(t, symptom)
+	for name, process := range processes {
+		if name != "origin" {
+			requireSuccess(t, os.RemoveAll(process.DataDir))
+		}
+	}
+	startLodestar(t, "create-log", "--dir", f.directory).expectExit("repeat with --budget N")
+	runLodestar(t, "create-log", "--dir", f.directory, "--budget=100")
+	startUp(t, f.directory, flags...)
+	f.expectResult(true, `^budget 100 `, "budget")
 }
 
 func TestInterruptedPreloadIsRepeated(t *testing.T) {

@@ -165,7 +165,7 @@ func TestDataOfAnotherShardIsRefused(t *testing.T) {
 	expectRefusal(swapped, "origin-s0", "--data-dir", f.processes["origin-s1"].DataDir)
 	expectRefusal(swapped, "log-s0-0", "--data-dir", f.processes["log-s1-0"].DataDir)
 	expectRefusal("shard is 2, expected 0 to 1", "cache-r0-0", "--shard=2")
-	startLodestar(t, "create-log", "--dir", f.directory, "--shard=0", "--origin-dir", f.processes["origin-s1"].DataDir, "--output", t.TempDir()).expectExit(swapped)
+	startLodestar(t, "create-log", "--budget=40000", "--dir", f.directory, "--shard=0", "--origin-dir", f.processes["origin-s1"].DataDir, "--output", t.TempDir()).expectExit(swapped)
 	startLodestar(t, "export", "--dir", f.directory, "--shard=0", "--data-dir", f.processes["origin-s1"].DataDir, "--output", t.TempDir()).expectExit(swapped)
 	startLodestar(t, "origin", "--dir", f.directory).expectExit("--shard is missing, expected 0 to 1")
 	startLodestar(t, "up", "--dir", f.directory, "--base-port=0", "--shards=1").expectExit("--shards is 1, but the data in --dir was set up with 2")

@@ -197,17 +197,17 @@ func TestCreateLogReplacesALostLog(t *testing.T) {
 	directory := t.TempDir()
 	up, processes := startUp(t, directory, "--nodes-per-region", "1", "--items", "1000", "--partitions", "8")
 	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/price:%7B1%7D", "before")
-	startLodestar(t, "create-log", "--dir", directory, "--output", t.TempDir()).expectExit("must be stopped")
+	startLodestar(t, "create-log", "--budget=40000", "--dir", directory, "--output", t.TempDir()).expectExit("must be stopped")
 	up.stopWithSignal(syscall.SIGTERM, "")
 
 	logDirectories := []string{processes["log-0"].DataDir, processes["log-1"].DataDir, processes["log-2"].DataDir}
-	startLodestar(t, "create-log", "--dir", directory).expectExit("is not empty")
+	startLodestar(t, "create-log", "--budget=40000", "--dir", directory).expectExit("is not empty")
 	for _, logDirectory := range logDirectories {
 		if err := os.RemoveAll(logDirectory); err != nil {
 			t.Fatal(err)
 		}
 	}
-	startLodestar(t, "create-log", "--dir", directory).expectExit("")
+	startLodestar(t, "create-log", "--budget=40000", "--dir", directory).expectExit("")
 	up, processes = startUp(t, directory)
 	expectValue(t, processes["cache-r1-0"], "price:%7B1%7D", "before")
 	fetchUntilOK(t, processes["cache-r0-0"], http.MethodPut, "/v1/keys/price:%7B1%7D", "after")

@@ -80,6 +80,8 @@ func (*readOnlyBackend) Commit([]origin.Write) ([]origin.Batch, error) {
 	return nil, errors.ErrUnsupported
 }
 
+func (*readOnlyBackend) CommitNoOp() ([]origin.Batch, error) { return nil, nil }
+
 func (*readOnlyBackend) TrimOutbox(keyspace.Index) error { return nil }
 
 func (b *readOnlyBackend) ReadRow(key []byte) (origin.Row, error) {

@@ -29,6 +29,8 @@ type Backend interface {
 	// durable transaction. It sets the result fields of each write and returns
 	// the new records. After an error the outcome is unknown.
 	Commit(writes []Write) ([]Batch, error)
+	// CommitNoOp is a Commit of one record from BuildNoOpBatch.
+	CommitNoOp() ([]Batch, error)
 	// ReadRow returns a row that includes every Commit that has returned. It may
 	// include the Commit in progress.
 	ReadRow(key []byte) (Row, error)
@@ -139,6 +141,15 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 	}
 	return batches
 }
+
+// BuildNoOpBatch returns a record that only advances the log: it invalidates the empty key below version 0.
+func BuildNoOpBatch(index keyspace.Index) Batch {
+	record := keyspace.Record{Entry: keyspace.Entry{Kind: keyspace.KindInvalidated}, Index: index, Slot: keyspace.GetSlot([]byte{})}
+	return Batch{First: index, Last: index, Records: wire.AppendRecord(nil, &record)}
+}
+
+// IsNoOp reports whether record is from BuildNoOpBatch.
+func IsNoOp(record *keyspace.Record) bool { return record.Version == 0 && len(record.Key) == 0 }
 
 // BuildDiscardBatch returns a KindDiscarded record for each slot, so that every
 // partition gets one whatever the partition count. family is empty for all families. Entries below version are discarded.

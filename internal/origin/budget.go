@@ -59,6 +59,9 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 		current.budget = previous.budget
 		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
 	}
+	if current.budget != s.options.Shard.GetPart(s.options.Budget) || current.budget < previous.ceiling {
+		s.writer.requestRecord() // The previous run may have ended before the record of a lowering.
+	}
 	// The last second may hold as many reads as the previous run allowed.
 	current.ceiling = max(current.budget, previous.ceiling)
 	s.applySettings(current)
@@ -89,6 +92,9 @@ func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)
 	s.saveSettings(next, func(err error) {
 		if err == nil {
 			s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", budget)
+			if budget < s.budget.settings.budget {
+				s.writer.requestRecord() // A restored copy with the higher budget must not start.
+			}
 			s.applySettings(next)
 		}
 		done(err)

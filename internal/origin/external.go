@@ -12,7 +12,7 @@ import (
 // ExternalBackend is a database that applications also write directly. It turns
 // their commits into records by itself, and passes those to Server.PublishCommit
 // once Server.CheckReady has returned nil. Its methods run concurrently, and all
-// but CheckAvailable and SetBudget may block.
+// but CheckAvailable, SetBudget and RequestNoOp may block.
 type ExternalBackend interface {
 	OutboxStore
 	// CheckAvailable returns an error while the backend cannot follow the database.
@@ -27,6 +27,8 @@ type ExternalBackend interface {
 	SetBudget(budget int)
 	// IsWithinBudget reports whether the queries that are running or ended in the last second keep that limit.
 	IsWithinBudget() bool
+	// RequestNoOp has the backend commit a record from BuildNoOpBatch as soon as it can.
+	RequestNoOp()
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.

@@ -139,3 +139,5 @@ func (w *externalWriter) handleTick() {
 }
 
 func (w *externalWriter) hasPendingWrites() bool { return len(w.groups) > 0 }
+
+func (w *externalWriter) requestRecord() { w.server.external.RequestNoOp() }

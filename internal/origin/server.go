@@ -74,6 +74,8 @@ func (o *Options) Validate() error {
 type writePath interface {
 	handleWrite(conn rpc.Conn, request *wire.Write)
 	acknowledgeWrites()
+	// requestRecord has a record committed once the server is ready, so that each earlier copy of the data is behind the log.
+	requestRecord()
 	handleTick()
 	hasPendingWrites() bool
 }

@@ -65,6 +65,8 @@ type writer struct {
 	isCommitting    bool
 	isTimerSet      bool
 	commitStartedAt clock.Instant
+	// needsRecord is set from requestRecord until the next commit starts.
+	needsRecord bool
 	// slab is unused memory for keys and values.
 	slab []byte
 	// spareGroup is an acknowledged group, whose slices the next one reuses.
@@ -171,7 +173,7 @@ func (w *writer) startCommit() {
 		return
 	}
 	env, next := w.server.env, w.groups[w.committedGroupCount]
-	next.isSealed, w.commitStartedAt = true, env.Now()
+	next.isSealed, w.commitStartedAt, w.needsRecord = true, env.Now(), false
 	var batches []Batch
 	var err error
 	env.Go(func() { batches, err = w.server.backend.Commit(next.writes) }, func() {
@@ -182,10 +184,14 @@ func (w *writer) startCommit() {
 		}
 		w.server.metrics.commitSeconds.Observe(env.Now().Sub(w.commitStartedAt).Seconds())
 		w.committedGroupCount++
-		w.isCommitting = false
-		w.server.publisher.publishBatches(batches)
-		w.scheduleCommit()
+		w.finishCommit(batches)
 	})
+}
+
+func (w *writer) finishCommit(batches []Batch) {
+	w.isCommitting = false
+	w.server.publisher.publishBatches(batches)
+	w.scheduleCommit()
 }
 
 func (w *writer) acknowledgeWrites() {
@@ -216,7 +222,25 @@ func (w *writer) acknowledgeWrites() {
 	w.scheduleCommit()
 }
 
+func (w *writer) requestRecord() { w.needsRecord = true }
+
+func (w *writer) commitNoOp() {
+	w.isCommitting, w.needsRecord = true, false
+	var batches []Batch
+	var err error
+	w.server.env.Go(func() { batches, err = w.server.backend.CommitNoOp() }, func() {
+		if err != nil {
+			w.server.fail(fmt.Errorf("commit a no-op record: %w", err))
+			return
+		}
+		w.finishCommit(batches)
+	})
+}
+
 func (w *writer) handleTick() {
+	if w.needsRecord && !w.isCommitting && w.server.CheckReady() == nil {
+		w.commitNoOp()
+	}
 	w.backlog.handleTick()
 	w.server.metrics.backlogWrites.Set(float64(w.backlog.writeCount))
 }

@@ -285,6 +285,9 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	if hasChanged {
 		a.publishViews()
 	}
+	if err := a.commitRequestedNoOp(); err != nil {
+		return err
+	}
 	if m.id == 1 {
 		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&s.server, t.commitLSN) }); err != nil {
 			return err

@@ -165,6 +165,19 @@ func (a *applier) publishCommit(batches []origin.Batch, err error) error {
 	return nil
 }
 
+// commitRequestedNoOp leaves the group and the saved cursor as they are.
+func (a *applier) commitRequestedNoOp() error {
+	if !a.needsNoOp.Swap(false) {
+		return nil
+	}
+	batches, err := a.CommitNoOp()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errStore, err)
+	}
+	a.env.Do(func() { a.host.PublishCommit(batches) })
+	return nil
+}
+
 // saveUsedPermits lets the next process use the other permits at once. It is called after the last session.
 func (a *applier) saveUsedPermits() error {
 	if a.latest == nil {

@@ -80,6 +80,8 @@ type backend struct {
 	views    atomic.Pointer[familyViews]
 	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
 	rowCounts atomic.Pointer[map[uint32]uint64]
+	// needsNoOp is set from RequestNoOp until the next marker or attempt at a session.
+	needsNoOp atomic.Bool
 	// exportCount counts the exports in progress.
 	exportCount atomic.Int32
 	// spillBytes is maxTransactionBytes, unless a test lowers it.
@@ -151,6 +153,9 @@ func (b *backend) runSessions(ctx context.Context) error {
 		return err
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if err := b.applier.commitRequestedNoOp(); err != nil {
+			return err
+		}
 		startedAt := time.Now()
 		err := b.runSession(ctx)
 		if errors.Is(err, errStore) || ctx.Err() != nil {
@@ -208,6 +213,14 @@ func (b *backend) CheckAvailable() error {
 	default:
 		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), *b.lag.Load(),
 			b.readFailures.joinRecent(), b.writeFailures.joinRecent(), b.decodeFailures.joinRecent())
+	}
+}
+
+// RequestNoOp implements origin.ExternalBackend.
+func (b *backend) RequestNoOp() {
+	b.needsNoOp.Store(true)
+	if s := b.session.Load(); s != nil {
+		s.markers.requestMarker()
 	}
 }
 

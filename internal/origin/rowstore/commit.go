@@ -72,6 +72,12 @@ func (s *Store) Discard(families []string, state []byte) (_ []origin.Batch, err 
 	return s.commitRecords(batch, outboxBatches, state, err)
 }
 
+// CommitNoOp implements origin.Backend.
+func (s *Store) CommitNoOp() ([]origin.Batch, error) {
+	s.committed++
+	return s.commitRecords(s.pebble.NewBatch(), []origin.Batch{origin.BuildNoOpBatch(s.committed)}, nil, nil)
+}
+
 // LoadState returns the last state that a commit carried, or nil.
 func (s *Store) LoadState() ([]byte, error) { return readValue(s.pebble, stateKey) }
 

@@ -58,6 +58,34 @@ func TestOriginRefusesMismatchedLog(t *testing.T) {
 	}
 }
 
+func TestCopyFromBeforeALoweredBudgetIsBehindTheLog(t *testing.T) {
+	for _, isLogDown := range []bool{false, true} {
+		h := startHarness(t, nil)
+		oldDisk := h.fs.CrashClone(vfs.CrashCloneCfg{})
+		if isLogDown {
+			h.stopOrigin()
+			h.log.setLeader(nil)
+			h.startOrigin()
+		}
+		h.process.Do(func() { h.origin.SetBudget(100, func(err error) { requireNoError(t, err) }) })
+		h.world.Run(3 * time.Second)
+		if isLogDown {
+			h.crashOrigin()
+			h.log.setLeader(h.replicas[0])
+			h.startOrigin()
+			h.world.Run(time.Second)
+		}
+		h.stopOrigin()
+		h.fs = oldDisk
+		h.startOrigin()
+		c := h.startClient().joinShares(0, 1)
+		h.world.Run(time.Second)
+		if h.failure == nil || !strings.Contains(h.failure.Error(), "behind the log") || c.countPermits() != 0 {
+			t.Errorf("with isLogDown = %v, failure is %v with %d permits granted, expected a refusal and none", isLogDown, h.failure, c.countPermits())
+		}
+	}
+}
+
 // commitUnsequenced leaves a write of key in the outbox of a crashed origin.
 func commitUnsequenced(h *harness, key string) {
 	h.log.setLeader(nil)

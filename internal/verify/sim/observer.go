@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/verify/history"
 )
 
@@ -186,6 +187,9 @@ func (n *cacheNode) observeSubscribe(request *wire.Subscribe) {
 }
 
 func (n *cacheNode) observeRecord(record *keyspace.Record) {
+	if origin.IsNoOp(record) {
+		return
+	}
 	if record.Kind == keyspace.KindDiscarded {
 		n.observeDiscard(record)
 		return

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -69,7 +70,7 @@ func (l *referenceLog) observeMessage(now time.Duration, message wire.Message) {
 }
 
 func (l *referenceLog) addRecord(record *keyspace.Record) {
-	if l.published = max(l.published, record.Index); record.Kind == keyspace.KindDiscarded {
+	if l.published = max(l.published, record.Index); record.Kind == keyspace.KindDiscarded || origin.IsNoOp(record) {
 		return
 	}
 	key := parseKey(record.Key)
