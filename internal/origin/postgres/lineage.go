@@ -179,7 +179,7 @@ func (l *lineage) recordStream(server *probeResult, slotLSN *pglogrepl.LSN, curs
 // recordDiscontinuity is called if server does not continue the origin's position, which is cursorLSN or, without one, 0.
 func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN, publication string) error {
 	needsConfirmation := l.mayHaveLeft(server.serverIdentity, slotLSN)
-	if needsConfirmation && server.publicationComment != l.formatConfirmation(confirmationRestored) {
+	if needsConfirmation && server.publicationComment != l.formatConfirmation() {
 		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has the origin's slot, but does not continue its position", server, errSuperseded), publication)
 	}
 	isOtherSystem := l.leftTimeline != (timelineFloor{}) && l.leftTimeline.systemID != server.SystemID
@@ -192,7 +192,7 @@ func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LS
 
 func (l *lineage) addConfirmationHint(err error, publication string) error {
 	return fmt.Errorf("%w\nif that history is the current one, or was restored on purpose, stop the servers of any other, and run on this server: %s",
-		err, formatCommentStatement(publication, l.formatConfirmation(confirmationRestored)))
+		err, formatCommentStatement(publication, l.formatConfirmation()))
 }
 
 // findPrimary returns the first endpoint of the one server that takes writes and is not superseded.
@@ -232,7 +232,7 @@ func buildSeveralPrimariesError(first, second *probeResult) error {
 // selectPrimary records results, which are in the order of the URL, and returns the server that the origin must follow.
 func (l *lineage) selectPrimary(results []probeResult, publication string) (probeResult, error) {
 	for _, result := range results {
-		if result.IsWritable && l.isSuperseded(result.serverIdentity) && result.publicationComment == l.formatConfirmation(confirmationRestored) {
+		if result.IsWritable && l.isSuperseded(result.serverIdentity) && result.publicationComment == l.formatConfirmation() {
 			l.recordUnknownForks(result.SystemID, l.getFloor(result.SystemID))
 			l.setFloor(result.SystemID, result.Timeline)
 			l.forkedAt = result.serverIdentity
@@ -254,7 +254,7 @@ func (l *lineage) selectPrimary(results []probeResult, publication string) (prob
 	return primary, nil
 }
 
-func (l *lineage) formatConfirmation(subject string) string { return subject + " " + l.token }
+func (l *lineage) formatConfirmation() string { return confirmationRestored + " " + l.token }
 
 func formatCommentStatement(publication, comment string) string {
 	return fmt.Sprintf("COMMENT ON PUBLICATION %s IS '%s'", mapping.QuoteIdentifier(publication), comment)

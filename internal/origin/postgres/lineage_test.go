@@ -351,7 +351,7 @@ func TestConfirmationOfARestoreIsValidOnce(t *testing.T) {
 	var known lineage
 	successor := probeResult{serverIdentity: serverIdentity{1, 2, 2}}
 	known.recordTimelines(successor)
-	restored := probeResult{serverIdentity: serverIdentity{1, 1, 1}, IsWritable: true, publicationComment: known.formatConfirmation(confirmationRestored)}
+	restored := probeResult{serverIdentity: serverIdentity{1, 1, 1}, IsWritable: true, publicationComment: known.formatConfirmation()}
 	for _, expected := range []error{nil, errSuperseded} {
 		if _, err := known.selectPrimary([]probeResult{restored}, "lodestar"); !errors.Is(err, expected) {
 			t.Fatalf("selectPrimary = %v, expected %v", err, expected)

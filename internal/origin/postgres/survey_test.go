@@ -81,7 +81,7 @@ func TestConfirmedRestoreAdmitsNoFormerPrimary(t *testing.T) {
 	var known lineage
 	known.recordTimelines(*second)
 	known.recordFollowed(second, 200)
-	restored := probeResult{serverIdentity: serverIdentity{1, 1, 3}, IsWritable: true, publicationComment: known.formatConfirmation(confirmationRestored)}
+	restored := probeResult{serverIdentity: serverIdentity{1, 1, 3}, IsWritable: true, publicationComment: known.formatConfirmation()}
 	_, err := known.selectPrimary([]probeResult{restored}, "lodestar")
 	if err = errors.Join(err, known.recordDiscontinuity(&restored, new(pglogrepl.LSN(50)), 300, "lodestar")); err != nil {
 		t.Fatal(err)
