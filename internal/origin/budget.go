@@ -55,11 +55,12 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	} else if previous.configuredBudget != 0 && len(s.options.Peers) > 0 {
 		current.configuredRevision = s.newRevision(&previous)
 	}
-	if previous.configuredBudget == current.configuredBudget && previous.budget != current.budget {
+	isOverridden := previous.configuredBudget == current.configuredBudget && previous.budget != current.budget
+	if isOverridden {
 		current.budget = previous.budget
 		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
 	}
-	if current.budget != s.options.Shard.GetPart(s.options.Budget) || current.budget < previous.ceiling {
+	if isOverridden || current.budget < previous.ceiling {
 		s.writer.requestRecord() // The previous run may have ended before the record of a lowering.
 	}
 	// The last second may hold as many reads as the previous run allowed.

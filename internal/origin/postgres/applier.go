@@ -53,6 +53,8 @@ type applier struct {
 	// isScanned is set unless a key was deleted since the last pass of pruning began.
 	isScanned bool
 
+	// isUpgrade is set if the current session found a position, but no server that the origin has followed.
+	isUpgrade bool
 	// slotLSN is where the current session found the slot, or nil.
 	slotLSN *pglogrepl.LSN
 	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
@@ -129,6 +131,11 @@ func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 	}
 	if err := a.observeCatalogs(s); err != nil {
 		return err
+	}
+	if a.isUpgrade {
+		if err := a.discardAfterUpgrade(); err != nil {
+			return err
+		}
 	}
 	return a.saveGroup() // The count of permits from a clean shutdown is now outdated.
 }

@@ -79,7 +79,8 @@ func TestDropSlotReportsASlotOfAnotherDatabase(t *testing.T) {
 
 func TestDefaultThatJSONBAcceptsKeepsItsStoredDefinition(t *testing.T) {
 	f := startFleet(t, productsSchema+`; ALTER TABLE products ADD options json DEFAULT '{"icon": "\ud83d\ude00", "size": 1e3}', ADD lists json[] DEFAULT '{[]}',
-		ADD lone json DEFAULT '"\\ud83d\ude00"', ADD huge json[] DEFAULT '{1e999999}'`, catalogTable)
+		ADD lone json DEFAULT '"\\ud83d\ude00"', ADD huge json[] DEFAULT '{1e999999}',
+		ADD separated json DEFAULT '"\\\ud800\\\udc00"', ADD partial json DEFAULT '"\\ud8\\\udc00"'`, catalogTable)
 	f.expectValue("catalog:{200}", absent)
 	for _, field := range f.backend.getViews()["catalog"].Fields[3:5] {
 		f.expectQueryResult("SELECT to_jsonb(a) @> $$"+field.Definition+"$$ FROM pg_attribute a WHERE attrelid = 'products'::regclass AND attname = '"+field.Name+"'", "t")

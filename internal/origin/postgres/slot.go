@@ -47,6 +47,9 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		return 0, err
 	}
 	a.slotLSN = facts.ConfirmedLSN
+	if err := a.recordUpgrade(); err != nil {
+		return 0, err
+	}
 	cause := facts.findDiscontinuity(&a.savedCursor)
 	if cause == "" {
 		err := s.lineage.applyChange(func(l *lineage) { l.recordStream(&s.server, a.slotLSN, a.savedCursor.anchor.commitLSN) })

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/format/wire"
-	"example.com/lodestar/internal/origin/rowstore"
 )
 
 func TestSurveyReplacesALostLineage(t *testing.T) {
@@ -20,8 +19,7 @@ func TestSurveyReplacesALostLineage(t *testing.T) {
 	f.executeAt(successor, "SELECT pg_promote()")
 	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
 	f.expectValue("price:{1}", "7.00")
-	f.stopOrigin()
-	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error { return store.SaveLineage(wire.Append(nil, &lineage{})) }))
+	f.stopOriginWithoutLineage()
 
 	f.requireNoError(errors.Join(successor.Stop("fast"), f.server.Resume()))
 	if _, err := SurveyServers(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "every host of url must reply") {

@@ -120,7 +120,8 @@ FROM unnest(indkey::int2[], indcollation::oid[], indclass::oid[], indoption::int
 		FROM pg_amop JOIN pg_operator ON pg_operator.oid = amopopr WHERE amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype) family`
 
 // mayBeInvalidJSONB is true for every added default whose json parts jsonb rejects: for a NUL, a lone surrogate, a huge number or deep nesting.
-const mayBeInvalidJSONB = `(regexp_replace(attmissingval::text, $$(?<!\\)(\\+)ud[89ab]..\1ud[c-f]$$, '', 'gi') ~* $$\\u(0000|d[89a-f])|[0-9]e[-+]?[0-9]{4}|([0-9]{250}){4}$$
+// Each level of quoting doubles a backslash, so a run of another length has a literal one, which separates a pair.
+const mayBeInvalidJSONB = `(regexp_replace(attmissingval::text, $$(?<!\\)(\\|\\{2}|\\{4}|\\{8}|\\{16}|\\{32})ud[89ab][0-9a-f]{2}\1ud[c-f]$$, '', 'gi') ~* $$\\u(0000|d[89a-f])|[0-9]e[-+]?[0-9]{4}|([0-9]{250}){4}$$
 	OR length(attmissingval::text) - length(translate(attmissingval::text, '[{', '')) > 1000)`
 
 // columnObject is a column's catalog row. Stored hashes depend on its conversion to jsonb, so it has another form only
