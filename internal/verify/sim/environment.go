@@ -20,6 +20,8 @@ type environment struct {
 	trace io.Writer
 	// faultsEndAt ends the phase with load and faults.
 	faultsEndAt time.Duration
+	// capsOriginLatency is false until the fleet has recovered beside the origin's slowest replies.
+	capsOriginLatency bool
 	// releases free the memory and goroutines of the processes, after the run.
 	releases []func()
 }

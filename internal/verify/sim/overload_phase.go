@@ -23,6 +23,7 @@ var transientFaultNames = []string{
 
 // checkOverloadRecovery checks I9 on the fleet that a seed's faults have left.
 func (s *simulation) checkOverloadRecovery() {
+	s.capsOriginLatency = true
 	// The keys of a dead owner would depend on the origin's budget.
 	if s.fleet.isMappedNodeDown() {
 		for _, m := range s.fleet.caches {
@@ -59,22 +60,23 @@ func (s *simulation) startSteadyLoad() *pageLoad {
 	for _, m := range nodes {
 		m.process.CPU = cpu
 	}
-	keys := s.keys.listServedKeys(nodes[0])
-	// Each key that is forwarded at the same time needs a fill, and a node refuses those above its limit.
-	keys = keys[:min(len(keys), s.Memory.MaxFillCount)]
-	if s.LargeValueShare > 0 {
-		keys = keys[:min(len(keys), maxLargeKeyCount)]
+	// Only the trigger exceeds the configured sizes of a node's store and fill table.
+	hotKeys := s.keys.listServedKeys(nodes[0])
+	acceptsPage := func(server *pageServer, reads []*call) bool {
+		return s.isInjectingFaults() || server.reserveFills(reads)
 	}
-	pageCount := 0
 	drawPage := func() []*call {
-		pageCount++
+		keys := hotKeys
+		if s.LargeValueShare > 0 && !s.isInjectingFaults() {
+			keys = keys[:min(len(keys), maxLargeKeyCount)]
+		}
 		return []*call{newRead(choose(s.random, keys...)), newRead(choose(s.random, keys...))}
 	}
-	load := startPageLoad(s.environment, [][]*machine{nodes}, pageOptions{connectionsPerNode: 8, keyCost: phaseKeyCost, drawPage: drawPage})
+	load := startPageLoad(s.environment, [][]*machine{nodes}, pageOptions{connectionsPerNode: 8, keyCost: phaseKeyCost, drawPage: drawPage, acceptsPage: acceptsPage})
 	for range 2 {
-		pageCount = 0
+		load.pageCount = 0
 		utilization := measureUtilization(s.world, []*rpctest.CPU{cpu}, time.Second)
-		load.pageRates[0] = float64(pageCount) * phaseUtilization / utilization
+		load.pageRates[0] = float64(load.pageCount) * phaseUtilization / utilization
 	}
 	return load
 }

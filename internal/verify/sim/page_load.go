@@ -32,6 +32,8 @@ type pageOptions struct {
 	// keyCost is that of parsing a key and formatting its reply.
 	keyCost  time.Duration
 	drawPage func() []*call
+	// acceptsPage, unless nil, returns false if the page and its connection must be drawn again.
+	acceptsPage func(*pageServer, []*call) bool
 }
 
 // pageLoad offers pages to groups of nodes in an open loop, and counts the reads that are served.
@@ -40,6 +42,7 @@ type pageLoad struct {
 	options   pageOptions
 	startedAt time.Duration
 	isStopped bool
+	pageCount int
 	// pageRates holds the pages per second of each group.
 	pageRates []float64
 	// connections holds those of each group. A group without any loses its pages.
@@ -78,7 +81,8 @@ func (l *pageLoad) offerPages(group int) {
 	}
 	l.world.Schedule(drawInterval(l.random, l.pageRates[group]), func() { l.offerPages(group) })
 	offeredAt := l.world.GetElapsed()
-	sample, reads := l.getSample(group, offeredAt), l.options.drawPage()
+	sample := l.getSample(group, offeredAt)
+	reads, connection := l.drawRoutedPage(group)
 	countReply := func(o *history.Operation) {
 		if o.Outcome == history.OutcomeOK && o.Received-offeredAt <= freshTimeout {
 			sample.freshCount++
@@ -87,10 +91,26 @@ func (l *pageLoad) offerPages(group int) {
 	for _, read := range reads {
 		read.onFinish = countReply
 	}
+	l.pageCount++
 	sample.offeredCount += len(reads)
-	if connections := l.connections[group]; len(connections) > 0 {
-		choose(l.random, connections...).sendPage(reads)
+	if connection != nil {
+		connection.sendPage(reads)
 	}
+}
+
+// drawRoutedPage returns a nil connection if group has none.
+func (l *pageLoad) drawRoutedPage(group int) (reads []*call, connection *pageConnection) {
+	const maxDrawCount = 1000
+	for range maxDrawCount {
+		if reads = l.options.drawPage(); len(l.connections[group]) == 0 {
+			break
+		}
+		connection = choose(l.random, l.connections[group]...)
+		if l.options.acceptsPage == nil || l.options.acceptsPage(connection.pageServer, reads) {
+			break
+		}
+	}
+	return reads, connection
 }
 
 // measureUtilization runs the world for duration, and returns the utilization of the busiest core.

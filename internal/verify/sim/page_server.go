@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/history"
 )
 
 const (
@@ -25,8 +28,11 @@ const (
 // pageServer models the loop that serves a node's RESP connections on its CPU. The
 // production loop reads the real clock, so only its Shedder, which also paces the input, runs here.
 type pageServer struct {
-	node    *cacheNode
-	keyCost time.Duration
+	node        *cacheNode
+	keyCost     time.Duration
+	connections []*pageConnection
+	// forwardedKeys holds the keys for which reserveFills has reserved a fill.
+	forwardedKeys map[history.Key]bool
 	// readable holds the connections that have input and room for it, oldest first.
 	readable    []*pageConnection
 	isScheduled bool
@@ -47,12 +53,41 @@ type unreadPage struct {
 
 func connectPipelinedClients(nodes []*machine, options pageOptions) (connections []*pageConnection) {
 	for _, m := range nodes {
-		server := &pageServer{node: m.process.node, keyCost: options.keyCost}
+		server := &pageServer{node: m.process.node, keyCost: options.keyCost, forwardedKeys: map[history.Key]bool{}}
 		for range options.connectionsPerNode {
-			connections = append(connections, &pageConnection{pageServer: server})
+			server.connections = append(server.connections, &pageConnection{pageServer: server})
 		}
+		connections = append(connections, server.connections...)
 	}
 	return connections
+}
+
+// reserveFills reports whether the node has a fill and a waiter for each of reads that it must forward.
+// A key keeps its fill, because the node may refresh its hot copy at any time.
+func (s *pageServer) reserveFills(reads []*call) bool {
+	forwarded := filter(reads, s.isForwarded)
+	if len(forwarded) == 0 {
+		return true
+	}
+	for _, read := range forwarded {
+		if !s.forwardedKeys[read.Key] && len(s.forwardedKeys) == s.node.Memory.MaxFillCount {
+			return false
+		}
+		s.forwardedKeys[read.Key] = true
+	}
+	unanswered := slices.Collect(maps.Values(s.node.process.calls))
+	for _, c := range s.connections {
+		for _, page := range c.unread {
+			unanswered = append(unanswered, page.reads...)
+		}
+	}
+	return len(forwarded)+len(filter(unanswered, s.isForwarded)) <= s.node.Memory.MaxWaiterCount
+}
+
+func (s *pageServer) isForwarded(read *call) bool {
+	current, m := s.node.GetPlacement(), s.node.process.machine
+	region := current.FindRegion(m.address.Region)
+	return region == nil || region.Owners[current.PartitionCount.LocateKey(read.request.Key)] != current.FindNode(m.name)
 }
 
 func (c *pageConnection) sendPage(reads []*call) {

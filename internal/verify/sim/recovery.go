@@ -70,7 +70,7 @@ func (r *recoveryChecker) checkRecovery() {
 
 // estimateOriginTime allows each read its own origin read, whose slow reply holds a permit.
 func (r *recoveryChecker) estimateOriginTime(readCount int) time.Duration {
-	return time.Duration(readCount) * (time.Second + min(r.SlowLatency, maxLatencyAfterFaults)) / time.Duration(r.Budget)
+	return time.Duration(readCount) * (time.Second + r.limitOriginLatency(r.SlowLatency)) / time.Duration(r.Budget)
 }
 
 // recoveryProbe repeats an operation on one node until it succeeds.

@@ -35,7 +35,7 @@ func (f *fleet) exitProcess(p *process, cause error) {
 	f.restartMachine(p.machine, 100*time.Millisecond)
 }
 
-// originEnv ends the origin's slow replies with the other faults. Its share of
+// originEnv applies capsOriginLatency to the origin. Its share of
 // slow replies is fixed at its start, and no other timer of it exceeds maxLatencyAfterFaults.
 type originEnv struct {
 	rpc.Env
@@ -43,10 +43,14 @@ type originEnv struct {
 }
 
 func (e originEnv) After(delay time.Duration, callback func()) {
-	if !e.isInjectingFaults() {
-		delay = min(delay, maxLatencyAfterFaults)
+	e.Env.After(e.limitOriginLatency(delay), callback)
+}
+
+func (e *environment) limitOriginLatency(latency time.Duration) time.Duration {
+	if e.capsOriginLatency {
+		return min(latency, maxLatencyAfterFaults)
 	}
-	e.Env.After(delay, callback)
+	return latency
 }
 
 func (f *fleet) startOrigin(p *process) {
