@@ -17,7 +17,8 @@
 | A gateway's memory | No test | `TestMemoryPlanLeavesRoomForTheRuntime`, which fails without the fixed share, and `TestSmallestGatewayStaysWithinItsMemory` |
 
 - **What they showed:** the simulated check found a fill that [ignored its owner's return](starved-owner-fails-reads.md). With that fixed, 1,000 seeds pass.
-  At 80%, 2 of 1,500 seeds then kept a backlog without shedding. That was the model: one socket read took 128 ms of the slow core, which the shedder takes for a pause. A read now costs at most 20 ms.
+  At 80%, 2 of 1,500 seeds then kept a backlog without shedding. A first remedy cut each socket read to 20 ms of work. An independent model reviewer traced seed 378: simulated native connections reported a queue delay of 0,
+  which hid the standing queue from the shedder. They now report their wait for the core, the reads have their first size, and 1,500 seeds pass.
   On a loaded machine, `warm-faults` killed the origin before `lodestar warm` had reached it, so `start_scan` now waits for the command's first progress.
   The gateway's test found [too many threads](gateway-threads-exceed-memory.md), and `all-wipe-warm` [misses its write target](overload-at-fixed-rates.md#writes-after-all-wipe-warm) on few cores.
 - **Failed attempts:** with every hot key on every seed, 10 of 200 seeds failed, 8 of them before the trigger. With the keys limited to the node's fills, the only such failures left had more large values than the store holds.

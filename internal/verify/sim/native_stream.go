@@ -47,10 +47,16 @@ type nativeStream struct {
 	err        error
 	isWoken    bool
 	timerDueAt clock.Instant
+	// queueDelay is how long the oldest unread input waited for the core. A ping that
+	// reported 0 would count as a punctual request, and hide a standing queue from the shedder.
+	queueDelay time.Duration
 }
 
 func (s *nativeStream) HandleInput(data []byte) {
 	s.server.writeTrace("%v receives on a native connection: %.400q", s.server.process.machine, data)
+	if len(s.input) == 0 {
+		s.queueDelay = s.server.process.CPU.GetQueueDelay()
+	}
 	s.input = append(s.input, data...)
 	for version := native.Version2; version <= native.Version3 && s.handler == nil; version++ {
 		if rest, isUpgrade := bytes.CutPrefix(s.input, []byte(native.FormatUpgradeCommand(version))); isUpgrade {
@@ -119,6 +125,6 @@ func (s *nativeStream) Close() {
 
 func (*nativeStream) GetUnsentBytes() int { return 0 }
 
-func (*nativeStream) GetQueueDelay() time.Duration { return 0 }
+func (s *nativeStream) GetQueueDelay() time.Duration { return s.queueDelay }
 
 func (*nativeStream) GetConn() net.Conn { return nil }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -14,8 +13,6 @@ import (
 const (
 	// roundDuration is the CPU time after which a server's loop yields.
 	roundDuration = time.Millisecond
-	// maxReadCost bounds the work from one socket read, as a real server's buffer does. The shedder takes a longer gap for a pause.
-	maxReadCost = flow.TargetQueueDelay
 	// A connection has at most maxPipelinedPages at its server, and maxUnreadPages
 	// in its socket. Its client drops further pages.
 	maxPipelinedPages, maxUnreadPages = 32, 32
@@ -125,8 +122,7 @@ func (s *pageServer) runRound() {
 func (c *pageConnection) readPages() {
 	cpu, now := c.node.process.CPU, c.node.process.Now()
 	cpu.ChargeSocketCall(0)
-	pageCost := c.keyCost * time.Duration(len(c.unread[0].reads))
-	pages := c.unread[:min(len(c.unread), maxPipelinedPages-c.pipelinedCount, max(int(maxReadCost/pageCost), 1))]
+	pages := c.unread[:min(len(c.unread), maxPipelinedPages-c.pipelinedCount)]
 	c.unread = c.unread[len(pages):]
 	keyCount := len(pages) * len(pages[0].reads)
 	isShed := c.node.GetShedder().ShouldShedInput(now, now.Sub(pages[0].arrivedAt), keyCount*keyInputBytes*int(c.keyCost/realKeyCost))

@@ -19,12 +19,17 @@ type CPU struct {
 	// getCodeTime returns a total that rises by the cost of the code that runs.
 	getCodeTime func() time.Duration
 
-	runQueue []func()
+	runQueue []queuedTask
 	state    cpuState
-	// taskCost and codeTimeAtStart describe the task whose code is executing.
-	taskCost, codeTimeAtStart time.Duration
-	taskCount                 uint64
-	busyTime                  time.Duration
+	// taskCost, codeTimeAtStart and queueDelay describe the task whose code is executing.
+	taskCost, codeTimeAtStart, queueDelay time.Duration
+	taskCount                             uint64
+	busyTime                              time.Duration
+}
+
+type queuedTask struct {
+	run      func()
+	queuedAt time.Duration
 }
 
 type cpuState uint8
@@ -46,7 +51,7 @@ func (c *CPU) GetBusyTime() time.Duration { return c.busyTime }
 
 // Enqueue makes task runnable.
 func (c *CPU) Enqueue(task func()) {
-	c.runQueue = append(c.runQueue, task)
+	c.runQueue = append(c.runQueue, queuedTask{task, c.world.elapsed})
 	if c.state == cpuIdle {
 		c.runNextTask()
 	}
@@ -90,6 +95,14 @@ func (c *CPU) GetTaskTime() time.Duration {
 	return c.taskCost + c.getCodeTime() - c.codeTimeAtStart
 }
 
+// GetQueueDelay returns how long the executing task waited for the core, or 0 outside a task. c may be nil.
+func (c *CPU) GetQueueDelay() time.Duration {
+	if c == nil || c.state != cpuExecuting {
+		return 0
+	}
+	return c.queueDelay
+}
+
 func (c *CPU) runNextTask() {
 	if len(c.runQueue) == 0 {
 		c.state = cpuIdle
@@ -100,7 +113,8 @@ func (c *CPU) runNextTask() {
 	c.state = cpuExecuting
 	c.taskCount++
 	c.taskCost, c.codeTimeAtStart = c.costs.Task, c.getCodeTime()
-	task()
+	c.queueDelay = c.world.elapsed - task.queuedAt
+	task.run()
 	cost := c.GetTaskTime()
 	c.state = cpuOccupied
 	c.busyTime += cost
