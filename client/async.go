@@ -46,7 +46,7 @@ func (c *call) runHandler() {
 	*results = c.appendResults((*results)[:0])
 	c.handle(*results)
 	resultsPool.Put(results)
-	c.client.limiter.finishCall(len(c.keySizes))
+	c.client.selectLimiter(&c.request).finishCall(len(c.keySizes))
 	// A cancellation that has started still refers to the operations.
 	if c.stopCancellation == nil || c.stopCancellation() {
 		c.handle, c.stopCancellation = nil, nil

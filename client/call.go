@@ -58,12 +58,20 @@ func (c *Client) newCall() any {
 	return created
 }
 
+// selectLimiter keeps a backlog of reads, such as the retries after an outage, from refusing writes.
+func (c *Client) selectLimiter(request *request) *callLimiter {
+	if request.kind == frontend.OperationRead {
+		return &c.readLimiter
+	}
+	return &c.writeLimiter
+}
+
 // prepareCall returns a call that must be started and then released, or why it cannot start.
 func (c *Client) prepareCall(ctx context.Context, request *request, keys []string) (*call, error) {
 	if err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err()); err != nil {
 		return nil, err
 	}
-	if err := c.limiter.startCall(len(keys)); err != nil {
+	if err := c.selectLimiter(request).startCall(len(keys)); err != nil {
 		return nil, err
 	}
 	call := c.callPool.Get().(*call)
@@ -96,7 +104,7 @@ func (c *Client) runCall(ctx context.Context, request *request, keys []string, r
 	if err != nil {
 		return appendFailures(results, len(keys), err)
 	}
-	defer c.limiter.finishCall(len(keys))
+	defer c.selectLimiter(request).finishCall(len(keys))
 	c.driver.Post(&call.start)
 	call.wait(ctx)
 	prefetch.Slice(call.values)

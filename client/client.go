@@ -39,9 +39,9 @@ type Client struct {
 	// callPool holds *call.
 	callPool sync.Pool
 	// operationSetPool holds *operationSet. Clients cannot share it, because a turn may use a set after returning it.
-	operationSetPool sync.Pool
-	limiter          callLimiter
-	timeoutError     error
+	operationSetPool          sync.Pool
+	readLimiter, writeLimiter callLimiter
+	timeoutError              error
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
@@ -51,7 +51,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
-	c.callPool.New, c.limiter.waitForTurn = c.newCall, func() { c.driver.PostAndWait(func(clock.Instant) {}) }
+	waitForTurn := func() { c.driver.PostAndWait(func(clock.Instant) {}) }
+	c.callPool.New, c.readLimiter.waitForTurn, c.writeLimiter.waitForTurn = c.newCall, waitForTurn, waitForTurn
 	c.operationSetPool.New = func() any { return new(operationSet) }
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()

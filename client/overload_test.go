@@ -96,6 +96,22 @@ func TestRedirectsDrawOnTheBudgetAndAreMarked(t *testing.T) {
 	})
 }
 
+func TestBacklogOfReadsRefusesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 1, 1)
+		keys := fleet.putKeys(1)
+		client := fleet.connectClient(Options{})
+		client.readLimiter.limit.Store(minKeyLimit)
+		client.readLimiter.activeKeyCount.Store(minKeyLimit)
+		if _, err := client.Get(t.Context(), keys[0]); requireErrorType[*RefusedError](t, err).Code != RefusalOverloaded {
+			t.Errorf("Get error = %v, expected RefusalOverloaded", err)
+		}
+		if _, err := client.Set(t.Context(), keys[0], []byte("1")); err != nil {
+			t.Errorf("Set error = %v, expected nil", err)
+		}
+	})
+}
+
 func TestCallsAreRefusedOnlyWhileTheRunQueueStands(t *testing.T) {
 	var limiter callLimiter
 	limiter.activeKeyCount.Store(50_000)
