@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -93,6 +94,28 @@ func TestRecipientPrefersTheDonorWithTheShorterQueue(t *testing.T) {
 	f.run(time.Second)
 	f.nodes["r0-0"].setTransferRate(16 << 10)
 	f.waitUntil(5*time.Second, "warm", f.startNode("r1-0", vfs.NewMem()).isWarm)
+}
+
+// A chunk of 20 ms at this rate holds one entry, and a partition gets one chunk per round trip.
+func TestLowTransferRateIsNotLimitedToOneEntryPerRoundTrip(t *testing.T) {
+	const keyCount = 200
+	f := startFleet(t, 2)
+	for item := range keyCount {
+		f.backend.commit(makeKey(item), make([]byte, 20))
+	}
+	f.run(time.Second)
+	f.nodes["r1-0"].setTransferRate(2 << 10)
+	f.nodes["r1-1"].setTransferRate(2 << 10)
+	chunkCount := 0
+	f.world.OnDeliver = func(_, _ rpc.Address, _ []byte, message wire.Message) {
+		if _, isChunk := message.(*wire.TransferChunk); isChunk {
+			chunkCount++
+		}
+	}
+	f.waitUntil(time.Minute, "warm", f.startNode("r0-0", vfs.NewMem()).isWarm)
+	if chunkCount > keyCount/4 {
+		t.Errorf("%d keys took %d chunks, expected at most %d", keyCount, chunkCount, keyCount/4)
+	}
 }
 
 // The donor's link carries its chunks and its replies to reads in one queue. Its capacity falls during the transfer.

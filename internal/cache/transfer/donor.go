@@ -22,6 +22,8 @@ const (
 	// maxChunkDuration bounds a chunk by the transfer rate, so that lookups on a
 	// slow link do not queue behind it.
 	maxChunkDuration = 20 * time.Millisecond
+	// minPacedChunkBytes lets a partition reach the lowest configurable rate, 1 KiB/s, at a round trip of 250 ms.
+	minPacedChunkBytes = 256
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
 	maxChunksPerTurn  = 2
 	maxQueuedRequests = 1024
@@ -171,7 +173,8 @@ func (d *Donor) finishChunk(chunk *chunkBuffer, conn rpc.Conn, chargedBytes int)
 
 // fillChunk adds the entries and the part of the filter that request asks for.
 func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest) {
-	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), int(d.Pacing.Send.GetRate()*maxChunkDuration.Seconds()*d.compression.getExpectedRatio()))
+	pacedBytes := int(d.Pacing.Send.GetRate() * maxChunkDuration.Seconds() * d.compression.getExpectedRatio())
+	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), max(pacedBytes, minPacedChunkBytes))
 	chunk.plain, chunk.NextCursor, chunk.IsLast = d.Store.Scan(request.Partition, request.Cursor, request.Tier, maxBytes, chunk.plain[:0])
 	chunk.Entries = chunk.plain
 	isVersion1 := request.conn.GetVersion() == wire.Version1
