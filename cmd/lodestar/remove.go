@@ -60,7 +60,9 @@ type releaseNameCommand struct {
 }
 
 // Run changes nothing: nobody can confirm that a process has stopped, and its successor does not wait for that.
-func (c *releaseNameCommand) Run() error {
-	_, err := fmt.Printf("%s needs no release, and nothing was changed: a node that has moved answers every family within 15 s of its start.\n", c.Node)
-	return err
+func (c *releaseNameCommand) Run(ctx context.Context) error {
+	return c.runRemoval(ctx, func(ctx context.Context, operator *operate.Operator) (string, error) {
+		operator.NodeShard = c.Shard
+		return c.Node + " needs no release, and nothing was changed: a node that has moved answers every family within 15 s of its start.", operator.CheckNameReleased(ctx, c.Node)
+	})
 }

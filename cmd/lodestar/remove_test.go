@@ -13,6 +13,8 @@ func TestRemoveDeadNodesAndRegion(t *testing.T) {
 	f.expectResult(false, "expected a dead node", "remove-node", "cache-r1-0")
 	f.expectResult(false, `no cache node named "typo"`, "remove-node", "typo")
 	f.expectResult(false, `no cache node in region "r9"`, "remove-region", "r9")
+	f.expectResult(false, "expected a dead node", "release-name", "cache-r1-0")
+	f.expectResult(false, `no cache node named "typo"`, "release-name", "typo")
 
 	f.signalProcess("cache-r1-0", syscall.SIGKILL)
 	f.waitForOutput(`(?s)lost 1 cache node.*\ncache-r1-0 `, "status")

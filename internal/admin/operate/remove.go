@@ -55,13 +55,33 @@ func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount i
 	return len(nodes), o.removeNodes(ctx, nodes)
 }
 
-// removeNodes removes none of the nodes unless all are dead.
-func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error {
+// CheckNameReleased returns an error unless name has left an address, or its holder is dead.
+func (o *Operator) CheckNameReleased(ctx context.Context, name string) error {
+	placements, _ := o.fetchPlacements(ctx) // locateNode reports a missing map.
+	if slices.ContainsFunc(placements, func(placement *status.Placement) bool { return slices.Contains(placement.MovedNames, name) }) {
+		return nil
+	}
+	_, node, err := o.locateNode(ctx, name)
+	if err != nil {
+		return err
+	}
+	return o.checkNodesDead(ctx, []status.Member{node})
+}
+
+func (o *Operator) checkNodesDead(ctx context.Context, nodes []status.Member) error {
 	isRunning := func(process *status.Process) bool {
 		return process.State != status.StateUnreachable && slices.Contains(nodes, process.Member)
 	}
 	if running, err := o.findFirst(ctx, nodes, false, isRunning); err == nil {
 		return fmt.Errorf("%s, expected a dead node: drain or stop it first", describeState(&running))
+	}
+	return nil
+}
+
+// removeNodes removes none of the nodes unless all are dead.
+func (o *Operator) removeNodes(ctx context.Context, nodes []status.Member) error {
+	if err := o.checkNodesDead(ctx, nodes); err != nil {
+		return err
 	}
 	namesByShard := make([][]string, o.countShards())
 	for _, node := range nodes {

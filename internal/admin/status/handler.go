@@ -65,5 +65,10 @@ func NewPlacement(current *placement.Map) *Placement {
 			listed.Lost = append(listed.Lost, member)
 		}
 	}
+	for _, holder := range current.FormerHolders {
+		if holder.Name != "" {
+			listed.MovedNames = append(listed.MovedNames, holder.Name)
+		}
+	}
 	return listed
 }

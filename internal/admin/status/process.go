@@ -94,6 +94,8 @@ type Placement struct {
 	OwnedPartitions map[string]int `json:"owned_partitions"`
 	// Lost lists the nodes that left the map by failing, until they return or an operator removes them.
 	Lost []Member `json:"lost,omitempty"`
+	// MovedNames lists the names that a former address may still hold.
+	MovedNames []string `json:"moved_names,omitempty"`
 	// Gateways lists those that a log replica has heard from within the failure grace.
 	Gateways []Member `json:"gateways,omitempty"`
 }
