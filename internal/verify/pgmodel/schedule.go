@@ -64,9 +64,9 @@ type Options struct {
 	Plan string
 	// Without names actions that are replaced by their nested steps, so that a known fault hides no other.
 	Without []string
-	// OnRefusal, unless nil, takes the refused reads of an undisturbed table that a stall may have caused. They are then no violation. Calls can overlap.
-	OnRefusal  func(error)
-	Statistics *Statistics
+	// IgnoresStalls makes a refused read of an undisturbed table a violation even if the machine has stalled.
+	IgnoresStalls bool
+	Statistics    *Statistics
 }
 
 // schedule is one run.
@@ -82,6 +82,7 @@ type schedule struct {
 	tables      []*table
 	oracle      oracle
 	tokenSource tokenSource
+	stalls      stallMonitor
 
 	goroutines, pendingCommits sync.WaitGroup
 	// hasReplacedLog is true after create-log, from which a slot that does not continue across a restart needs a confirmation.
@@ -123,6 +124,9 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 	s := &schedule{options: options, logger: slog.New(slog.NewTextHandler(trace, nil))}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer func() { err = errors.Join(err, s.close(context.WithoutCancel(ctx))) }()
+	if !options.IgnoresStalls {
+		s.goroutines.Go(func() { s.fail(s.stalls.runProbes(s.ctx, options.Directory)) })
+	}
 	if err := s.start(); err != nil {
 		return fmt.Errorf("start: %w", cmp.Or(context.Cause(s.ctx), err))
 	}
@@ -235,16 +239,18 @@ func (s *schedule) readAndCountRefusal(t *table, firstRow, endRow int, isStrict 
 		return
 	}
 	s.options.Statistics.addCheckCount("pages of undisturbed tables", 1)
+	hasStall := s.stalls.hasRecentStall(time.Now())
+	if hasStall {
+		s.options.Statistics.addCheckCount("pages of undisturbed tables after a stall of the machine", 1)
+	}
 	if err == nil {
 		return
 	}
 	s.options.Statistics.addCheckCount("pages of undisturbed tables that had a refusal", 1)
 	err = fmt.Errorf("not isolated: refused during a step on another table: %w", err)
 	namesOtherTable := slices.ContainsFunc(s.tables, func(other *table) bool { return other != t && strings.Contains(err.Error(), "public."+other.name) })
-	if s.options.OnRefusal == nil || namesOtherTable {
+	if !hasStall || namesOtherTable {
 		s.fail(err)
-	} else {
-		s.options.OnRefusal(err)
 	}
 }
 

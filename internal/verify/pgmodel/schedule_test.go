@@ -16,18 +16,17 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 var (
-	firstSeed       = flag.Uint64("seed", 1, "first seed")
-	scheduleCount   = flag.Uint64("schedules", 12, "number of consecutive seeds")
-	versionList     = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
-	planText        = flag.String("plan", "", "steps to run instead of each seed's own")
-	withoutList     = flag.String("without", "", "comma-separated actions to leave out")
-	forbidsRefusals = flag.Bool("forbid-refusals", false, "fail if a step refuses any read of a table that it does not concern; this needs idle cores")
-	executablePath  = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
-	isFirstRelease  = flag.Bool("first-release", false, "use only the settings and promises of the first release")
+	firstSeed      = flag.Uint64("seed", 1, "first seed")
+	scheduleCount  = flag.Uint64("schedules", 12, "number of consecutive seeds")
+	versionList    = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
+	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
+	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
+	ignoresStalls  = flag.Bool("ignore-stalls", false, "fail on a refused read of an undisturbed table even if the machine has stalled")
+	executablePath = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
+	isFirstRelease = flag.Bool("first-release", false, "use only the settings and promises of the first release")
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -79,13 +78,9 @@ func TestSchedules(t *testing.T) {
 			requireNoError(t, ctx.Err())
 			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
 			requireNoError(t, err)
-			onRefusal := func(symptom error) { knownissue.ExpectIntermittentFailure(t, symptom) }
-			if *forbidsRefusals {
-				onRefusal = nil
-			}
 			err = RunSchedule(ctx, Options{
 				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
-				Plan: *planText, Without: strings.Split(*withoutList, ","), OnRefusal: onRefusal, Statistics: statistics,
+				Plan: *planText, Without: strings.Split(*withoutList, ","), IgnoresStalls: *ignoresStalls, Statistics: statistics,
 			})
 			if err != nil {
 				t.Fatalf("-versions %d -seed %d: %v\nlogs are in %s", template.Version, seed, err, directory)

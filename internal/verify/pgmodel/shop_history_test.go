@@ -29,6 +29,8 @@ type shopCounts struct {
 	offered, lost, late, fromOrigin int
 	maxLatency                      time.Duration
 	firstError                      string
+	// firstErrorWithoutStall describes the first lost read that no stall of the machine preceded.
+	firstErrorWithoutStall string
 }
 
 // shopPhase is the period of one step. It has the reads that were answered before the next one started.
@@ -41,6 +43,7 @@ type shopPhase struct {
 // shopHistory records the sellers' commits while the trial runs, and checks the shoppers' reads afterwards.
 type shopHistory struct {
 	oracle oracle
+	stalls stallMonitor
 	// cents is the history of every price's decimal places, which only a repricing changes.
 	cents  keyHistory
 	phases []*shopPhase
@@ -104,7 +107,11 @@ func (h *shopHistory) checkPage(gateway string, page *shopPage) error {
 		counts.maxLatency = max(counts.maxLatency, latency)
 		if reply.Error != "" {
 			counts.lost++
-			counts.firstError = cmp.Or(counts.firstError, fmt.Sprintf("%s at %s, %s: %s", reply.Key, gateway, repliedAt.Format(timeLayout), reply.Error))
+			description := fmt.Sprintf("%s at %s, %s: %s", reply.Key, gateway, repliedAt.Format(timeLayout), reply.Error)
+			counts.firstError = cmp.Or(counts.firstError, description)
+			if !h.stalls.hasRecentStall(repliedAt) {
+				counts.firstErrorWithoutStall = cmp.Or(counts.firstErrorWithoutStall, description)
+			}
 			continue
 		}
 		if latency > latencyGoal {
@@ -142,7 +149,8 @@ func (h *shopHistory) mayHaveDiscarded(f *shopFamily, from, to time.Time) bool {
 	return slices.ContainsFunc(h.phases[h.findPhaseIndex(from):h.findPhaseIndex(to)+1], func(p *shopPhase) bool { return p.discarded == f })
 }
 
-// checkAvailability returns an error if the families that a step does not affect are not warm, or have lost over maxLostShare of their reads.
+// checkAvailability returns an error if the families that a step does not affect are not warm,
+// have lost a read without a stall of the machine, or have lost over maxLostShare of their reads.
 func (h *shopHistory) checkAvailability(maxLostShare float64) (losses error) {
 	offeredCount, lostCount := 0, 0
 	for _, phase := range h.phases {
@@ -156,6 +164,9 @@ func (h *shopHistory) checkAvailability(maxLostShare float64) (losses error) {
 			}
 			if counts.fromOrigin > 0 {
 				return fmt.Errorf("%s: %d reads of %s needed the origin, expected a warm cache", phase.name, counts.fromOrigin, f.name)
+			}
+			if counts.firstErrorWithoutStall != "" {
+				return fmt.Errorf("%s: %s lost %d reads, and without a stall of the machine %s", phase.name, f.name, counts.lost, counts.firstErrorWithoutStall)
 			}
 			offeredCount += counts.offered
 			lostCount += counts.lost

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
-
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 var isShopFullSize = flag.Bool("full-size", false, "run TestShop with 2M prices in three regions, and allow no lost read")
@@ -19,7 +17,7 @@ type shopSize struct {
 	// productsPerSecond is the rate of each shopper, and updatesPerSecond the highest rate of each seller.
 	productCount, productsPerSecond, updatesPerSecond int
 	serverSettings                                    []string
-	// maxLostShare bounds the lost reads of the families that a step does not affect.
+	// maxLostShare bounds the reads that stalls of the machine cost the families that a step does not affect.
 	maxLostShare float64
 }
 
@@ -137,8 +135,10 @@ func runShop(t *testing.T, variant shopVariant, python string) {
 	if *isShopFullSize {
 		s.shopSize = fullShop
 	}
-	if *forbidsRefusals {
-		s.maxLostShare = 0
+	if !*ignoresStalls {
+		directory, probeResult := t.TempDir(), make(chan error, 1)
+		go func() { probeResult <- s.history.stalls.runProbes(t.Context(), directory) }()
+		t.Cleanup(func() { requireNoError(t, <-probeResult) })
 	}
 	s.sellerContext, s.cancelSellers = context.WithCancel(t.Context())
 	firstFamilies := []*shopFamily{productFamily, priceFamily, stockFamily}
@@ -165,5 +165,4 @@ func runShop(t *testing.T, variant shopVariant, python string) {
 	}
 	t.Logf("%d updates in SQL%s", s.tokens.count.Load(), s.history.formatCounts(endedAt))
 	requireNoError(t, s.history.checkAvailability(s.maxLostShare))
-	knownissue.ExpectIntermittentFailure(t, s.history.checkAvailability(0))
 }

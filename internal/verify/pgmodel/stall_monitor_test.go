@@ -1,0 +1,21 @@
+package pgmodel
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStallCoversOnlyItsDurationAndTheRecovery(t *testing.T) {
+	var monitor stallMonitor
+	startedAt := time.Now()
+	for elapsed := time.Duration(0); elapsed <= 10*time.Second; elapsed += 100 * time.Millisecond {
+		if elapsed <= 2*time.Second || elapsed >= 3*time.Second {
+			monitor.startProbe(startedAt.Add(elapsed))
+		}
+	}
+	for milliseconds, expected := range map[time.Duration]bool{1900: false, 2500: true, 6900: true, 7100: false, 10_050: false, 10_200: true} {
+		if hasStall := monitor.hasRecentStall(startedAt.Add(milliseconds * time.Millisecond)); hasStall != expected {
+			t.Errorf("hasRecentStall = %t after %d ms, expected %t", hasStall, milliseconds, expected)
+		}
+	}
+}
