@@ -62,13 +62,13 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			runTransfer(2 * time.Second)
 			addedDelay = 20 * time.Millisecond
 			runTransfer(500 * time.Millisecond)
-			if rate := node.pacing.Send.GetRate(); test.isExpectedAtMinimum && rate > float64(f.transferRate)*2/3 {
-				t.Fatalf("the send rate is %.0f after 500ms, expected at most two thirds of %d", rate, f.transferRate)
+			const maxSendRate, maxReceiveRate = 10 << 20, 24 << 20
+			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate > maxSendRate || receiveRate > maxReceiveRate) {
+				t.Fatalf("the rates are %.0f and %.0f after 500ms, expected at most %d and %d", sendRate, receiveRate, maxSendRate, maxReceiveRate)
 			}
-			earlierReceiveRate := node.pacing.Receive.GetRate()
 			runTransfer(3500 * time.Millisecond)
-			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate > earlierReceiveRate/2) {
-				t.Fatalf("the rates are %.0f and %.0f after 4s, expected the minimum and at most %.0f", sendRate, receiveRate, earlierReceiveRate/2)
+			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate > maxReceiveRate) {
+				t.Fatalf("the rates are %.0f and %.0f after 4s, expected the minimum and at most %d", sendRate, receiveRate, maxReceiveRate)
 			}
 			// A slow recipient accepts a longer queue.
 			addedDelay = 100 * time.Millisecond

@@ -18,6 +18,8 @@ const (
 	searchSampleCount = 20
 	// A change of the delay by dampingDelay changes the rate by a factor of e.
 	dampingDelay = 120 * time.Millisecond
+	// After overloadSampleCount consecutive samples above 1.5 times the target, the search restarts at half of the initial rate.
+	overloadSampleCount = 16
 	// maxUnusedRatio is the ratio of the rate to its throughput at which it stops rising.
 	maxUnusedRatio = 2
 )
@@ -31,11 +33,14 @@ type SpareRate struct {
 	standingDelay, lastDelay time.Duration
 	// emptySampleCount is the number of samples since the last that found a queue.
 	emptySampleCount int
+	// lateSampleCount is the number of consecutive samples that count towards overloadSampleCount.
+	lateSampleCount int
+	restartRate     float64
 }
 
 // NewSpareRate starts at initialRate.
 func NewSpareRate(now clock.Instant, limits Limits, initialRate float64) SpareRate {
-	return SpareRate{bytePacer: newBytePacer(now, limits, initialRate), emptySampleCount: searchSampleCount}
+	return SpareRate{bytePacer: newBytePacer(now, limits, initialRate), emptySampleCount: searchSampleCount, restartRate: initialRate / 2}
 }
 
 // RecordSample adjusts the rate. A process that serves no requests has none to delay, and uses MaxRate.
@@ -48,6 +53,9 @@ func (r *SpareRate) RecordSample(now clock.Instant, queueDelay time.Duration, is
 	factor := math.Exp(r.recordDelay(min(queueDelay, MaxQueueDelay)))
 	// A short delay says nothing about a rate far above the throughput, and lowering that rate has no effect.
 	testedRate := maxUnusedRatio * max(r.throughput, sample.throughput)
+	if r.lateSampleCount >= overloadSampleCount {
+		testedRate = min(testedRate, r.restartRate)
+	}
 	if r.standingDelay > r.limits.TargetDelay {
 		r.setRate(min(r.rate, testedRate) * factor)
 	} else {
@@ -62,6 +70,10 @@ func (r *SpareRate) recordDelay(queueDelay time.Duration) float64 {
 	r.emptySampleCount++
 	if r.standingDelay > emptyDelay {
 		r.emptySampleCount = 0
+	}
+	r.lateSampleCount++
+	if queueDelay <= r.limits.TargetDelay*3/2 {
+		r.lateSampleCount = 0
 	}
 	gain := trackingGain
 	if r.emptySampleCount >= searchSampleCount && queueDelay <= emptyDelay {
