@@ -65,17 +65,26 @@ func TestExecutableFitsItsShareOfCacheMemory(t *testing.T) {
 			expectValue(t, processes[name], key, name)
 		}
 		fetchUntilOK(t, processes[name], http.MethodGet, "/metrics", "")
-		process, err := procfs.NewProc(processes[name].PID)
-		requireSuccess(t, err)
-		status, err := process.NewStatus()
-		requireSuccess(t, err)
-		// The last third is for code that these requests do not run.
-		if limitBytes := uint64(cache.ExecutableBytes * 2 / 3); status.RssFile > limitBytes {
-			t.Errorf("%s has %d resident bytes of mapped files, expected at most %d", name, status.RssFile, limitBytes)
-		}
-		t.Logf("%s: %d resident bytes of mapped files", name, status.RssFile)
+		checkResidentExecutable(t, name, processes[name].PID)
 	}
 	up.stopWithSignal(syscall.SIGINT, "")
+}
+
+// checkResidentExecutable needs /proc, so it checks only on Linux.
+func checkResidentExecutable(t *testing.T, name string, pid int) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		return
+	}
+	process, err := procfs.NewProc(pid)
+	requireSuccess(t, err)
+	status, err := process.NewStatus()
+	requireSuccess(t, err)
+	// The last third is for code that these requests do not run.
+	if limitBytes := uint64(cache.ExecutableBytes * 2 / 3); status.RssFile > limitBytes {
+		t.Errorf("%s has %d resident bytes of mapped files, expected at most %d", name, status.RssFile, limitBytes)
+	}
+	t.Logf("%s: %d resident bytes of mapped files", name, status.RssFile)
 }
 
 func acquireFleetSlot(t *testing.T) {

@@ -89,6 +89,11 @@ func TestGatewayJoinsASecuredFleetAndFollowsRotations(t *testing.T) {
 	client := d.newRESPClient(gateway, &tls.Config{RootCAs: d.loadTrust()}, "writer", writer)
 	defer client.Close()
 	requireSuccess(t, writeAndReadBack(t, client, client, "rotated", 7))
+	for _, server := range append(d.listCacheNodes(), gateway) {
+		d.waitForStatus(server, "GET /v1/keys/rotated?strict=true", reader, http.StatusOK)
+		d.checkRESPPort(server, reader, writer)
+		checkResidentExecutable(t, server.Name, server.child.command.Process.Pid)
+	}
 
 	requireSuccess(t, gateway.child.command.Process.Signal(syscall.SIGTERM))
 	d.waitForStatus(gateway, "GET /readyz", "", http.StatusServiceUnavailable)
