@@ -25,11 +25,8 @@ Lookups were not the cause: the cold region throttled them to a few dozen per se
 With those two rates divided by 50, the others are 100% fresh on 16 seeds. The test fails if a busy node answers every lookup.
 So a donor loses reads if it lacks the capacity for the least transfer rate of 2 MiB/s, which is kept so that a region always becomes warm.
 
-## Writes after `all-wipe-warm`
+## Result
 
-At a tenth of the load on three cores, 96.7% of the writes from readiness were acknowledged, against 99.9%. Without the clients' retries it was 100%, so the redial is not the cause.
-The retries of the outage's reads reached 14 times the load, and the generator's Go clients refused calls for 3 s for lack of CPU. The target stays strict.
-
-- **Failed attempt:** a retry-after that grows with the outage. It only postponed the retries, and its one run, on busier cores, acknowledged 76%. It was not kept.
+- **Writes after `all-wipe-warm`** had [a cause of their own](read-backlog-refuses-writes.md).
 - **Not repeated:** fleets of 136 nodes or more, and `churn` at its full size.
 - **Fix and cost:** none; these are shortages of capacity.
