@@ -19,3 +19,14 @@ func TestStallCoversOnlyItsDurationAndTheRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySaturatedCoresCountAsAStall(t *testing.T) {
+	for idleTime, expected := range map[time.Duration]bool{100 * time.Millisecond: true, 200 * time.Millisecond: false} {
+		var monitor stallMonitor
+		now := time.Now()
+		monitor.recordIdleTime(now.Add(-time.Second), now, idleTime)
+		if hasStall := monitor.hasRecentStall(now); hasStall != expected {
+			t.Errorf("hasRecentStall = %t with idleTime %v of 1s, expected %t", hasStall, idleTime, expected)
+		}
+	}
+}
