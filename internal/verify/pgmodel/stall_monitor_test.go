@@ -13,8 +13,8 @@ func TestStallCoversOnlyItsDurationAndTheRecovery(t *testing.T) {
 			monitor.startProbe(startedAt.Add(elapsed))
 		}
 	}
-	for milliseconds, expected := range map[time.Duration]bool{1900: false, 2500: true, 6900: true, 7100: false, 10_050: false, 10_200: true} {
-		if hasStall := monitor.hasRecentStall(startedAt.Add(milliseconds * time.Millisecond)); hasStall != expected {
+	for milliseconds, expected := range map[int]bool{1900: false, 2500: true, 6900: true, 7100: false, 10_050: false, 10_200: true} {
+		if hasStall := monitor.hasRecentStall(startedAt.Add(time.Duration(milliseconds) * time.Millisecond)); hasStall != expected {
 			t.Errorf("hasRecentStall = %t after %d ms, expected %t", hasStall, milliseconds, expected)
 		}
 	}
