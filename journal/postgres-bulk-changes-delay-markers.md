@@ -6,7 +6,9 @@
 
 **Cause.** One WAL sender sends all mapped tables, and a marker follows whatever precedes it in the WAL. The origin has no other evidence about the other tables.
 
-**Attempt.** A stream of `pg_recvlogical` with a message every 50 ms measured what a slot for each table would gain. PostgreSQL 18 ran on three cores of a heavily loaded machine, once for each figure.
+**Status.** A fix exists, a slot for each table. It is unbuilt: it neither failed nor is impossible.
+
+**Measurement.** A stream of `pg_recvlogical` with a message every 50 ms measured what a slot for each table would gain. PostgreSQL 18 ran on three cores of a heavily loaded machine, once for each figure.
 
 | Statement | Longest delay, with the table in the publication | Without it |
 | --- | --- | --- |

@@ -26,7 +26,14 @@ func openLineageStore(store *rowstore.Store) (_ *lineageStore, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the record of PostgreSQL's timelines: %w", err)
 	}
-	return s, nil
+	isOutdated, err := store.HasStateOfEarlierRelease()
+	if err == nil && isOutdated {
+		// That release has recorded no server, so the next session is an upgrade again.
+		err = s.applyChange(func(l *lineage) {
+			l.followed, l.forkedAt, l.surveyed = serverIdentity{}, serverIdentity{}, serverIdentity{}
+		})
+	}
+	return s, err
 }
 
 // runTransaction returns the result of access once any change that it made is durable.

@@ -315,3 +315,17 @@ func TestSwitchoverWithASynchronizedSlotIsNoGap(t *testing.T) {
 	f.expectValue("price:{1}", "7.00")
 	f.expectCached("price:{2}")
 }
+
+func TestVisibleCommitIsAppliedWithoutAMarker(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	makeVisible := f.commitInvisibly("UPDATE products SET price = 10 WHERE id = 1")
+	f.awaitMarkers()
+	defer f.pauseBackend("state = 'idle' AND query LIKE '%''marker%'")()
+	index := f.getCommittedIndex()
+	makeVisible()
+	f.waitUntil("the commit has a record", func() bool { return f.getCommittedIndex() > index })
+	if failure := f.backend.failure.Load(); failure != nil {
+		t.Fatalf("the session ended with %v, expected it to apply the commit", *failure)
+	}
+}

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -81,12 +82,24 @@ func (s *Store) CommitNoOp() ([]origin.Batch, error) {
 // LoadState returns the last state that a commit carried, or nil.
 func (s *Store) LoadState() ([]byte, error) { return readValue(s.pebble, stateKey) }
 
+// HasStateOfEarlierRelease reports whether a release without stateDigestKey committed the last state, also after a rollback to it.
+func (s *Store) HasStateOfEarlierRelease() (bool, error) {
+	state, stateErr := s.LoadState()
+	digest, err := readValue(s.pebble, stateDigestKey)
+	return state != nil && !bytes.Equal(digest, computeDigest(state)), errors.Join(stateErr, err)
+}
+
+func computeDigest(state []byte) []byte {
+	digest := sha256.Sum256(state)
+	return digest[:]
+}
+
 func (s *Store) commitRecords(batch *pebble.Batch, outboxBatches []origin.Batch, state []byte, err error) ([]origin.Batch, error) {
 	s.isCommitting.Store(true)
 	defer s.isCommitting.Store(false)
 	err = errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil), addOutboxBatches(batch, outboxBatches))
 	if state != nil {
-		err = errors.Join(err, batch.Set(stateKey, state, nil))
+		err = errors.Join(err, batch.Set(stateKey, state, nil), batch.Set(stateDigestKey, computeDigest(state), nil))
 	}
 	return outboxBatches, s.commitBatch(batch, pebble.Sync, err)
 }

@@ -22,6 +22,7 @@ import (
 //	"r" + slot + key         a written key's row: kind, index as a varint, value
 //	"s"                      the server's settings
 //	"t"                      the state that the last commit carried
+//	"u"                      the SHA-256 of that state, which earlier releases do not update
 //
 // Fixed-width integers are big-endian, so a partition's rows are one key range.
 const formatVersion = 1
@@ -38,6 +39,7 @@ var (
 	hasChecksumsKey = []byte("c")
 	descriptorKey   = []byte("d")
 	stateKey        = []byte("t")
+	stateDigestKey  = []byte("u")
 	// committedKey marks the last commit.
 	committedKey = []byte("mcommitted")
 	// trimPointKey marks the sequenced index that the outbox starts after.
