@@ -71,6 +71,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [new-user-trial.md](new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](audit.md) | Independent reviews of the promises |
 | [postgres-audit.md](postgres-audit.md) | Outside checks of the PostgreSQL origin, and the faults that they found |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | Reads, writes and a region's restart, before and after the fixes below |
 
 ## Bugs
 

@@ -1,0 +1,19 @@
+# What the fixes cost
+
+The release 1b1f8b8 and c87de26 ran in turn, three times each, alone on 32 AMD EPYC cores.
+
+```sh
+lodestar verify --scenario region-wipe
+go run ./bench postgres --repeats 1 --postgres-items 300000 --postgres-only Through
+go run ./bench reads --repeats 3 --items 1000000 --no-reads-peers --reads-write-rate 0 --reads-core-counts 1 --reads-only depth
+```
+
+| Figure | 1b1f8b8 | c87de26 |
+| --- | --- | --- |
+| `region-wipe` | Passes three times | Passes three times |
+| Writes to PostgreSQL per second | 11,811, 10,475, 12,679 | 5,264, 5,256, 5,416 |
+| The origin's CPU time per write, µs | 74.7, 76.7, 67.7 | 109, 108, 109 |
+| Pipelined `GET` on one core, Zipf, M keys/s | 1.75, 1.66, 1.89 | 1.77, 1.98, 1.75 |
+| The same, uniform | 1.66, 1.58, 1.78 | 1.75, 1.84, 1.73 |
+
+Writes to PostgreSQL lost 55% of their rate. Each write group now checks its table's definition and its own effect; no run separated those costs. Reads are within the spread of the runs.
