@@ -52,6 +52,8 @@ type applier struct {
 	tasks chan func() error
 	// isScanned is set unless a key was deleted since the last pass of pruning began.
 	isScanned bool
+	// startedAfterPartialDiscard describes the state that the process loaded.
+	startedAfterPartialDiscard bool
 
 	// isUpgrade is set if the current session found a position, but no server that the origin has followed.
 	isUpgrade bool
@@ -85,7 +87,7 @@ func newApplier(b *backend) (*applier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the position in PostgreSQL's WAL: %w", err)
 	}
-	a.savedCursor = a.state.cursor
+	a.savedCursor, a.startedAfterPartialDiscard = a.state.cursor, a.state.isLastDiscardPartial()
 	b.permits.usedCount, a.state.usedPermitCount = a.state.usedPermitCount, allPermits
 	a.restoreTrackers(a.state.families)
 	return a, nil
@@ -133,7 +135,7 @@ func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 		return err
 	}
 	if a.isUpgrade {
-		if err := a.discardAfterUpgrade(); err != nil {
+		if err := a.discardAfterUpgrade(s); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,9 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -17,18 +19,19 @@ func (f *testFleet) stopOriginWithoutLineage() {
 }
 
 func TestUpgradeDiscardsOnlyFamiliesThatMayBeWrong(t *testing.T) {
-	const schema = `CREATE TYPE label AS ENUM ('a'); CREATE TABLE labelled (id int PRIMARY KEY, value label);
+	const schema = `CREATE TYPE label AS ENUM ('b'); CREATE TABLE labelled (id int PRIMARY KEY, value label);
 		CREATE TABLE plain (id int PRIMARY KEY, value text); CREATE TABLE truncated (LIKE plain INCLUDING ALL);
-		CREATE TABLE defaulted (id int PRIMARY KEY); ALTER TABLE defaulted ADD value text DEFAULT 'a'`
+		CREATE TABLE defaulted (id int PRIMARY KEY); ALTER TABLE defaulted ADD value text DEFAULT 'a';
+		CREATE TYPE kept AS ENUM ('a'); CREATE TABLE unaltered (id int PRIMARY KEY, value kept)`
 	var tables []config.PostgresTable
-	for _, name := range []string{"labelled", "plain", "truncated", "defaulted"} {
+	for _, name := range []string{"labelled", "plain", "truncated", "defaulted", "unaltered"} {
 		table := priceTable
 		table.Keys, table.Table, table.ValueColumn = name+":{*}", name, "value"
 		tables = append(tables, table)
 	}
 	f := startFleet(t, schema, tables...)
 	f.expectValue("truncated:{1}", absent)
-	f.execute("TRUNCATE truncated")
+	f.execute("TRUNCATE truncated; ALTER TYPE label RENAME VALUE 'b' TO 'a'")
 	versions := map[string]keyspace.Version{}
 	for _, table := range tables {
 		f.execute("INSERT INTO " + table.Table + " VALUES (1, 'a')")
@@ -39,7 +42,7 @@ func TestUpgradeDiscardsOnlyFamiliesThatMayBeWrong(t *testing.T) {
 		f.startOrigin()
 		for name, previous := range versions {
 			versions[name] = f.expectValue(name+":{1}", "a").Version
-			if expectsGap := isUpgrade && name != "plain"; (versions[name] > previous) != expectsGap {
+			if expectsGap := isUpgrade && name != "plain" && name != "unaltered"; (versions[name] > previous) != expectsGap {
 				t.Errorf("the version of %s went from %d to %d, expected a gap: %v", name, previous, versions[name], expectsGap)
 			}
 		}
@@ -63,4 +66,75 @@ func TestUpgradedOriginDoesNotReturnToAFormerPrimary(t *testing.T) {
 	})
 	f.requireNoError(errors.Join(f.server.Stop("immediate"), successor.Resume()))
 	f.expectValue("price:{1}", "7.00")
+}
+
+func TestUpgradeAfterAGapOfAllFamiliesDiscardsOnlyWithAStandby(t *testing.T) {
+	for name, expectedGapCount := range map[string]float64{"no standby_url": 0, "standby_url": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable, catalogTable)
+			f.expectValue("price:{1}", "1.00")
+			f.execute("TRUNCATE products")
+			f.expectValue("price:{1}", absent)
+			f.expectValue("catalog:{1}", absent)
+			f.stopOriginWithoutLineage()
+			if expectedGapCount > 0 {
+				f.config.StandbyURL = f.config.URL
+			}
+			f.startOrigin()
+			f.expectValue("price:{1}", absent)
+			f.expectGapCount(expectedGapCount)
+		})
+	}
+}
+
+func TestUpgradeDiscardsAnAlteredCompositeTypeAfterAGapOfAllFamilies(t *testing.T) {
+	f := startFleet(t, "CREATE TYPE amount AS (units int); CREATE TABLE products (id int PRIMARY KEY, price amount); INSERT INTO products VALUES (1, '(5)')", priceTable)
+	f.expectValue("price:{1}", "(5)")
+	f.execute("ALTER TYPE amount ADD ATTRIBUTE cents int")
+	f.expectValue("price:{1}", "(5,)")
+	f.stopOriginWithoutLineage()
+	f.startOrigin()
+	f.expectValue("price:{1}", "(5,)")
+	f.expectGapCount(1)
+}
+
+func TestUpgradeDiscardsUnderALoginTrigger(t *testing.T) {
+	f := newFleetAtLeast(t, 17, productsSchema+`;
+		CREATE FUNCTION set_formats() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN SET datestyle = German; END$$;
+		CREATE EVENT TRIGGER set_formats ON login EXECUTE FUNCTION set_formats()`)
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	f.stopOriginWithoutLineage()
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.expectGapCount(1)
+}
+
+func TestUpgradeRemovesAWrongValueWithoutWaitingForWriters(t *testing.T) {
+	otherTable := priceTable
+	otherTable.Keys, otherTable.Table = "other:{*}", "others"
+	f := startFleet(t, productsSchema+"; CREATE TABLE others (LIKE products INCLUDING ALL)", priceTable, otherTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("TRUNCATE products")
+	f.expectValue("price:{1}", absent)
+	f.stopOrigin()
+	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
+		_, err := store.Commit([]origin.Write{{Key: []byte("price:{1}"), Value: []byte("wrong")}}, rowstore.CommitOptions{})
+		return err
+	}))
+	f.startOrigin()
+	f.expectValue("price:{1}", "wrong")
+
+	writer := f.connect()
+	f.executeOn(writer, "BEGIN; INSERT INTO products VALUES (2, 2)")
+	f.stopOriginWithoutLineage()
+	f.execute("INSERT INTO products VALUES (3, 3)")
+	f.startOrigin()
+	f.expectValue("other:{1}", absent)
+	f.requireNoError(f.backend.getViews().checkReadable())
+	f.expectValue("price:{1}", absent)
+	f.expectValue("price:{2}", absent)
+	f.expectValue("price:{3}", "3.00")
+	f.write("price:{4}", "4", frontend.StatusOK)
+	f.executeOn(writer, "COMMIT")
+	f.expectValue("price:{2}", "2.00")
 }

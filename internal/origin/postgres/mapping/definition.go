@@ -105,7 +105,12 @@ func (d *Definition) Continues(earlier *Definition) bool {
 
 // MayHaveAlteredType reports whether a field's enum or composite type may have another text than at earlier.
 func (f *Family) MayHaveAlteredType(earlier *Definition) bool {
-	return !f.Definition.hasContentOf(earlier) && slices.ContainsFunc(f.ListTypes(), func(t *Type) bool { return t.isEnum() || t.Output == "record_out" })
+	return !f.Definition.hasContentOf(earlier) && f.HasAlterableType()
+}
+
+// HasAlterableType reports whether a field uses an enum or a composite type.
+func (f *Family) HasAlterableType() bool {
+	return slices.ContainsFunc(f.ListTypes(), func(t *Type) bool { return t.isEnum() || t.Output == "record_out" })
 }
 
 // IsPublishedLike reports whether no existing table can have joined the family's publication since earlier.
