@@ -194,6 +194,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [repeated-changes-evict-at-restart.md](repeated-changes-evict-at-restart.md) | Repeated writes of one key caused evictions at a restart |
 | [repeated-queries-share-one-permit.md](repeated-queries-share-one-permit.md) | One permit paid for three queries |
 | [replace-log-without-leader.md](replace-log-without-leader.md) | `replace-log` waited for a leader that only it could bring back |
+| [restored-primary-refused-after-create-log.md](restored-primary-refused-after-create-log.md) | After `create-log`, a restored primary was refused as a former one |
 | [retry-after-with-unused-budget.md](retry-after-with-unused-budget.md) | A long retry-after blamed an unused budget |
 | [router-reused-address.md](router-reused-address.md) | The router took any process at a node's address for it |
 | [rpc-buffer-pool.md](rpc-buffer-pool.md) | The RPC buffer pool grew without bound |

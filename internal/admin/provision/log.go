@@ -36,6 +36,9 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 		if err != nil {
 			return keyspace.Offset{}, fmt.Errorf("find PostgreSQL's primary: %w", err)
 		}
+		if err := survey.LoadAnchor(vfs.Default, originDirectory, fleet.GetShard()); err != nil {
+			return keyspace.Offset{}, fmt.Errorf("read the position of the origin in %s, which must be stopped: %w", originDirectory, err)
+		}
 		if err := renumberOrigin(ctx, database, fleet.GetShard(), originDirectory, time.Now()); err != nil {
 			return keyspace.Offset{}, err
 		}

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -41,7 +42,9 @@ type lineage struct {
 	// forkedAt, unless zero, is the last server to which the origin may have moved from one of them.
 	forkedAt serverIdentity
 	// surveyed, unless zero, is the primary that create-log found while every host replied.
-	surveyed         serverIdentity
+	surveyed serverIdentity
+	// formerAnchor, unless zero, is that of the cursor that create-log deleted.
+	formerAnchor     position
 	followedEndpoint string
 }
 
@@ -75,6 +78,7 @@ func (l *lineage) Code(c *wire.Codec) {
 	codeTimelineFloor(c, &l.leftTimeline)
 	wire.Bool(c, &l.isIncomplete)
 	codeServerIdentity(c, &l.surveyed)
+	codePosition(c, &l.formerAnchor)
 }
 
 func codeTimelineFloor(c *wire.Codec, floor *timelineFloor) {
@@ -124,7 +128,8 @@ func (l *lineage) recordFollowed(server *probeResult, markerLSN pglogrepl.LSN) {
 	if l.isOtherRun(server) && l.followedEndpoint != server.endpoint.String() {
 		l.recordFork(server, markerLSN)
 	}
-	l.followed, l.followedEndpoint, l.surveyed = server.serverIdentity, server.endpoint.String(), serverIdentity{}
+	l.followed, l.followedEndpoint = server.serverIdentity, server.endpoint.String()
+	l.surveyed, l.formerAnchor = serverIdentity{}, position{}
 }
 
 // isOtherRun reports whether server is a restart or a copy of the followed one.
@@ -153,6 +158,7 @@ func (l *lineage) recordUnknownForks(systemID int64, timeline uint32) {
 // recordSurvey is called by create-log, for a lineage that may be empty or an old copy.
 func (l *lineage) recordSurvey(survey *Survey) {
 	l.recordTimelines(survey.results...)
+	l.formerAnchor = cmp.Or(survey.anchor, l.formerAnchor)
 	if l.followed != survey.primary {
 		l.recordUnknownForks(survey.primary.SystemID, survey.primary.Timeline)
 		// The origin may have left the runs that an old copy names, and used its token.
@@ -167,6 +173,15 @@ func (l *lineage) mayHaveLeft(server serverIdentity, slotLSN *pglogrepl.LSN) boo
 		return false
 	}
 	return *slotLSN <= l.leftLSN || l.isIncomplete && server != l.surveyed
+}
+
+// findRequiredAnchor returns the transaction that server must repeat in place of a confirmation, or zero. Only the surveyed
+// primary qualifies, because a former primary can have the anchor of an old copy of the origin's directory.
+func (l *lineage) findRequiredAnchor(server serverIdentity, slotLSN *pglogrepl.LSN) position {
+	if server != l.surveyed || !l.mayHaveLeft(server, slotLSN) {
+		return position{}
+	}
+	return l.formerAnchor
 }
 
 // recordStream precedes a stream from cursorLSN, which can advance a former primary's slot that far before it shows the discontinuity.

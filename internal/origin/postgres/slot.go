@@ -50,6 +50,9 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	if err := a.recordUpgrade(); err != nil {
 		return 0, err
 	}
+	if err := a.restoreCursor(&facts); err != nil {
+		return 0, err
+	}
 	cause := facts.findDiscontinuity(&a.savedCursor)
 	if cause == "" {
 		err := s.lineage.applyChange(func(l *lineage) { l.recordStream(&s.server, a.slotLSN, a.savedCursor.anchor.commitLSN) })
@@ -73,6 +76,17 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		}
 	}
 	return facts.FlushedLSN, nil
+}
+
+// restoreCursor resumes at the anchor from before create-log, if only a stream can tell the server from a former primary.
+// create-log deleted the families' state too, so each of them still has a gap.
+func (a *applier) restoreCursor(facts *slotFacts) error {
+	return a.lineage.applyChange(func(l *lineage) {
+		former := cursor{anchor: l.findRequiredAnchor(a.server.serverIdentity, a.slotLSN)}
+		if a.savedCursor.anchor == (position{}) && facts.findDiscontinuity(&former) == "" {
+			a.state.cursor, a.savedCursor = former, former
+		}
+	})
 }
 
 // DropSlot drops the origin's replication slot, if it exists. The origin creates another at its next start, after a gap.

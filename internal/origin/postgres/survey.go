@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/rowstore"
 )
@@ -18,6 +19,8 @@ import (
 type Survey struct {
 	results []probeResult
 	primary serverIdentity
+	// anchor is zero unless LoadAnchor found one.
+	anchor position
 }
 
 // SurveyServers fails unless every host replies, because a silent one may have succeeded the others.
@@ -58,6 +61,23 @@ func checkHostsReplied(results []probeResult) (err error) {
 		if otherErr, hasOther := failures[other]; !hasOther || otherErr != nil {
 			err = errors.Join(err, result.err)
 		}
+	}
+	return err
+}
+
+// LoadAnchor reads the position of the stopped origin of shard in directory, before rowstore.Renumber deletes it.
+// A lost directory or an undecodable state has none, and create-log replaces both.
+func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) error {
+	err := rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
+		var saved state
+		encoded, err := store.LoadState()
+		if err == nil && wire.Decode(encoded, &saved) == nil {
+			s.anchor = saved.cursor.anchor
+		}
+		return err
+	})
+	if errors.Is(err, rowstore.ErrNoDatabase) {
+		return nil
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 func TestSurveyReplacesALostLineage(t *testing.T) {
@@ -112,5 +113,76 @@ func TestLineageOfFormatVersion2IsRead(t *testing.T) {
 	encoded, err := os.ReadFile("testdata/lineage-v2.bin")
 	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
+	}
+}
+
+func TestLineageOfFormatVersion3IsRead(t *testing.T) {
+	expected := lineage{
+		followed: serverIdentity{7, 3, 9}, floors: []timelineFloor{{7, 3}}, token: "abc", forkedAt: serverIdentity{7, 3, 8}, leftLSN: 100,
+		followedEndpoint: "a:1", leftTimeline: timelineFloor{7, 2}, isIncomplete: true, surveyed: serverIdentity{7, 3, 10}, formerAnchor: position{50, 60},
+	}
+	var decoded lineage
+	encoded, err := os.ReadFile("testdata/lineage-v3.bin")
+	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
+	}
+}
+
+// Both servers have a slot below the LSN at which the origin left the former primary.
+func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
+	for name, isFormer := range map[string]bool{"restored primary": false, "former primary": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			backup, err := f.server.TakeBackup()
+			f.requireNoError(err)
+			restored, err := backup.StartCopy()
+			f.requireNoError(errors.Join(err, backup.Close()))
+			t.Cleanup(func() { _ = restored.Close() })
+			f.execute("CREATE TABLE unmapped AS SELECT generate_series(1, 100000); UPDATE products SET price = 5")
+			f.expectValue("price:{1}", "5.00")
+			f.stopOrigin()
+			f.requireNoError(f.server.Stop("fast"))
+			f.config.URL = restored.GetURL()
+			f.startOrigin()
+			f.expectValue("price:{1}", "1.00")
+
+			f.stopOrigin()
+			surveyed := restored
+			if isFormer {
+				surveyed = f.server
+			}
+			f.requireNoError(errors.Join(restored.Stop("fast"), surveyed.Resume()))
+			f.config.URL = surveyed.GetURL()
+			f.executeAt(surveyed, "UPDATE products SET price = 7")
+			for range 2 { // The second run finds no state.
+				survey, err := SurveyServers(t.Context(), f.config)
+				f.requireNoError(err)
+				f.requireNoError(errors.Join(survey.LoadAnchor(f.disk, "/origin", 0), rowstore.Renumber(f.disk, "/origin", 0, 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+			}
+			f.startOrigin()
+			f.waitUntil("the origin follows or refuses the server", func() bool {
+				err = f.backend.CheckAvailable()
+				return err == nil || errors.Is(err, errSuperseded)
+			})
+			if (err != nil) != isFormer {
+				t.Fatalf("CheckAvailable = %v, expected a refusal: %v", err, isFormer)
+			}
+			if isFormer {
+				f.execute(findConfirmationStatement(err))
+			}
+			f.expectValue("price:{1}", "7.00")
+			f.expectGapCount(1)
+		})
+	}
+}
+
+func TestOnlyTheSurveyedPrimaryMayRepeatTheFormerAnchor(t *testing.T) {
+	known, survey := lineage{leftLSN: 500}, &Survey{primary: serverIdentity{1, 1, 1}, anchor: position{400, 9}}
+	known.recordSurvey(survey)
+	for server, expected := range map[serverIdentity]position{survey.primary: survey.anchor, {1, 1, 2}: {}} {
+		if anchor := known.findRequiredAnchor(server, new(pglogrepl.LSN(300))); anchor != expected {
+			t.Errorf("findRequiredAnchor(%v) = %v, expected %v", server, anchor, expected)
+		}
 	}
 }
