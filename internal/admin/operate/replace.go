@@ -129,6 +129,10 @@ func (o *Operator) waitForVoter(ctx context.Context, member status.Member) error
 		if replica.State == status.StateReady {
 			return "", nil
 		}
+		// A replica loses the announcement when it restarts. The next poll retries a failed call.
+		_ = runConcurrently(o.listReplicas(member.Shard), func(recipient status.Member) error {
+			return o.Client.CallMember(ctx, http.MethodPost, recipient, status.LogReplicasPath, nil, new([]string))
+		})
 		leader, err := o.findLeader(ctx, member.Shard)
 		switch {
 		case replica.Log == nil:

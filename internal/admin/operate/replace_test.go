@@ -1,8 +1,15 @@
 package operate
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/lodestar/internal/admin/progress"
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -18,5 +25,33 @@ func TestReplacementWaitsForReadinessOnlyUnderLeader(t *testing.T) {
 		if err != nil || (waitReason != "") != test.expectsWait {
 			t.Errorf("%+v: waitReason = %q, err = %v", test, waitReason, err)
 		}
+	}
+}
+
+func TestReplacementRepeatsAnnouncementToRestartedReplica(t *testing.T) {
+	addresses := []string{"host-0:1", "host-1:1", "host-2:1"}
+	operator := &Operator{Progress: progress.NewReporter(io.Discard), Client: &status.Client{HTTP: http.DefaultClient}, RPCAddresses: map[string]string{}}
+	announcementCounts := make([]atomic.Int32, len(addresses))
+	for index, address := range addresses {
+		name := fmt.Sprintf("log-%d", index)
+		httpAddress := startMockProcess(t, func() status.Process {
+			process := status.NewProcess(pki.RoleLog, nil, false)
+			process.Name, process.Log = name, &status.Log{IsVoter: true}
+			// log-0 loses the first announcement in a restart.
+			if index == 2 && announcementCounts[0].Load() < 2 {
+				process.State = status.StateNotReady
+			}
+			return process
+		}, func(writer http.ResponseWriter, _ *http.Request) {
+			announcementCounts[index].Add(1)
+			status.WriteJSON(writer, addresses)
+		})
+		operator.RPCAddresses[name] = address
+		operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: name, Role: pki.RoleLog, HTTPAddr: httpAddress})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := operator.ReplaceLogReplica(ctx, "log-2"); err != nil {
+		t.Fatal(err)
 	}
 }
