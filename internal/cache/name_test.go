@@ -261,3 +261,26 @@ func TestNodeThatNeverHadItsNameWaitsForIt(t *testing.T) {
 	f.setRPCAddress("r0-0")
 	f.waitUntil(5*time.Second, "the node is ready", node.IsReady)
 }
+
+func TestRestartedNodeWaitsOnlyForUnexpiredShortLease(t *testing.T) {
+	const handoverEpoch = 2
+	f := startFleetWithProduct(t, 1)
+	publishExpiry := func(epoch uint64) {
+		f.setRPCAddress("r0-0")
+		f.backend.placement.FormerHolders = []placement.FormerHolder{{Name: "r0-0", RPCAddr: "former:1", Epoch: handoverEpoch}}
+		f.backend.placement.ShortLeaseExpiredEpoch = epoch
+		f.run(time.Second)
+	}
+	restartNode := func() *testNode {
+		f.nodes["r0-0"].process.Kill()
+		node := f.startNode("r0-0", vfs.NewMem())
+		f.run(time.Second)
+		return node
+	}
+	publishExpiry(handoverEpoch - 1)
+	node := restartNode()
+	node.get(catalogKey).expectStatus(frontend.StatusRefused)
+	publishExpiry(handoverEpoch)
+	node.get(catalogKey).expectValue(1, false)
+	restartNode().get(catalogKey).expectValue(1, false)
+}

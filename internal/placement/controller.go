@@ -59,7 +59,9 @@ type Controller struct {
 	regions []*regionState // sorted by name
 
 	formerHolders []*formerHolder
-	longestLease  time.Duration
+	// shortLeaseExpiredEpoch is Map.ShortLeaseExpiredEpoch.
+	shortLeaseExpiredEpoch uint64
+	longestLease           time.Duration
 	// departedAliveEpoch is at or past the last map that listed as alive an address which no member has any more.
 	departedAliveEpoch uint64
 
@@ -120,6 +122,7 @@ func NewController(options ControllerOptions, committed *Map, now clock.Instant)
 
 func (c *Controller) restoreMap(committed *Map, now clock.Instant) {
 	c.longestLease = committed.LongestLease
+	c.shortLeaseExpiredEpoch = committed.ShortLeaseExpiredEpoch
 	c.epoch, c.options.PartitionCount = committed.Epoch, committed.PartitionCount
 	members := make([]*member, len(committed.Nodes))
 	for index, node := range committed.Nodes {
@@ -327,6 +330,7 @@ func (c *Controller) buildMap() *Map {
 	for _, holder := range c.formerHolders {
 		built.FormerHolders = append(built.FormerHolders, holder.FormerHolder)
 	}
+	built.ShortLeaseExpiredEpoch = c.shortLeaseExpiredEpoch
 	c.recordUnwitnessedNodes(built)
 	return built
 }

@@ -45,6 +45,8 @@ type Map struct {
 	Regions []Region
 	// FormerHolders lists the addresses that may still answer under a name that they have lost.
 	FormerHolders []FormerHolder
+	// ShortLeaseExpiredEpoch means that NameLease has expired for each former holder whose Epoch is at most this.
+	ShortLeaseExpiredEpoch uint64
 	// LongestLease bounds every name lease that the log has granted, and never falls. An earlier release leaves it 0.
 	LongestLease time.Duration
 	// AddedNodes names the nodes that have recently enlarged their region, for the next controller.

@@ -91,6 +91,10 @@ func (c *Controller) HandleCommit(now clock.Instant, epoch uint64) {
 		if holder.committedAt == clock.Never {
 			holder.committedAt = now
 		}
+		// The process that restarts under a moved name cannot know how long ago the name moved.
+		if holder.Epoch > c.shortLeaseExpiredEpoch && c.members[holder.Name] != nil && now.Sub(holder.committedAt) > AddClockDrift(NameLease+FormerHolderMargin) {
+			c.shortLeaseExpiredEpoch, c.hasChanges = holder.Epoch, true
+		}
 		lease := c.longestLease
 		if holder.hasShortLease {
 			lease = NameLease

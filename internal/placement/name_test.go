@@ -169,3 +169,29 @@ func TestNoLeaseExceedsMaxLease(t *testing.T) {
 		t.Fatalf("LongestLease = %v, expected %v", f.current.LongestLease, MaxLease)
 	}
 }
+
+func TestMapReportsExpiryOfShortLease(t *testing.T) {
+	f := startTestFleet(t, 4)
+	node := f.nodes[1]
+	for _, address := range []string{"127.0.0.1:1", "127.0.0.1:2"} {
+		node.isStopped = true
+		f.run(2 * time.Second)
+		node.RPCAddr, node.isStopped = address, false
+		f.run(NameLease + FormerHolderMargin)
+		handoverEpoch := f.current.FindHandover(node.Member)
+		if actual := f.current.ShortLeaseExpiredEpoch; actual >= handoverEpoch {
+			t.Fatalf("ShortLeaseExpiredEpoch = %d within the lease, expected below %d", actual, handoverEpoch)
+		}
+		f.run(3 * time.Second)
+		f.changeLeader()
+		f.addNodes("r0", 1)
+		f.run(time.Second)
+		var decoded Map
+		if err := wire.Decode(wire.Append(nil, f.current), &decoded); err != nil || decoded.ShortLeaseExpiredEpoch != handoverEpoch {
+			t.Fatalf("ShortLeaseExpiredEpoch = %d and err = %v under the next leader, expected %d", decoded.ShortLeaseExpiredEpoch, err, handoverEpoch)
+		}
+		if elements := decoded.OmitTrailer().listTrailerElements(); len(elements) > 0 {
+			t.Fatalf("a client's map has the trailer %+v, expected none", elements)
+		}
+	}
+}

@@ -100,12 +100,15 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 	epoch := next.FindHandover(own)
 	isQualified := epoch != 0 || next.HasUnknownHolders()
 	switch {
-	case epoch > l.handoverEpoch:
+	case epoch > max(l.handoverEpoch, next.ShortLeaseExpiredEpoch):
 		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended")
 		l.exclusiveAt.Store(int64(now.Add(placement.AddClockDrift(placement.NameLease))))
-	case epoch == 0 && (l.handoverEpoch != 0 || l.isQualified.Load() && !isQualified || !l.IsHeld() && !hasKeptName):
+	case epoch > l.handoverEpoch, epoch == 0 && (l.handoverEpoch != 0 || l.isQualified.Load() && !isQualified || !l.IsHeld() && !hasKeptName):
 		// Without a lease, the maps that the node has missed may hold a whole handover.
 		l.exclusiveAt.Store(int64(now.Add(-placement.FormerHolderMargin)))
+	}
+	if epoch != 0 && epoch <= next.ShortLeaseExpiredEpoch {
+		l.exclusiveAt.Store(int64(min(l.GetExclusiveAt(), now.Add(-placement.FormerHolderMargin))))
 	}
 	l.handoverEpoch, l.longestLease = epoch, next.LongestLease
 	if l.isQualified.Swap(isQualified) != isQualified {
