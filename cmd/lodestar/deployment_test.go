@@ -25,10 +25,7 @@ server = { region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }
 simulated.items = 100
 [log]
 replicas = [
-  { region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d },
-  { region = "eu", host = "127.0.0.1", http_port = %d, rpc_port = %d },
-  { region = "ap", host = "127.0.0.1", http_port = %d, rpc_port = %d },
-]
+%s]
 [admission]
 servers = [{ region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }]
 [cache]
@@ -59,17 +56,24 @@ type deployment struct {
 // newDeployment runs init, and prepares the machines without starting them.
 func newDeployment(t *testing.T) *deployment {
 	t.Helper()
-	const serverPortCount, nodePortCount = 10, 3
+	return newDeploymentWithReplicas(t, "us", "eu", "ap")
+}
+
+// newDeploymentWithReplicas is newDeployment with one log replica for each element of replicaRegions.
+func newDeploymentWithReplicas(t *testing.T, replicaRegions ...string) *deployment {
+	t.Helper()
+	const nodePortCount = 3
+	serverPortCount := 4 + 2*len(replicaRegions)
 	d := &deployment{t: t, directory: t.TempDir()}
 	ports, release, err := localcluster.ReservePorts(serverPortCount+3*nodePortCount, d.directory)
 	requireSuccess(t, err)
 	t.Cleanup(release)
-	var serverPorts []any
-	for _, port := range ports[:serverPortCount] {
-		serverPorts = append(serverPorts, port)
+	var replicas []byte
+	for index, region := range replicaRegions {
+		replicas = fmt.Appendf(replicas, "  { region = %q, host = \"127.0.0.1\", http_port = %d, rpc_port = %d },\n", region, ports[4+2*index], ports[5+2*index])
 	}
 	path := filepath.Join(d.directory, config.FileName)
-	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, deploymentTemplate, serverPorts...), 0o600))
+	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, deploymentTemplate, ports[0], ports[1], replicas, ports[2], ports[3]), 0o600))
 	d.run("init")
 	d.fleet, err = config.Load(path)
 	requireSuccess(t, err)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
@@ -19,19 +17,6 @@ func TestLogSurvivesRestartWhileOneReplicaIsDown(t *testing.T) {
 	var symptom error
 	if !c.RunUntil(30*time.Second, func() bool { return c.origin.committed == c.origin.written }) {
 		symptom = errors.New("2 of 3 replicas run with intact disks, and committed nothing in 30 s")
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
-func TestLogOfTwoReplicasSurvivesOneLostDisk(t *testing.T) {
-	c := newCluster(t, 1, 2, nil)
-	c.startAll()
-	c.origin = c.startOrigin()
-	c.publishRecords(10)
-	c.restartReplica(1, vfs.NewCrashableMem())
-	var symptom error
-	if !c.RunUntil(30*time.Second, c.areAllReady) {
-		symptom = errors.New("the replica with the empty disk did not rejoin in 30 s")
 	}
 	knownissue.ExpectFailure(t, symptom)
 }

@@ -40,6 +40,8 @@ type testCluster struct {
 	origin       *testOrigin
 	// isDuplicating puts a duplicator before each replica that starts.
 	isDuplicating bool
+	// isReplaceLogRunning repeats the announcement of replace-log to each replica that starts.
+	isReplaceLogRunning bool
 }
 
 // duplicator delivers one in five Raft messages a second time, up to 3 s later.
@@ -118,6 +120,9 @@ func (c *testCluster) startReplica(rank int) {
 		server.process.Listen(server.Replica)
 		if c.isDuplicating {
 			server.process.Listen(duplicator{server.Replica})
+		}
+		if c.isReplaceLogRunning {
+			rpc.Repeat(server.process, 100*time.Millisecond, func() { requireNoError(c.t, server.SetLogReplicas(options.Replicas)) })
 		}
 	})
 }

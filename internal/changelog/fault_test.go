@@ -35,23 +35,33 @@ func runSeeds(t *testing.T, isDuplicating bool) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed, isDuplicating)
+			replicaCount := 3
+			if seed%6 >= 4 {
+				replicaCount = 5
+			}
+			runRandomFaults(t, seed, replicaCount, isDuplicating)
 		})
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64, isDuplicating bool) {
-	isTrimming, replicaCount := seed%2 == 1, 3
-	if seed%6 >= 4 {
-		replicaCount = 5
+func TestRandomFaultsWithTwoReplicas(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed, 2, seed%4 >= 2)
+		})
 	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64, replicaCount int, isDuplicating bool) {
+	isTrimming := seed%2 == 1
 	c := newCluster(t, seed, replicaCount, func(options *Options) {
 		options.RetentionBytes, options.TailBytes = 4<<20, 8<<10
 		if isTrimming {
 			options.Retention, options.RetentionBytes = 2*time.Second, 64<<10
 		}
 	})
-	c.isDuplicating = isDuplicating
+	c.isDuplicating, c.isReplaceLogRunning = isDuplicating, replicaCount == 2
 	c.GetDelay = func(from, to rpc.Address) time.Duration {
 		switch {
 		case from.Region == to.Region:

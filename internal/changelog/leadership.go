@@ -77,7 +77,7 @@ func (r *raftDriver) repairMembership() {
 		switch {
 		case current.ID == 0:
 			changeType = raftpb.ConfChangeAddLearnerNode
-		case current.ID != id:
+		case current.ID != id || !r.isInRaftConfig(id):
 			changeType, id = raftpb.ConfChangeRemoveNode, current.ID
 		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id):
 			changeType = raftpb.ConfChangeAddNode

@@ -65,6 +65,8 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case !r.recovery.isVerified() && r.findReplacedPeer() != nil:
 		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or start it on an empty directory and run lodestar replace-log", r.findReplacedPeer().status.HostPort)
+	case r.findBlockingPeer() != nil:
+		return errors.New("the other replica has lost its disk: run lodestar replace-log with its name")
 	case !r.recovery.isVerified():
 		return errors.New("waiting for a leader, or for every other replica with the same log.replicas")
 	case r.node.BasicStatus().Lead == raft.None:
@@ -158,10 +160,15 @@ func (r *raftDriver) submitProposals() {
 	}
 }
 
+// mayReadStaleIndex reports whether a ReadIndex must wait. Raft gives a sole voter its commit index at once,
+// even before it has committed an entry of its term. After a restart that index may be behind.
+// A log of two replicas has a sole voter while one rejoins.
+func (r *raftDriver) mayReadStaleIndex() bool {
+	return len(r.peers) <= 1 && r.storage.Applied.Term != r.node.BasicStatus().GetTerm()
+}
+
 func (r *raftDriver) requestReadIndex(round uint64) bool {
-	// Raft gives a sole voter its commit index at once, even before it has committed
-	// an entry of its term. After a restart that index may be behind.
-	if !r.recovery.isVerified() || len(r.peers) == 0 && r.storage.Applied.Term != r.storage.CurrentTerm {
+	if !r.recovery.isVerified() || r.mayReadStaleIndex() {
 		return false
 	}
 	// The run ID keeps a reply to an earlier run from confirming a round of this one.

@@ -179,6 +179,10 @@ func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage
 		if !r.canVoteFor(message) {
 			return nil
 		}
+	case raftpb.MsgReadIndex:
+		if r.mayReadStaleIndex() {
+			return nil
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.recovery.isCaughtUp() {
 			return nil

@@ -240,3 +240,17 @@ func TestPromotionInLastEntrySurvivesRestart(t *testing.T) {
 	c.waitUntilReady()
 	c.checkAllRecords()
 }
+
+func TestLogOfFiveReplicasSurvivesRestartsWhileOneIsDown(t *testing.T) {
+	c := newCluster(t, 1, 5, nil)
+	c.startAll()
+	c.origin = c.startOrigin()
+	c.publishRecords(10)
+	c.killReplica(4)
+	for rank, server := range c.servers[:4] {
+		c.startConsumer(rank).startFollowing()
+		c.restartReplica(rank, nil)
+		c.publishRecords(10)
+		c.waitUntil("the restarted replica is ready", 5*time.Second, func() bool { return server.CheckReady() == nil })
+	}
+}

@@ -26,6 +26,7 @@ func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 		p.controlLink.SetAddress(addresses[p.rank])
 		p.entryLink.SetAddress(addresses[p.rank])
 	}
+	r.excludeLostPeer()
 	return nil
 }
 

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/lodestar/internal/security/pki"
+)
+
+// startDeploymentWithReplicas returns a running fleet, its log replicas and a token that may write.
+func startDeploymentWithReplicas(t *testing.T, replicaRegions ...string) (d *deployment, replicas []*machine, token string) {
+	t.Helper()
+	acquireFleetSlot(t)
+	d = newDeploymentWithReplicas(t, replicaRegions...)
+	token = d.addCredential("app", "write")
+	d.distributeSecrets()
+	d.startMachines(d.machines...)
+	for _, m := range d.machines {
+		if m.Role == pki.RoleLog {
+			replicas = append(replicas, m)
+		}
+	}
+	return d, replicas, token
+}
+
+func (d *deployment) killMachine(m *machine) {
+	d.t.Helper()
+	requireSuccess(d.t, m.child.command.Process.Kill())
+	waitUntil(d.t, m.Name+" exits", m.child.hasExited)
+}
+
+// expectReplicatedWrite creates key in one region, after another region has cached its absence.
+func (d *deployment) expectReplicatedWrite(key, token string) {
+	d.t.Helper()
+	nodes := d.listCacheNodes()
+	d.waitForStatus(nodes[1], "GET /v1/keys/"+key+"?strict=true", token, http.StatusNotFound)
+	d.waitForStatus(nodes[0], "PUT /v1/keys/"+key, token, http.StatusOK)
+	d.waitForStatus(nodes[1], "GET /v1/keys/"+key+"?strict=true", token, http.StatusOK)
+}
+
+func TestFleetWithFiveLogReplicasSurvivesRestartsWhileOneIsDown(t *testing.T) {
+	d, replicas, token := startDeploymentWithReplicas(t, "us", "eu", "ap", "us", "eu")
+	d.killMachine(replicas[4])
+	for index, replica := range replicas[:4] {
+		d.killMachine(replica)
+		d.startMachines(replica)
+		d.expectReplicatedWrite(fmt.Sprintf("reviews:%d", index), token)
+	}
+}
+
+func TestReplaceLogRestoresEitherOfTwoLogReplicas(t *testing.T) {
+	d, replicas, token := startDeploymentWithReplicas(t, "us", "eu")
+	for index, replica := range replicas {
+		d.killMachine(replica)
+		requireSuccess(t, os.RemoveAll(filepath.Join(replica.directory, "data", replica.Name)))
+		replica.child = startLodestar(t, replica.arguments...)
+		d.run("replace-log", replica.Name, "--reply-timeout", "20s")
+		d.expectReplicatedWrite(fmt.Sprintf("reviews:%d", index), token)
+	}
+}
