@@ -122,9 +122,12 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
+| [log-of-two-replicas.md](log-of-two-replicas.md) | A log of two replicas needed `create-log` after one lost disk |
 | [low-transfer-rate.md](low-transfer-rate.md) | A very low transfer rate copied one entry per round trip |
+| [moved-node-waited-at-each-restart.md](moved-node-waited-at-each-restart.md) | A node whose name had moved waited again at each restart |
 | [read-backlog-refuses-writes.md](read-backlog-refuses-writes.md) | A backlog of reads made the Go client refuse writes |
 | [release-name-beside-a-holder.md](release-name-beside-a-holder.md) | release-name succeeded beside a running holder |
+| [replace-log-announcement-lost.md](replace-log-announcement-lost.md) | The log stopped if its leader restarted during `replace-log` |
 | [tls-buffers-locked-out-clients.md](tls-buffers-locked-out-clients.md) | The TLS buffers of a busy pool locked out new clients |
 | [pipelined-write-overtaken.md](pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [mget-error-as-value.md](mget-error-as-value.md) | rueidis returned the text of a refusal as a value |

@@ -12,8 +12,7 @@ In a network namespace, all five roles refused `0.0.0.0`, `::`, an interface's a
 **A pause that the clock omits.** `TestPauseThatTheClockOmitsEndsTheProof`, an expected failure, gets a value that was replaced 5 s before. If a hypervisor stops all of a guest's clocks, the node's state after the pause
 equals that before it. Only a message could tell them apart, so the one fix is a round trip for each read, which is `STRICT`. A suspension is counted: in a time namespace that shifted only `CLOCK_BOOTTIME` by 1,000,000 s, `clock.Now` moved by as much.
 
-**A log of two replicas with one lost disk** does not recover (`TestLogOfTwoReplicasSurvivesOneLostDisk`, an expected failure). The empty replica needs a new member ID, and that change needs the vote of the lost member.
-Taking over the old ID instead would bypass the rule that keeps every larger log safe, for a size that tolerates no fault, and was not built. `create-log` recovers without losing a write.
+**A log of two replicas with one lost disk** did not recover. That was [fixed later](log-of-two-replicas.md).
 
 ## Not reproduced
 

@@ -18,5 +18,20 @@
 
 The second has one old disk, which the guarantees allow, and serving would prove a replaced price fresh. So A and B must wait in both, as long as B and C are a quorum.
 
-Removing a silent C from the voters would end that, and was rejected without being built: a loss of A just as C returns would then stop the log, which today it survives. The way out is to start C, or
+That proof needs a quorum that consists only of down replicas and one restarted replica. It covers no more than that:
+
+| Replicas | Down | Then | The log | Why |
+| --- | --- | --- | --- | --- |
+| 3 | 1 | One crashes | Waits | Undecidable from messages and data directories, as above. |
+| 3 | 1 | One stops cleanly | Waits | Unbuilt. The stop rules out the second history, unless the witness was replaced. Ruling that out needs the expiry, and so clocks. |
+| 3 | 1, for long | One restarts | Waits | Unbuilt. The leader could have removed the silent voter first. A loss of A just as C returns would then stop the log, which today it survives. |
+| 4 | 1 | Any restart | Waits | Unbuilt. Each quorum of three includes a running replica with a current disk, so hearing all but one would do. The rule asks for all. |
+| 5 | 1 | One at a time crashes or stops | Continues | The other three are a quorum, and their leader confirms it. |
+| 5 | 1 | Two or more restart at once | Waits | Unbuilt, as with four, if at most one disk may be old. Undecidable if two may. |
+| 5 | 2 | One crashes | Waits | Undecidable: those three are a quorum. |
+
+An independent model reviewer pointed out the case of five. `TestFleetWithFiveLogReplicasSurvivesRestartsWhileOneIsDown` shows it on real processes, and `TestLogOfFiveReplicasSurvivesRestartsWhileOneIsDown` in simulation.
+With regions 60 ms apart, a write and a `STRICT` read finished within 0.5 s of each of eight restarts. The other rows of four and five replicas follow from the rule, and were not run.
+
+With three, the way out is to start C, or
 [replace it](../docs/operations.md#replace-a-log-replica), by which the operator declares C's disk the lost one.
