@@ -4,9 +4,11 @@
 
 **Cause.** After a pause, writes were [refused for one request timeout](late-writes.md). The connection parsed this one later, once the reads had freed memory.
 
-**Fix.** A RESP or HTTP request carries the time since which its connection has had unexecuted input, and the guard judges that time instead of the present. Refusing every write that is more than a timeout behind its pipeline's start was rejected, because it would break bulk loads on a healthy node. The native protocol refuses instead of waiting for memory, so it has no such backlog while its client reads.
+**Fix.** A RESP or HTTP request carries the time since which its connection has had unexecuted input, and the guard judges that time instead of the present. Refusing every write that is more than a timeout behind its pipeline's start was rejected, because it would break bulk loads on a healthy node.
 
 **HTTP.** The first fix left it out, and an independent model tester showed a `PUT` behind four misses that overwrote a later write. An HTTP backlog ends if the socket was empty before a response's last write and nothing is buffered after it. A read whose deadline has passed finds the buffered input, also that of TLS. Checking the socket only after the response was rejected: a busy client's next request would often be there already.
+
+**Go client.** The native protocol was left out too, because it never waits for memory. But it reads no input while its client has unread replies. An independent model tester showed a `Set` behind 20 MB of replies, on a link of 5 MB/s, that overwrote a later write. It now tracks the same backlog, and `TestWriteBehindUnreadRepliesHasItsBacklogsStart` fails without that.
 
 **Tests.** `TestWriteBehindReadsHasTheirBacklogsStart`, for each protocol, and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
 

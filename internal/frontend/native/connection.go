@@ -48,6 +48,9 @@ type connection struct {
 	output                              output
 	// input is nil unless requests are partly received, or wait for the client to read.
 	input *input
+	// backlog has receivedBytes as its offset, which is at most one buffer past the executed input.
+	backlog       frontend.Backlog
+	receivedBytes int64
 
 	// wasFailover describes the latest request, and predicts those of the next socket read.
 	wasFailover bool
@@ -87,8 +90,12 @@ func (c *connection) ServeStream() {
 
 func (c *connection) serveTurn(now time.Time) {
 	err := c.advancePhase(now)
+	c.backlog.Advance(c.server.ReadClock(), c.receivedBytes, func() int { return inputBufferBytes + multiplex.CountUnreadBytes(c.stream.GetConn()) })
 	if err == nil && !c.isBlocked() {
 		err = c.serveInput(now)
+	}
+	if c.input == nil && !c.stream.HasInput() {
+		c.backlog.End()
 	}
 	if err == nil {
 		err = c.flushIfDue(now)

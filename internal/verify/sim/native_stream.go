@@ -113,6 +113,8 @@ func (s *nativeStream) Read(destination []byte) (int, error) {
 	return size, nil
 }
 
+func (s *nativeStream) HasInput() bool { return len(s.input) > 0 }
+
 func (s *nativeStream) Write(data []byte) error {
 	s.socket.Write(data)
 	return nil

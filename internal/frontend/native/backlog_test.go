@@ -1,0 +1,38 @@
+package native
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+func TestWriteBehindUnreadRepliesHasItsBacklogsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode()
+		node.Put("large", strings.Repeat("v", keyspace.MaxValueBytes))
+		node.SetHolding(true)
+		server, startedAt := newTestServer(node, defaultBudgetBytes), time.Now()
+		server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
+		client := connectVersion2(t, server)
+		// The second round shows that the first backlog has ended.
+		for range 2 {
+			client.send(encodeRequests(newRead(1, "large")))
+			time.Sleep(time.Second)
+			sentAt := server.ReadClock()
+			client.send(encodeRequests(Request{ID: 2, Operation: frontend.OperationSet, Key: []byte("k")}))
+			time.Sleep(3 * time.Second)
+			client.readResults()
+			write := node.TakeHeld(t, 1)[0]
+			if write.BacklogStartedAt != sentAt || write.ReceivedAt == sentAt {
+				t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected %v and a later time", write.BacklogStartedAt, write.ReceivedAt, sentAt)
+			}
+			node.Complete(write)
+			client.readResults()
+		}
+	})
+}
