@@ -8,7 +8,7 @@
 
 **HTTP.** The first fix left it out, and an independent model tester showed a `PUT` behind four misses that overwrote a later write. An HTTP backlog ends if the socket was empty before a response's last write and nothing is buffered after it. A read whose deadline has passed finds the buffered input, also that of TLS. Checking the socket only after the response was rejected: a busy client's next request would often be there already.
 
-**Go client.** The native protocol was left out too, because it never waits for memory. But it reads no input while its client has unread replies. An independent model tester showed a `Set` behind 20 MB of replies, on a link of 5 MB/s, that overwrote a later write. It now tracks the same backlog, and `TestWriteBehindUnreadRepliesHasItsBacklogsStart` fails without that.
+**Go client.** The native protocol was left out too, because it never waits for memory. But it reads no input while its client has unread replies. An independent model tester showed a `Set` behind 20 MB of replies, on a link of 5 MB/s, that overwrote a later write. It now tracks the same backlog, and `TestWriteBehindUnreadRepliesHasItsBacklogsStart` fails without that. The mock node of every protocol's tests now rejects a write without that time.
 
 **Tests.** `TestWriteBehindReadsHasTheirBacklogsStart`, for each protocol, and `TestWriteWhoseBacklogSpansAPauseIsRefused`, which fail without the fix.
 

@@ -99,7 +99,7 @@ type Request struct {
 	ReceivedAt clock.Instant
 	// ReadyAt, unless 0, is when the request stopped waiting for earlier ones or for memory. Its queue delay starts then.
 	ReadyAt clock.Instant
-	// BacklogStartedAt, unless 0, is since when the request may have waited behind its connection's earlier input (see Backlog). It may have been buffered before that.
+	// BacklogStartedAt, which a server must set for each write, is since when the request may have waited behind its connection's earlier input (see Backlog). It may have been buffered before that.
 	BacklogStartedAt clock.Instant
 	// Deadline, unless 0, is when the caller stops waiting. It can only shorten the request timeout.
 	Deadline clock.Instant

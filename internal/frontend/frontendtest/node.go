@@ -135,8 +135,13 @@ func (n *Node) TakeHeld(t testing.TB, count int) []*frontend.Request {
 	return taken
 }
 
-// Submit implements frontend.Node.
+// Submit implements frontend.Node. It panics if a server omits the BacklogStartedAt of a write.
 func (n *Node) Submit(requests ...*frontend.Request) {
+	for _, request := range requests {
+		if request.Operation != frontend.OperationRead && request.BacklogStartedAt == 0 {
+			panic(fmt.Sprintf("write of %q has BacklogStartedAt = 0, expected the start of its connection's frontend.Backlog", request.Key))
+		}
+	}
 	n.mutex.Lock()
 	n.counts.SubmitCalls++
 	n.counts.SubmittedRequests += len(requests)
