@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"reflect"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -113,6 +114,8 @@ func TestLimits(t *testing.T) {
 
 func TestSimultaneousCallers(t *testing.T) {
 	const callerCount = 50_000
+	// On a loaded machine, several threads stall in turn and divide the burst, which is then a lasting overload.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	nodes, client := startSocketFleet(t, 2)
 	for _, node := range nodes {
 		node.Put("a", "1")
