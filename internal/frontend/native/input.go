@@ -129,7 +129,8 @@ func (in *input) receive() error {
 	if in.input == nil {
 		in.progressAt = in.now
 	}
-	in.receivedAt, in.receivedBytes = in.server.ReadClock(), in.receivedBytes+int64(size)
+	in.receivedAt = in.server.ReadClock()
+	in.receivedBytes += int64(size)
 	in.answeredQueries, in.answeredShards, in.shedding = 0, 0, in.selectShedding(queueDelay, size)
 	if in.large.MissingBytes == 0 {
 		in.unread = in.buffer[:keptBytes+size]
