@@ -8,7 +8,7 @@
 
 **Trial.** Completing in the order of submission held a result past its deadline in seed 7 of the simulation, so the order is by deadline.
 
-**Rejected, not built.** One relayed write at a time per connection would also order their application across keys, but allows about 6 writes a second over two hops of 80 ms. Pinning a connection to one node does not survive the router's redirects or the node's reconnect to the origin. Go clients send no deadline in the node's clock, because theirs can be shorter than the allowance for drift.
+**Rejected, not built.** One relayed write at a time per connection would also order their application across keys, but allows about 6 writes a second over two hops of 80 ms; [a later fix](pipelined-write-overtaken.md) accepted that for RESP. Pinning a connection to one node does not survive the router's redirects or the node's reconnect to the origin. Go clients send no deadline in the node's clock, because theirs can be shorter than the allowance for drift.
 
 **Tests.** `TestRelayedWriteCarriesItsDeadlineInTheNodesClock`, `TestDelayedWriteKeepsItsDeadline`, `TestRelayedWriteIsNotAcknowledgedWhileAnEarlierOneCanLand`. The two tests of overtaking between routes now expect a refusal for every key.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A write waits for the earlier reads of its key, so that they do not see it. The RESP server ordered operations only by key, so the next write started at once.
 
-**Fix.** A connection's waiting writes form one queue, and no write starts while an earlier one is in it. HTTP runs one request at a time, and concurrent calls of the Go client have no order. A gateway that cannot reach the origin still orders [relayed writes](late-relayed-writes.md) only by key, as documented.
+**Fix.** A connection's waiting writes form one queue, and no write starts while an earlier one is in it. HTTP runs one request at a time, and concurrent calls of the Go client have no order. A gateway that cannot reach the origin ordered [relayed writes](late-relayed-writes.md) only by key, with the same risk; it now relays a RESP connection's writes one at a time.
 
-**Tests.** `TestWriteDoesNotOvertakeOneThatWaitsForARead` and `TestWaitingWritesStartUpToOneThatAwaitsItsRead` fail without the fix.
+**Tests.** `TestOrderedWritesOfDifferentKeysAreRelayedOneAtATime`, `TestWriteDoesNotOvertakeOneThatWaitsForARead` and `TestWaitingWritesStartUpToOneThatAwaitsItsRead` fail without the fix.
 
-**Cost.** A slow read that precedes a write of its key delays all later writes of the connection. If it times out, they are refused.
+**Cost.** A slow read that precedes a write of its key delays all later writes of the connection. If it times out, they are refused. While a gateway relays, a RESP connection gets one write to a shard per round trip: by calculation, about 6 a second over two hops of 80 ms.

@@ -13,7 +13,7 @@ import (
 const reasonUnknownPredecessor = "an earlier write of this connection has an unknown result and could still overtake this one"
 
 // relay sends writes through cache nodes, of any region, while the gateway cannot reach the origin.
-// The router keeps no order. So a connection's writes of one key go one at a time, and a write is
+// The router keeps no order. So a connection's writes with one getOrderKey go one at a time, and a write is
 // acknowledged only once no earlier one of its connection can still land.
 // Its methods, except hasPendingWrite, run in the router's turns.
 type relay struct {
@@ -29,7 +29,7 @@ type relay struct {
 type relaySession struct {
 	// writes is in the order of completion. That is by deadline, so no result is held past its own.
 	writes []*relayedWrite
-	// lastWrites holds each key's last write without a result.
+	// lastWrites holds each order key's last write without a result.
 	lastWrites map[string]*relayedWrite
 	// hasUnknown is true once a write has completed as unknown.
 	hasUnknown bool
@@ -42,8 +42,16 @@ type relayedWrite struct {
 	request *frontend.Request
 	// result has StatusPending until the outcome.
 	result frontend.Result
-	// successor is the next write of the key, which waits for the outcome.
+	// successor is the next write of the order key, which waits for the outcome.
 	successor *relayedWrite
+}
+
+// getOrderKey is equal for those writes of a session that must apply in order.
+func getOrderKey(request *frontend.Request) string {
+	if request.IsOrdered {
+		return ""
+	}
+	return string(request.Key)
 }
 
 func (r *relay) hasPendingWrite(session *frontend.Session) bool {
@@ -54,7 +62,7 @@ func (r *relay) hasPendingWrite(session *frontend.Session) bool {
 func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 	stored, _ := r.sessions.LoadOrStore(request.Session, &relaySession{lastWrites: map[string]*relayedWrite{}})
 	session := stored.(*relaySession)
-	predecessor := session.lastWrites[string(request.Key)]
+	predecessor := session.lastWrites[getOrderKey(request)]
 	if predecessor != nil && r.outcomes.getDeadline(predecessor.request) > r.outcomes.getDeadline(request) {
 		// It would expire while it waits for its predecessor.
 		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
@@ -65,7 +73,7 @@ func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 	for index > 0 && r.outcomes.getDeadline(session.writes[index-1].request) > r.outcomes.getDeadline(request) {
 		index--
 	}
-	session.writes, session.lastWrites[string(request.Key)] = slices.Insert(session.writes, index, w), w
+	session.writes, session.lastWrites[getOrderKey(request)] = slices.Insert(session.writes, index, w), w
 	if predecessor != nil {
 		predecessor.successor = w
 		return
@@ -94,7 +102,7 @@ func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 		r.guard.RecordUnknown(w.request, r.outcomes.getDeadline(w.request).Add(r.outcomes.timeout))
 	}
 	if w.successor == nil {
-		delete(w.session.lastWrites, string(w.request.Key))
+		delete(w.session.lastWrites, getOrderKey(w.request))
 	}
 	r.completeWrites(now, w.session)
 	if w.successor != nil {

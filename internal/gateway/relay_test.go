@@ -117,3 +117,19 @@ func TestRelayedResultIsNotHeldPastItsDeadline(t *testing.T) {
 	f.answerOperation(makeAnswer(startHead+1, 0))
 	f.expectStatus(urgent, frontend.StatusOK)
 }
+
+func TestOrderedWritesOfDifferentKeysAreRelayedOneAtATime(t *testing.T) {
+	f, session := startFixture(t), new(frontend.Session)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	var results []*frontend.Result
+	for _, key := range []string{"a", "b", "c"} {
+		results = append(results, f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Session: session, IsOrdered: true}))
+		f.world.Run(time.Millisecond)
+	}
+	for index, result := range results {
+		f.expectRelayedCount(1)
+		f.answerOperation(makeAnswer(startHead+1+keyspace.Index(index), 0))
+		f.expectStatus(result, frontend.StatusOK)
+	}
+}

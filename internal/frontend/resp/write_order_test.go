@@ -27,3 +27,12 @@ func TestWaitingWritesStartUpToOneThatAwaitsItsRead(t *testing.T) {
 	f.node.Complete(f.takeExpected("delete c, delete d")...)
 	client.expect("nil", "nil", ":0", "nil")
 }
+
+func TestEveryReadBehindAWriteWaitsForIt(t *testing.T) {
+	node, handler := startScriptedConnection("SET a 1\r\nGET a\r\nGET a\r\nGET b\r\n")
+	handler.ServeStream()
+	requests := node.TakeHeld(t, node.GetHeldCount())
+	if actual := describeRequests(requests); actual != "set a, read b" || !requests[0].IsOrdered {
+		t.Errorf("submitted requests = %q with IsOrdered = %v, expected the ordered write and the read of b", actual, requests[0].IsOrdered)
+	}
+}
