@@ -45,6 +45,7 @@ func (i *invocation) setBudget(ctx context.Context) error {
 		change.startsAt = time.Now()
 	}
 	i.budgets = append(i.budgets, change)
+	i.addedBudget.Store(int64(i.getScaledCount()))
 	return i.waitUntil(ctx, func() error {
 		if err := i.monitor.fetchAudit(ctx); err != nil {
 			return err

@@ -19,10 +19,9 @@ type CPUQuotas struct {
 	Gateway float64 `toml:"gateway"`
 }
 
-// getQuotas returns no quota at the small size, which has no speed target.
 func (s *Scenario) getQuotas() map[pki.Role]float64 {
 	quotas := map[pki.Role]float64{pki.RoleCache: s.CPUQuota.Cache, pki.RoleGateway: s.CPUQuota.Gateway}
-	maps.DeleteFunc(quotas, func(_ pki.Role, coreShare float64) bool { return coreShare == 0 || s.Size == SizeSmall })
+	maps.DeleteFunc(quotas, func(_ pki.Role, coreShare float64) bool { return coreShare == 0 })
 	return quotas
 }
 

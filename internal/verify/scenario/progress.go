@@ -44,7 +44,7 @@ func (r *run) printProgress(ctx context.Context, start time.Time) {
 		auditedUntil := time.Now().Add(-2 * sampleInterval)
 		originReads := r.monitor.audits.CountReads(auditedUntil.Add(-time.Second), auditedUntil)
 		r.printer.printLine("%4.0fs  %swrites %s | origin %d of %d", time.Since(start).Seconds(), &line,
-			formatPercentage(all, history.Acknowledged), originReads, r.scenario.Fleet.OriginBudget)
+			formatPercentage(all, history.Acknowledged), originReads, int64(r.scenario.Fleet.OriginBudget)+r.addedBudget.Load())
 		misses := r.generator.TakeMisses()
 		for _, cause := range misses[:min(len(misses), maxMissLines)] {
 			r.printer.printLine("       %s", cause)

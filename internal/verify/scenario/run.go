@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,8 @@ type run struct {
 	// fleetBudget is that of the config file, which bounds the sum of the shards' budgets.
 	fleetBudget int
 	budgets     budgetSchedule
+	// addedBudget is what the latest step has added to the configured budget, for the progress lines.
+	addedBudget atomic.Int64
 	// peakRate and capacityNote are set by applyCapacityShare.
 	peakRate     float64
 	capacityNote string
@@ -157,9 +160,8 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	besideSteps.Wait()
 	switch {
 	case stepError == nil:
-		checks := r.listRecoveryCheck(ctx)
 		r.liftCPULimits()
-		return r.finishRun(ctx, append(checks, r.listFinalChecks()...), closeClients)
+		return r.finishRun(ctx, append(r.listRecoveryCheck(ctx), r.listFinalChecks()...), closeClients)
 	case ctx.Err() != nil || errors.Is(stepError, errors.ErrUnsupported):
 		return nil, stepError
 	default:
