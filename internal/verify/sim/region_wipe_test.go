@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,16 +11,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/meter"
 )
 
 const wipedRegion = 1
 
-// wipeRegion restarts one region empty under load, and checks the other regions while it serves and warms through them.
-func (r *overloadRun) wipeRegion(s *simulation) {
+// wipeRegion restarts one region empty under load, and returns the other regions' losses while it serves and warms through them.
+func (r *overloadRun) wipeRegion(s *simulation) (losses error) {
 	load, cpus := r.startCalibratedLoad(s)
 	if load == nil {
-		return
+		return nil
 	}
 	steadyAt := s.world.GetElapsed()
 	s.world.Run(time.Second)
@@ -44,11 +46,12 @@ func (r *overloadRun) wipeRegion(s *simulation) {
 			share := load.getFreshShare(region, start, start+time.Second)
 			fmt.Fprintf(&r.report, " %6.2f%%", 100*share)
 			if region != wipedRegion && share < 1 {
-				s.addViolation(fmt.Sprintf("I9: %.2f%% of the reads of region %d were fresh from %v, expected all", 100*share, region, start))
+				losses = errors.Join(losses, fmt.Errorf("I9: %.2f%% of the reads of region %d were fresh from %v, expected all", 100*share, region, start))
 			}
 		}
 		r.report.WriteString("\n")
 	}
+	return losses
 }
 
 // scaleTransferRates returns a source in which a donor's least and first rates are as much lower as a simulated core is slower.
@@ -68,13 +71,28 @@ func scaleTransferRates(t *testing.T) map[string]string {
 	return map[string]string{path: pattern.ReplaceAllString(string(source), fmt.Sprint("$0 / ", slowdown))}
 }
 
-// In an ordinary build, this test runs each of its seeds in a metered build of itself.
 func TestWipedRegionCostsTheOthersNoRead(t *testing.T) {
+	runRegionWipes(t, scaleTransferRates(t), func(t testing.TB, losses error) {
+		if losses != nil {
+			t.Error(losses)
+		}
+	})
+}
+
+// The donors lack the spare capacity for the unscaled rates, on some seeds.
+func TestWipedRegionCostsSlowDonorsNoRead(t *testing.T) {
+	runRegionWipes(t, map[string]string{}, knownissue.ExpectIntermittentFailure)
+}
+
+// runRegionWipes runs each seed in a metered build of this test with sources, unless this is such a build.
+func runRegionWipes(t *testing.T, sources map[string]string, checkLosses func(testing.TB, error)) {
 	skipUnderRace(t)
 	runSeed := func(t *testing.T, seed uint64) {
 		c, run := planOverload(seed)
 		run.trigger, run.utilization, run.sharesCore = overloadTrigger{name: "region wipe"}, 0.8, false
-		result := newSimulation(seed, c, nil).execute(run.wipeRegion)
+		var losses error
+		result := newSimulation(seed, c, nil).execute(func(s *simulation) { losses = run.wipeRegion(s) })
+		checkLosses(t, losses)
 		t.Log(run.report.String())
 		if len(result.Violations) > 0 {
 			t.Error(result)
