@@ -29,4 +29,5 @@ So a donor loses reads if it lacks the capacity for the least transfer rate of 2
 
 - **Writes after `all-wipe-warm`** had [a cause of their own](read-backlog-refuses-writes.md).
 - **Not repeated:** fleets of 136 nodes or more, and `churn` at its full size.
-- **Fix and cost:** none; these are shortages of capacity.
+- **Open:** `gateway-overload-quota`. With one region on two cores, it was 100% fresh in the third second after the spike, but 84% to 97% in three of the next twelve. The generator shared those cores, and the cause was not isolated.
+- **Fix and cost:** none.

@@ -11,7 +11,8 @@
 | `all-wipe-warm` | Writes counted from 1 s after the scan's start | From readiness |
 | `region-new-addresses`, `region-new-names` | Earlier figures 10 to 15 s after the pause | Also 3 to 5 s after it |
 | `churn` | Read 100,000 keys back | All of them, under a raised budget, with another minute per 2 million writes |
-| `log-pause`, `gateway-overload` | A shared core instead of a CPU quota | Both; the quota is in `log-pause-quota` and `gateway-overload-quota` |
+| `log-pause`, `gateway-overload` | A shared core instead of a CPU quota | Both; the quota is in `log-pause-quota` and `gateway-overload-quota`, at the small size too |
+| A wiped region on simulated cores | Scaled transfer rates | Also unscaled, as an expected failure: on 1 of 8 seeds, a donor's region is 99.54% fresh for a second |
 | Recovery at the small size | Per region; 80% in every chaos run; one local read in `slow-origin` | Also per node; 99.9% unless the seed's misses cannot all be served; 60% |
 | `origin_use` | A share of the budget that the origin reported at the window's start | A share of what the steps requested, over the window; the step also checks the audit |
 | `TestSlowServerGetsNoBacklogOfDials` | Had lost its check of a dial's age | No dial starts before its request |
@@ -40,4 +41,5 @@ Two bounds went with the designs that they described. A transfer's window had to
 The executable's segments had to fit its reserve, and a node now [releases their pages](executable-pages.md).
 
 - **Failed attempt:** counting only the keys of unanswered reads against a node's fills. 6 of 600 seeds still failed, and they pass once a key keeps its fill for the refresh of its hot copy.
+- **Unchanged:** the plans for separate machines. The page latency of `steady`, which has no fault, has a target of 50 ms instead of its first 25 ms.
 - **Never stricter:** the small size has no bound on recovery time, because a test has no speed target. `TestOverloadEndsWithItsTrigger` checks the 3 s on simulated cores.
