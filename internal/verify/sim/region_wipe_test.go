@@ -99,7 +99,7 @@ func runRegionWipes(t *testing.T, sources map[string]string, checkLosses func(te
 		}
 	}
 	if !meter.IsEnabled {
-		runSeed = buildMeteredRunner(t, scaleTransferRates(t))
+		runSeed = buildMeteredRunner(t, sources)
 	}
 	for seed := range min(*overloadSeedCount, 8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSeed(t, seed) })
