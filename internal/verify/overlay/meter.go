@@ -46,6 +46,9 @@ func AddMeter(t *testing.T, internalDirectory string, sources map[string]string)
 // insertCounters adds no line, so stack traces stay valid.
 func insertCounters(path, source string) (string, error) {
 	source = strings.ReplaceAll(source, "maphash.Bytes(", "statementmeter.Bytes(")
+	if strings.Contains(source, `"sync"`) {
+		source = strings.ReplaceAll(source, "sync.Pool", "statementmeter.Pool") + "var _ sync.Mutex\n"
+	}
 	fileSet := token.NewFileSet()
 	file, err := parser.ParseFile(fileSet, path, source, parser.SkipObjectResolution)
 	if err != nil {

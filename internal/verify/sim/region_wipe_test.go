@@ -93,7 +93,7 @@ func runRegionWipes(t *testing.T, sources map[string]string, checkLosses func(te
 		var losses error
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) { losses = run.wipeRegion(s) })
 		checkLosses(t, losses)
-		t.Log(run.report.String())
+		t.Logf("%strace hash %016x", &run.report, result.TraceHash)
 		if len(result.Violations) > 0 {
 			t.Error(result)
 		}
