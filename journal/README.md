@@ -124,6 +124,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [log-of-two-replicas.md](log-of-two-replicas.md) | A log of two replicas needed `create-log` after one lost disk |
 | [low-transfer-rate.md](low-transfer-rate.md) | A very low transfer rate copied one entry per round trip |
+| [metered-seeds-did-not-replay.md](metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |
 | [moved-node-waited-at-each-restart.md](moved-node-waited-at-each-restart.md) | A node whose name had moved waited again at each restart |
 | [read-backlog-refuses-writes.md](read-backlog-refuses-writes.md) | A backlog of reads made the Go client refuse writes |
 | [release-name-beside-a-holder.md](release-name-beside-a-holder.md) | release-name succeeded beside a running holder |

@@ -12,7 +12,7 @@
 | `region-new-addresses`, `region-new-names` | Earlier figures 10 to 15 s after the pause | Also 3 to 5 s after it |
 | `churn` | Read 100,000 keys back | All of them, under a raised budget, with another minute per 2 million writes |
 | `log-pause`, `gateway-overload` | A shared core instead of a CPU quota | Both; the quota is in `log-pause-quota` and `gateway-overload-quota`, at the small size too |
-| A wiped region on simulated cores | Scaled transfer rates | Also unscaled, as an expected failure: on 1 of 8 seeds, a donor's region is 99.54% fresh for a second |
+| A wiped region on simulated cores | Scaled transfer rates | Also unscaled, as an expected failure: on 1 or 2 of 8 seeds, a donor's region was as little as 71% fresh for a second |
 | Recovery at the small size | Per region; 80% in every chaos run; one local read in `slow-origin` | Also per node; 99.9% unless the seed's misses cannot all be served; 60% |
 | `origin_use` | A share of the budget that the origin reported at the window's start | A share of what the steps requested, over the window; the step also checks the audit |
 | `TestSlowServerGetsNoBacklogOfDials` | Had lost its check of a dial's age | No dial starts before its request |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,11 @@ const (
 	statementCost   = 3 * time.Nanosecond * slowdown
 	itemsPerPage    = 8
 	writesPerSecond = 20
+	// replayedSeed runs twice in a metered test that logs its trace hash.
+	replayedSeed = 7
 )
+
+var traceHashPattern = regexp.MustCompile(`trace hash \w+`)
 
 // overloadTrigger is a fault that ends after duration.
 type overloadTrigger struct {
@@ -204,8 +209,15 @@ func buildMeteredRunner(t *testing.T, sources map[string]string) func(*testing.T
 	executablePath, testName := overlay.BuildTests(t, ".", sources), t.Name()
 	return func(t *testing.T, seed uint64) {
 		t.Parallel()
-		command := exec.CommandContext(t.Context(), executablePath, "-test.v", fmt.Sprintf("-test.run=^%s$/^%d$", testName, seed), fmt.Sprint("-overload-seeds=", seed+1))
-		output, err := command.CombinedOutput()
+		runSeed := func() ([]byte, error) {
+			return exec.CommandContext(t.Context(), executablePath, "-test.v", fmt.Sprintf("-test.run=^%s$/^%d$", testName, seed), fmt.Sprint("-overload-seeds=", seed+1)).CombinedOutput()
+		}
+		output, err := runSeed()
+		if expected := traceHashPattern.FindString(string(output)); expected != "" && seed == replayedSeed {
+			if replay, err := runSeed(); traceHashPattern.FindString(string(replay)) != expected {
+				t.Errorf("a replay has %s and error %v, expected %s", traceHashPattern.Find(replay), err, expected)
+			}
+		}
 		t.Logf("%s", output)
 		if err != nil {
 			t.Error(err)
