@@ -171,6 +171,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-maintenance-limits.md](postgres-maintenance-limits.md) | Limits that PostgreSQL's maintenance meets |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
 | [postgres-misses-starve-backlog.md](postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |
+| [postgres-missing-password-file.md](postgres-missing-password-file.md) | A missing password file stopped cached reads |
 | [postgres-model-strictness.md](postgres-model-strictness.md) | The PostgreSQL model had been loosened, and drew no trigger beside a write |
 | [postgres-moved-endpoint.md](postgres-moved-endpoint.md) | Writes were acknowledged after the URL had moved |
 | [postgres-nested-array.md](postgres-nested-array.md) | A deeply nested array exhausted the origin |

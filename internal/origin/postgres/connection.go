@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -66,6 +67,8 @@ func mergeSettings(settings, overrides map[string]string) map[string]string {
 	return settings
 }
 
+var errPasswordFile = errors.New("read password_file")
+
 // parseURL returns the options of a connection whose settings override sessionSettings. It reads the password
 // file each time, so that a rotation needs no restart. The server rejects any unknown parameter by its name.
 func parseURL(c *config.Postgres, serverURL, applicationName string, settings map[string]string) (*pgconn.Config, error) {
@@ -76,7 +79,10 @@ func parseURL(c *config.Postgres, serverURL, applicationName string, settings ma
 	if c.PasswordFile != "" {
 		content, err := os.ReadFile(c.PasswordFile)
 		if err != nil {
-			return nil, fmt.Errorf("read password_file: %w", err)
+			// The attempt fails only after the host's name is resolved, so that a session can still check its address.
+			parsed.DialFunc = func(context.Context, string, string) (net.Conn, error) {
+				return nil, fmt.Errorf("%w: %w", errPasswordFile, err)
+			}
 		}
 		parsed.Password = strings.TrimRight(strings.TrimPrefix(string(content), "\ufeff"), "\r\n")
 	}

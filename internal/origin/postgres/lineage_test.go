@@ -410,3 +410,20 @@ func TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingPasswordFileKeepsTheSessionUntilTheEndpointMoves(t *testing.T) {
+	f, proxy := startFleetWithPassword(t)
+	other := f.startStandby()
+	f.requireNoError(os.Remove(f.config.PasswordFile))
+	_, err := f.backend.AwaitProgress()
+	f.requireNoError(err)
+	f.write("price:{1}", "7", frontend.StatusOK)
+	f.expectValue("price:{1}", "7.00")
+	if _, err := Connect(t.Context(), f.config); !errors.Is(err, os.ErrNotExist) || !strings.Contains(err.Error(), "password_file") {
+		t.Fatalf("Connect = %v, expected an error that names password_file", err)
+	}
+	proxy.target.Store(other)
+	if _, err := f.backend.AwaitProgress(); err == nil {
+		t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
+	}
+}

@@ -143,7 +143,7 @@ func (s *session) dialPrimary() error {
 	return nil
 }
 
-// loginRejection is a reply that says nothing about the identity of the server at the session's address.
+// loginRejection is a reply, or an unreadable password file, that says nothing about the identity of the server at the session's address.
 type loginRejection struct {
 	err        error
 	receivedAt time.Time
@@ -171,7 +171,7 @@ func (s *session) attemptLogin() (isRejected bool, _ error) {
 		s.lastRejection.Store(nil)
 		return false, s.checkSameServer(ctx, conn)
 	}
-	isRejected = isSameAddress.Load() && hasCode(err, codeTooManyConnections, classInvalidAuthorization)
+	isRejected = isSameAddress.Load() && (hasCode(err, codeTooManyConnections, classInvalidAuthorization) || errors.Is(err, errPasswordFile))
 	if isRejected && !isSuspended && s.lastRejection.Swap(&loginRejection{err, time.Now()}) == nil {
 		s.logger.Warn("PostgreSQL rejects new connections; the origin continues on its open ones, but could not reconnect", "error", err)
 	}
