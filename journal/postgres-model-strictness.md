@@ -16,5 +16,5 @@
 
 - **Test.** On 1b1f8b8, the directed steps fail 4 of 4 seeds for skipped writes, statement triggers and a former primary, and 2 of 4 for migrations.
 - **Failed attempt.** The migration step first passed there: the gap makes a wrongly converted write unknown, and the oracle accepts any effect of those. The step now checks the stored text.
-- **Failed attempt.** A probe of only timers and syncs. With eight schedules on two cores, its wake-ups were about 2 ms late while five schedules had a refusal. Eleven more never answered every key within 90 s, seven of them before any fault. One schedule can fill two cores, and the eleven of those sixteen seeds that ran again, three at a time, passed.
+- **Failed attempt.** A probe of only timers and syncs. With eight schedules on two cores, its wake-ups were about 2 ms late while five schedules had a refusal. Eleven more never answered every key within 90 s, seven of them before any fault. One schedule can fill two cores, and the same seeds passed three at a time.
 - **Cost.** A sixth step in each schedule, and a second shop of about 70 s.
