@@ -12,8 +12,8 @@ Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ 
 
 **Second fix.** After a slow success, the second read still got a new timeout. Keeping the first deadline was rejected: a reply larger than the memory takes any number of reads in turn, and would be refused on a healthy fleet. The timeout now pauses instead, from the last result of the connection's first reads until the value is read again. The runs with random faults were not repeated.
 
-**Third fix.** That pause included the second reads of earlier values, so several slow ones in a pipeline added up. A timeout now runs whenever the node has any request of the connection, and pauses only for the client and for other connections' memory. Hits are answered after the timeout too, so a node's own keys still have no limit on the size of a reply.
+**Third fix.** That pause included the second reads of earlier values, so several slow ones in a pipeline added up. A timeout now runs whenever the node has any request of the connection, and pauses only for the client and for other connections' memory. An independent model tester then showed an `MGET` of 40 MB, read from 80 ms away, that never completed. So each second read of a reply that has begun gets a whole timeout, and such a reply can end late.
 
 **Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. So do `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` and `TestTimeoutRunsWhileEarlierValuesAreReadAgain`, which replaces a test that required the pause. `TestTimeoutPausesWhileTheClientReadsEarlierReplies` covers the pause that remains.
 
-**Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout. All the forwarded values of one reply must be fetched, twice if they were dropped, within one timeout.
+**Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout.

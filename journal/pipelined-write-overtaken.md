@@ -8,4 +8,16 @@
 
 **Tests.** `TestOrderedWritesOfDifferentKeysAreRelayedOneAtATime`, `TestWriteDoesNotOvertakeOneThatWaitsForARead` and `TestWaitingWritesStartUpToOneThatAwaitsItsRead` fail without the fix.
 
-**Cost.** A slow read that precedes a write of its key delays all later writes of the connection. If it times out, they are refused. While a gateway relays, a RESP connection gets one write to a shard per round trip: by calculation, about 6 a second over two hops of 80 ms.
+**Cost.** A slow read that precedes a write of its key delays all later writes of the connection. If it times out, they are refused. While a gateway relays, a RESP connection gets one write to a shard per round trip: about 4 a second were measured with regions 80 ms apart.
+
+## Faults of the first fix
+
+An independent model tester of the fix found them.
+
+| Fault | Remedy | Test |
+| --- | --- | --- |
+| A write behind a waiting write of its key waited for the acknowledgement. The queue then never emptied under load. | Only a read blocks a write. | `TestWaitingWritesOfOneKeyStartTogether` |
+| A paused shard held a gateway's writes to the others. | One queue for each shard | `TestWriteDoesNotWaitForThoseOfAnotherShard` |
+| Queued relayed writes were sent with too little time, ended as unknown, and blocked the connection. | They are refused if the latest round trip would not fit. | `TestQueuedWriteWithoutTimeForItsRoundTripIsRefused` |
+
+**Open.** Each `SET k`, `GET k`, `SET k` takes a round trip, so a pipeline of 50 has refusals at 80 ms. Answering the read from the first write was rejected, because an origin may rewrite the value. A Go client's relayed writes of different keys stay concurrent, since one at a time would limit a whole application; so a cancelled write can overtake the next. `TestRelayedWriteOfAGoClientWaitsForAnAbandonedOne` is an expected failure. That and the relay's low rate need an ordered stream through one node, which was not built.

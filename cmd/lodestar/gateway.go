@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/gateway"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/security/pki"
@@ -69,7 +70,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount))
 			},
 		})
-		server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: shedder, CountRefusals: node.CountRefusals, GetEndpoints: node.GetEndpoints})
+		server.attachNode(node, plan.TLSBytes, resp.Options{
+			Shedder: shedder, CountRefusals: node.CountRefusals, GetEndpoints: node.GetEndpoints, ShardCount: keyspace.ShardCount(len(fleet.ListShards())),
+		})
 		server.native.GetGateways, server.native.GetShardPlacement = node.GetGateways, node.GetShardPlacement
 	})
 	process.HandleAllLogReplicas(func(shardIndex int, addresses []rpc.Address) error {

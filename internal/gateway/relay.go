@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
@@ -33,6 +34,8 @@ type relaySession struct {
 	lastWrites map[string]*relayedWrite
 	// hasUnknown is true once a write has completed as unknown.
 	hasUnknown bool
+	// roundTrip is the duration of the latest acknowledged write.
+	roundTrip time.Duration
 }
 
 type relayedWrite struct {
@@ -40,6 +43,7 @@ type relayedWrite struct {
 	relay   *relay
 	session *relaySession
 	request *frontend.Request
+	sentAt  clock.Instant
 	// result has StatusPending until the outcome.
 	result frontend.Result
 	// successor is the next write of the order key, which waits for the outcome.
@@ -84,11 +88,12 @@ func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
 func (w *relayedWrite) send(now clock.Instant) {
 	request, deadline := w.request, w.relay.outcomes.getDeadline(w.request)
 	switch refusal := w.relay.guard.CheckWrite(now, request); {
-	case now >= deadline:
+	case now.Add(w.session.roundTrip*3/2) >= deadline: // It would probably end as unknown.
 		w.HandleOutcome(&router.Outcome{Result: makeRefusal(frontend.RefusalOverloaded, reasonOverloaded, request.ReceivedAt)})
 	case refusal != nil:
 		w.HandleOutcome(&router.Outcome{Result: makeRefusal(refusal.Code, refusal.Reason, request.ReceivedAt)})
 	default:
+		w.sentAt = now
 		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w}
 		w.relay.router.Submit(now, &w.Operation)
 	}
@@ -100,6 +105,9 @@ func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 	if w.result = outcome.Result; outcome.Status == frontend.StatusUnknown {
 		// A node before native.Version3 starts the timeout when it reads the write, which a pause can delay by another timeout.
 		r.guard.RecordUnknown(w.request, r.outcomes.getDeadline(w.request).Add(r.outcomes.timeout))
+	}
+	if outcome.Status == frontend.StatusOK {
+		w.session.roundTrip = now.Sub(w.sentAt)
 	}
 	if w.successor == nil {
 		delete(w.session.lastWrites, getOrderKey(w.request))

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func (f *fixture) startSet(session *frontend.Session, key string) *frontend.Result {
@@ -132,4 +134,32 @@ func TestOrderedWritesOfDifferentKeysAreRelayedOneAtATime(t *testing.T) {
 		f.answerOperation(makeAnswer(startHead+1+keyspace.Index(index), 0))
 		f.expectStatus(result, frontend.StatusOK)
 	}
+}
+
+func TestQueuedWriteWithoutTimeForItsRoundTripIsRefused(t *testing.T) {
+	f, session := startFixture(t), new(frontend.Session)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	f.startSet(session, testKey)
+	queued := f.startSet(session, testKey)
+	f.world.Run(600 * time.Millisecond)
+	recent := f.startSet(session, testKey)
+	f.answerOperation(makeAnswer(startHead+1, 0))
+	f.expectStatus(queued, frontend.StatusRefused)
+	f.answerOperation(makeAnswer(startHead+2, 0))
+	f.expectStatus(recent, frontend.StatusOK)
+}
+
+// A Go client's writes lack IsOrdered, also one that follows a cancelled call.
+func TestRelayedWriteOfAGoClientWaitsForAnAbandonedOne(t *testing.T) {
+	f, session := startFixture(t), new(frontend.Session)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	f.startSet(session, testKey)
+	f.startSet(session, "other")
+	var symptom error
+	if len(f.operations) > 1 {
+		symptom = fmt.Errorf("%d relayed writes are in flight, expected 1", len(f.operations))
+	}
+	knownissue.ExpectFailure(t, symptom)
 }

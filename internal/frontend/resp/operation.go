@@ -15,7 +15,7 @@ var shutdownRefusal = frontend.Result{Status: frontend.StatusRefused, RetryAfter
 type operationState uint8
 
 const (
-	// stateWaiting is before the earlier operations on its key, and for a write all earlier writes, allow it to start.
+	// stateWaiting is before the earlier operations on its key, and for a write the earlier writes to its shard, allow it to start.
 	stateWaiting operationState = iota
 	stateSubmitted
 	// stateFinished has a result that may be older than an earlier operation's.
@@ -39,7 +39,7 @@ type operation struct {
 	needsValue bool
 	// hasPredecessor is true while an earlier operation on the key is unsettled.
 	hasPredecessor bool
-	// isBlockedByKey is true while those operations keep a waiting write from starting.
+	// isBlockedByKey is true while a write waits for a read of its key.
 	isBlockedByKey bool
 	keyHash        uint32
 	// startNodeTime is the reading of the pipeline's nodeClock at the operation's arrival.
@@ -78,10 +78,10 @@ func (p *pipeline) startOperation(o *operation, local *frontend.Result) {
 	switch {
 	case predecessor != nil && (predecessor.state == stateWaiting || predecessor.isRead() != o.isRead()):
 		if !o.isRead() {
-			o.isBlockedByKey, p.waitingWrites = true, append(p.waitingWrites, o)
+			p.queueWrite(o, predecessor.isRead())
 		}
-	case !o.isRead() && len(p.waitingWrites) > 0:
-		o.isBlockedByKey, p.waitingWrites = false, append(p.waitingWrites, o)
+	case !o.isRead() && len(p.waitingWrites) > 0 && p.waitingWrites[p.locateShard(o)] != nil:
+		p.queueWrite(o, false)
 	case local != nil && local.Status == frontend.StatusOK && local.Version >= o.request.MinVersion:
 		p.mailbox.storeLocalResult(o, local)
 		p.finishOperation(o)
@@ -116,15 +116,28 @@ func (p *pipeline) submitDelayed(o *operation) {
 	p.submitOperation(o)
 }
 
-// startWaitingWrites submits the waiting writes, up to the first that its key blocks.
-func (p *pipeline) startWaitingWrites() {
-	for len(p.waitingWrites) > 0 && !p.waitingWrites[0].isBlockedByKey {
-		p.submitDelayed(p.waitingWrites[0])
-		p.waitingWrites[0], p.waitingWrites = nil, p.waitingWrites[1:]
+func (p *pipeline) locateShard(o *operation) int {
+	return p.loop.server.options.ShardCount.LocateKey(o.request.Key)
+}
+
+func (p *pipeline) queueWrite(o *operation, isBlockedByKey bool) {
+	if p.waitingWrites == nil {
+		p.waitingWrites = map[int][]*operation{}
 	}
-	if len(p.waitingWrites) == 0 {
-		p.waitingWrites = nil
+	shardIndex := p.locateShard(o)
+	o.isBlockedByKey, p.waitingWrites[shardIndex] = isBlockedByKey, append(p.waitingWrites[shardIndex], o)
+}
+
+// startWaitingWrites submits a shard's waiting writes, up to the first that its key blocks.
+func (p *pipeline) startWaitingWrites(shardIndex int) {
+	for queue := p.waitingWrites[shardIndex]; len(queue) > 0; queue[0], queue = nil, queue[1:] {
+		if queue[0].isBlockedByKey {
+			p.waitingWrites[shardIndex] = queue
+			return
+		}
+		p.submitDelayed(queue[0])
 	}
+	delete(p.waitingWrites, shardIndex)
 }
 
 // startTimeout gives o a timeout from startedAt, or none if it has waited for a whole one behind a command that failed.
@@ -140,6 +153,10 @@ func (p *pipeline) startTimeout(o *operation, startedAt clock.Instant) {
 func (p *pipeline) resumeTimeout(o *operation) {
 	now := p.loop.getRoundTime()
 	o.request.ReadyAt = now
+	if o.reply.isStarted {
+		// A reply has no size limit, and a refusal can no longer replace this one.
+		o.startNodeTime = p.nodeClock.getTime(now)
+	}
 	p.startTimeout(o, now.Add(o.startNodeTime-p.nodeClock.getTime(now)))
 }
 
@@ -196,7 +213,9 @@ func (p *pipeline) settleChain(o *operation) {
 				p.submitDelayed(waiting)
 			}
 		}
-		p.startWaitingWrites()
+		if !next.isRead() {
+			p.startWaitingWrites(p.locateShard(next))
+		}
 		o = next
 	}
 }

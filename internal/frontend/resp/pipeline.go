@@ -21,8 +21,8 @@ type pipeline struct {
 	inFlightCount  int
 	// deferred holds the queued operations that have not started, because their turn had copied too much.
 	deferred []*operation
-	// waitingWrites holds the writes in stateWaiting. They start in order, because different keys can share a row or a constraint.
-	waitingWrites []*operation
+	// waitingWrites holds each shard's writes in stateWaiting. They start in order, because different keys can share a row or a constraint.
+	waitingWrites map[int][]*operation
 	// backpressureCount is how many replies must be sent before another command is executed.
 	backpressureCount int
 	// reloadedAt is when dropped values were last read again. The operations behind those waited for the client.

@@ -65,6 +65,8 @@ type Options struct {
 	// Shard holds the keys that Node serves. Unless that is all of them, OtherShards is required.
 	Shard       keyspace.Shard
 	OtherShards OtherShards
+	// ShardCount is set if Node serves several shards, whose writes then do not wait for each other.
+	ShardCount keyspace.ShardCount
 	// StallTimeout closes a connection that holds buffer memory and neither
 	// completes a command nor reads its replies. The default is 10 s.
 	StallTimeout time.Duration

@@ -49,3 +49,18 @@ func TestRefusalIsAnElementWhereClientsExpectErrors(t *testing.T) {
 	refuseAfterReplyHasBegun(t, "LS.MGET a b", "PING").expect("[[a :2 fresh peer] -RETRYAFTER 1000 no head]", "+PONG")
 	refuseAfterReplyHasBegun(t, "MULTI", "GET a", "GET b", "EXEC", "PING").expect("+OK", "+QUEUED", "+QUEUED", "[a -RETRYAFTER 1000 no head]", "+PONG")
 }
+
+func TestReplyThatHasBegunGetsATimeoutForEachSecondRead(t *testing.T) {
+	f, client := startDroppingFixture(t)
+	client.send("MGET a b")
+	for _, request := range f.takeExpected("read a, read b") {
+		request.Done(makeResult(1, largestValue))
+	}
+	f.takeExpected("read a")[0].Done(makeResult(1, "a"))
+	later := f.takeExpected("read b")[0]
+	if usedTime := later.ReadyAt.Sub(later.ReceivedAt); usedTime != 0 || later.Deadline != 0 {
+		t.Errorf("the second read has Deadline %v and has used %v of its timeout, expected 0 and 0", later.Deadline, usedTime)
+	}
+	later.Done(makeResult(1, "b"))
+	client.expect("[a b]")
+}

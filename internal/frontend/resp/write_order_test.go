@@ -36,3 +36,22 @@ func TestEveryReadBehindAWriteWaitsForIt(t *testing.T) {
 		t.Errorf("submitted requests = %q with IsOrdered = %v, expected the ordered write and the read of b", actual, requests[0].IsOrdered)
 	}
 }
+
+func TestWaitingWritesOfOneKeyStartTogether(t *testing.T) {
+	node, handler := startScriptedConnection("GET a\r\nSET a 1\r\nDEL b\r\nSET b 2\r\nSET c 3\r\n")
+	handler.ServeStream()
+	node.Complete(node.TakeHeld(t, 1)...)
+	handler.ServeStream()
+	if actual, expected := describeRequests(node.TakeHeld(t, node.GetHeldCount())), "set a, delete b, set b, set c"; actual != expected {
+		t.Errorf("submitted requests = %q, expected %q", actual, expected)
+	}
+}
+
+func TestWriteDoesNotWaitForThoseOfAnotherShard(t *testing.T) {
+	node, handler := startScriptedConnection("GET a\r\nSET a 1\r\nSET b 2\r\nSET {a}c 3\r\n")
+	handler.(soleConnection).server.options.ShardCount = 2
+	handler.ServeStream()
+	if actual, expected := describeRequests(node.TakeHeld(t, node.GetHeldCount())), "read a, set b"; actual != expected {
+		t.Errorf("submitted requests = %q, expected %q", actual, expected)
+	}
+}
