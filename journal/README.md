@@ -132,6 +132,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [tls-buffers-locked-out-clients.md](tls-buffers-locked-out-clients.md) | The TLS buffers of a busy pool locked out new clients |
 | [pipelined-write-overtaken.md](pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [mget-error-as-value.md](mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
+| [http-pipeline-false-overload.md](http-pipeline-false-overload.md) | HTTP pipelines made an idle node refuse requests |
 | [late-replies.md](late-replies.md) | Replies came after the request timeout |
 | [overdue-window-ended-in-stall.md](overdue-window-ended-in-stall.md) | A stall gave overdue commands a second timeout |
 | [pause-refused-streaming-writes.md](pause-refused-streaming-writes.md) | After a pause, a bulk loader was refused without bound |

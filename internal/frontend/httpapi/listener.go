@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/transport"
@@ -104,6 +105,8 @@ type limitedConn struct {
 	// readBytes counts the input that net/http has taken, and requestOffset what it had taken before the current request.
 	readBytes     atomic.Int64
 	requestOffset int64
+	// respondedAt is the end of the previous request, or 0.
+	respondedAt clock.Instant
 	// hadInputAtWrite is true if the socket had unread bytes before the latest Write.
 	hadInputAtWrite bool
 	progress        writeProgress
@@ -172,6 +175,7 @@ func markRequestEnd(socket net.Conn, state http.ConnState) {
 		connection.headerLineCount.Store(0)
 		connection.hasTransferEncoding.Store(false)
 		connection.isInRequest.Store(false)
+		connection.respondedAt = clock.Now()
 		connection.endBacklog()
 		if connection.slot != nil {
 			connection.slot.MarkIdle(connection.listener.port.Table.ReadClock())

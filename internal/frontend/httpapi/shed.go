@@ -18,7 +18,10 @@ const maxCheapBatchBytes = 1 << 10
 // shouldShed reports the wait of request, whose body has been read, to the shedder, and returns its verdict (I9).
 // Most of a small request's cost precedes this, so the caller still answers its hits.
 func (h *handler) shouldShed(request *http.Request, size int) bool {
-	return h.shedder.ShouldShedInput(clock.Now(), rawsocket.GetInputAge(getConnection(request).Conn)+max(h.readerQueue.getDelay(), h.turnQueue.getDelay()), size)
+	c, now := getConnection(request), clock.Now()
+	// A pipelined request's wait for the earlier ones is no wait for the process.
+	inputDelay := min(rawsocket.GetInputAge(c.Conn), now.Sub(c.respondedAt))
+	return h.shedder.ShouldShedInput(now, inputDelay+max(h.readerQueue.getDelay(), h.turnQueue.getDelay()), size)
 }
 
 func makeOverloadRefusal() frontend.Result {

@@ -46,3 +46,19 @@ func TestRequestsThatWaitedInTheirSocketsGetOnlyCheapHits(t *testing.T) {
 		exchange{request: "GET /v1/keys/hit", expectedStatus: 200, expectedBody: "1"},
 	)
 }
+
+func TestWaitBehindEarlierRequestsIsNoOverload(t *testing.T) {
+	const writeCount = 8
+	f := startFixture(t)
+	f.node.SetHolding(true)
+	client := f.connect()
+	if _, err := client.socket.Write([]byte(strings.Repeat("PUT /v1/keys/k HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nv", writeCount))); err != nil {
+		t.Fatal(err)
+	}
+	for range writeCount {
+		// A request that is shed never reaches the node.
+		write := f.node.TakeHeld(t, 1)
+		time.Sleep(flow.LatencyTarget)
+		f.node.Complete(write...)
+	}
+}
