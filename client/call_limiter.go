@@ -22,6 +22,8 @@ const (
 	limitLinger = 2 * flow.LatencyTarget
 )
 
+const reasonCallBacklog = "this process starts calls faster than it can finish them"
+
 // callLimiter bounds the keys of concurrent calls while goroutines wait too long for a processor or a turn (I9).
 // The goroutines that read replies wait there too, so further calls would make all of them late.
 type callLimiter struct {
@@ -48,7 +50,7 @@ func (l *callLimiter) startCall(keyCount int) error {
 	limit, activeKeyCount := l.limit.Load(), l.activeKeyCount.Load()
 	if limit > 0 && activeKeyCount >= limit || activeKeyCount >= maxBurstKeys && l.isLate() {
 		l.hasRefused.Store(true)
-		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: "this process starts calls faster than it can finish them"}
+		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: reasonCallBacklog}
 	}
 	l.activeKeyCount.Add(int64(keyCount))
 	return nil

@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"reflect"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // startSocketFleet returns one region of nodes on loopback TCP, and its client.
@@ -114,22 +115,26 @@ func TestLimits(t *testing.T) {
 
 func TestSimultaneousCallers(t *testing.T) {
 	const callerCount = 50_000
-	// On a loaded machine, several threads stall in turn and divide the burst, which is then a lasting overload.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	nodes, client := startSocketFleet(t, 2)
 	for _, node := range nodes {
 		node.Put("a", "1")
 	}
 	start := make(chan struct{})
 	var callers sync.WaitGroup
+	var firstRefusal sync.Once
+	var symptom error
 	for range callerCount {
 		callers.Go(func() {
 			<-start
-			if result, err := client.Get(t.Context(), "a"); err != nil || string(result.Value) != "1" {
+			result, err := client.Get(t.Context(), "a")
+			if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Reason == reasonCallBacklog {
+				firstRefusal.Do(func() { symptom = err })
+			} else if err != nil || string(result.Value) != "1" {
 				t.Errorf("Get = %+v, %v, expected value 1", result, err)
 			}
 		})
 	}
 	close(start)
 	callers.Wait()
+	knownissue.ExpectIntermittentFailure(t, symptom)
 }

@@ -103,8 +103,6 @@ type Request struct {
 	BacklogStartedAt clock.Instant
 	// Deadline, unless 0, is when the caller stops waiting. It can only shorten the request timeout.
 	Deadline clock.Instant
-	// IsOrdered marks a write that must apply after all earlier writes of its Session to that shard, whatever their keys.
-	IsOrdered bool
 	// IsFailover marks a request from another region, which gets only spare capacity (I9).
 	IsFailover bool
 	// IsLowPriority marks a read from a client of a gateway whose misses are mostly absent keys.

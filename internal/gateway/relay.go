@@ -14,7 +14,7 @@ import (
 const reasonUnknownPredecessor = "an earlier write of this connection has an unknown result and could still overtake this one"
 
 // relay sends writes through cache nodes, of any region, while the gateway cannot reach the origin.
-// The router keeps no order. So a connection's writes with one getOrderKey go one at a time, and a write is
+// Only one connection to a node keeps an order. So a session's writes in flight all share one, and a write is
 // acknowledged only once no earlier one of its connection can still land.
 // Its methods, except hasPendingWrite, run in the router's turns.
 type relay struct {
@@ -30,9 +30,14 @@ type relay struct {
 type relaySession struct {
 	// writes is in the order of completion. That is by deadline, so no result is held past its own.
 	writes []*relayedWrite
-	// lastWrites holds each order key's last write without a result.
-	lastWrites map[string]*relayedWrite
-	// hasUnknown is true once a write has completed as unknown.
+	// unsent is in the order of arrival.
+	unsent []*relayedWrite
+	// connection takes the next write. While it is nil, a write goes alone, by any route, and its acknowledgement sets it.
+	connection    *router.Connection
+	inFlightCount int
+	// inFlightDeadline is at or past the deadline of each write in flight.
+	inFlightDeadline clock.Instant
+	// hasUnknown is true once a write's outcome is unknown.
 	hasUnknown bool
 	// roundTrip is the duration of the latest acknowledged write.
 	roundTrip time.Duration
@@ -46,16 +51,6 @@ type relayedWrite struct {
 	sentAt  clock.Instant
 	// result has StatusPending until the outcome.
 	result frontend.Result
-	// successor is the next write of the order key, which waits for the outcome.
-	successor *relayedWrite
-}
-
-// getOrderKey is equal for those writes of a session that must apply in order.
-func getOrderKey(request *frontend.Request) string {
-	if request.IsOrdered {
-		return ""
-	}
-	return string(request.Key)
 }
 
 func (r *relay) hasPendingWrite(session *frontend.Session) bool {
@@ -64,58 +59,85 @@ func (r *relay) hasPendingWrite(session *frontend.Session) bool {
 }
 
 func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
-	stored, _ := r.sessions.LoadOrStore(request.Session, &relaySession{lastWrites: map[string]*relayedWrite{}})
+	stored, _ := r.sessions.LoadOrStore(request.Session, new(relaySession))
 	session := stored.(*relaySession)
-	predecessor := session.lastWrites[getOrderKey(request)]
-	if predecessor != nil && r.outcomes.getDeadline(predecessor.request) > r.outcomes.getDeadline(request) {
-		// It would expire while it waits for its predecessor.
-		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
-		return
-	}
 	w := &relayedWrite{relay: r, session: session, request: request}
 	index := len(session.writes)
 	for index > 0 && r.outcomes.getDeadline(session.writes[index-1].request) > r.outcomes.getDeadline(request) {
 		index--
 	}
-	session.writes, session.lastWrites[getOrderKey(request)] = slices.Insert(session.writes, index, w), w
-	if predecessor != nil {
-		predecessor.successor = w
-		return
+	session.writes = slices.Insert(session.writes, index, w)
+	if !w.refuseIfExpiring(now) {
+		session.unsent = append(session.unsent, w)
+		session.sendWrites(now)
 	}
-	w.send(now)
+}
+
+func (s *relaySession) isBlocked() bool { return s.connection == nil && s.inFlightCount > 0 }
+
+// sendWrites is reentrant, because the router can refuse a write within Submit.
+func (s *relaySession) sendWrites(now clock.Instant) {
+	previousDeadline := s.inFlightDeadline
+	for len(s.unsent) > 0 && !s.isBlocked() {
+		w := s.unsent[0]
+		s.unsent[0], s.unsent = nil, s.unsent[1:]
+		w.send(now)
+	}
+	if s.inFlightDeadline > previousDeadline {
+		s.unsent = slices.DeleteFunc(s.unsent, func(w *relayedWrite) bool { return w.refuseIfExpiring(now) })
+	}
+}
+
+// refuseIfExpiring refuses an unsent write that could wait past its deadline, and reports whether it did.
+func (w *relayedWrite) refuseIfExpiring(now clock.Instant) bool {
+	isExpiring := w.session.isBlocked() && w.relay.outcomes.getDeadline(w.request) < w.session.inFlightDeadline
+	if isExpiring {
+		w.refuseUnsent(now, frontend.RefusalOverloaded, reasonOverloaded)
+	}
+	return isExpiring
+}
+
+func (w *relayedWrite) refuseUnsent(now clock.Instant, code frontend.RefusalCode, reason string) {
+	w.result = makeRefusal(code, reason, w.request.ReceivedAt)
+	w.relay.completeWrites(now, w.session)
 }
 
 func (w *relayedWrite) send(now clock.Instant) {
-	request, deadline := w.request, w.relay.outcomes.getDeadline(w.request)
+	request, session, deadline := w.request, w.session, w.relay.outcomes.getDeadline(w.request)
 	switch refusal := w.relay.guard.CheckWrite(now, request); {
 	case now.Add(w.session.roundTrip*3/2) >= deadline: // It would probably end as unknown.
-		w.HandleOutcome(&router.Outcome{Result: makeRefusal(frontend.RefusalOverloaded, reasonOverloaded, request.ReceivedAt)})
+		w.refuseUnsent(now, frontend.RefusalOverloaded, reasonOverloaded)
 	case refusal != nil:
-		w.HandleOutcome(&router.Outcome{Result: makeRefusal(refusal.Code, refusal.Reason, request.ReceivedAt)})
+		w.refuseUnsent(now, refusal.Code, refusal.Reason)
 	default:
-		w.sentAt = now
-		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w}
+		session.inFlightCount++
+		w.sentAt, session.inFlightDeadline = now, max(session.inFlightDeadline, deadline)
+		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w, Connection: session.connection}
 		w.relay.router.Submit(now, &w.Operation)
 	}
 }
 
 // HandleOutcome implements router.Handler.
 func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
-	r, now := w.relay, w.relay.router.GetNow()
+	r, session, now := w.relay, w.session, w.relay.router.GetNow()
 	if w.result = outcome.Result; outcome.Status == frontend.StatusUnknown {
+		session.hasUnknown = true
 		// A node before native.Version3 starts the timeout when it reads the write, which a pause can delay by another timeout.
 		r.guard.RecordUnknown(w.request, r.outcomes.getDeadline(w.request).Add(r.outcomes.timeout))
 	}
 	if outcome.Status == frontend.StatusOK {
-		w.session.roundTrip = now.Sub(w.sentAt)
+		session.roundTrip = now.Sub(w.sentAt)
+		if w.Connection == nil {
+			session.connection = outcome.Connection
+		}
+	} else if outcome.Status != frontend.StatusInvalid {
+		session.connection = nil
 	}
-	if w.successor == nil {
-		delete(w.session.lastWrites, getOrderKey(w.request))
+	if session.inFlightCount--; session.inFlightCount == 0 {
+		session.inFlightDeadline = 0
 	}
-	r.completeWrites(now, w.session)
-	if w.successor != nil {
-		w.successor.send(now)
-	}
+	r.completeWrites(now, session)
+	session.sendWrites(now)
 }
 
 // completeWrites returns the results that no write without an outcome precedes.
@@ -125,7 +147,6 @@ func (r *relay) completeWrites(now clock.Instant, session *relaySession) {
 		if session.writes[0], session.writes = nil, session.writes[1:]; len(session.writes) == 0 {
 			r.sessions.Delete(w.request.Session)
 		}
-		session.hasUnknown = session.hasUnknown || w.result.Status == frontend.StatusUnknown
 		switch {
 		case w.result.Status != frontend.StatusOK:
 			r.outcomes.complete(w.request, &w.result)

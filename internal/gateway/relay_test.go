@@ -1,14 +1,13 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/router"
 )
 
 func (f *fixture) startSet(session *frontend.Session, key string) *frontend.Result {
@@ -22,6 +21,17 @@ func (f *fixture) expectRelayedCount(expected int) {
 	if len(f.operations) != expected {
 		f.Fatalf("%d relayed writes are in flight, expected %d", len(f.operations), expected)
 	}
+}
+
+// acknowledgeFirstWrite acknowledges the only write in flight, as a reply on connection.
+func (f *fixture) acknowledgeFirstWrite(connection *router.Connection) {
+	f.Helper()
+	f.expectRelayedCount(1)
+	sent := f.operations[0]
+	if f.operations = nil; sent.Connection != nil {
+		f.Fatal("the first write has a Connection, expected nil")
+	}
+	sent.Handler.HandleOutcome(&router.Outcome{Result: makeAnswer(startHead, 0), Connection: connection})
 }
 
 func TestRelayedWriteDoesNotOvertakeDirectOne(t *testing.T) {
@@ -95,7 +105,9 @@ func TestRelayedWriteIsNotAcknowledgedWhileAnEarlierOneCanLand(t *testing.T) {
 		f, session := startFixture(t), new(frontend.Session)
 		f.backend.Pause()
 		f.world.Run(600 * time.Millisecond)
+		f.startSet(session, "initial")
 		first, second := f.startSet(session, testKey), f.startSet(session, "other")
+		f.acknowledgeFirstWrite(new(router.Connection))
 		f.expectRelayedCount(2)
 		slices.Reverse(f.operations)
 		f.answerOperation(makeAnswer(startHead+1, 0))
@@ -112,7 +124,9 @@ func TestRelayedResultIsNotHeldPastItsDeadline(t *testing.T) {
 	f, session := startFixture(t), new(frontend.Session)
 	f.backend.Pause()
 	f.world.Run(600 * time.Millisecond)
+	f.startSet(session, "initial")
 	f.startSet(session, testKey)
+	f.acknowledgeFirstWrite(new(router.Connection))
 	urgent := f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte("other"), Session: session, Deadline: f.GetNow().Add(100 * time.Millisecond)})
 	f.world.Run(time.Millisecond)
 	slices.Reverse(f.operations)
@@ -126,7 +140,7 @@ func TestOrderedWritesOfDifferentKeysAreRelayedOneAtATime(t *testing.T) {
 	f.world.Run(600 * time.Millisecond)
 	var results []*frontend.Result
 	for _, key := range []string{"a", "b", "c"} {
-		results = append(results, f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Session: session, IsOrdered: true}))
+		results = append(results, f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Session: session}))
 		f.world.Run(time.Millisecond)
 	}
 	for index, result := range results {
@@ -150,16 +164,39 @@ func TestQueuedWriteWithoutTimeForItsRoundTripIsRefused(t *testing.T) {
 	f.expectStatus(recent, frontend.StatusOK)
 }
 
-// A Go client's writes lack IsOrdered, also one that follows a cancelled call.
 func TestRelayedWriteOfAGoClientWaitsForAnAbandonedOne(t *testing.T) {
 	f, session := startFixture(t), new(frontend.Session)
 	f.backend.Pause()
 	f.world.Run(600 * time.Millisecond)
 	f.startSet(session, testKey)
 	f.startSet(session, "other")
-	var symptom error
-	if len(f.operations) > 1 {
-		symptom = fmt.Errorf("%d relayed writes are in flight, expected 1", len(f.operations))
+	f.expectRelayedCount(1)
+	urgent := f.submit(frontend.Request{Operation: frontend.OperationSet, Session: session, Deadline: f.GetNow().Add(100 * time.Millisecond)})
+	f.world.Run(time.Millisecond)
+	f.expectStatus(urgent, frontend.StatusRefused)
+}
+
+func TestRelayedWritesInFlightShareOneConnection(t *testing.T) {
+	f, session, connection := startFixture(t), new(frontend.Session), new(router.Connection)
+	f.backend.Pause()
+	f.world.Run(600 * time.Millisecond)
+	keys := []string{"a", "b", "a", "c"}
+	for _, key := range keys {
+		f.startSet(session, key)
 	}
-	knownissue.ExpectFailure(t, symptom)
+	f.acknowledgeFirstWrite(connection)
+	f.expectRelayedCount(3)
+	for index, sent := range f.operations {
+		if string(sent.Key) != keys[index+1] || sent.Connection != connection {
+			t.Errorf("write %d has key %q and connection %p, expected %q and %p", index, sent.Key, sent.Connection, keys[index+1], connection)
+		}
+	}
+
+	// After a refusal, the route changes only once no write is in flight.
+	f.answerOperation(frontend.Result{Status: frontend.StatusRefused})
+	f.startSet(session, "d")
+	f.answerOperation(makeAnswer(startHead+1, 0))
+	f.expectRelayedCount(1)
+	f.answerOperation(makeAnswer(startHead+2, 0))
+	f.acknowledgeFirstWrite(connection)
 }

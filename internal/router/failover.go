@@ -44,6 +44,9 @@ func (r *Router) startOperation(operation *Operation) {
 func (r *Router) route(operation *Operation) { r.routeTo(operation, r.selectTarget(operation)) }
 
 func (r *Router) selectTarget(operation *Operation) *link {
+	if operation.Connection != nil {
+		return operation.Connection.link
+	}
 	if target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation)); target != nil {
 		if target.throttle.IsRefused(operation.page.rank) {
 			return cmp.Or(r.selectOverflowTarget(operation, target), target)
@@ -74,6 +77,8 @@ func (r *Router) routeTo(operation *Operation, target *link) {
 	switch s := r.locateShard(operation); {
 	case r.isClosed:
 		r.Cancel(operation, ErrClosed)
+	case operation.Connection != nil && (!operation.Connection.isOpen() || target.health != healthReady):
+		r.fail(operation, frontend.RefusalNoRoute, "the node that received the preceding writes is disconnected or not ready", nil)
 	case operation.routeCount >= maxRouteCount:
 		r.fail(operation, frontend.RefusalNoRoute, fmt.Sprintf("%d nodes in a row failed", maxRouteCount), nil)
 	case target != nil && target.throttle.IsRefused(operation.page.rank):

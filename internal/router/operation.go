@@ -29,6 +29,8 @@ type Outcome struct {
 	frontend.Result
 	// Node replied, or may have received the write. It is nil if the router refused. It may be retained.
 	Node *wire.Member
+	// Connection carried the reply, if there was one. It may be retained.
+	Connection *Connection
 	// SentAt is at or before the sending of the attempt that was answered.
 	SentAt, ReceivedAt clock.Instant
 	// Cause is what ended the wait for a reply. It is nil for a reply, and for a plain refusal by the router.
@@ -48,6 +50,9 @@ type Operation struct {
 	IsFailover, IsLowPriority bool
 	progress
 	Value []byte
+	// Connection, unless nil, is the only route of a write, which is refused instead of rerouted.
+	// A connection sends its operations in the order of Submit.
+	Connection *Connection
 }
 
 // stage is how far an operation has come.

@@ -37,7 +37,7 @@ func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
 // deliverReply applies r.reply to the attempt with this id, and to its duplicates.
 func (r *Router) deliverReply(l *link, id uint64) {
 	reply := &r.reply
-	reply.Node, reply.ReceivedAt = l.peer, r.now
+	reply.Node, reply.Connection, reply.ReceivedAt = l.peer, l.connection, r.now
 	l.window.recordReply(r.now, id, len(reply.Value))
 	isShed := reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverloaded
 	// An attempt that is not found has expired.
@@ -77,6 +77,8 @@ func (r *Router) handleDecline(l *link, operation *Operation) {
 	}
 	target := r.selectRedirect(l, operation)
 	switch {
+	case operation.Connection != nil:
+		r.finish(operation, reply)
 	case target != nil && !operation.isRedirected && r.takeResend(operation):
 		r.keepFallback(operation)
 		operation.isRedirected = true

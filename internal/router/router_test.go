@@ -103,6 +103,21 @@ func TestRouterFallsBackToVersion1UnlessItNeedsEvidence(t *testing.T) {
 	}
 }
 
+func TestWriteWithAConnectionTakesNoOtherRoute(t *testing.T) {
+	f := newFixture(Config{})
+	write := Operation{Kind: frontend.OperationDelete, Key: []byte("written"), Connection: f.sockets[1].connection}
+	f.start(write)
+	f.deliverResult(1, frontend.Result{Status: frontend.StatusRefused, Reason: frontend.ReasonNoOrigin})
+	write.Connection.HandleClose(f.now, io.EOF)
+	f.start(write)
+	if len(f.outcomes) != 2 || f.outcomes[0].Connection != write.Connection || f.outcomes[1].Code != frontend.RefusalNoRoute {
+		t.Errorf("outcomes = %+v, expected the node's refusal and then the router's", f.outcomes)
+	}
+	if strings.Contains(string(f.sockets[0].output), "written") {
+		t.Errorf("output to the other node = %q, expected no write", f.sockets[0].output)
+	}
+}
+
 func TestWriteOnALostConnectionIsUnknownAndNeverResent(t *testing.T) {
 	f := newFixture(Config{})
 	f.start(Operation{Kind: frontend.OperationDelete, Key: []byte("written")})

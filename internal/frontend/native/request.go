@@ -143,7 +143,7 @@ func (in *input) addSubmission(request *Request) {
 	if request.Deadline != 0 {
 		s.Deadline = min(request.Deadline, cmp.Or(s.Deadline, request.Deadline))
 	}
-	if !in.output.hasEvidence {
+	if !in.output.hasEvidence || request.Operation != frontend.OperationRead {
 		s.Session = &in.session
 	}
 	if in.page != nil {

@@ -112,7 +112,6 @@ func (r *reply) setKeys(keys [][]byte, options readOptions) {
 		*request = frontend.Request{}
 		request.Operation, request.Key, request.Done = definition.operation, r.store(key), o.done
 		request.MinVersion, request.IsStrict, request.CopiesValue = options.minVersion, options.isStrict, true
-		request.IsOrdered = true
 		request.AllowsStale = definition.format == formatVersioned
 	}
 }
