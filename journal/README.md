@@ -121,6 +121,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [joins-forgotten-by-a-new-leader.md](joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |
 | [lagging-family-miss-times-out.md](lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
+| [relayed-write-order.md](relayed-write-order.md) | A cancelled relayed write overwrote the next, and ordered relaying was slow |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [log-of-two-replicas.md](log-of-two-replicas.md) | A log of two replicas needed `create-log` after one lost disk |
 | [low-transfer-rate.md](low-transfer-rate.md) | A very low transfer rate copied one entry per round trip |
