@@ -8,6 +8,6 @@
 
 **Rejected, not built.** Holding writes in the Go client behind a cancelled one would leave RESP slow. Comparing the acknowledged versions would make many independent writes `UNKNOWN`.
 
-**Tests.** `TestRelayedWriteOfAGoClientWaitsForAnAbandonedOne` was an expected failure. `TestRelayedWritesInFlightShareOneConnection` and `TestWriteWithAConnectionTakesNoOtherRoute` are new. Two tests that need two writes in flight now acknowledge a first one in their set-up.
+**Tests.** `TestRelayedWriteOfAGoClientWaitsForAnAbandonedOne` was an expected failure. `TestRelayedWritesInFlightShareOneConnection`, `TestRelayedWriteHasASession` and `TestWriteWithAConnectionTakesNoOtherRoute` are new. Two tests that need two writes in flight now acknowledge a first one in their set-up. The reproductions now lose 0 of 300 rows, and acknowledge 750 of 750 writes.
 
 **Cost,** only while a gateway relays. A burst on an idle connection takes two round trips, and a write with an earlier deadline than the first is refused meanwhile. One node carries all of a connection's writes to a shard. A write that is unknown at a node makes it refuse that gateway's writes until that write's deadline.

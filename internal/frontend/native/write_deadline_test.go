@@ -42,3 +42,19 @@ func TestDelayedWriteKeepsItsDeadline(t *testing.T) {
 		}
 	})
 }
+
+// The session lets the node refuse a write that an unknown one of its connection could overtake.
+func TestRelayedWriteHasASession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode()
+		node.SetHolding(true)
+		client := connectVersion2(t, newTestServer(node, defaultBudgetBytes))
+		client.send(AppendFrame(AppendFrame(nil, TypeEvidenceRequest, nil), TypeWrite, &Write{Request{Operation: frontend.OperationSet}}))
+		held := node.TakeHeld(t, 1)[0]
+		if held.Session == nil {
+			t.Error("Session = nil, expected the connection's")
+		}
+		held.Done(frontend.Result{Status: frontend.StatusRefused})
+		client.readResults()
+	})
+}
