@@ -166,11 +166,17 @@ func (l *lineage) recordSurvey(survey *Survey) {
 	}
 }
 
-// mayHaveLeft reports whether server can be a former primary, which still has the slot where the origin left it. slotLSN is nil without a slot.
+// mayHaveLeft reports whether server can be a former primary: one that still has the slot where the origin left it, or an older system.
+// slotLSN is nil without a slot.
 func (l *lineage) mayHaveLeft(server serverIdentity, slotLSN *pglogrepl.LSN) bool {
 	isLater := server.SystemID == l.leftTimeline.systemID && server.Timeline > l.leftTimeline.timeline
-	if slotLSN == nil || l.leftTimeline == (timelineFloor{}) || isLater || server == l.followed || server == l.forkedAt {
+	if l.leftTimeline == (timelineFloor{}) || isLater || server == l.followed || server == l.forkedAt {
 		return false
+	}
+	if slotLSN == nil {
+		// A major upgrade drops the replaced system's slot, and an incomplete lineage may lack that system's floor.
+		// A system ID is unsigned, and its high bits are the time of initdb.
+		return l.isIncomplete && uint64(server.SystemID) < uint64(l.leftTimeline.systemID)
 	}
 	return *slotLSN <= l.leftLSN || l.isIncomplete && server != l.surveyed
 }
@@ -195,7 +201,7 @@ func (l *lineage) recordStream(server *probeResult, slotLSN *pglogrepl.LSN, curs
 func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN, publication string) error {
 	needsConfirmation := l.mayHaveLeft(server.serverIdentity, slotLSN)
 	if needsConfirmation && server.publicationComment != l.formatConfirmation() {
-		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has the origin's slot, but does not continue its position", server, errSuperseded), publication)
+		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has the origin's slot or is an older system, but does not continue its position", server, errSuperseded), publication)
 	}
 	isOtherSystem := l.leftTimeline != (timelineFloor{}) && l.leftTimeline.systemID != server.SystemID
 	if (needsConfirmation || isOtherSystem || l.isOtherRun(server)) && l.forkedAt != server.serverIdentity {

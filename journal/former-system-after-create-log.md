@@ -1,0 +1,10 @@
+# The origin returned to the cluster from before a major upgrade
+
+- **Found by** an independent model tester of the origin's fixes.
+- **Symptom.** After `pg_upgrade`, and then `create-log` on a lost disk or an upgrade of Lodestar, the old cluster started in place of the new one. `STRICT` returned its value, it took a write, and the new cluster was then refused as superseded.
+- **Cause.** An incomplete record lacks the systems that the origin has left, and recognized a former primary only by its slot. A major upgrade drops that slot.
+- **Fix.** With an incomplete record, a system with a lower ID needs the confirmation even without a slot. An ID starts with the time of `initdb`.
+- **Test.** `TestIncompleteLineageNeedsAConfirmationForAnOlderSystem`.
+- **Rejected.** A confirmation for every other system would stop the documented major upgrade.
+- **Cost.** With an incomplete record, a deliberate move to a cluster that was initialized earlier needs one confirmation.
+- **Open.** A former primary without a slot is followed if it has the same timeline, like a restored base backup, or if it is a newer system that the record lacks, like a major upgrade: `TestFormerPrimaryWithoutASlotIsRefused`, an expected failure.
