@@ -106,6 +106,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [filters-off-after-a-gap.md](filters-off-after-a-gap.md) | Existence filters stayed off after a gap |
 | [first-call-with-shards.md](first-call-with-shards.md) | A new client refused other shards' keys |
 | [first-map-outlasts-the-name-lease.md](first-map-outlasts-the-name-lease.md) | A new log's first map could outlast the name lease |
+| [former-system-after-create-log.md](former-system-after-create-log.md) | The origin returned to the cluster from before a major upgrade |
 | [full-log-disk.md](full-log-disk.md) | Log replicas with full disks never started again |
 | [full-origin-disk-blocks-commits.md](full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [gateway-address-without-map.md](gateway-address-without-map.md) | A gateway address never led to the nodes |
