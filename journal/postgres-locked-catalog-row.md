@@ -7,3 +7,4 @@
 - **Rejected.** `pg_visible_in_snapshot` is wrong for subtransactions.
 - **Test.** TestFormerLockOfACatalogRowIsNoAlteration.
 - **Cost.** None. While it is recent, such a lock still counts as DDL.
+- **A fault of the test.** On a loaded machine the origin saw the lock while it was recent. The test now takes it while the origin is stopped, and also requires no gap.
