@@ -15,6 +15,8 @@
   opens anything. A key in the database exposes a copy that lacks the checksum file. A manifest newer than any entry shows that an earlier release has run since, so the entries start anew.
 - **Tests.** `TestTruncatedManifestIsRefusedUnchanged` was the expected failure. `TestDamagedWALOrManifestOfAKilledOriginIsRefusedUnchanged` cuts and flips each byte.
   `TestPowerLossAtAnyWriteIsNotRefused` guards against false refusals.
+- **Without the fix.** With the call of `verifyDatabase` disabled, the store opens and five tests fail: `TestTruncatedManifestIsRefusedUnchanged`, `TestDamagedWALOrManifestOfAKilledOriginIsRefusedUnchanged`,
+  `TestMissingWALAmongSeveralIsRefusedUnchanged`, `TestOutdatedManifestMarkerIsRefusedUnchanged` and `TestIncompleteChecksumFileIsRefusedUnchanged`. The two tests against false refusals and that of the file's growth still pass.
 - **Failed or rejected.** The first form did not record the marker, and opened the previous manifest: `TestOutdatedManifestMarkerIsRefusedUnchanged`. A high-water mark, or the log's head, shows a lost
   end but not a hole below a later WAL. A count in each batch would order the concurrent batches, and need a second, read-only replay at each start.
 - **Cost.** One unsynced 64-byte write for each sync, a CRC of the WAL's bytes, up to three more syncs for each WAL file, and one more read of the WALs at a start. A copy of a running origin may be refused.
