@@ -18,3 +18,6 @@
 - **Failed attempt.** The migration step first passed there: the gap makes a wrongly converted write unknown, and the oracle accepts any effect of those. The step now checks the stored text.
 - **Failed attempt.** A probe of only timers and syncs. With eight schedules on two cores, its wake-ups were about 2 ms late while five schedules had a refusal. Eleven more never answered every key within 90 s, seven of them before any fault. One schedule can fill two cores, and the same seeds passed three at a time.
 - **Cost.** A sixth step in each schedule, and a second shop of about 70 s.
+
+**Limits of the stall probe,** from an independent model review: a fleet that saturates its own cores excuses its refusals, no run requires that any page is judged, and CI does not pass `-ignore-stalls`.
+Also, after one `create-log` the model confirms every later refusal of a superseded primary, so it cannot find a false one there.

@@ -123,11 +123,11 @@ func TestOversizedHandshakeIsClosed(t *testing.T) {
 }
 
 func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
-	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 2 })
-	oldest := server.dialTCP()
-	server.dialTCP()
+	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 1 })
+	first, second := server.dialTCP(), server.dialTCP()
 	server.expectEcho(1)
-	server.expectDrop(oldest, DropHandshake, "")
+	server.expectDrop(first, DropHandshake, "")
+	server.expectDrop(second, DropHandshake, "")
 }
 
 func TestClientsThatConnectAtOnceWaitForTheirHandshakes(t *testing.T) {

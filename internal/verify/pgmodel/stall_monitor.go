@@ -29,7 +29,7 @@ const (
 )
 
 // stallMonitor records when the machine delays a timer or a synced write, or has no idle core.
-// It observes neither the fleet nor the database, so no refusal can excuse itself.
+// It observes neither the fleet nor the database, but their own CPU use and syncs can cause a stall.
 type stallMonitor struct {
 	mutex sync.Mutex
 	// probeDueAt is when the current probe would end on an idle machine.
