@@ -82,6 +82,8 @@ func (*readOnlyBackend) Commit([]origin.Write) ([]origin.Batch, error) {
 
 func (*readOnlyBackend) CommitNoOp() ([]origin.Batch, error) { return nil, nil }
 
+func (*readOnlyBackend) EnableWrites() error { return nil }
+
 func (*readOnlyBackend) TrimOutbox(keyspace.Index) error { return nil }
 
 func (b *readOnlyBackend) ReadRow(key []byte) (origin.Row, error) {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,6 +25,17 @@ type budgetState struct {
 	isSaving, isAwaitingConfirmations bool
 	// changeCount invalidates the timer of an earlier lowering.
 	changeCount int
+	// onFirstSave, unless nil, ends the last change that was made while the store was read-only.
+	onFirstSave func(error)
+}
+
+var errBudgetReplaced = errors.New("another change replaced the budget before the starting origin could save it")
+
+func (b *budgetState) finishUnsavedChange(err error) {
+	if done := b.onFirstSave; done != nil {
+		b.onFirstSave = nil
+		done(err)
+	}
 }
 
 // CheckBudget returns an error if budget is out of range.
@@ -42,7 +54,7 @@ func CheckFleetBudget(budget int, shardCount keyspace.ShardCount) error {
 	return fmt.Errorf("budget is %d, expected at least 1 for each of the %d shards", budget, shardCount)
 }
 
-// startRun replaces the stored settings with this run's, and blocks meanwhile. It
+// startRun derives this run's settings from the stored ones, and blocks meanwhile. It
 // returns the ID of the previous run, or 0.
 func (s *Server) startRun() (previousRunID uint64, err error) {
 	previous, err := loadSettings(s.options.Settings)
@@ -66,7 +78,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	// The last second may hold as many reads as the previous run allowed.
 	current.ceiling = max(current.budget, previous.ceiling)
 	s.applySettings(current)
-	return previous.runID, s.options.Settings.SaveSettings(wire.Append(nil, &current))
+	return previous.runID, nil
 }
 
 // SetBudget saves and applies the shard's part of a new budget, and then calls done in a turn. A
@@ -90,16 +102,27 @@ func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)
 	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
 	next.budget, next.ceiling = budget, max(budget, s.options.Budget)
 	next.recordChange(s.options.Shard, fleetBudget, revision)
+	if !s.publisher.isVerified {
+		// No share is granted before enableWrites has saved the settings.
+		s.applyBudgetChange(next)
+		s.budget.finishUnsavedChange(errBudgetReplaced)
+		s.budget.onFirstSave = done
+		return
+	}
 	s.saveSettings(next, func(err error) {
 		if err == nil {
-			s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", budget)
-			if budget < s.budget.settings.budget {
-				s.writer.requestRecord() // A restored copy with the higher budget must not start.
-			}
-			s.applySettings(next)
+			s.applyBudgetChange(next)
 		}
 		done(err)
 	})
+}
+
+func (s *Server) applyBudgetChange(next settings) {
+	s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", next.budget)
+	if next.budget < s.budget.settings.budget {
+		s.writer.requestRecord() // A restored copy with the higher budget must not start.
+	}
+	s.applySettings(next)
 }
 
 func (s *Server) saveSettings(next settings, done func(error)) {
@@ -134,7 +157,7 @@ func (s *Server) advanceLowering() {
 		b.isAwaitingConfirmations = false
 		s.env.After(loweringDelay, func() { s.finishLowering(changeCount) })
 	}
-	if b.settings.ceiling > s.options.Budget && !b.isSaving {
+	if b.settings.ceiling > s.options.Budget && !b.isSaving && s.publisher.isVerified {
 		b.settings.ceiling = s.options.Budget
 		s.saveSettings(b.settings, func(error) {})
 	}

@@ -46,8 +46,8 @@ type publisher struct {
 	server   *Server
 	replicas []*replica
 	logID    keyspace.LogID
-	// isVerified is set once a linearizable head has matched the outbox.
-	isVerified bool
+	// hasMatchedHead is set once a linearizable head has matched the outbox, and isVerified once the store is writable too.
+	hasMatchedHead, isVerified bool
 
 	// trimmed <= sequenced <= committed, the last index that is durable in the backend.
 	trimmed, sequenced, committed keyspace.Index
@@ -125,7 +125,7 @@ func (p *publisher) queryReplica(r *replica) {
 func (p *publisher) handleMessage(r *replica, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadReply:
-		if !p.isVerified {
+		if !p.hasMatchedHead {
 			p.verifyHead(message.Head)
 		}
 	case *wire.PublishState:
@@ -144,12 +144,15 @@ func (p *publisher) verifyHead(head keyspace.Offset) {
 		p.server.fail(err)
 		return
 	}
-	p.isVerified = true
-	p.server.options.Logger.Info("origin is ready", "head", head, "committed", p.committed)
-	p.advanceSequenced(head.Index)
-	for _, r := range p.replicas {
-		p.queryReplica(r)
-	}
+	p.hasMatchedHead = true
+	p.server.enableWrites(func() {
+		p.isVerified = true
+		p.server.options.Logger.Info("origin is ready", "head", head, "committed", p.committed)
+		p.advanceSequenced(head.Index)
+		for _, r := range p.replicas {
+			p.queryReplica(r)
+		}
+	})
 }
 
 // checkLogOffset returns an error unless this origin can have published offset.

@@ -125,7 +125,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
 	s.startedAt, s.peers = env.Now(), newBudgetPeers(s)
 	if s.shares.resumableRunID, err = s.startRun(); err != nil {
-		return nil, fmt.Errorf("update the origin's settings: %w", err)
+		return nil, fmt.Errorf("load the origin's settings: %w", err)
 	}
 	s.reader = &reader{server: s}
 	s.borrower = borrower{server: s}
@@ -133,6 +133,26 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.publisher = newPublisher(s, outbox)
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
+}
+
+// enableWrites makes the store writable and saves this run's settings. It then calls onSuccess in a turn.
+func (s *Server) enableWrites(onSuccess func()) {
+	var err error
+	encoded := wire.Append(nil, &s.budget.settings)
+	s.budget.isSaving = true
+	s.env.Go(func() {
+		if err = s.outbox.EnableWrites(); err == nil {
+			err = s.options.Settings.SaveSettings(encoded)
+		}
+	}, func() {
+		s.budget.isSaving = false
+		s.budget.finishUnsavedChange(err)
+		if err != nil {
+			s.fail(err)
+		} else {
+			onSuccess()
+		}
+	})
 }
 
 var errStarting = errors.New("origin is waiting for the log's head")

@@ -14,7 +14,7 @@ import (
 
 // LoadBudget returns the shard's part of the budget with which the stopped origin in directory starts, or 0 if that holds none.
 func LoadBudget(fleet *config.Fleet, directory string) (part int, _ error) {
-	err := rowstore.AccessSettings(vfs.Default, directory, fleet.GetShard(), func(store origin.SettingsStore) (err error) {
+	err := rowstore.ReadStore(vfs.Default, directory, fleet.GetShard(), func(store *rowstore.Store) (err error) {
 		part, err = origin.LoadStoredBudget(store, fleet.GetShard(), fleet.GetWhole().Origin.Budget)
 		return err
 	})

@@ -73,6 +73,9 @@ func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.O
 // store. It is called after env has stopped.
 func (h *Host) Close() error {
 	h.exportMutex.Lock()
+	if !h.store.IsWritable() {
+		return h.store.Close()
+	}
 	return errors.Join(h.store.TrimOutbox(h.GetSequenced()), h.store.Close())
 }
 

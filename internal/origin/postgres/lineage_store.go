@@ -28,10 +28,8 @@ func openLineageStore(store *rowstore.Store) (_ *lineageStore, err error) {
 	}
 	isOutdated, err := store.HasStateOfEarlierRelease()
 	if err == nil && isOutdated {
-		// That release has recorded no server, so the next session is an upgrade again.
-		err = s.applyChange(func(l *lineage) {
-			l.followed, l.forkedAt, l.surveyed = serverIdentity{}, serverIdentity{}, serverIdentity{}
-		})
+		// That release has recorded no server, so the next session is an upgrade again. The first transaction saves this.
+		s.current.followed, s.current.forkedAt, s.current.surveyed = serverIdentity{}, serverIdentity{}, serverIdentity{}
 	}
 	return s, err
 }

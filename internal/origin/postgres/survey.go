@@ -68,7 +68,7 @@ func checkHostsReplied(results []probeResult) (err error) {
 // LoadAnchor reads the position of the stopped origin of shard in directory, before rowstore.Renumber deletes it.
 // A lost directory or an undecodable state has none, and create-log replaces both.
 func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) error {
-	err := rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
+	err := rowstore.ReadStore(fs, directory, shard, func(store *rowstore.Store) error {
 		var saved state
 		encoded, err := store.LoadState()
 		if err == nil && wire.Decode(encoded, &saved) == nil {

@@ -87,10 +87,10 @@ type checksumFile struct {
 	entries []checksumEntry
 }
 
-// resetChecksumFile atomically replaces the file with one that only names manifestName, and returns its entries.
-func resetChecksumFile(fs vfs.FS, directory, manifestName string) ([]checksumEntry, error) {
-	entries, filePath := make([]checksumEntry, entriesPerPage), fs.PathJoin(directory, checksumFileName)
-	entries[0] = newChecksumEntry(manifestName)
+// createChecksumFile atomically replaces the file with one that has usedEntries, and opens it.
+func createChecksumFile(fs vfs.FS, directory string, usedEntries []checksumEntry) (*checksumFile, error) {
+	entries, filePath := make([]checksumEntry, (len(usedEntries)/entriesPerPage+1)*entriesPerPage), fs.PathJoin(directory, checksumFileName)
+	copy(entries, usedEntries)
 	file, err := fs.Create(filePath+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -98,7 +98,13 @@ func resetChecksumFile(fs vfs.FS, directory, manifestName string) ([]checksumEnt
 	if err := errors.Join(binary.Write(file, binary.BigEndian, entries), file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	return entries, errors.Join(fs.Rename(filePath+".tmp", filePath), syncDirectory(fs, directory))
+	if err := errors.Join(fs.Rename(filePath+".tmp", filePath), syncDirectory(fs, directory)); err != nil {
+		return nil, err
+	}
+	if file, err = fs.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	return &checksumFile{file: file, entries: entries}, nil
 }
 
 // setEntry syncs only the first entry of a file, so that a commit still takes one sync.

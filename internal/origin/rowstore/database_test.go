@@ -20,6 +20,10 @@ import (
 
 const testChecksumPath = testDirectory + "/" + checksumFileName
 
+func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
+	return Open(fs, directory, testKind, options)
+}
+
 func commitRow(t *testing.T, store *Store, index int) {
 	t.Helper()
 	_, err := store.Commit([]origin.Write{{Key: fmt.Append(nil, "key", index), Value: []byte("value")}}, CommitOptions{})

@@ -14,7 +14,7 @@ import (
 
 // formatVersion identifies this layout of Pebble keys and values:
 //
-//	"c"                      empty; the directory has a checksum file
+//	"c"                      the SHA-256 of the settings, or empty; set by a release with a checksum file
 //	"d"                      the descriptor
 //	"l"                      the lineage of an external database
 //	"m" + name               an index marker, as 8 bytes
@@ -23,6 +23,7 @@ import (
 //	"s"                      the server's settings
 //	"t"                      the state that the last commit carried
 //	"u"                      the SHA-256 of that state, which earlier releases do not update
+//	"v"                      the name of the manifest at the last start with a checksum file
 //
 // Fixed-width integers are big-endian, so a partition's rows are one key range.
 const formatVersion = 1
@@ -36,10 +37,11 @@ const (
 )
 
 var (
-	hasChecksumsKey = []byte("c")
-	descriptorKey   = []byte("d")
-	stateKey        = []byte("t")
-	stateDigestKey  = []byte("u")
+	hasChecksumsKey  = []byte("c")
+	startManifestKey = []byte("v")
+	descriptorKey    = []byte("d")
+	stateKey         = []byte("t")
+	stateDigestKey   = []byte("u")
 	// committedKey marks the last commit.
 	committedKey = []byte("mcommitted")
 	// trimPointKey marks the sequenced index that the outbox starts after.

@@ -61,19 +61,27 @@ func (s *Store) commitInParts(outboxBatches []origin.Batch, sorted []slottedWrit
 
 // completeCommit finishes a commitInParts that a crash interrupted, if there was one.
 func (s *Store) completeCommit() error {
+	marked, err := readMarker(s.pebble, committedKey)
+	if err != nil || marked == s.committed {
+		return err
+	}
 	batch := s.newBatch()
-	err := ScanRange(s.pebble, buildOutboxKey(origin.Batch{First: s.committed + 1}), outboxBounds.UpperBound, func(_, records []byte) (err error) {
+	err = s.scanRecordsAfter(marked, func(record *keyspace.Record) error {
+		write := origin.Write{Value: record.Value, IsDelete: record.Kind == keyspace.KindAbsent, Index: record.Index}
+		return batch.Set(AppendRowKey(nil, record.Slot, record.Key), appendRow(nil, &write), nil)
+	})
+	return s.commitBatch(batch, pebble.Sync, errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil)))
+}
+
+// scanRecordsAfter visits the records of the outbox batches that start after index.
+func (s *Store) scanRecordsAfter(index keyspace.Index, visit func(*keyspace.Record) error) error {
+	return ScanRange(s.pebble, buildOutboxKey(origin.Batch{First: index + 1}), outboxBounds.UpperBound, func(_, records []byte) (err error) {
 		var record keyspace.Record
 		for err == nil && len(records) > 0 {
 			if records, err = wire.ParseRecord(records, &record); err == nil {
-				write := origin.Write{Value: record.Value, IsDelete: record.Kind == keyspace.KindAbsent, Index: record.Index}
-				s.committed, err = record.Index, batch.Set(AppendRowKey(nil, record.Slot, record.Key), appendRow(nil, &write), nil)
+				err = visit(&record)
 			}
 		}
 		return err
 	})
-	if batch.Empty() {
-		return errors.Join(err, batch.Close())
-	}
-	return s.commitBatch(batch, pebble.Sync, errors.Join(err, batch.Set(committedKey, appendIndex(nil, s.committed), nil)))
 }

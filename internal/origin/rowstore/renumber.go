@@ -14,7 +14,7 @@ import (
 // deletes its backend's state. BindLog must follow. A store that is not yet bound to a
 // log, or whose rows are the only copy of the data, is left unchanged.
 func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.Index) (err error) {
-	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
+	s, err := openReadOnlyStore(fs, directory, Options{Logger: slog.Default()})
 	if err != nil {
 		return err
 	}
@@ -23,6 +23,9 @@ func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.
 		return nil
 	}
 	if err := s.logID.CheckShard(shard); err != nil {
+		return err
+	}
+	if err := s.EnableWrites(); err != nil {
 		return err
 	}
 	batch := s.pebble.NewBatch()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/keyspace"
@@ -18,7 +17,7 @@ func (s *Store) LoadSettings() ([]byte, error) { return readValue(s.pebble, sett
 
 // SaveSettings implements origin.SettingsStore.
 func (s *Store) SaveSettings(encoded []byte) error {
-	return s.pebble.Set(settingsKey, encoded, pebble.Sync)
+	return s.pebble.saveSettings(encoded)
 }
 
 // AccessSettings calls access with the settings of the stopped origin of shard in directory.
@@ -28,7 +27,17 @@ func AccessSettings(fs vfs.FS, directory string, shard keyspace.Shard, access fu
 
 // AccessStore calls access with the store of the stopped origin of shard in directory.
 func AccessStore(fs vfs.FS, directory string, shard keyspace.Shard, access func(*Store) error) error {
-	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
+	return ReadStore(fs, directory, shard, func(s *Store) error {
+		if err := s.EnableWrites(); err != nil {
+			return err
+		}
+		return access(s)
+	})
+}
+
+// ReadStore is AccessStore with a read-only store.
+func ReadStore(fs vfs.FS, directory string, shard keyspace.Shard, access func(*Store) error) error {
+	s, err := openReadOnlyStore(fs, directory, Options{Logger: slog.Default()})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	iofs "io/fs"
@@ -35,6 +36,7 @@ type Store struct {
 	logger       *slog.Logger
 	inlineLimit  int
 	isCommitting atomic.Bool
+	isWritable   bool
 	// committed belongs to Commit.
 	committed keyspace.Index
 	// trimmed belongs to TrimOutbox.
@@ -46,6 +48,8 @@ type Options struct {
 	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
 	InlineLimit int
 	Logger      *slog.Logger
+	// IsReadOnly leaves the directory unchanged until EnableWrites. Rows may until then lack part of the last commit.
+	IsReadOnly bool
 }
 
 // Description says what the keys without a row hold.
@@ -60,17 +64,19 @@ func Create(fs vfs.FS, directory string, description Description, start keyspace
 	if err = checkDirectory(fs, directory); err != nil && !errors.Is(err, ErrNoDatabase) {
 		return err
 	}
-	db, err := openDatabase(fs, directory, errors.Is(err, ErrNoDatabase), slog.Default())
+	isNew := errors.Is(err, ErrNoDatabase)
+	db, err := openDatabase(fs, directory, isNew, slog.Default())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	existing, err := readValue(db, descriptorKey)
-	if err != nil {
-		return err
+	if !isNew {
+		if existing, err := readValue(db, descriptorKey); err != nil || existing != nil {
+			return fmt.Errorf("create an origin database in %s: %w", directory, cmp.Or(err, iofs.ErrExist))
+		}
 	}
-	if existing != nil {
-		return fmt.Errorf("create an origin database in %s: %w", directory, iofs.ErrExist)
+	if err := db.enableWrites(); err != nil {
+		return fmt.Errorf("create an origin database in %s: %w", directory, err)
 	}
 	s, batch := &Store{pebble: db, logger: slog.Default()}, db.NewBatch()
 	return s.commitBatch(batch, pebble.Sync, errors.Join(
@@ -85,12 +91,15 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 	if logID == 0 {
 		return 0, errors.New("log ID is 0, expected a random nonzero value")
 	}
-	s, err := openStore(fs, directory, Options{Logger: slog.Default()})
+	s, err := openReadOnlyStore(fs, directory, Options{Logger: slog.Default()})
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	if err := s.logID.CheckShard(logID.GetShard()); err != nil && s.logID != 0 {
+		return 0, err
+	}
+	if err := s.EnableWrites(); err != nil {
 		return 0, err
 	}
 	s.logID = logID
@@ -104,15 +113,36 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 
 // Open opens the store in directory, which must be of this kind and bound to a log.
 func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
-	s, err := openStore(fs, directory, options)
+	s, err := openReadOnlyStore(fs, directory, options)
 	if err == nil && s.Kind != kind {
 		return nil, errors.Join(fmt.Errorf("%s holds the data of a %s origin, expected that of a %s origin", directory, s.Kind, kind), s.Close())
 	}
 	if err == nil && s.logID == 0 {
 		return nil, errors.Join(fmt.Errorf("the origin in %s is not bound to a log: run lodestar create-log", directory), s.Close())
 	}
+	if err == nil && !options.IsReadOnly {
+		if err := s.EnableWrites(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
 	return s, err
 }
+
+// EnableWrites implements origin.OutboxStore. After an error, only Close may be called.
+func (s *Store) EnableWrites() error {
+	err := s.pebble.enableWrites()
+	if err == nil {
+		err = s.completeCommit()
+	}
+	if err != nil {
+		return fmt.Errorf("open the origin database in %s for writing: %w", s.pebble.directory, err)
+	}
+	s.isWritable = true
+	return nil
+}
+
+// IsWritable reports whether EnableWrites has succeeded.
+func (s *Store) IsWritable() bool { return s.isWritable }
 
 // GetLogID returns the log that the store is bound to.
 func (s *Store) GetLogID() keyspace.LogID { return s.logID }
@@ -126,7 +156,8 @@ func (s *Store) GetCommitted() keyspace.Index { return s.committed }
 // Close closes the database. No other call may be in progress.
 func (s *Store) Close() error { return s.pebble.Close() }
 
-func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
+// openReadOnlyStore returns a store that needs EnableWrites before any change.
+func openReadOnlyStore(fs vfs.FS, directory string, options Options) (*Store, error) {
 	if err := checkDirectory(fs, directory); err != nil {
 		return nil, err
 	}
@@ -158,7 +189,11 @@ func (s *Store) loadMetadata() error {
 	if s.trimmed, err = readMarker(s.pebble, trimPointKey); err != nil {
 		return err
 	}
-	return s.completeCommit()
+	// An interrupted commitInParts is durable from its records on.
+	return s.scanRecordsAfter(s.committed, func(record *keyspace.Record) error {
+		s.committed = record.Index
+		return nil
+	})
 }
 
 func newPebbleOptions(fs vfs.FS) *pebble.Options {

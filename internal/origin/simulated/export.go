@@ -31,7 +31,7 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options host.Expor
 	if err := options.Validate(fs); err != nil {
 		return err
 	}
-	d, err := Open(fs, directory, rowstore.Options{Logger: slog.Default()})
+	d, err := Open(fs, directory, rowstore.Options{Logger: slog.Default(), IsReadOnly: true})
 	if err != nil {
 		return err
 	}
@@ -58,6 +58,10 @@ func ExportBase(ctx context.Context, fs vfs.FS, base dataset.Dataset, logID keys
 
 // exportRunning implements host.ExportFunc.
 func (o *Origin) exportRunning(ctx context.Context, options host.ExportOptions) (keyspace.Offset, error) {
+	// No view may be open while the starting server makes the store writable.
+	if err := o.WaitUntilSequenced(ctx, 0); err != nil {
+		return keyspace.Offset{}, err
+	}
 	view, err := o.database.OpenView()
 	if err != nil {
 		return keyspace.Offset{}, err

@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -58,23 +59,77 @@ func TestOriginRefusesMismatchedLog(t *testing.T) {
 	}
 }
 
+// requestBudget returns a flag that is set once the budget is saved.
+func (h *harness) requestBudget(budget int) (isSaved *bool) {
+	isSaved = new(bool)
+	h.process.Do(func() {
+		h.origin.SetBudget(budget, func(err error) {
+			requireNoError(h.t, err)
+			*isSaved = true
+		})
+	})
+	return isSaved
+}
+
+// formatFiles lists each file with its size. Pebble appends to a file or creates one with each change.
+func formatFiles(fs *vfs.MemFS) string { return fs.String() }
+
+func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
+	h := startHarness(t, nil)
+	oldDisk := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	h.startClient().writeKey("key", nil)
+	h.stopOrigin()
+	h.fs = oldDisk
+	expectedFiles := formatFiles(h.fs)
+	h.log.setLeader(nil)
+	h.startOrigin()
+	isSaved := h.requestBudget(100)
+	h.world.Run(2 * time.Second)
+	h.log.setLeader(h.replicas[0])
+	h.waitUntil(time.Second, "the start was refused", func() bool { return h.failure != nil })
+	h.stopOrigin()
+	if _, err := rowstore.BindLog(h.fs, testDirectory, testLogID.WithShard(keyspace.ShardCount(2).GetShard(1))); err == nil {
+		t.Error("BindLog accepted the log of another shard")
+	}
+	requireNoError(t, Export(t.Context(), h.fs, testDirectory, host.ExportOptions{OutputDirectory: "/export", PartitionCount: 16, Preload: 1}))
+	requireNoError(t, h.fs.RemoveAll("/export"))
+	if files := formatFiles(h.fs); files != expectedFiles || *isSaved {
+		t.Errorf("isSaved is %v, expected false; the files are\n%sexpected\n%s", *isSaved, files, expectedFiles)
+	}
+}
+
+func TestBudgetOfAStartingOriginIsSavedOnceTheLogAnswers(t *testing.T) {
+	h := newHarness(t, 1)
+	h.log.setLeader(nil)
+	h.startOrigin()
+	isSaved := h.requestBudget(100)
+	h.log.setLeader(h.replicas[0])
+	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
+	h.crashOrigin()
+	h.startOrigin()
+	if budget := h.origin.GetStatus(false).Origin.TargetBudget; budget != 100 {
+		t.Errorf("the budget is %d after a crash, expected 100", budget)
+	}
+}
+
 func TestCopyFromBeforeALoweredBudgetIsBehindTheLog(t *testing.T) {
 	for _, isLogDown := range []bool{false, true} {
 		h := startHarness(t, nil)
 		oldDisk := h.fs.CrashClone(vfs.CrashCloneCfg{})
 		if isLogDown {
-			h.stopOrigin()
 			h.log.setLeader(nil)
-			h.startOrigin()
 		}
-		h.process.Do(func() { h.origin.SetBudget(100, func(err error) { requireNoError(t, err) }) })
-		h.world.Run(3 * time.Second)
+		isSaved := h.requestBudget(100)
+		h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
 		if isLogDown {
 			h.crashOrigin()
 			h.log.setLeader(h.replicas[0])
 			h.startOrigin()
-			h.world.Run(time.Second)
+			if committed := h.origin.database.GetCommitted(); committed != 0 {
+				t.Fatalf("the committed index is %d, expected a crash before the lowering's record", committed)
+			}
 		}
+		h.world.Run(time.Second)
 		h.stopOrigin()
 		h.fs = oldDisk
 		h.startOrigin()

@@ -1,0 +1,117 @@
+package rowstore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const manifestMarkerPrefix = "marker.manifest."
+
+// verifyAndOpen opens Pebble read-only, and returns an error unless the files are complete and all of one age.
+func (d *database) verifyAndOpen() error {
+	manifestName, manifestErr := d.readManifestName()
+	entries, err := readChecksumEntries(d.fs, d.directory)
+	if err := errors.Join(manifestErr, err); err != nil {
+		return err
+	}
+	// Each start writes a manifest, whose entry is durable before Pebble selects it.
+	if recordedName := findLastManifest(entries); compareFileNumbers(recordedName, manifestName) < 0 {
+		return d.openWithoutChecksums(manifestName, recordedName)
+	}
+	d.entries = slices.DeleteFunc(entries, func(entry checksumEntry) bool { return entry == checksumEntry{} })
+	return d.openWithChecksums(manifestName)
+}
+
+func (d *database) openWithChecksums(manifestName string) (err error) {
+	for _, entry := range d.entries {
+		err = errors.Join(err, entry.verifyFile(d.fs, d.path))
+	}
+	if err := cmp.Or(err, d.checkRecorded(manifestName)); err != nil {
+		return err
+	}
+	wals, err := d.openReadOnly()
+	if err != nil {
+		return err
+	}
+	for _, replayed := range wals {
+		// A crash can leave a WAL without an entry, but only before its first batch.
+		if unrecordedErr := d.checkRecorded(replayed.name); unrecordedErr != nil {
+			if _, end, err := replayed.readSequenceRange(); err != nil || end != 0 {
+				return cmp.Or(err, unrecordedErr)
+			}
+		}
+	}
+	return nil
+}
+
+func (d *database) checkRecorded(name string) error {
+	if slices.ContainsFunc(d.entries, func(entry checksumEntry) bool { return entry.getName() == name }) {
+		return nil
+	}
+	return fmt.Errorf("%s has no entry for %s", checksumFileName, name)
+}
+
+// openWithoutChecksums accepts only a database that a release without checksums was the last to
+// open. recordedName is the last manifest in the checksum file, or empty.
+func (d *database) openWithoutChecksums(manifestName, recordedName string) error {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return err
+	}
+	// Pebble removes a marker right after it creates the next. A copy over an earlier copy keeps both.
+	if markers := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) }); len(markers) > 1 {
+		slices.Sort(markers)
+		return fmt.Errorf("%w, and the markers %q are of different runs (copy the data of an earlier release into an empty directory)", d.checkRecorded(manifestName), markers)
+	}
+	wals, err := d.openReadOnly()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(d.checkEarlierReleaseRanLast(recordedName), checkWALsAreContiguous(wals)); err != nil {
+		return err
+	}
+	d.entries = []checksumEntry{newChecksumEntry(manifestName)}
+	for _, replayed := range wals {
+		d.entries = append(d.entries, newChecksumEntry(replayed.name))
+	}
+	return nil
+}
+
+func (d *database) checkEarlierReleaseRanLast(recordedName string) error {
+	digest, digestErr := readValue(d, hasChecksumsKey)
+	settings, settingsErr := readValue(d, settingsKey)
+	startManifest, manifestErr := readValue(d, startManifestKey)
+	encodedDescriptor, descriptorErr := readValue(d, descriptorKey)
+	// Each run of an origin replaces the settings, and that of an earlier release leaves their digest.
+	hasEarlierOriginRun := digest == nil || len(digest) > 0 && !bytes.Equal(digest, computeDigest(settings))
+	switch err := errors.Join(digestErr, settingsErr, manifestErr, descriptorErr); {
+	case err != nil:
+		return err
+	case !hasEarlierOriginRun && recordedName == "":
+		return fmt.Errorf("%s is missing or empty", checksumFileName)
+	case !hasEarlierOriginRun && compareFileNumbers(recordedName, string(startManifest)) < 0:
+		return d.checkRecorded(string(startManifest))
+	case encodedDescriptor == nil:
+		return errors.New("it has no descriptor")
+	default:
+		return nil
+	}
+}
+
+func findLastManifest(entries []checksumEntry) (lastName string) {
+	for _, entry := range entries {
+		if name := entry.getName(); strings.HasPrefix(name, manifestPrefix) && compareFileNumbers(lastName, name) < 0 {
+			lastName = name
+		}
+	}
+	return lastName
+}
+
+// compareFileNumbers orders names that differ only in a decimal number.
+func compareFileNumbers(first, second string) int {
+	return cmp.Or(cmp.Compare(len(first), len(second)), cmp.Compare(first, second))
+}
