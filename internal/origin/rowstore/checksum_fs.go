@@ -18,22 +18,14 @@ type checksumFS struct {
 }
 
 func (fs checksumFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	return fs.wrapFile(name, file)
+	return fs.createWithEntry(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
 func (fs checksumFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := fs.checksums.removeEntry(fs.PathBase(oldName)); err != nil {
 		return nil, err
 	}
-	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
-	if err != nil {
-		return nil, err
-	}
-	return fs.wrapFile(newName, file)
+	return fs.createWithEntry(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 func (fs checksumFS) Remove(name string) error {
@@ -45,19 +37,30 @@ func (fs checksumFS) Remove(name string) error {
 
 func (fs checksumFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs checksumFS) wrapFile(name string, file vfs.File) (vfs.File, error) {
-	baseName := fs.PathBase(name)
-	if !strings.HasSuffix(baseName, ".log") && !strings.Contains(baseName, manifestPrefix) {
-		return file, nil
+func isWAL(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// createWithEntry records a WAL before create, so that one without an entry is from another directory. It records
+// a manifest or marker afterwards, because their entries require the files.
+func (fs checksumFS) createWithEntry(name string, create func() (vfs.File, error)) (vfs.File, error) {
+	entry := newChecksumEntry(fs.PathBase(name))
+	if isWAL(name) {
+		if err := fs.checksums.setEntry(entry); err != nil {
+			return nil, err
+		}
+	} else if !strings.Contains(fs.PathBase(name), manifestPrefix) {
+		return create()
 	}
-	err := syncDirectory(fs.FS, fs.PathDir(name)) // The name must be durable before an entry requires it.
-	if err == nil {
-		err = fs.checksums.setEntry(newChecksumEntry(baseName))
+	file, err := create()
+	if err != nil {
+		return nil, err
+	}
+	if err = syncDirectory(fs.FS, fs.PathDir(name)); err == nil { // The name must be durable before an entry requires it.
+		err = fs.checksums.setEntry(entry)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &checksumWriter{File: file, checksums: fs.checksums, written: newChecksumEntry(baseName)}, nil
+	return &checksumWriter{File: file, checksums: fs.checksums, written: entry}, nil
 }
 
 // checksumWriter is a file that Pebble writes sequentially, from one goroutine at a time.

@@ -43,6 +43,9 @@ func (e *checksumEntry) getName() string { return string(bytes.TrimRight(e.Name[
 // verifyFile returns an error unless the entry's file starts with the synced bytes.
 func (e *checksumEntry) verifyFile(fs vfs.FS, databasePath string) error {
 	file, err := fs.Open(fs.PathJoin(databasePath, e.getName()))
+	if errors.Is(err, iofs.ErrNotExist) && isWAL(e.getName()) && e.ByteCount == 0 {
+		return nil // The entry of a WAL precedes its file.
+	}
 	if err != nil {
 		return err
 	}

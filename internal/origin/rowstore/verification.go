@@ -34,18 +34,10 @@ func (d *database) openWithChecksums(manifestName string) (err error) {
 		return err
 	}
 	wals, err := d.openReadOnly()
-	if err != nil {
-		return err
-	}
 	for _, replayed := range wals {
-		// A crash can leave a WAL without an entry, but only before its first batch.
-		if unrecordedErr := d.checkRecorded(replayed.name); unrecordedErr != nil {
-			if _, end, err := replayed.readSequenceRange(); err != nil || end != 0 {
-				return cmp.Or(err, unrecordedErr)
-			}
-		}
+		err = errors.Join(err, d.checkRecorded(replayed.name))
 	}
-	return nil
+	return err
 }
 
 func (d *database) checkRecorded(name string) error {
