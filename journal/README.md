@@ -117,7 +117,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
-| [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changes an unfinished copy (open) |
+| [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [verify-fleet-after-a-lowered-budget.md](verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counts a no-op as a write (open) |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |

@@ -1,7 +1,16 @@
-# A refused start changes an unfinished copy (open)
+# A refused start changed an unfinished copy
 
 - **Found by** an independent model tester.
-- **Symptom.** A copy over an earlier copy ends inside the WAL, and the origin refuses to start. It refuses the finished copy too, and `create-log` then loses acknowledged writes.
-- **Cause.** If `checksums-v1` is still the earlier copy's, `verifyDatabase` takes the newer manifest for a run of an earlier release, and checks nothing. Pebble flushes the truncated WAL and writes a later manifest, which the finished copy does not replace.
-- **Test.** `TestUnfinishedCopyWithOutdatedChecksumsIsRefusedUnchanged` is an expected failure.
-- **No fix was attempted,** for lack of time. From reading, refusing a newer manifest while a recorded WAL remains is not enough: the comparison with the log also follows Pebble's first write. The store would have to stay read-only until then.
+- **Symptom.** A copy over an earlier copy ended inside the WAL, and the origin refused to start. It refused the finished copy too, and `create-log` then lost acknowledged writes.
+- **Causes.** Pebble flushes the WAL and writes a later manifest as it opens, which preceded the comparison with the log. The finished copy did not replace that manifest.
+  An outdated `checksums-v1` was taken for a run of an earlier release, and a WAL without an entry was replayed, even across a hole.
+- **Fix.** Every store opens read-only. The origin makes it writable, and saves its settings, once the log's head has matched. `create-log` does so after its own checks, and `export` never does.
+  The manifest and each replayed WAL need an entry, and a WAL's entry now precedes its file. A directory that the entries do not describe needs one manifest marker, contiguous WALs, and
+  no sign that this release ran last.
+- **A lost checksum file.** If `checksums-v1` was lost during a rollback, the next upgrade refused for good. The database now holds a digest of the settings, which an earlier origin's start invalidates.
+- **Tests.** `TestUnfinishedCopyIsRefusedOrEqualsOneOfItsSources` tries each subset of the files, with each one cut. Also `TestRefusedStartAndOfflineCommandsChangeNoFile`,
+  `TestStoreOpensAfterARollbackThatLostTheChecksumFile`, and the former expected failure `TestUnfinishedCopyWithOutdatedChecksumsIsRefusedUnchanged`.
+- **Failed.** The first form accepted a WAL without an entry if it had no batch, since a crash could leave one. A copy that ended inside its first batch looked the same.
+- **Cost.** A start replays the WALs twice. `lodestar budget N` cannot finish at an origin that has not reached the log since its start.
+  A directory of an earlier release with two markers is refused until that release opens it: that takes a copy over an earlier copy, or a crash within one directory sync of its last start.
+- **Limits.** An earlier copy plus files that it does not use is a complete, outdated directory. Only the log exposes it, so `create-log` accepts it. If the copy is finished after that, it is complete or refused.

@@ -130,6 +130,9 @@ func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
 
 // EnableWrites implements origin.OutboxStore. After an error, only Close may be called.
 func (s *Store) EnableWrites() error {
+	if s.isWritable {
+		return nil
+	}
 	err := s.pebble.enableWrites()
 	if err == nil {
 		err = s.completeCommit()
