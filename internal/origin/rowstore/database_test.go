@@ -20,8 +20,8 @@ import (
 
 const testChecksumPath = testDirectory + "/" + checksumFileName
 
-func openStore(fs vfs.FS, directory string, options Options) (*Store, error) {
-	return Open(fs, directory, testKind, options)
+func openStore(fs vfs.FS, options Options) (*Store, error) {
+	return Open(fs, testDirectory, testKind, options)
 }
 
 func commitRow(t *testing.T, store *Store, index int) {
@@ -33,7 +33,7 @@ func commitRow(t *testing.T, store *Store, index int) {
 // requireRowCount opens the store, and checks the first rowCount rows of commitRow.
 func requireRowCount(t *testing.T, fs vfs.FS, rowCount int) {
 	t.Helper()
-	store, err := openStore(fs, testDirectory, Options{Logger: slog.Default()})
+	store, err := openStore(fs, Options{Logger: slog.Default()})
 	requireNoError(t, err)
 	for index := range rowCount {
 		if row, err := store.ReadRow(fmt.Append(nil, "key", index)); err != nil || string(row.Value) != "value" {
@@ -156,7 +156,7 @@ func TestPowerLossAtAnyWriteIsNotRefused(t *testing.T) {
 		return nil
 	}))
 	for range 2 {
-		store, err := openStore(fs, testDirectory, Options{Logger: slog.Default()})
+		store, err := openStore(fs, Options{Logger: slog.Default()})
 		requireNoError(t, err)
 		for range 3 {
 			commitRow(t, store, rowCount)

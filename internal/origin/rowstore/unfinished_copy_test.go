@@ -18,7 +18,7 @@ import (
 func TestUnfinishedCopyWithOutdatedChecksumsIsRefusedUnchanged(t *testing.T) {
 	source := createKilledStore(t)
 	target := copyDisk(source)
-	store, err := openStore(source, testDirectory, Options{Logger: slog.Default()})
+	store, err := openStore(source, Options{Logger: slog.Default()})
 	requireNoError(t, err)
 	commitRow(t, store, 4)
 	requireNoError(t, store.Close())
@@ -36,7 +36,7 @@ func TestUnfinishedCopyWithOutdatedChecksumsIsRefusedUnchanged(t *testing.T) {
 
 	expectedFiles := readFiles(t, target)
 	var symptom error
-	if store, err := openStore(target, testDirectory, Options{Logger: slog.Default()}); err == nil {
+	if store, err := openStore(target, Options{Logger: slog.Default()}); err == nil {
 		requireNoError(t, store.Close())
 		symptom = errors.New("openStore accepted a truncated WAL, expected a refusal")
 	}
@@ -74,7 +74,7 @@ func runEarlierRelease(t *testing.T, fs vfs.FS, run func(*Store)) {
 
 func runCurrentRelease(t *testing.T, fs vfs.FS, run func(*Store)) {
 	t.Helper()
-	store, err := openStore(fs, testDirectory, Options{Logger: slog.Default()})
+	store, err := openStore(fs, Options{Logger: slog.Default()})
 	requireNoError(t, err)
 	run(store)
 	requireNoError(t, store.Close())
@@ -139,7 +139,7 @@ func TestUnfinishedCopyIsRefusedOrEqualsOneOfItsSources(t *testing.T) {
 		acceptedCounts := map[int]int{}
 		visitUnfinishedCopies(t, source, earlier, func(target *vfs.MemFS, description string) {
 			expectedFiles := readDirectory(t, target)
-			if store, err := openStore(target, testDirectory, Options{Logger: slog.New(slog.DiscardHandler), IsReadOnly: true}); err == nil {
+			if store, err := openStore(target, Options{Logger: slog.New(slog.DiscardHandler), IsReadOnly: true}); err == nil {
 				rowCount := int(store.GetCommitted())
 				requireNoError(t, store.Close())
 				if acceptedCounts[rowCount]++; rowCount != 1 && rowCount != 3 {
