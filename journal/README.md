@@ -118,7 +118,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
-| [verify-fleet-after-a-lowered-budget.md](verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counts a no-op as a write (open) |
+| [verify-fleet-after-a-lowered-budget.md](verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counted a no-op as a write |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
 | [ipv6-redirect.md](ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [joins-forgotten-by-a-new-leader.md](joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |

@@ -9,4 +9,26 @@
   A start with a budget from `lodestar budget` repeats that record.
 - **Tests.** `TestCreateLogNeedsTheBudgetOfALostOrigin`, `TestRestoredOriginDirectoryKeepsALoweredBudget`, `TestCopyFromBeforeALoweredBudgetIsBehindTheLog`.
 - **Rejected.** Storing the budget in PostgreSQL: a lowering must work while that is overloaded or down, and it can be restored too.
-- **Cost and limits.** Scripts that run `create-log` need the flag. The lowering does not wait for the log. If the directory is restored before the record reaches the log, or the log is restored with it, no disk holds the lower budget.
+- **Cost.** Scripts that run `create-log` need the flag.
+
+## A restore before the record reached the log
+
+- **Symptom.** `lodestar budget 100` succeeded while the log was down. A restore of the origin's directory then brought back the higher budget.
+- **Fix.** The origin's status says whether the lowering's record is in the log, and the command waits for that.
+- **Test.** `TestLoweredBudgetIsConfirmedOnlyOnceItIsInTheLog`.
+- **Cost.** Without a log, the command fails after its timeout, although the lower budget is in force. `PUT /v1/budget` still replies once the budget is saved.
+
+## Open: a restore together with the log
+
+`TestRestoreOfOriginAndLogKeepsALoweredBudget` is an expected failure. The restored disks equal those of a fleet that was stopped at the backup and started again, which must use the stored budget unattended.
+So only state outside them could decide, and each candidate fails:
+
+| Holder | Why not |
+| --- | --- |
+| Admission servers | They have no disk, so a restart leaves nothing. |
+| Cache nodes | Their disks may be lost at any time, and an empty fleet is when the budget matters most. |
+| PostgreSQL | A lowering must work while it is overloaded or down, and it can be restored too. The simulated origin has none. |
+| Other shards' origins | Built: they pass on a missed lowering, unless they are restored too. |
+| The config file | It works today, through `origin.budget`, but `lodestar budget` cannot write the origin's copy. |
+
+Each of the first three would narrow the case without closing it, and none was built.

@@ -84,6 +84,30 @@ func TestRestoredOriginDirectoryKeepsALoweredBudget(t *testing.T) {
 	f.expectResult(true, `^budget 100 `, "budget")
 }
 
+func TestLoweredBudgetIsConfirmedOnlyOnceItIsInTheLog(t *testing.T) {
+	acquireFleetSlot(t)
+	directory := t.TempDir()
+	_, processes := startUp(t, directory, "--regions=1", "--nodes-per-region=1", "--partitions=8", "--items=10")
+	signalReplicas := func(signal syscall.Signal) {
+		for name, process := range processes {
+			if strings.HasPrefix(name, "log") {
+				requireSuccess(t, syscall.Kill(process.PID, signal))
+			}
+		}
+	}
+	signalReplicas(syscall.SIGSTOP)
+	defer signalReplicas(syscall.SIGCONT)
+	lowering := startLodestar(t, "budget", "--dir", directory, "100")
+	waitUntil(t, "the command waits for the log", func() bool {
+		return lowering.hasExited() || strings.Contains(lowering.stderr.String(), "until the log has recorded it")
+	})
+	if lowering.hasExited() {
+		t.Fatalf("the command ended while the log was paused: %s", lowering.stdout.String())
+	}
+	signalReplicas(syscall.SIGCONT)
+	lowering.expectExit("")
+}
+
 func TestInterruptedPreloadIsRepeated(t *testing.T) {
 	acquireFleetSlot(t)
 	f, flags := &operatedFleet{T: t, directory: t.TempDir()}, append(setUpPriceDatabase(t), "--preload=1")

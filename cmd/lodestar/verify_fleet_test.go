@@ -64,6 +64,22 @@ func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 	up.stopWithSignal(syscall.SIGTERM, "")
 }
 
+func TestVerifyFleetAcceptsALoweredBudget(t *testing.T) {
+	acquireFleetSlot(t)
+	directory, flags := t.TempDir(), []string{"--regions=1", "--nodes-per-region=1", "--partitions=8", "--items=100"}
+	up, _ := startUp(t, directory, flags...)
+	runLodestar(t, "budget", "--dir", directory, "30000")
+	up.stopWithSignal(syscall.SIGINT, "")
+	_, processes := startUp(t, directory, flags...) // This start commits another no-op record.
+	arguments := []string{
+		"verify-fleet", "--dir", directory, "--nodes", "cache-r0-0=r0@" + processes["cache-r0-0"].RESPAddr,
+		"--duration", "2s", "--read-rate", "100", "--write-rate", "20", "--resp-rate", "20",
+	}
+	runLodestar(t, arguments...)
+	runLodestar(t, "budget", "--dir", directory, "20000")
+	startLodestar(t, arguments...).expectExit("expected a new fleet")
+}
+
 func TestSetUpCommandsRejectBadInput(t *testing.T) {
 	t.Parallel()
 	const verify = "verify-fleet --dir FLEET --nodes "

@@ -25,8 +25,27 @@ type budgetState struct {
 	isSaving, isAwaitingConfirmations bool
 	// changeCount invalidates the timer of an earlier lowering.
 	changeCount int
+	// record is that of the last lowering, or nil if this run has needed none.
+	record *budgetRecord
 	// onFirstSave, unless nil, ends the last change that was made while the store was read-only.
 	onFirstSave func(error)
+}
+
+// budgetRecord is committed after a lowering is saved. Once the log has it, a restored copy with the higher budget does not start.
+type budgetRecord struct {
+	// index is 0 until the commit.
+	index keyspace.Index
+}
+
+func (s *Server) requestBudgetRecord() {
+	record := new(budgetRecord)
+	s.budget.record = record
+	s.writer.requestRecord(func() { record.index = s.publisher.committed })
+}
+
+func (s *Server) isBudgetAwaitingLog() bool {
+	record := s.budget.record
+	return record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
 }
 
 var errBudgetReplaced = errors.New("another change replaced the budget before the starting origin could save it")
@@ -73,7 +92,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
 	}
 	if isOverridden || current.budget < previous.ceiling {
-		s.writer.requestRecord() // The previous run may have ended before the record of a lowering.
+		s.requestBudgetRecord() // The previous run may have ended before the record of a lowering.
 	}
 	// The last second may hold as many reads as the previous run allowed.
 	current.ceiling = max(current.budget, previous.ceiling)
@@ -120,7 +139,7 @@ func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)
 func (s *Server) applyBudgetChange(next settings) {
 	s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", next.budget)
 	if next.budget < s.budget.settings.budget {
-		s.writer.requestRecord() // A restored copy with the higher budget must not start.
+		s.requestBudgetRecord()
 	}
 	s.applySettings(next)
 }

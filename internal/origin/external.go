@@ -28,7 +28,8 @@ type ExternalBackend interface {
 	// IsWithinBudget reports whether the queries that are running or ended in the last second keep that limit.
 	IsWithinBudget() bool
 	// RequestNoOp has the backend commit a record from BuildNoOpBatch as soon as it can.
-	RequestNoOp()
+	// It calls onPublish in the turn of its PublishCommit, unless a later request precedes the commit.
+	RequestNoOp(onPublish func())
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.

@@ -140,4 +140,4 @@ func (w *externalWriter) handleTick() {
 
 func (w *externalWriter) hasPendingWrites() bool { return len(w.groups) > 0 }
 
-func (w *externalWriter) requestRecord() { w.server.external.RequestNoOp() }
+func (w *externalWriter) requestRecord(onPublish func()) { w.server.external.RequestNoOp(onPublish) }

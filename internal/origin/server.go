@@ -75,7 +75,8 @@ type writePath interface {
 	handleWrite(conn rpc.Conn, request *wire.Write)
 	acknowledgeWrites()
 	// requestRecord has a record committed once the server is ready, so that each earlier copy of the data is behind the log.
-	requestRecord()
+	// It calls onPublish in the turn that publishes it, unless a later request precedes the commit.
+	requestRecord(onPublish func())
 	handleTick()
 	hasPendingWrites() bool
 }

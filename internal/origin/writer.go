@@ -65,8 +65,8 @@ type writer struct {
 	isCommitting    bool
 	isTimerSet      bool
 	commitStartedAt clock.Instant
-	// needsRecord is set from requestRecord until the next commit starts.
-	needsRecord bool
+	// onRequestedRecord is set from requestRecord until the next commit starts, and is onPublish during that commit.
+	onRequestedRecord, onPublish func()
 	// slab is unused memory for keys and values.
 	slab []byte
 	// spareGroup is an acknowledged group, whose slices the next one reuses.
@@ -173,7 +173,8 @@ func (w *writer) startCommit() {
 		return
 	}
 	env, next := w.server.env, w.groups[w.committedGroupCount]
-	next.isSealed, w.commitStartedAt, w.needsRecord = true, env.Now(), false
+	next.isSealed, w.commitStartedAt = true, env.Now()
+	w.onPublish, w.onRequestedRecord = w.onRequestedRecord, nil
 	var batches []Batch
 	var err error
 	env.Go(func() { batches, err = w.server.backend.Commit(next.writes) }, func() {
@@ -191,6 +192,9 @@ func (w *writer) startCommit() {
 func (w *writer) finishCommit(batches []Batch) {
 	w.isCommitting = false
 	w.server.publisher.publishBatches(batches)
+	if w.onPublish != nil {
+		w.onPublish()
+	}
 	w.scheduleCommit()
 }
 
@@ -222,10 +226,10 @@ func (w *writer) acknowledgeWrites() {
 	w.scheduleCommit()
 }
 
-func (w *writer) requestRecord() { w.needsRecord = true }
+func (w *writer) requestRecord(onPublish func()) { w.onRequestedRecord = onPublish }
 
 func (w *writer) commitNoOp() {
-	w.isCommitting, w.needsRecord = true, false
+	w.isCommitting, w.onPublish, w.onRequestedRecord = true, w.onRequestedRecord, nil
 	var batches []Batch
 	var err error
 	w.server.env.Go(func() { batches, err = w.server.backend.CommitNoOp() }, func() {
@@ -238,7 +242,7 @@ func (w *writer) commitNoOp() {
 }
 
 func (w *writer) handleTick() {
-	if w.needsRecord && !w.isCommitting && w.server.CheckReady() == nil {
+	if w.onRequestedRecord != nil && !w.isCommitting && w.server.CheckReady() == nil {
 		w.commitNoOp()
 	}
 	w.backlog.handleTick()

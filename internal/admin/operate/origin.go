@@ -34,7 +34,7 @@ func (o *Operator) FetchOrigins(ctx context.Context) (status.Origins, error) {
 	})
 }
 
-// SetBudget changes the fleet's budget, and waits until it is in force. The origins need no order and
+// SetBudget changes the fleet's budget, and waits until it is in force and in the log. The origins need no order and
 // no common commit: each takes its part, and no part of a lower budget is higher. So wherever the
 // change stops, the parts sum to at most the higher of the two budgets (I6).
 func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, error) {
@@ -72,6 +72,8 @@ func (o *Operator) waitForBudget(ctx context.Context, member status.Member, part
 			return "the budget is saved, but " + fetchError.Error(), nil //nolint:nilerr // the origin may return
 		case origin.TargetBudget != part:
 			return "", fmt.Errorf("another change has set the budget to %d at %s", origin.TargetBudget, member.Name)
+		case origin.Budget == part && origin.IsBudgetAwaitingLog:
+			return "the budget is saved and in force, but a restore of the origin's directory would undo it until the log has recorded it", nil
 		case origin.Budget == part:
 			return "", nil
 		default:

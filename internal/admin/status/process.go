@@ -172,6 +172,8 @@ type Origin struct {
 	RejectedTotal    int64  `json:"rejected_total"`
 	CommittedIndex   uint64 `json:"committed_index"`
 	SequencedIndex   uint64 `json:"sequenced_index"`
+	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last lowering.
+	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
 	KeyCount uint64 `json:"key_count,omitempty"`
 	// Export is nil unless one is in progress.

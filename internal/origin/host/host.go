@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
@@ -66,6 +68,9 @@ func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.O
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lodestar_origin_leading_no_op_records", Help: "Records of budget changes that precede the first write.",
+	}, func() float64 { return float64(store.CountLeadingNoOps()) })
 	return h, nil
 }
 

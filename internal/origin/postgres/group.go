@@ -167,14 +167,18 @@ func (a *applier) publishCommit(batches []origin.Batch, err error) error {
 
 // commitRequestedNoOp leaves the group and the saved cursor as they are.
 func (a *applier) commitRequestedNoOp() error {
-	if !a.needsNoOp.Swap(false) {
+	onPublish := a.onRequestedNoOp.Swap(nil)
+	if onPublish == nil {
 		return nil
 	}
 	batches, err := a.CommitNoOp()
 	if err != nil {
 		return fmt.Errorf("%w: %w", errStore, err)
 	}
-	a.env.Do(func() { a.host.PublishCommit(batches) })
+	a.env.Do(func() {
+		a.host.PublishCommit(batches)
+		(*onPublish)()
+	})
 	return nil
 }
 

@@ -80,8 +80,8 @@ type backend struct {
 	views    atomic.Pointer[familyViews]
 	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
 	rowCounts atomic.Pointer[map[uint32]uint64]
-	// needsNoOp is set from RequestNoOp until the next marker or attempt at a session.
-	needsNoOp atomic.Bool
+	// onRequestedNoOp is set from RequestNoOp until the next marker or attempt at a session.
+	onRequestedNoOp atomic.Pointer[func()]
 	// exportCount counts the exports in progress.
 	exportCount atomic.Int32
 	// spillBytes is maxTransactionBytes, unless a test lowers it.
@@ -217,8 +217,8 @@ func (b *backend) CheckAvailable() error {
 }
 
 // RequestNoOp implements origin.ExternalBackend.
-func (b *backend) RequestNoOp() {
-	b.needsNoOp.Store(true)
+func (b *backend) RequestNoOp(onPublish func()) {
+	b.onRequestedNoOp.Store(&onPublish)
 	if s := b.session.Load(); s != nil {
 		s.markers.requestMarker()
 	}

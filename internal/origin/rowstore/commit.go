@@ -74,10 +74,17 @@ func (s *Store) Discard(families []string, state []byte) (_ []origin.Batch, err 
 }
 
 // CommitNoOp implements origin.Backend.
-func (s *Store) CommitNoOp() ([]origin.Batch, error) {
+func (s *Store) CommitNoOp() (_ []origin.Batch, err error) {
 	s.committed++
-	return s.commitRecords(s.pebble.NewBatch(), []origin.Batch{origin.BuildNoOpBatch(s.committed)}, nil, nil)
+	batch := s.pebble.NewBatch()
+	if s.leadingNoOpCount.CompareAndSwap(uint64(s.committed-1), uint64(s.committed)) {
+		err = batch.Set(leadingNoOpsKey, appendIndex(nil, s.committed), nil)
+	}
+	return s.commitRecords(batch, []origin.Batch{origin.BuildNoOpBatch(s.committed)}, nil, err)
 }
+
+// CountLeadingNoOps returns the number of no-op records that precede the first write.
+func (s *Store) CountLeadingNoOps() uint64 { return s.leadingNoOpCount.Load() }
 
 // LoadState returns the last state that a commit carried, or nil.
 func (s *Store) LoadState() ([]byte, error) { return readValue(s.pebble, stateKey) }

@@ -44,6 +44,8 @@ var (
 	stateDigestKey   = []byte("u")
 	// committedKey marks the last commit.
 	committedKey = []byte("mcommitted")
+	// leadingNoOpsKey marks the end of the no-op records that precede the first write.
+	leadingNoOpsKey = []byte("mnoops")
 	// trimPointKey marks the sequenced index that the outbox starts after.
 	trimPointKey = []byte("mtrimmed")
 

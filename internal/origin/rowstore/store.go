@@ -38,7 +38,8 @@ type Store struct {
 	isCommitting atomic.Bool
 	isWritable   bool
 	// committed belongs to Commit.
-	committed keyspace.Index
+	committed        keyspace.Index
+	leadingNoOpCount atomic.Uint64
 	// trimmed belongs to TrimOutbox.
 	trimmed keyspace.Index
 }
@@ -192,6 +193,11 @@ func (s *Store) loadMetadata() error {
 	if s.trimmed, err = readMarker(s.pebble, trimPointKey); err != nil {
 		return err
 	}
+	lastNoOp, err := readMarker(s.pebble, leadingNoOpsKey)
+	if err != nil {
+		return err
+	}
+	s.leadingNoOpCount.Store(uint64(lastNoOp))
 	// An interrupted commitInParts is durable from its records on.
 	return s.scanRecordsAfter(s.committed, func(record *keyspace.Record) error {
 		s.committed = record.Index

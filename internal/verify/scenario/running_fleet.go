@@ -114,7 +114,7 @@ func checkOriginIsUnwritten(ctx context.Context, origin *process) error {
 	if err != nil {
 		return err
 	}
-	if writeCount := metrics["lodestar_origin_committed_index"]; writeCount > 0 {
+	if writeCount := metrics["lodestar_origin_committed_index"] - metrics["lodestar_origin_leading_no_op_records"]; writeCount > 0 {
 		return fmt.Errorf("the origin at %s holds %.0f writes, expected a new fleet: the checker must see every write", origin.HTTPAddr, writeCount)
 	}
 	return nil
