@@ -53,6 +53,7 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 	openStore := func() *rowstore.Store {
 		store, err := rowstore.Open(vfs.Default, directory, "PostgreSQL", rowstore.Options{Logger: slog.Default()})
 		requireNoError(t, err)
+		requireNoError(t, store.EnableWrites())
 		return store
 	}
 	requireNoError(t, postgres.Create(vfs.Default, directory, 0))

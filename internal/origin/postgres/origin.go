@@ -99,7 +99,7 @@ var _ origin.ExternalBackend = (*backend)(nil)
 // Start opens the data directory, starts the server in env, and keeps connecting
 // to the database. It is called outside the turns.
 func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Origin, error) {
-	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger, IsReadOnly: true})
+	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	if err != nil {
 		return nil, err
 	}

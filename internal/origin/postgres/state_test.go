@@ -67,6 +67,7 @@ func (f *testFleet) stopOriginWithFormatVersion2() {
 	}
 	store, err := rowstore.Open(f.disk, "/origin", storeKind, rowstore.Options{Logger: slog.Default()})
 	f.requireNoError(err)
+	f.requireNoError(store.EnableWrites())
 	_, err = store.Commit(nil, rowstore.CommitOptions{State: append(encoded, fingerprint+"\x01\x00"...)})
 	f.requireNoError(errors.Join(err, store.Close()))
 }

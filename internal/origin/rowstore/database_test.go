@@ -21,7 +21,11 @@ import (
 const testChecksumPath = testDirectory + "/" + checksumFileName
 
 func openStore(fs vfs.FS, options Options) (*Store, error) {
-	return Open(fs, testDirectory, testKind, options)
+	store, err := Open(fs, testDirectory, testKind, options)
+	if err == nil {
+		err = store.EnableWrites()
+	}
+	return store, err
 }
 
 func commitRow(t *testing.T, store *Store, index int) {

@@ -35,6 +35,9 @@ func writeToFullDisk(t *testing.T, isFullAtOpen bool) {
 	createBoundStore(t, fs)
 	fs.isFull.Store(isFullAtOpen)
 	store, err := Open(fs, "/origin", "test", Options{Logger: slog.Default()})
+	if err == nil {
+		err = store.EnableWrites()
+	}
 	fs.isFull.Store(true)
 	for index := 0; index < 400 && err == nil; index++ {
 		_, err = store.Commit([]origin.Write{{Key: []byte("key"), Value: make([]byte, 1<<20)}}, CommitOptions{})

@@ -52,7 +52,7 @@ func createTestStore(t *testing.T, fs vfs.FS) {
 
 func openTestStore(t *testing.T, fs vfs.FS) *Store {
 	t.Helper()
-	store, err := Open(fs, testDirectory, testKind, Options{InlineLimit: testInlineLimit, Logger: slog.New(slog.DiscardHandler)})
+	store, err := openStore(fs, Options{InlineLimit: testInlineLimit, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, store.Close()) })
 	return store

@@ -49,8 +49,6 @@ type Options struct {
 	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
 	InlineLimit int
 	Logger      *slog.Logger
-	// IsReadOnly leaves the directory unchanged until EnableWrites. Rows may until then lack part of the last commit.
-	IsReadOnly bool
 }
 
 // Description says what the keys without a row hold.
@@ -113,6 +111,7 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 }
 
 // Open opens the store in directory, which must be of this kind and bound to a log.
+// Until EnableWrites, the directory is unchanged, and the rows may lack part of the last commit.
 func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
 	s, err := openReadOnlyStore(fs, directory, options)
 	if err == nil && s.Kind != kind {
@@ -121,19 +120,11 @@ func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
 	if err == nil && s.logID == 0 {
 		return nil, errors.Join(fmt.Errorf("the origin in %s is not bound to a log: run lodestar create-log", directory), s.Close())
 	}
-	if err == nil && !options.IsReadOnly {
-		if err := s.EnableWrites(); err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-	}
 	return s, err
 }
 
 // EnableWrites implements origin.OutboxStore. After an error, only Close may be called.
 func (s *Store) EnableWrites() error {
-	if s.isWritable {
-		return nil
-	}
 	err := s.pebble.enableWrites()
 	if err == nil {
 		err = s.completeCommit()

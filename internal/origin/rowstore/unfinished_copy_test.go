@@ -139,7 +139,7 @@ func TestUnfinishedCopyIsRefusedOrEqualsOneOfItsSources(t *testing.T) {
 		acceptedCounts := map[int]int{}
 		visitUnfinishedCopies(t, source, earlier, func(target *vfs.MemFS, description string) {
 			expectedFiles := readDirectory(t, target)
-			if store, err := openStore(target, Options{Logger: slog.New(slog.DiscardHandler), IsReadOnly: true}); err == nil {
+			if store, err := Open(target, testDirectory, testKind, Options{Logger: slog.New(slog.DiscardHandler)}); err == nil {
 				rowCount := int(store.GetCommitted())
 				requireNoError(t, store.Close())
 				if acceptedCounts[rowCount]++; rowCount != 1 && rowCount != 3 {

@@ -31,7 +31,7 @@ func Export(ctx context.Context, fs vfs.FS, directory string, options host.Expor
 	if err := options.Validate(fs); err != nil {
 		return err
 	}
-	d, err := Open(fs, directory, rowstore.Options{Logger: slog.Default(), IsReadOnly: true})
+	d, err := Open(fs, directory, rowstore.Options{Logger: slog.Default()})
 	if err != nil {
 		return err
 	}

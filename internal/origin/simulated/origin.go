@@ -19,7 +19,7 @@ type Origin struct {
 // Start opens the database and starts the server in env. It is called outside
 // the turns.
 func Start(env rpc.Env, options host.Options) (*Origin, error) {
-	database, err := Open(options.FS, options.Directory, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger, IsReadOnly: true})
+	database, err := Open(options.FS, options.Directory, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	if err != nil {
 		return nil, err
 	}

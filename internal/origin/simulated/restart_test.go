@@ -313,6 +313,7 @@ func TestTrimAddsNoSyncToASlowCommit(t *testing.T) {
 	requireNoError(t, err)
 	database, err := Open(fs, testDirectory, rowstore.Options{Logger: discardLogger})
 	requireNoError(t, err)
+	requireNoError(t, database.EnableWrites())
 	commitWrite := func() error {
 		_, err := database.Commit([]origin.Write{{Key: []byte("key")}})
 		return err

@@ -26,6 +26,7 @@ func BenchmarkScanPage(b *testing.B) {
 	requireNoError(err)
 	database, err := Open(disk, "/origin", rowstore.Options{Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(err)
+	requireNoError(database.EnableWrites())
 	defer database.Close()
 	for keyIndex := uint64(0); keyIndex < base.CountKeys(); keyIndex += 100 {
 		_, err = database.Commit([]origin.Write{{Key: dataset.AppendKeyAt(nil, keyIndex), Value: make([]byte, 32)}})
