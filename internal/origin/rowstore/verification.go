@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -14,16 +15,33 @@ const manifestMarkerPrefix = "marker.manifest."
 // verifyAndOpen opens Pebble read-only, and returns an error unless the files are complete and all of one age.
 func (d *database) verifyAndOpen() error {
 	manifestName, manifestErr := d.readManifestName()
+	markers, markerErr := d.listManifestMarkers()
 	entries, err := readChecksumEntries(d.fs, d.directory)
-	if err := errors.Join(manifestErr, err); err != nil {
+	if err := errors.Join(manifestErr, markerErr, err); err != nil {
 		return err
 	}
 	// Each start writes a manifest, whose entry is durable before Pebble selects it.
 	if recordedName := findLastManifest(entries); compareFileNumbers(recordedName, manifestName) < 0 {
-		return d.openWithoutChecksums(manifestName, recordedName)
+		return d.openWithoutChecksums(manifestName, recordedName, markers)
 	}
 	d.entries = slices.DeleteFunc(entries, func(entry checksumEntry) bool { return entry == checksumEntry{} })
 	return d.openWithChecksums(manifestName)
+}
+
+// listManifestMarkers fails if two markers have the same iteration, because Pebble would select either.
+func (d *database) listManifestMarkers() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	markerByIteration := map[string]string{}
+	for _, name := range names {
+		if suffix, isMarker := strings.CutPrefix(name, manifestMarkerPrefix); isMarker {
+			iteration, _, _ := strings.Cut(suffix, ".")
+			if other := markerByIteration[iteration]; other != "" {
+				return nil, fmt.Errorf("%s and %s are of different directories (copy into an empty one)", other, name)
+			}
+			markerByIteration[iteration] = name
+		}
+	}
+	return slices.Sorted(maps.Values(markerByIteration)), err
 }
 
 func (d *database) openWithChecksums(manifestName string) (err error) {
@@ -49,14 +67,9 @@ func (d *database) checkRecorded(name string) error {
 
 // openWithoutChecksums accepts only a database that a release without checksums was the last to
 // open. recordedName is the last manifest in the checksum file, or empty.
-func (d *database) openWithoutChecksums(manifestName, recordedName string) error {
-	names, err := d.fs.List(d.path)
-	if err != nil {
-		return err
-	}
+func (d *database) openWithoutChecksums(manifestName, recordedName string, markers []string) error {
 	// Pebble removes a marker right after it creates the next. A copy over an earlier copy keeps both.
-	if markers := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) }); len(markers) > 1 {
-		slices.Sort(markers)
+	if len(markers) > 1 {
 		return fmt.Errorf("%w, and the markers %q are of different runs (copy the data of an earlier release into an empty directory)", d.checkRecorded(manifestName), markers)
 	}
 	wals, err := d.openReadOnly()
