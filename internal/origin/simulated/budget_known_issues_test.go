@@ -13,7 +13,7 @@ import (
 func TestRestoreOfOriginAndLogKeepsALoweredBudget(t *testing.T) {
 	h := startHarness(t, nil)
 	oldDisk, oldHead := h.fs.CrashClone(vfs.CrashCloneCfg{}), h.log.head
-	isSaved := h.requestBudget(100)
+	isSaved := h.lowerBudget()
 	h.waitUntil(time.Second, "the lowering was in the log", func() bool { return *isSaved && !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog })
 	if h.log.head == oldHead {
 		t.Fatalf("the log's head is still %v, expected the lowering's record", oldHead)

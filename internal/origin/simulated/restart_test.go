@@ -59,11 +59,11 @@ func TestOriginRefusesMismatchedLog(t *testing.T) {
 	}
 }
 
-// requestBudget returns a flag that is set once the budget is saved.
-func (h *harness) requestBudget(budget int) (isSaved *bool) {
+// lowerBudget sets the budget to 100, and returns a flag that is set once that is saved.
+func (h *harness) lowerBudget() (isSaved *bool) {
 	isSaved = new(bool)
 	h.process.Do(func() {
-		h.origin.SetBudget(budget, func(err error) {
+		h.origin.SetBudget(100, func(err error) {
 			requireNoError(h.t, err)
 			*isSaved = true
 		})
@@ -83,7 +83,7 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	expectedFiles := formatFiles(h.fs)
 	h.log.setLeader(nil)
 	h.startOrigin()
-	isSaved := h.requestBudget(100)
+	isSaved := h.lowerBudget()
 	h.world.Run(2 * time.Second)
 	h.log.setLeader(h.replicas[0])
 	h.waitUntil(time.Second, "the start was refused", func() bool { return h.failure != nil })
@@ -102,7 +102,7 @@ func TestBudgetOfAStartingOriginIsSavedOnceTheLogAnswers(t *testing.T) {
 	h := newHarness(t, 1)
 	h.log.setLeader(nil)
 	h.startOrigin()
-	isSaved := h.requestBudget(100)
+	isSaved := h.lowerBudget()
 	h.log.setLeader(h.replicas[0])
 	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
 	h.crashOrigin()
@@ -119,7 +119,7 @@ func TestCopyFromBeforeALoweredBudgetIsBehindTheLog(t *testing.T) {
 		if isLogDown {
 			h.log.setLeader(nil)
 		}
-		isSaved := h.requestBudget(100)
+		isSaved := h.lowerBudget()
 		h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
 		if isLogDown {
 			h.crashOrigin()
