@@ -60,8 +60,9 @@ func (n *Node) acknowledgeWrite(write writelink.Write, reply *wire.WriteReply) {
 		o.Kind, o.Value = keyspace.KindInvalidated, nil
 	}
 	n.install(p, &o, p.RegisterFence(), store.PutSpeculative)
+	writtenKind, value := write.GetWrittenState(reply)
 	n.completeWrite(request, frontend.Result{
-		Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed,
+		Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, WrittenKind: writtenKind, Value: value,
 		Evidence: frontend.Evidence{LogID: n.log.GetID(), WrittenAt: o.WrittenAt, AsOf: o.AsOf, Age: o.GetAge(request.ReceivedAt)},
 	})
 }

@@ -119,6 +119,8 @@ type Request struct {
 	AllowsStale bool
 	// CopiesValue is true if Done copies a value of up to MaxCopiedValueBytes, which then need not outlive the call.
 	CopiesValue bool
+	// ReturnsState asks that a write's result have WrittenKind and Value.
+	ReturnsState bool
 	// Session identifies the client connection. It may be nil.
 	Session *Session
 
@@ -171,6 +173,10 @@ type Result struct {
 	Value   []byte
 	// Evidence is set with StatusOK by Submit and by an EvidenceReader.
 	Evidence Evidence
+
+	// WrittenKind is KindValue or KindAbsent if Value is the key's state at the version of a write with ReturnsState.
+	// That can differ from the request's. It is 0 if the state is not available.
+	WrittenKind keyspace.Kind
 
 	// Code is set with StatusRefused.
 	Code       RefusalCode

@@ -24,5 +24,8 @@ const ReasonOriginRefused = "origin refused the read"
 // ReasonWrongShard is the Reason of a request to a cache node for a key outside its shard.
 const ReasonWrongShard = "the key belongs to another shard: send it to a gateway, or to a node of that shard"
 
+// ReasonNoSuchVersion is the Reason of a read whose MinVersion does not exist.
+const ReasonNoSuchVersion = "MINVERSION is above the key's current version"
+
 // MaxMeanRetryAfter bounds the retry-after of ReasonOverBudget, before jitter.
 const MaxMeanRetryAfter = 8 * time.Second

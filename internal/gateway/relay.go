@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -113,6 +114,7 @@ func (w *relayedWrite) send(now clock.Instant) {
 		session.inFlightCount++
 		w.sentAt, session.inFlightDeadline = now, max(session.inFlightDeadline, deadline)
 		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w, Connection: session.connection}
+		w.ReturnsState = request.ReturnsState
 		w.relay.router.Submit(now, &w.Operation)
 	}
 }
@@ -126,6 +128,7 @@ func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 		r.guard.RecordUnknown(w.request, r.outcomes.getDeadline(w.request).Add(r.outcomes.timeout))
 	}
 	if outcome.Status == frontend.StatusOK {
+		w.result.Value = bytes.Clone(outcome.Value)
 		session.roundTrip = now.Sub(w.sentAt)
 		if w.Connection == nil {
 			session.connection = outcome.Connection

@@ -134,6 +134,7 @@ func (w *writer) queueAcknowledgement(write writelink.Write, reply *wire.WriteRe
 	}
 	evidence := frontend.Evidence{LogID: reply.WrittenAt.LogID, WrittenAt: reply.WrittenAt.Index, AsOf: reply.WrittenAt.Index}
 	result := frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, Evidence: evidence}
+	result.WrittenKind, result.Value = write.GetWrittenState(reply)
 	w.acknowledged = append(w.acknowledged, acknowledgement{write, result, !reply.IsRewritten && !reply.IsInvalidation})
 }
 

@@ -200,7 +200,7 @@ func (e *batchEncoder) appendRequest(request *native.Request, operation *Operati
 }
 
 func (e *batchEncoder) appendWrite(write *native.Write, operation *Operation) {
-	write.Value = operation.Value
+	write.Value, write.ReturnsState = operation.Value, operation.ReturnsState
 	e.reads.FinishFrame(e.frames)
 	switch {
 	case e.version == native.Version1:

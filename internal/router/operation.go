@@ -48,6 +48,7 @@ type Operation struct {
 	Floor                     keyspace.Offset
 	Kind                      frontend.Operation
 	IsFailover, IsLowPriority bool
+	ReturnsState              bool
 	progress
 	Value []byte
 	// Connection, unless nil, is the only route of a write, which is refused instead of rerouted.

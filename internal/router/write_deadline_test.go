@@ -22,7 +22,7 @@ func TestRelayedWriteCarriesItsDeadlineInTheNodesClock(t *testing.T) {
 	f.deliver(0, native.AppendFrame(greeting, native.TypeHello, &native.Hello{Member: member, Status: native.Status{IsReady: true}}))
 	f.runFor(time.Second, 0)
 	f.sockets[0].output = nil
-	f.start(Operation{Kind: frontend.OperationSet, Key: []byte("a"), Value: []byte("v")})
+	f.start(Operation{Kind: frontend.OperationSet, Key: []byte("a"), Value: []byte("v"), ReturnsState: true})
 
 	var write native.BoundedWrite
 	for output := f.sockets[0].output; len(output) > 0; {
@@ -33,6 +33,9 @@ func TestRelayedWriteCarriesItsDeadlineInTheNodesClock(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+	if !write.ReturnsState {
+		t.Error("ReturnsState = false, expected true")
 	}
 	// The deadline is 2 s after the reading, on a clock that may run 5% slow.
 	if expected := nodeTime.Add(1900 * time.Millisecond); write.Deadline != expected {

@@ -44,5 +44,5 @@ const (
 	ReasonWrongShard    = frontend.ReasonWrongShard
 	ReasonLogReplaced   = "the log was replaced"
 	ReasonFamilyLagging = "a large transaction on the key's table is still being applied"
-	ReasonNoSuchVersion = "MINVERSION is above the key's current version"
+	ReasonNoSuchVersion = frontend.ReasonNoSuchVersion
 )

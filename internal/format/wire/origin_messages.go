@@ -77,6 +77,8 @@ type Write struct {
 	IsDelete bool
 	// Deadline, from Version3, is the reading of the origin's clock from which it refuses the write, or 0.
 	Deadline int64
+	// ReturnsState, from Version3, asks for the reply's RewrittenKind and RewrittenValue.
+	ReturnsState bool
 }
 
 // Type implements Message.
@@ -90,6 +92,7 @@ func (m *Write) Code(c *Codec) {
 	Bool(c, &m.IsDelete)
 	if c.HasFieldsOf(Version3) {
 		Int(c, &m.Deadline)
+		Bool(c, &m.ReturnsState)
 	}
 }
 
@@ -108,8 +111,11 @@ type WriteReply struct {
 	// already waits for it.
 	IsInvalidation bool
 	// IsRewritten means that the database stored something other than the written
-	// bytes, such as 19.90 for 19.9. Only the record has the key's state.
+	// bytes, such as 19.90 for 19.9.
 	IsRewritten bool
+	// RewrittenKind and RewrittenValue, from Version3, are the record's if the write IsRewritten and had ReturnsState.
+	RewrittenKind  keyspace.Kind
+	RewrittenValue []byte
 	// IsClosing means that the origin refuses every later write on this connection,
 	// and is about to close it.
 	IsClosing  bool
@@ -132,6 +138,10 @@ func (m *WriteReply) Code(c *Codec) {
 	Bool(c, &m.IsClosing)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)
+	if c.HasFieldsOf(Version3) {
+		Int(c, &m.RewrittenKind)
+		Bytes(c, &m.RewrittenValue)
+	}
 }
 
 // ShareQueryInterval is the longest time between the ShareQuery messages of a

@@ -38,17 +38,18 @@ type Counts struct {
 // after Put or a submitted write and until Evict. Submitted reads report
 // SourceOrigin and do not make a key resident.
 type Node struct {
-	mutex       sync.Mutex
-	member      wire.Member
-	identity    string
-	placement   *placement.Map
-	isReady     bool
-	warming     frontend.PartitionSet
-	isHolding   bool
-	interceptor Interceptor
-	entries     map[string]entry
-	held        []*frontend.Request
-	counts      Counts
+	mutex        sync.Mutex
+	member       wire.Member
+	identity     string
+	placement    *placement.Map
+	isReady      bool
+	warming      frontend.PartitionSet
+	isHolding    bool
+	returnsState bool
+	interceptor  Interceptor
+	entries      map[string]entry
+	held         []*frontend.Request
+	counts       Counts
 }
 
 type entry struct {
@@ -85,6 +86,9 @@ func (n *Node) SetInterceptor(interceptor Interceptor) { set(n, &n.interceptor, 
 
 // SetHolding makes Submit queue its requests for TakeHeld instead of completing them.
 func (n *Node) SetHolding(isHolding bool) { set(n, &n.isHolding, isHolding) }
+
+// SetReturnsState makes writes honor Request.ReturnsState. By default their state is not available.
+func (n *Node) SetReturnsState(returnsState bool) { set(n, &n.returnsState, returnsState) }
 
 // SetPlacement sets the result of GetPlacement.
 func (n *Node) SetPlacement(placementMap *placement.Map) { set(n, &n.placement, placementMap) }
@@ -173,7 +177,13 @@ func (n *Node) Execute(request *frontend.Request) frontend.Result {
 		}
 	}
 	if request.Operation != frontend.OperationRead {
-		return n.write(string(request.Key), bytes.Clone(request.Value), request.Operation == frontend.OperationSet)
+		result := n.write(string(request.Key), bytes.Clone(request.Value), request.Operation == frontend.OperationSet)
+		if n.returnsState && request.ReturnsState {
+			if result.WrittenKind = keyspace.KindAbsent; request.Operation == frontend.OperationSet {
+				result.WrittenKind, result.Value = keyspace.KindValue, request.Value
+			}
+		}
+		return result
 	}
 	found := n.entries[string(request.Key)]
 	if request.MinVersion > found.version {

@@ -201,6 +201,8 @@ type Request struct {
 	IsResidentOnly bool
 	// Deadline is a reading of the server's clock, or 0. Only TypeBoundedWrite carries it.
 	Deadline clock.Instant
+	// ReturnsState has the meaning of that field of frontend.Request. Only TypeBoundedWrite carries it.
+	ReturnsState bool
 }
 
 // ClockReading is the time on the server's clock.
@@ -216,6 +218,7 @@ type BoundedWrite struct{ Write }
 func (w *BoundedWrite) Code(c *wire.Codec) {
 	w.Write.Code(c)
 	wire.Int(c, &w.Deadline)
+	wire.Bool(c, &w.ReturnsState)
 }
 
 // Write is a set or a delete with the fields of Version2.

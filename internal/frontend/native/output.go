@@ -135,6 +135,8 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) {
 		reservedBytes += size
 	} else if s.Operation == frontend.OperationRead {
 		result = &quota.Refusal
+	} else {
+		result.WrittenKind, result.Value = 0, nil
 	}
 	if o.isLookupRunning {
 		if o.concurrentVersions == nil {

@@ -135,7 +135,7 @@ func (in *input) addSubmission(request *Request) {
 	s.Request = frontend.Request{
 		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,
 		IsFailover: request.IsFailover, IsLowPriority: request.IsLowPriority, Floor: request.Floor, BacklogStartedAt: in.backlog.GetStart(),
-		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, Done: s.Done,
+		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, ReturnsState: request.ReturnsState, Done: s.Done,
 	}
 	if request.Timeout > 0 {
 		s.Deadline = in.receivedAt.Add(min(request.Timeout, maxTimeout))

@@ -10,7 +10,7 @@ import (
 
 // A frame of TypeResults has, for each reply, its ID less the previous one, flags, and one of
 //
-//	version, [log ID], [as_of less the previous one, as_of less written_at, age], value size, value
+//	version, [written kind], [log ID], [as_of less the previous one, as_of less written_at, age], value size, value
 //	refusal code, retry-after, [reason size, reason]
 //
 // An omitted field is as in the previous reply of the frame.
@@ -27,6 +27,8 @@ const (
 	resultHasEvidence
 	resultHasLogID
 	resultHasReason = resultHasEvidence
+	// resultHasWrittenKind replaces the source, which a write does not have.
+	resultHasWrittenKind = 3 << resultSourceShift
 )
 
 // resultsEncoder appends replies to frames of TypeResults. The zero value is ready.
@@ -60,6 +62,10 @@ func (e *resultsEncoder) appendAnswer(destination []byte, result *frontend.Resul
 	flagsIndex := len(destination)
 	destination = append(destination, byte(result.Source)<<resultSourceShift|encodeBool(result.Exists)*resultExists|encodeBool(result.IsStale)*resultIsStale)
 	destination = binary.AppendUvarint(destination, uint64(result.Version))
+	if result.WrittenKind != 0 {
+		destination[flagsIndex] |= resultHasWrittenKind
+		destination = append(destination, byte(result.WrittenKind))
+	}
 	if evidence := &result.Evidence; hasEvidence && *evidence != e.evidence {
 		destination[flagsIndex] |= resultHasEvidence
 		if evidence.LogID != e.evidence.LogID {
@@ -126,6 +132,9 @@ func (d *ResultsDecoder) decodeAnswer(result *frontend.Result, flags byte) {
 	result.Source = min(frontend.Source(flags>>resultSourceShift&3), frontend.SourceOrigin)
 	result.Exists, result.IsStale = flags&resultExists != 0, flags&resultIsStale != 0
 	result.Version = keyspace.Version(d.takeUvarint())
+	if flags&resultHasWrittenKind == resultHasWrittenKind {
+		result.Source, result.WrittenKind = 0, keyspace.Kind(d.takeByte())
+	}
 	if flags&resultHasLogID != 0 {
 		d.evidence.LogID = keyspace.LogID(d.takeUvarint())
 	}

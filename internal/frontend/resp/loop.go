@@ -31,6 +31,8 @@ type loop struct {
 	workspace, groupWorkspace *workspace
 	group                     []groupMember
 	requests                  []*frontend.Request
+	// submitCount is how often requests has been passed to the node.
+	submitCount uint64
 	// maxReplyDelay is 0 where turns must not depend on real time.
 	maxReplyDelay time.Duration
 	// now is the latest clock reading of this round, or 0.
@@ -112,6 +114,7 @@ func (l *loop) executeGroup() {
 
 func (l *loop) submitRequests() {
 	l.server.options.Node.Submit(l.requests...)
+	l.submitCount++
 	clear(l.requests)
 	l.requests = l.requests[:0]
 }

@@ -59,7 +59,7 @@ func (m *mailbox) storeResultLocked(o *operation, result *frontend.Result) (isCo
 	case o.needsValue && o.valueBytes <= maxStoredValueBytes && o.reply.canStore(o.valueBytes):
 		o.result.Value = o.reply.store(result.Value)
 		return true
-	case o.needsValue && (extraBytes == 0 || m.account.ReserveOptional(extraBytes)):
+	case (o.needsValue || o.request.ReturnsState) && (extraBytes == 0 || m.account.ReserveOptional(extraBytes)):
 		o.reservedBytes += extraBytes
 	default:
 		o.result.Value = nil

@@ -30,7 +30,7 @@ const (
 //
 // The unsettled operations on a key form a chain in reply order. Consecutive
 // reads run concurrently, and so do consecutive writes. Any other operation
-// starts when its predecessor has settled. An operation that starts after the
+// starts when its predecessor has settled, except as in written_state.go. An operation that starts after the
 // chain has ended needs no check, because the node is monotonic in real time.
 type operation struct {
 	request frontend.Request
@@ -41,7 +41,13 @@ type operation struct {
 	hasPredecessor bool
 	// isBlockedByKey is true while a write waits for a read of its key.
 	isBlockedByKey bool
-	keyHash        uint32
+	// canOvertakeReads is true if those reads can take the state of the key's preceding write.
+	canOvertakeReads bool
+	keyHash          uint32
+	// submitIndex is the loop's submitCount at the operation's submission.
+	submitIndex uint64
+	// precedingWrite is valid while a read waits for that write.
+	precedingWrite *operation
 	// startNodeTime is the reading of the pipeline's nodeClock at the operation's arrival.
 	startNodeTime time.Duration
 	// reservedBytes is the memory that is reserved for the node's value.
@@ -77,8 +83,10 @@ func (p *pipeline) startOperation(o *operation, local *frontend.Result) {
 	predecessor := p.linkOperation(o)
 	switch {
 	case predecessor != nil && (predecessor.state == stateWaiting || predecessor.isRead() != o.isRead()):
-		if !o.isRead() {
-			p.queueWrite(o, predecessor.isRead())
+		if o.isRead() {
+			o.precedingWrite = predecessor.getPrecedingWrite()
+		} else if p.queueWrite(o, predecessor.isRead()); predecessor.isRead() {
+			p.requestWrittenState(predecessor)
 		}
 	case !o.isRead() && len(p.waitingWrites) > 0 && p.waitingWrites[p.locateShard(o)] != nil:
 		p.queueWrite(o, false)
@@ -99,7 +107,7 @@ func (p *pipeline) linkOperation(o *operation) (predecessor *operation) {
 }
 
 func (p *pipeline) submitOperation(o *operation) {
-	o.state = stateSubmitted
+	o.state, o.submitIndex = stateSubmitted, p.loop.submitCount
 	if p.reloadedAt > o.request.ReceivedAt {
 		p.resumeTimeout(o)
 	}
@@ -125,13 +133,14 @@ func (p *pipeline) queueWrite(o *operation, isBlockedByKey bool) {
 		p.waitingWrites = map[int][]*operation{}
 	}
 	shardIndex := p.locateShard(o)
-	o.isBlockedByKey, p.waitingWrites[shardIndex] = isBlockedByKey, append(p.waitingWrites[shardIndex], o)
+	o.isBlockedByKey, o.canOvertakeReads = isBlockedByKey, false
+	p.waitingWrites[shardIndex] = append(p.waitingWrites[shardIndex], o)
 }
 
 // startWaitingWrites submits a shard's waiting writes, up to the first that its key blocks.
-func (p *pipeline) startWaitingWrites(shardIndex int) {
+func (p *pipeline) startWaitingWrites(shardIndex int, overtakesReads bool) {
 	for queue := p.waitingWrites[shardIndex]; len(queue) > 0; queue[0], queue = nil, queue[1:] {
-		if queue[0].isBlockedByKey {
+		if queue[0].isBlockedByKey && (!overtakesReads || !queue[0].canOvertakeReads) {
 			p.waitingWrites[shardIndex] = queue
 			return
 		}
@@ -198,7 +207,7 @@ func (p *pipeline) settleChain(o *operation) {
 			o.state, p.backpressureCount = stateDropped, p.replies.count
 			return
 		}
-		o.state = stateSettled
+		o.state, o.precedingWrite = stateSettled, nil
 		next := o.successor
 		if next == nil {
 			p.lastOperations.remove(o)
@@ -206,6 +215,8 @@ func (p *pipeline) settleChain(o *operation) {
 		}
 		if o.isRead() && next.isRead() {
 			p.passResult(o, next)
+		} else if o.request.ReturnsState {
+			p.applyWrittenState(o)
 		}
 		o.successor, o.earlier, next.hasPredecessor = nil, nil, false
 		for waiting := next; waiting != nil && waiting.state == stateWaiting && waiting.isRead() == next.isRead(); waiting = waiting.successor {
@@ -214,7 +225,7 @@ func (p *pipeline) settleChain(o *operation) {
 			}
 		}
 		if !next.isRead() {
-			p.startWaitingWrites(p.locateShard(next))
+			p.startWaitingWrites(p.locateShard(next), false)
 		}
 		o = next
 	}

@@ -200,11 +200,12 @@ func TestDuplicateHitsInOneLookupNeverDescend(t *testing.T) {
 // writes in order and reads at any time, delivers results in any order, and takes
 // writes from another client. Large values force drops on the smallest budget.
 func TestRandomSchedules(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
 			f.node.SetHolding(true)
+			f.node.SetReturnsState(seed >= 12)
 			random, keys := rand.New(rand.NewPCG(seed, 0)), makeKeys(3)
 			lines := make([]string, 400)
 			for index := range lines {

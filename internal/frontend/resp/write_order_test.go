@@ -3,8 +3,6 @@ package resp
 import (
 	"fmt"
 	"testing"
-
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestWriteDoesNotOvertakeOneThatWaitsForARead(t *testing.T) {
@@ -60,6 +58,7 @@ func TestIndependentKeysOfAPipelineShareRoundTrips(t *testing.T) {
 		pipeline = fmt.Appendf(pipeline, "SET k%[1]d 1\r\nGET k%[1]d\r\nSET k%[1]d 2\r\n", index)
 	}
 	node, handler := startScriptedConnection(string(pipeline))
+	node.SetReturnsState(true)
 	roundCount, requestCount := 0, 0
 	for handler.ServeStream(); node.GetHeldCount() > 0; handler.ServeStream() {
 		roundCount++
@@ -69,11 +68,9 @@ func TestIndependentKeysOfAPipelineShareRoundTrips(t *testing.T) {
 	if requestCount < 2*keyCount {
 		t.Fatalf("request count = %d, expected at least the %d writes", requestCount, 2*keyCount)
 	}
-	var symptom error
 	if roundCount > expectedRoundCount {
-		symptom = fmt.Errorf("round count = %d for %d keys, expected at most %d", roundCount, keyCount, expectedRoundCount)
+		t.Errorf("round count = %d for %d keys, expected at most %d", roundCount, keyCount, expectedRoundCount)
 	}
-	knownissue.ExpectFailure(t, symptom)
 }
 
 func TestWriteDoesNotWaitForThoseOfAnotherShard(t *testing.T) {

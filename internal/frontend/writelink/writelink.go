@@ -5,6 +5,7 @@
 package writelink
 
 import (
+	"bytes"
 	"iter"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -36,6 +38,20 @@ type Write struct {
 }
 
 func (w Write) isHeld() bool { return w.SentAt == clock.Never }
+
+// GetWrittenState returns the WrittenKind and Value of the result of w, which reply has acknowledged.
+func (w Write) GetWrittenState(reply *wire.WriteReply) (keyspace.Kind, []byte) {
+	switch {
+	case !w.Request.ReturnsState || reply.RewrittenKind == keyspace.KindInvalidated:
+		return 0, nil
+	case reply.IsRewritten:
+		return reply.RewrittenKind, bytes.Clone(reply.RewrittenValue)
+	case w.Request.Operation == frontend.OperationDelete:
+		return keyspace.KindAbsent, nil
+	default:
+		return keyspace.KindValue, w.Request.Value
+	}
+}
 
 // Callbacks receives each write's outcome, in exactly one call.
 type Callbacks struct {
@@ -126,7 +142,7 @@ func (l *Link) sendWrite(id uint64) bool {
 	}
 	message := &wire.Write{
 		ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete,
-		Deadline: int64(l.ConvertDeadline(write.deadline)),
+		Deadline: int64(l.ConvertDeadline(write.deadline)), ReturnsState: request.ReturnsState,
 	}
 	if l.isOriginSilent() || !l.SendBatched(message) {
 		l.failWrite(id, noOriginRefusal)

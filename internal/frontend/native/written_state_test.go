@@ -1,0 +1,38 @@
+package native
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+func TestBoundedWriteReturnsItsStateOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode()
+		node.SetReturnsState(true)
+		clientEnd, serverEnd := net.Pipe()
+		defer clientEnd.Close()
+		go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version3)
+		client := &testClient{t: t, conn: clientEnd, frames: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}
+		requireNoError(t, client.frames.ReadMessage(TypeClock, new(ClockReading)))
+		requireNoError(t, client.frames.ReadMessage(TypeHello, new(Hello)))
+		for _, test := range []struct {
+			request       Request
+			expectedKind  keyspace.Kind
+			expectedValue string
+		}{
+			{Request{Operation: frontend.OperationSet, Value: []byte("v"), ReturnsState: true}, keyspace.KindValue, "v"},
+			{Request{Operation: frontend.OperationDelete, ReturnsState: true}, keyspace.KindAbsent, ""},
+			{Request{Operation: frontend.OperationSet, Value: []byte("v")}, 0, ""},
+		} {
+			client.send(AppendFrame(nil, TypeBoundedWrite, &BoundedWrite{Write{test.request}}))
+			if result := client.readResults()[0]; result.Status != frontend.StatusOK || result.WrittenKind != test.expectedKind || string(result.Value) != test.expectedValue {
+				t.Errorf("result of %+v = %+v, expected kind %d and value %q", test.request, result, test.expectedKind, test.expectedValue)
+			}
+		}
+	})
+}
