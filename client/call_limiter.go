@@ -11,12 +11,13 @@ import (
 const (
 	// probeSpacing is the number of calls per probe.
 	probeSpacing = 64
-	// minLateProbeCount is the number of late probes that show an overload. A burst
-	// of any size, or a pause, delays only the one or two that wait behind it.
+	// minLateProbeCount is the number of late probes that show an overload.
+	// A pause delays only the one or two that wait behind it.
 	minLateProbeCount = 4
 	// minKeyLimit keeps a process that is busy with other work from refusing a light load.
 	minKeyLimit = 4096
-	// maxBurstKeys bounds the backlog that builds up before the probes have shown an overload.
+	// maxBurstKeys bounds the backlog that builds up before the probes have shown an overload. Fewer keys never show
+	// one: in a starved process, the callers of a burst arrive over any length of time, and delay any number of probes.
 	maxBurstKeys = 100_000
 	// limitLinger is how long a limit outlasts its last refusal.
 	limitLinger = 2 * flow.LatencyTarget
@@ -30,20 +31,28 @@ type callLimiter struct {
 	waitForTurn    func()
 	callCount      atomic.Uint32
 	activeKeyCount atomic.Int64
+	// burstKeyCount counts the keys that were offered since the limiter last had no active call, or no lateness.
+	burstKeyCount atomic.Int64
 	// limit is 0 unless the process is overloaded.
 	limit      atomic.Int64
 	hasRefused atomic.Bool
+	// refusedAt is set before limit is.
+	refusedAt atomic.Pointer[time.Time]
 	// probeStartedAt is nil unless a probe runs.
 	probeStartedAt atomic.Pointer[time.Time]
 	lateProbeCount atomic.Int64
 
 	// These fields belong to the running probe.
-	lateDuration                            time.Duration
-	adjustedAt, refusedAt, probedAt, lateAt time.Time
+	lateDuration                 time.Duration
+	adjustedAt, probedAt, lateAt time.Time
 }
 
 // startCall returns a refusal, or nil if the caller must call finishCall.
 func (l *callLimiter) startCall(keyCount int) error {
+	if l.activeKeyCount.Load() == 0 {
+		l.endBurst()
+	}
+	l.burstKeyCount.Add(int64(keyCount))
 	if l.callCount.Add(1)%probeSpacing == 0 && l.probeStartedAt.CompareAndSwap(nil, new(time.Now())) {
 		go l.runProbe()
 	}
@@ -57,6 +66,18 @@ func (l *callLimiter) startCall(keyCount int) error {
 }
 
 func (l *callLimiter) finishCall(keyCount int) { l.activeKeyCount.Add(-int64(keyCount)) }
+
+// endBurst follows an empty backlog. It also ends an expired limit, because no probe runs without calls.
+func (l *callLimiter) endBurst() {
+	l.burstKeyCount.Store(0)
+	if l.limit.Load() > 0 && l.hasLimitExpired(time.Now()) {
+		l.limit.Store(0)
+	}
+}
+
+func (l *callLimiter) hasLimitExpired(now time.Time) bool {
+	return now.Sub(*l.refusedAt.Load()) >= limitLinger
+}
 
 // isLate reports whether recent probes were late, or the running one already is.
 func (l *callLimiter) isLate() bool {
@@ -82,6 +103,7 @@ func (l *callLimiter) recordLateness(now time.Time, queueDelay time.Duration) {
 	}
 	if l.lateDuration == 0 {
 		l.lateProbeCount.Store(0)
+		l.burstKeyCount.Store(0)
 	}
 	l.probedAt = now
 }
@@ -89,17 +111,18 @@ func (l *callLimiter) recordLateness(now time.Time, queueDelay time.Duration) {
 func (l *callLimiter) recordDelay(now time.Time, queueDelay time.Duration) {
 	l.recordLateness(now, queueDelay)
 	if l.hasRefused.Swap(false) {
-		l.refusedAt = now
+		l.refusedAt.Store(new(now))
 	}
 	limit := l.limit.Load()
 	switch {
-	case limit == 0 && l.lateProbeCount.Load() >= minLateProbeCount && l.lateDuration > flow.LatencyTarget/2:
-		limit, l.refusedAt = max(min(l.activeKeyCount.Load(), maxBurstKeys)/2, minKeyLimit), now
+	case limit == 0 && l.lateProbeCount.Load() >= minLateProbeCount && l.lateDuration > flow.LatencyTarget/2 && l.burstKeyCount.Load() > maxBurstKeys:
+		limit = max(min(l.activeKeyCount.Load(), maxBurstKeys)/2, minKeyLimit)
+		l.refusedAt.Store(new(now))
 	case limit == 0 || now.Sub(l.adjustedAt) < flow.TargetQueueDelay:
 		return
 	case l.lateAt.After(l.adjustedAt):
 		limit = max(limit*3/4, minKeyLimit)
-	case now.Sub(l.refusedAt) >= limitLinger:
+	case l.hasLimitExpired(now):
 		limit = 0
 	case 2*l.activeKeyCount.Load() >= limit:
 		limit += limit / 8

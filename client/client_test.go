@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"reflect"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -14,7 +14,6 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // startSocketFleet returns one region of nodes on loopback TCP, and its client.
@@ -114,6 +113,15 @@ func TestLimits(t *testing.T) {
 }
 
 func TestSimultaneousCallers(t *testing.T) {
+	for name, threadCount := range map[string]int{"all threads": runtime.GOMAXPROCS(0), "one thread": 1} {
+		t.Run(name, func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
+			checkSimultaneousCallers(t)
+		})
+	}
+}
+
+func checkSimultaneousCallers(t *testing.T) {
 	const callerCount = 50_000
 	nodes, client := startSocketFleet(t, 2)
 	for _, node := range nodes {
@@ -121,20 +129,15 @@ func TestSimultaneousCallers(t *testing.T) {
 	}
 	start := make(chan struct{})
 	var callers sync.WaitGroup
-	var firstRefusal sync.Once
-	var symptom error
+	var firstFailure sync.Once
 	for range callerCount {
 		callers.Go(func() {
 			<-start
-			result, err := client.Get(t.Context(), "a")
-			if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Reason == reasonCallBacklog {
-				firstRefusal.Do(func() { symptom = err })
-			} else if err != nil || string(result.Value) != "1" {
-				t.Errorf("Get = %+v, %v, expected value 1", result, err)
+			if result, err := client.Get(t.Context(), "a"); err != nil || string(result.Value) != "1" {
+				firstFailure.Do(func() { t.Errorf("Get = %+v, %v, expected value 1", result, err) })
 			}
 		})
 	}
 	close(start)
 	callers.Wait()
-	knownissue.ExpectIntermittentFailure(t, symptom)
 }
