@@ -65,6 +65,9 @@ type Outcome struct {
 	Existed bool
 	// IsRewritten means that the key's new state differs from the written bytes.
 	IsRewritten bool
+	// RewrittenKind and RewrittenValue are that state, if the write IsRewritten and has ReturnsState.
+	RewrittenKind  keyspace.Kind
+	RewrittenValue []byte
 }
 
 // PublishCommit takes the records of one durable commit of an ExternalBackend.

@@ -49,7 +49,7 @@ func (w *externalWriter) handleWrite(conn rpc.Conn, request *wire.Write) {
 		w.server.refuseWrite(requester{conn: conn, id: request.ID}, err.Error())
 		return
 	}
-	write := Write{Key: bytes.Clone(request.Key), IsDelete: request.IsDelete, Deadline: clock.Instant(request.Deadline)}
+	write := Write{Key: bytes.Clone(request.Key), IsDelete: request.IsDelete, Deadline: clock.Instant(request.Deadline), ReturnsState: request.ReturnsState}
 	if !write.IsDelete {
 		write.Value = bytes.Clone(request.Value)
 	}
@@ -130,6 +130,7 @@ func (w *externalWriter) sendOutcome(client requester, outcome *Outcome) {
 		ID: client.id, Status: outcome.Status, Reason: outcome.Reason, Version: outcome.Version, Existed: outcome.Existed,
 		WrittenAt:      keyspace.Offset{LogID: s.publisher.logID, Index: outcome.Index},
 		IsInvalidation: s.options.IsInvalidationOnly, IsRewritten: outcome.IsRewritten,
+		RewrittenKind: outcome.RewrittenKind, RewrittenValue: outcome.RewrittenValue,
 	})
 }
 

@@ -75,10 +75,14 @@ func (g *group) setOutcomes() {
 		if write.IsDelete && !change.IsDelete && write.hasDecodedValue.Load() {
 			continue // A trigger has kept or restored the value.
 		}
-		write.outcome.Store(&origin.Outcome{
+		outcome := &origin.Outcome{
 			Status: wire.WriteSequenced, Version: change.Version, Index: change.Index, Existed: write.existed,
 			IsRewritten: change.GetKind() != write.GetKind() || !bytes.Equal(change.Value, write.Value),
-		})
+		}
+		if outcome.IsRewritten && write.ReturnsState {
+			outcome.RewrittenKind, outcome.RewrittenValue = change.GetKind(), bytes.Clone(change.Value)
+		}
+		write.outcome.Store(outcome)
 	}
 }
 
