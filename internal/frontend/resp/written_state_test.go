@@ -46,6 +46,7 @@ func TestOvertakenReadWithoutAStateIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, client := startDroppingFixture(t)
 			first, second := startOvertakingWrites(f, client, "GET b")
+			f.node.SetHolding(false)
 			first.Done(test.result)
 			f.node.Complete(second)
 			client.expect(test.expected, "-RETRYAFTER ..."+overwrittenRefusal.Reason, "+OK")
