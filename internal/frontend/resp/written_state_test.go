@@ -81,7 +81,7 @@ func TestReadThatArrivesAfterItsWriteWasSentGoesToTheNode(t *testing.T) {
 }
 
 func TestWriteDoesNotOvertakeAReadThatTheNodeHas(t *testing.T) {
-	f, client := startHoldingFixture(t)
+	f, client := startHoldingFixture(t, func(options *Options) { options.DrainTimeout = time.Millisecond })
 	f.node.SetReturnsState(true)
 	client.send("SET a 1", "SET b 1", "GET a", "GET b", "SET a 2", "SET b 2")
 	writes := f.takeExpected("set a, set b")
