@@ -134,6 +134,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [release-name-beside-a-holder.md](release-name-beside-a-holder.md) | release-name succeeded beside a running holder |
 | [replace-log-announcement-lost.md](replace-log-announcement-lost.md) | The log stopped if its leader restarted during `replace-log` |
 | [tls-buffers-locked-out-clients.md](tls-buffers-locked-out-clients.md) | The TLS buffers of a busy pool locked out new clients |
+| [reads-between-pipelined-writes.md](reads-between-pipelined-writes.md) | Reads between pipelined writes each took a round trip |
+| [burst-taken-for-overload.md](burst-taken-for-overload.md) | A starved Go client took one burst for an overload |
 | [pipelined-write-overtaken.md](pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [mget-error-as-value.md](mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
 | [http-pipeline-false-overload.md](http-pipeline-false-overload.md) | HTTP pipelines made an idle node refuse requests |

@@ -18,4 +18,4 @@ With its process stopped for up to 0.7 s after every 2 ms, the test failed once 
 
 - `TestNoTaskIsLostWhenPollingStartsOrEnds` failed in 4 of 4 concurrent runs with the race detector. Polling starts at a rate that such a core cannot serve, so it never started, or the mock shed the load. The test now advances the router's clock itself, as the mock keeps up, and the mock does not shed.
 - The Go client's test node had a data race between its TLS set-up and its shutdown.
-- `TestSimultaneousCallers` failed in 1 of 60 contended runs: the client took its burst for a lasting overload, probably because its threads stalled in turn. With one thread, the same callers and checks passed 160 runs. That weakened the test and fixed nothing, so it was undone. The client's own refusal is now the test's intermittent expected failure, and any other error fails it. No fix was tried: the client's probes see the same delays in a starved burst as in an overload.
+- `TestSimultaneousCallers` failed in 1 of 60 contended runs: the client took its burst for a lasting overload, probably because its threads stalled in turn. With one thread, the same callers and checks passed 160 runs. That weakened the test and fixed nothing, so it was undone. The limiter [was fixed later](burst-taken-for-overload.md).

@@ -20,4 +20,4 @@ An independent model tester of the fix found them.
 | A paused shard held a gateway's writes to the others. | One queue for each shard | `TestWriteDoesNotWaitForThoseOfAnotherShard` |
 | Queued relayed writes were sent with too little time, ended as unknown, and blocked the connection. | They are refused if the latest round trip would not fit. | `TestQueuedWriteWithoutTimeForItsRoundTripIsRefused` |
 
-**Open.** Each `SET k`, `GET k`, `SET k` takes a round trip, so a pipeline of 50 has refusals at 80 ms. Answering the read from the first write was rejected, because an origin may rewrite the value. `TestIndependentKeysOfAPipelineShareRoundTrips` is an expected failure. [A later fix](relayed-write-order.md) ordered a Go client's relayed writes, and ended the relay's low rate.
+Each `SET k`, `GET k`, `SET k` still [took a round trip](reads-between-pipelined-writes.md). [A later fix](relayed-write-order.md) ordered a Go client's relayed writes, and ended the relay's low rate.
