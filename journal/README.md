@@ -166,6 +166,9 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
+| [postgres-accepted-history.md](postgres-accepted-history.md) | A former primary without a slot was followed |
+| [rejected-login-hid-promotion.md](rejected-login-hid-promotion.md) | A rejected login hid a standby's promotion |
+| [closed-idle-connection.md](closed-idle-connection.md) | After an idle connection was closed, a password change refused every read |
 | [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |
 | [postgres-gap-recovery-scope.md](postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
 | [postgres-identity-override.md](postgres-identity-override.md) | SET overrode GENERATED ALWAYS |

@@ -7,4 +7,4 @@
 - **Test.** `TestIncompleteLineageNeedsAConfirmationForAnOlderSystem`.
 - **Rejected.** A confirmation for every other system would stop the documented major upgrade.
 - **Cost.** With an incomplete record, a deliberate move to a cluster that was initialized earlier needs one confirmation.
-- **Open.** A former primary without a slot is followed if it has the same timeline, like a restored base backup, or if it is a newer system that the record lacks, like a major upgrade: `TestFormerPrimaryWithoutASlotIsRefused`, an expected failure.
+- **Replaced** by the rule in [postgres-accepted-history.md](postgres-accepted-history.md), together with its test. This fix missed a newer system, the same timeline, and the first upgraded start.

@@ -41,3 +41,5 @@ A random tag in a large object would identify each history without a slot. It wa
 **A third fault,** found by an independent model tester of the PostgreSQL origin: three ways to leave a slot were not recorded. A confirmed restore readmitted the former primaries of its timeline, and `create-log`
 erased the position that bounded the slot. Both now mark the record as incomplete. A stream advanced a former primary's slot past the bound before it found the discontinuity, so the bound now rises before the stream starts.
 Tests: `TestConfirmedRestoreAdmitsNoFormerPrimary`, `TestInterruptedStreamAdmitsNoFormerPrimary`, and a case of `TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation`.
+
+The rules about slot positions, and their tests, were later [replaced](postgres-accepted-history.md).

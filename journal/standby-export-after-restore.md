@@ -18,3 +18,9 @@ No restore of either server keeps all four. It is checked before and after the s
 Comparing those would need no operator, but scans the primary, which a standby export exists to avoid.
 
 **Cost.** One SQL statement for the first standby export after any restart or reconnect, which also fails an export in progress. An operator who confirms a standby that predates a restore still gets its rows.
+
+**Third fix,** after an independent model reviewer named those two costs as the same bug. The confirmation is deleted, and with it the check of replayed markers and its limit of 10 minutes of lag.
+The primary sends a digest of each row of a page, the standby's rows are accepted up to the first that differs, and the next page is then the primary's. Every exported row is thus one that the primary showed.
+Transaction IDs and tuple positions would be cheaper to compare, but both histories assign the same ones.
+Tests: `TestExportFromAStandbyOfAnotherHistoryHasThePrimaryRows`, `TestDigestsMatchEqualRowsOfAnyType`, and `TestStandbyExportAfterAnUnobservedRestore`, which now requires the right rows.
+The cost: the primary reads and hashes every row, and a row takes two to three permits. The standby saves only the transfer of the values.

@@ -23,7 +23,7 @@ type exportCommand struct {
 	Preload              float64              `default:"1" help:"Export this fraction of the base items, or of each table, in key order."`
 	Only                 []keyspace.Partition `help:"Export only these partitions, such as one cache node's. The default is all."`
 	RowsPerSecond        *int                 `placeholder:"N" help:"A running origin reads at most this many rows a second, within its budget. The default is 20000 for PostgreSQL."`
-	Standby              bool                 `help:"Make a PostgreSQL origin scan origin.postgres.standby_url instead of the primary."`
+	Standby              bool                 `help:"Make a PostgreSQL origin read the rows from origin.postgres.standby_url, and only their digests from the primary."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {

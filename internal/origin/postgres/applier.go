@@ -57,8 +57,6 @@ type applier struct {
 
 	// isUpgrade is set if the current session found a position, but no server that the origin has followed.
 	isUpgrade bool
-	// slotLSN is where the current session found the slot, or nil.
-	slotLSN *pglogrepl.LSN
 	// server, catalog and latest belong to the current session. The trackers have been checked against latest.
 	server  probeResult
 	catalog *catalogReader
@@ -286,7 +284,8 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 	if err != nil {
 		return err
 	}
-	if hasChanged || isReplaced || len(a.group.changes) > 0 || time.Since(a.savedAt) >= saveInterval {
+	// The first marker replaces an anchor that the previous server has too.
+	if m.id == 1 || hasChanged || isReplaced || len(a.group.changes) > 0 || time.Since(a.savedAt) >= saveInterval {
 		if err := a.saveGroup(); err != nil {
 			return err
 		}
@@ -298,7 +297,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 		return err
 	}
 	if m.id == 1 {
-		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&s.server, t.commitLSN) }); err != nil {
+		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&s.server) }); err != nil {
 			return err
 		}
 	}
@@ -328,7 +327,6 @@ func (a *applier) completeMarker(m *marker, committed position) {
 	}
 	a.metrics.recordMarker()
 	a.silentStreamCount.Store(0)
-	a.history.addMarker(committed)
 	a.lag.Store(new(a.describeLag()))
 	m.progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies()}
 	close(m.applied)

@@ -23,7 +23,8 @@ const (
 // identityQuery reads the timeline from the control file, in which a promotion records it before the server takes writes.
 const identityQuery = `
 SELECT s.system_identifier AS systemID, greatest(c.timeline_id, r.min_recovery_end_timeline) AS timeline,
-	(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8 AS startUnixMicro, NOT ` + readOnlyCondition + ` AS isWritable
+	(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8 AS startUnixMicro, NOT ` + readOnlyCondition + ` AS isWritable,
+	(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8 AS replayedUnixMicro, (extract(epoch FROM now()) * 1000000)::int8 AS nowUnixMicro
 FROM pg_control_system() s, pg_control_checkpoint() c, pg_control_recovery() r`
 
 const publicationCommentQuery = "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = $1"
@@ -45,7 +46,10 @@ func (s serverIdentity) hasSameTimeline(other serverIdentity) bool {
 type probeResult struct {
 	serverIdentity
 	IsWritable bool
-	endpoint   endpoint
+	// ReplayedUnixMicro is the time of the last commit that this run replayed as a standby or from an archive, or 0.
+	ReplayedUnixMicro int64
+	NowUnixMicro      int64
+	endpoint          endpoint
 	// publicationComment may hold an operator's confirmation. Only discoverPrimary reads it.
 	publicationComment string
 	err                error

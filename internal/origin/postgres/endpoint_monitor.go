@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,6 +24,8 @@ const (
 	resolveInterval = 500 * time.Millisecond
 )
 
+var errUnidentifiedHost = errors.New("the origin cannot log in to a host of url, which may have been promoted: repair the login, or stop the host or remove it from url")
+
 // endpointMonitor checks that an endpoint other than the session's leads to no later timeline and no second primary.
 type endpointMonitor struct {
 	session  *session
@@ -32,6 +36,10 @@ type endpointMonitor struct {
 	logins, queries timedCheck
 	// isAlias is set while the endpoint leads to the session's server. Only monitorEndpoints then checks it.
 	isAlias atomic.Bool
+	// rejection, unless nil, is the error of the last login, and does not show that the server is down.
+	rejection atomic.Pointer[error]
+	// hasConnection is set while conn is.
+	hasConnection atomic.Bool
 
 	mutex sync.Mutex // guards conn
 	// conn, unless nil, is that of the last login. A query on it needs one round trip, no free connection slot and no password.
@@ -81,6 +89,12 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 
 func (m *endpointMonitor) checkNewConnection() {
 	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isUntrusted || isLoginRejected(err) || hasCode(err, codeInsufficientPrivilege) {
+		m.rejection.Store(&err)
+		return
+	}
+	defer m.rejection.Store(nil) // The identity must take effect first.
 	if err != nil {
 		return // A standby may be down.
 	}
@@ -100,6 +114,7 @@ func (m *endpointMonitor) checkOpenConnection() {
 	if m.conn != nil && !m.checkIdentity(m.conn) {
 		closeConnection(m.conn)
 		m.conn = nil
+		m.hasConnection.Store(false)
 	}
 }
 
@@ -110,6 +125,7 @@ func (m *endpointMonitor) replaceConnection(conn *pgconn.PgConn) {
 		closeConnection(m.conn)
 	}
 	m.conn = conn
+	m.hasConnection.Store(conn != nil)
 }
 
 // checkIdentity ends the session if the server on conn displaces its own. It reports whether conn should stay open.
@@ -149,8 +165,26 @@ func (s *session) checkOtherEndpoints() error {
 	for _, wait := range waits {
 		wait()
 	}
-	if s.ctx.Err() != nil {
-		return errDisconnected
+	if err := s.checkHostsIdentified(); err != nil || s.ctx.Err() == nil {
+		return err
+	}
+	return errDisconnected
+}
+
+// checkHostsIdentified fails if a host rejects logins, and no open connection shows that it is a standby.
+func (s *session) checkHostsIdentified() error {
+	results := []probeResult{s.server}
+	for _, m := range *s.monitors.Load() {
+		result := probeResult{endpoint: m.endpoint, err: errNoReply}
+		if m.hasConnection.Load() || m.isAlias.Load() {
+			result.err = nil
+		} else if rejection := m.rejection.Load(); rejection != nil {
+			result.err = fmt.Errorf("%w: %w", errUnidentifiedHost, *rejection)
+		}
+		results = append(results, result)
+	}
+	if err := checkHostsReplied(results); errors.Is(err, errUnidentifiedHost) {
+		return err
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
@@ -80,7 +79,7 @@ func (e *exporter) scanFamilies(ctx context.Context, families familyViews) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
 	}
-	conn, err := e.connectToSource(ctx, families)
+	conn, err := connectToPrimary(ctx, e.backend.config, exportApplicationName, exportSettings)
 	if err != nil {
 		return err
 	}
@@ -89,35 +88,85 @@ func (e *exporter) scanFamilies(ctx context.Context, families familyViews) error
 	if err != nil {
 		return err
 	}
+	var standby *catalogReader
+	if e.options.Server == host.ServerStandby {
+		standbyConn, err := e.backend.connectToStandby(ctx, families.getStartLSN())
+		if err != nil {
+			return err
+		}
+		defer closeConnection(standbyConn)
+		if standby, err = newCatalogReader(ctx, standbyConn, s.searchPath, e.backend.config.GetSlot()); err != nil {
+			return err
+		}
+	}
 	for name, family := range families {
 		// A changed definition is a gap that the origin is about to see.
-		if err := e.scanTable(ctx, catalog, family); err == nil {
+		if err := e.scanTable(ctx, newPageReader(family.Family, catalog, standby), family); err == nil {
 			e.families[name] = family
 		} else if !errors.Is(err, errSchemaChanged) {
 			return fmt.Errorf("scan %s: %w", family.TableName, err)
 		}
 	}
-	if err := e.backend.awaitEvidenceAfterScan(ctx, conn, e.options.Server); err != nil {
+	if err := e.backend.awaitEvidenceAfterScan(ctx, conn); err != nil {
 		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
 	}
 	return nil
 }
 
-// connectToSource returns a connection to a server that has every transaction before the families' generations and horizons.
-func (e *exporter) connectToSource(ctx context.Context, families familyViews) (*pgconn.PgConn, error) {
-	if e.options.Server != host.ServerStandby {
-		return connectToPrimary(ctx, e.backend.config, exportApplicationName, exportSettings)
-	}
-	var startLSN pglogrepl.LSN
-	for _, family := range families {
+// getStartLSN returns an LSN past every transaction before the families' generations and horizons.
+func (v familyViews) getStartLSN() (startLSN pglogrepl.LSN) {
+	for _, family := range v {
 		startLSN = max(startLSN, family.generation.startLSN, family.horizon.commitLSN)
 	}
-	return e.backend.connectToStandby(ctx, startLSN)
+	return startLSN
 }
 
-// scanTable reads the family's rows in key order, a page at a time.
-func (e *exporter) scanTable(ctx context.Context, catalog *catalogReader, family *familyView) error {
-	var lastKey []string
+// pageReader reads one table in key order.
+type pageReader interface {
+	// readPage runs one query of at most rowCount rows. After an error, the next call repeats those rows.
+	readPage(ctx context.Context, rowCount int, visit func(texts [][]byte)) (isLast bool, _ error)
+}
+
+// newPageReader takes nil for standby to read only the primary.
+func newPageReader(family *mapping.Family, primary, standby *catalogReader) pageReader {
+	pages := &primaryPages{family: family, primary: primary}
+	if standby == nil {
+		return pages
+	}
+	return &standbyPages{primaryPages: pages, standby: standby}
+}
+
+type primaryPages struct {
+	family  *mapping.Family
+	primary *catalogReader
+	// lastKey holds the key columns of the last row that was read, or nil.
+	lastKey []string
+}
+
+// readPage implements pageReader.
+func (p *primaryPages) readPage(ctx context.Context, rowCount int, visit func(texts [][]byte)) (isLast bool, _ error) {
+	lastKey, readCount := p.lastKey, 0
+	err := p.primary.queryRows(ctx, p.family, p.family.BuildPage(p.lastKey, rowCount), func(texts [][]byte) {
+		lastKey = p.copyKey(texts)
+		readCount++
+		visit(texts)
+	})
+	if err == nil {
+		p.lastKey = lastKey
+	}
+	return readCount < rowCount, err
+}
+
+func (p *primaryPages) copyKey(texts [][]byte) []string {
+	key := make([]string, len(p.family.GetKeyFields()))
+	for index := range key {
+		key[index] = string(texts[index])
+	}
+	return key
+}
+
+// scanTable reads the family's rows, a page at a time.
+func (e *exporter) scanTable(ctx context.Context, pages pageReader, family *familyView) error {
 	scan := &tableScan{firstIndex: e.rowCount}
 	e.scans[family] = scan
 	for {
@@ -125,14 +174,13 @@ func (e *exporter) scanTable(ctx context.Context, catalog *catalogReader, family
 		if err != nil {
 			return err
 		}
-		firstIndex := e.rowCount
-		pageKey, err := e.scanPage(ctx, catalog, family, family.BuildPage(lastKey, pageRows))
+		isLast, err := e.scanPage(ctx, pages, family, pageRows)
 		returnPermits()
 		if hasCode(err, codeLockNotAvailable) && clock.Sleep(ctx, maxRetryDelay) == nil {
 			continue
 		}
-		lastKey, scan.rowCount = pageKey, uint64(e.rowCount-scan.firstIndex)
-		if err != nil || int(e.rowCount-firstIndex) < pageRows {
+		scan.rowCount = uint64(e.rowCount - scan.firstIndex)
+		if err != nil || isLast {
 			return err
 		}
 	}
@@ -156,15 +204,12 @@ func (e *exporter) awaitPagePermits(ctx context.Context) (rowCount int, returnPe
 	return 0, nil, err
 }
 
-// scanPage stores the rows of query, and returns the key columns of the last.
-func (e *exporter) scanPage(ctx context.Context, catalog *catalogReader, family *familyView, query mapping.Statement) ([]string, error) {
+// scanPage stores the rows of the next page.
+func (e *exporter) scanPage(ctx context.Context, pages pageReader, family *familyView, pageRows int) (isLast bool, _ error) {
 	var writes []origin.Write
 	var storeErr error
-	lastKey, byteCount := make([]string, len(family.GetKeyFields())), 0
-	err := catalog.queryRows(ctx, family.Family, query, func(texts [][]byte) {
-		for index := range lastKey {
-			lastKey[index] = string(texts[index])
-		}
+	byteCount := 0
+	isLast, err := pages.readPage(ctx, pageRows, func(texts [][]byte) {
 		write := family.BuildWrite(texts)
 		e.backend.checkRowPlacement(family.Family, write.Key)
 		write.Index = e.rowCount
@@ -178,5 +223,5 @@ func (e *exporter) scanPage(ctx context.Context, catalog *catalogReader, family 
 			writes, byteCount = nil, 0
 		}
 	})
-	return lastKey, cmp.Or(err, storeErr, e.scanned.addWrites(writes))
+	return isLast, cmp.Or(err, storeErr, e.scanned.addWrites(writes))
 }

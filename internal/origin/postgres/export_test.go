@@ -126,8 +126,6 @@ func TestExportFromALaggingStandby(t *testing.T) {
 		t.Fatalf("export from another system returned %v, expected a mismatch", err)
 	}
 	f.backend.config.StandbyURL = standby.GetURL()
-	f.waitUntilStreaming(standby)
-	f.confirmStandby()
 	f.awaitMarkers()
 	end := f.execute("SELECT pg_current_wal_flush_lsn()")
 	f.waitUntil("the standby's last commit is a marker", func() bool { return f.executeAt(standby, "SELECT pg_last_wal_replay_lsn() >= '"+end+"'") == "t" })
@@ -146,26 +144,50 @@ func TestExportFromALaggingStandby(t *testing.T) {
 	}
 }
 
-func TestExportFromAStandbyOfAnotherHistoryFails(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	f.createBackup()
-	standby := f.startStandby()
-	f.execute("UPDATE products SET price = 5")
-	f.waitUntil("the standby has the update", func() bool { return f.executeAt(standby, "SELECT min(price) FROM products") == "5.00" })
-	f.executeAt(standby, "SELECT pg_wal_replay_pause()")
-	f.expectValue("price:{1}", "5.00")
-	f.restoreBackup()
-	f.expectValue("price:{1}", "1.00")
-	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
-	f.backend.config.StandbyURL = standby.GetURL()
-	// The markers must expose the standby even after a mistaken confirmation.
-	conn, err := connect(t.Context(), f.config, standby.GetURL(), "test", nil)
+func TestExportFromAStandbyOfAnotherHistoryHasThePrimaryRows(t *testing.T) {
+	for name, lostStatement := range map[string]string{
+		"changed rows":      "UPDATE products SET price = 5 WHERE id % 30 = 0",
+		"missing row":       "DELETE FROM products WHERE id = 50",
+		"missing last rows": "DELETE FROM products WHERE id > 90",
+		"additional row":    "INSERT INTO products VALUES (110, 1)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			f.stopOrigin()
+			f.createBackup()
+			f.execute(lostStatement)
+			standby := f.startStandby()
+			f.executeAt(standby, "SELECT pg_wal_replay_pause()")
+			f.restoreBackup()
+			f.config.StandbyURL = standby.GetURL()
+			f.startOrigin()
+			f.waitUntil("the origin is available", func() bool { return f.backend.CheckAvailable() == nil })
+			f.requireNoError(f.export("/export", host.ExportOptions{Server: host.ServerStandby, RowsPerSecond: 200}))
+			f.restartNodeFrom("/export")
+			f.expectTableIsLocal()
+		})
+	}
+}
+
+// A digest that differed for equal rows would send each page to the primary.
+func TestDigestsMatchEqualRowsOfAnyType(t *testing.T) {
+	f := startFleet(t, `CREATE TYPE pair AS (first int, second text);
+		CREATE TABLE products (id int PRIMARY KEY, found bool, "quoted name" char(4), data bytea, tags text[], parts pair, address inet, note text, updated_at timestamptz);
+		INSERT INTO products VALUES (1, true, 'é', '\x00ff', '{a,NULL}', '(,)', '10.0.0.1', '', now()); INSERT INTO products VALUES (2)`, catalogTable)
+	f.expectValue("catalog:{3}", absent)
+	conn, err := connectToPrimary(t.Context(), f.config, exportApplicationName, querySettings)
 	f.requireNoError(err)
 	defer closeConnection(conn)
-	f.execute(findConfirmationStatement(f.backend.session.Load().checkStandbyConfirmed(t.Context(), conn)))
-	if err := f.export("/export", host.ExportOptions{Server: host.ServerStandby}); !errors.Is(err, host.ErrUnavailable) {
-		t.Fatalf("export returned %v, expected a refusal", err)
+	catalog, err := newCatalogReader(t.Context(), conn, "{public}", f.config.GetSlot())
+	f.requireNoError(err)
+	pages, rowCount := newPageReader(f.backend.getViews()["catalog"].Family, catalog, catalog), 0
+	for range 2 {
+		_, err := pages.readPage(t.Context(), 10, func([][]byte) { rowCount++ })
+		f.requireNoError(err)
+	}
+	if rowCount != 2 {
+		t.Fatalf("%d rows matched their digests, expected 2", rowCount)
 	}
 }
 

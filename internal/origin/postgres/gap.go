@@ -99,16 +99,16 @@ func (a *applier) handleGaps(gaps []gap) error {
 
 // abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
 func (a *applier) abandonHistory(cause string) error {
-	if a.state.hasBeenReadable || a.GetCommitted() > 0 {
-		if err := a.lineage.runTransaction(func(l *lineage) error {
-			return l.recordDiscontinuity(&a.server, a.slotLSN, a.savedCursor.anchor.commitLSN, a.config.GetSlot())
-		}); err != nil {
-			return err
+	if err := a.lineage.runTransaction(func(l *lineage) error {
+		if !a.state.hasBeenReadable && !l.hasEarlierHistory() {
+			l.acceptServer(&a.server) // A new fleet has served nothing.
 		}
+		return l.recordDiscontinuity(&a.server, cause, a.config.GetSlot())
+	}); err != nil {
+		return err
 	}
 	a.state.cursor, a.savedCursor, a.state.legacy = cursor{}, cursor{}, nil
 	a.unprintable = nil
-	a.history.clear()
 	gaps := make([]gap, len(a.trackers))
 	for index, t := range a.trackers {
 		gaps[index] = gap{t, scopePublication, cause}

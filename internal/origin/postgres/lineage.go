@@ -8,17 +8,15 @@ import (
 	"math"
 	"slices"
 
-	"github.com/jackc/pglogrepl"
-
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
-	lineageFormatVersion = 3
+	lineageFormatVersion = 4
 	// replacedSystemTimeline is the floor of a system that the origin has left for another.
 	replacedSystemTimeline = math.MaxUint32
-	// confirmationRestored starts the comment by which an operator confirms that a superseded history is the current one.
+	// confirmationRestored starts the comment by which an operator confirms that a server has the current history.
 	confirmationRestored = "restored"
 )
 
@@ -28,24 +26,24 @@ var (
 )
 
 // lineage is what the origin knows about the succession of the database's histories. It does no I/O.
+//
+// The origin follows a server only if that continues the accepted history: it is the accepted run, its stream repeats
+// the cursor's anchor, or it was promoted from that history. Any other may be a former primary, and needs a confirmation.
 type lineage struct {
 	// followed is the server of the last applied marker, or zero.
 	followed serverIdentity
+	// accepted is the last run that was shown or confirmed to have the current history, or zero.
+	accepted serverIdentity
 	floors   []timelineFloor
-	// token is part of a confirmation. It changes with floors and at a discontinuity, so that no backup or former primary holds a valid one.
+	// token is part of a confirmation. It changes with floors and at each acceptance, so that no backup or former primary holds a valid one.
 	token string
-	// leftTimeline, unless zero, and the earlier ones may each have several histories, which no number orders.
-	leftTimeline timelineFloor
-	// leftLSN bounds the slots of those that the origin has left, unless isIncomplete is set.
-	leftLSN      pglogrepl.LSN
-	isIncomplete bool
-	// forkedAt, unless zero, is the last server to which the origin may have moved from one of them.
-	forkedAt serverIdentity
-	// surveyed, unless zero, is the primary that create-log found while every host replied.
-	surveyed serverIdentity
-	// formerAnchor, unless zero, is that of the cursor that create-log deleted.
-	formerAnchor     position
-	followedEndpoint string
+	// A promoted server whose ReplayedUnixMicro is below minReplayedUnixMicro may have an abandoned history.
+	// maxReplayedUnixMicro is the highest of any accepted server.
+	minReplayedUnixMicro, maxReplayedUnixMicro int64
+	// surveyed, unless zero, is a primary that create-log found and could not accept. Only it may repeat formerAnchor, which is that
+	// of the cursor that create-log deleted, because a former primary can have the anchor of an old copy of the origin's directory.
+	surveyed     serverIdentity
+	formerAnchor position
 }
 
 // timelineFloor is the latest timeline that any server of a system has shown. Earlier ones are superseded.
@@ -63,22 +61,35 @@ func (l *lineage) Code(c *wire.Codec) {
 	codeServerIdentity(c, &l.followed)
 	wire.Slice(c, &l.floors, codeTimelineFloor)
 	wire.String(c, &l.token)
-	if version < 3 {
-		wire.Bool(c, new(bool)) // The flag for a confirmation of the standbys, which is now always needed.
-	}
-	if version >= 2 {
-		codeServerIdentity(c, &l.forkedAt)
-		wire.Int(c, &l.leftLSN)
-		wire.String(c, &l.followedEndpoint)
-	}
-	if version < 3 {
-		l.leftTimeline = timelineFloor{l.forkedAt.SystemID, l.forkedAt.Timeline}
+	if version < lineageFormatVersion {
+		l.decodeLegacy(c, version)
 		return
 	}
-	codeTimelineFloor(c, &l.leftTimeline)
-	wire.Bool(c, &l.isIncomplete)
+	codeServerIdentity(c, &l.accepted)
+	wire.Int(c, &l.minReplayedUnixMicro)
+	wire.Int(c, &l.maxReplayedUnixMicro)
 	codeServerIdentity(c, &l.surveyed)
 	codePosition(c, &l.formerAnchor)
+}
+
+// decodeLegacy skips the fields by which formats 1 to 3 recognized the slot of a former primary.
+func (l *lineage) decodeLegacy(c *wire.Codec, version int) {
+	var forkedAt serverIdentity
+	if version < 3 {
+		wire.Bool(c, new(bool))
+	}
+	if version >= 2 {
+		codeServerIdentity(c, &forkedAt)
+		wire.Int(c, new(uint64))
+		wire.String(c, new(string))
+	}
+	if version == 3 {
+		codeTimelineFloor(c, new(timelineFloor))
+		wire.Bool(c, new(bool))
+		codeServerIdentity(c, &l.surveyed)
+		codePosition(c, &l.formerAnchor)
+	}
+	l.accepted, l.minReplayedUnixMicro = l.followed, max(l.followed.StartUnixMicro, forkedAt.StartUnixMicro, l.surveyed.StartUnixMicro)
 }
 
 func codeTimelineFloor(c *wire.Codec, floor *timelineFloor) {
@@ -120,94 +131,53 @@ func (l *lineage) recordTimelines(results ...probeResult) {
 }
 
 // recordFollowed is called at the first marker of server, before anything from it is served.
-func (l *lineage) recordFollowed(server *probeResult, markerLSN pglogrepl.LSN) {
+func (l *lineage) recordFollowed(server *probeResult) {
 	if l.followed != (serverIdentity{}) && l.followed.SystemID != server.SystemID {
 		l.setFloor(l.followed.SystemID, replacedSystemTimeline)
 	}
-	// A copy of the data directory continues the history, and the original may still exist.
-	if l.isOtherRun(server) && l.followedEndpoint != server.endpoint.String() {
-		l.recordFork(server, markerLSN)
-	}
-	l.followed, l.followedEndpoint = server.serverIdentity, server.endpoint.String()
+	l.followed = server.serverIdentity
+	l.acceptServer(server)
+}
+
+func (l *lineage) acceptServer(server *probeResult) {
+	l.accepted, l.token = server.serverIdentity, rand.Text()
+	l.maxReplayedUnixMicro = max(l.maxReplayedUnixMicro, server.ReplayedUnixMicro)
 	l.surveyed, l.formerAnchor = serverIdentity{}, position{}
 }
 
-// isOtherRun reports whether server is a restart or a copy of the followed one.
-func (l *lineage) isOtherRun(server *probeResult) bool {
-	return l.followed != server.serverIdentity && l.followed.hasSameTimeline(server.serverIdentity)
+// hasAcceptedHistory reports whether server is the accepted run, or was promoted from its history.
+func (l *lineage) hasAcceptedHistory(server *probeResult) bool {
+	isPromoted := server.SystemID == l.accepted.SystemID && server.Timeline > l.accepted.Timeline
+	return server.serverIdentity == l.accepted || isPromoted && server.ReplayedUnixMicro >= l.minReplayedUnixMicro
 }
 
-func (l *lineage) raiseLeftTimeline(systemID int64, timeline uint32) {
-	if systemID != l.leftTimeline.systemID || timeline > l.leftTimeline.timeline {
-		l.leftTimeline = timelineFloor{systemID, timeline}
-	}
+// excludeEarlierPromotions records that a server which was promoted before unixMicro may have an abandoned history.
+func (l *lineage) excludeEarlierPromotions(unixMicro int64) {
+	l.minReplayedUnixMicro = max(l.minReplayedUnixMicro, l.maxReplayedUnixMicro+1, unixMicro)
 }
 
-// recordFork takes the bound of the slot that the origin leaves for server, or 0 if that is unknown.
-func (l *lineage) recordFork(server *probeResult, leftLSN pglogrepl.LSN) {
-	l.raiseLeftTimeline(server.SystemID, server.Timeline)
-	l.forkedAt, l.leftLSN, l.isIncomplete = server.serverIdentity, max(l.leftLSN, leftLSN), l.isIncomplete || leftLSN == 0
-}
+// hasEarlierHistory reports whether create-log, an upgrade or a confirmation has occurred.
+func (l *lineage) hasEarlierHistory() bool { return l.minReplayedUnixMicro > 0 }
 
-// recordUnknownForks records that the origin may have left a slot at any LSN, on any timeline but the system's later ones.
-func (l *lineage) recordUnknownForks(systemID int64, timeline uint32) {
-	l.raiseLeftTimeline(systemID, timeline)
-	l.isIncomplete = true
-}
-
-// recordSurvey is called by create-log, for a lineage that may be empty or an old copy.
+// recordSurvey is called by create-log, for a lineage that may be empty or an old copy. Without any record, the survey names the history.
 func (l *lineage) recordSurvey(survey *Survey) {
 	l.recordTimelines(survey.results...)
 	l.formerAnchor = cmp.Or(survey.anchor, l.formerAnchor)
-	if l.followed != survey.primary {
-		l.recordUnknownForks(survey.primary.SystemID, survey.primary.Timeline)
-		// The origin may have left the runs that an old copy names, and used its token.
-		l.surveyed, l.forkedAt, l.followed.StartUnixMicro, l.token = survey.primary, serverIdentity{}, 0, rand.Text()
+	if l.followed == (serverIdentity{}) && l.formerAnchor == (position{}) || l.hasAcceptedHistory(&survey.primary) {
+		l.acceptServer(&survey.primary)
+	} else {
+		// The origin may have left the run that an old copy names, and used its token.
+		l.surveyed, l.accepted, l.token = survey.primary.serverIdentity, serverIdentity{}, rand.Text()
 	}
+	l.excludeEarlierPromotions(survey.primary.NowUnixMicro)
 }
 
-// mayHaveLeft reports whether server can be a former primary: one that still has the slot where the origin left it, or an older system.
-// slotLSN is nil without a slot.
-func (l *lineage) mayHaveLeft(server serverIdentity, slotLSN *pglogrepl.LSN) bool {
-	isLater := server.SystemID == l.leftTimeline.systemID && server.Timeline > l.leftTimeline.timeline
-	if l.leftTimeline == (timelineFloor{}) || isLater || server == l.followed || server == l.forkedAt {
-		return false
+// recordDiscontinuity is called if no stream of server can continue the origin's position, for the reason in cause.
+func (l *lineage) recordDiscontinuity(server *probeResult, cause, publication string) error {
+	if !l.hasAcceptedHistory(server) {
+		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has restarted or is another server, and %s", server, errSuperseded, cause), publication)
 	}
-	if slotLSN == nil {
-		// A major upgrade drops the replaced system's slot, and an incomplete lineage may lack that system's floor.
-		// A system ID is unsigned, and its high bits are the time of initdb.
-		return l.isIncomplete && uint64(server.SystemID) < uint64(l.leftTimeline.systemID)
-	}
-	return *slotLSN <= l.leftLSN || l.isIncomplete && server != l.surveyed
-}
-
-// findRequiredAnchor returns the transaction that server must repeat in place of a confirmation, or zero. Only the surveyed
-// primary qualifies, because a former primary can have the anchor of an old copy of the origin's directory.
-func (l *lineage) findRequiredAnchor(server serverIdentity, slotLSN *pglogrepl.LSN) position {
-	if server != l.surveyed || !l.mayHaveLeft(server, slotLSN) {
-		return position{}
-	}
-	return l.formerAnchor
-}
-
-// recordStream precedes a stream from cursorLSN, which can advance a former primary's slot that far before it shows the discontinuity.
-func (l *lineage) recordStream(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN) {
-	if l.mayHaveLeft(server.serverIdentity, slotLSN) && *slotLSN <= l.leftLSN {
-		l.leftLSN = max(l.leftLSN, cursorLSN)
-	}
-}
-
-// recordDiscontinuity is called if server does not continue the origin's position, which is cursorLSN or, without one, 0.
-func (l *lineage) recordDiscontinuity(server *probeResult, slotLSN *pglogrepl.LSN, cursorLSN pglogrepl.LSN, publication string) error {
-	needsConfirmation := l.mayHaveLeft(server.serverIdentity, slotLSN)
-	if needsConfirmation && server.publicationComment != l.formatConfirmation() {
-		return l.addConfirmationHint(fmt.Errorf("%v: %w, or may be: it has the origin's slot or is an older system, but does not continue its position", server, errSuperseded), publication)
-	}
-	isOtherSystem := l.leftTimeline != (timelineFloor{}) && l.leftTimeline.systemID != server.SystemID
-	if (needsConfirmation || isOtherSystem || l.isOtherRun(server)) && l.forkedAt != server.serverIdentity {
-		l.recordFork(server, cursorLSN)
-	}
-	l.token = rand.Text()
+	l.acceptServer(server)
 	return nil
 }
 
@@ -253,10 +223,10 @@ func buildSeveralPrimariesError(first, second *probeResult) error {
 // selectPrimary records results, which are in the order of the URL, and returns the server that the origin must follow.
 func (l *lineage) selectPrimary(results []probeResult, publication string) (probeResult, error) {
 	for _, result := range results {
-		if result.IsWritable && l.isSuperseded(result.serverIdentity) && result.publicationComment == l.formatConfirmation() {
-			l.recordUnknownForks(result.SystemID, l.getFloor(result.SystemID))
+		if result.IsWritable && result.publicationComment == l.formatConfirmation() {
+			l.excludeEarlierPromotions(result.NowUnixMicro)
 			l.setFloor(result.SystemID, result.Timeline)
-			l.forkedAt = result.serverIdentity
+			l.acceptServer(&result)
 		}
 	}
 	l.recordTimelines(results...)

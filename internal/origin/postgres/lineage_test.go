@@ -16,8 +16,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jackc/pglogrepl"
-
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
@@ -82,16 +80,13 @@ func TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
-			backup, err := f.server.TakeBackup()
-			f.requireNoError(err)
-			successor, err := backup.StartCopy()
-			f.requireNoError(errors.Join(err, backup.Close()))
-			t.Cleanup(func() { _ = successor.Close() })
+			successor := f.startBaseBackup()
 			f.stopOrigin()
 			f.execute(formerStatement)
 			f.requireNoError(f.server.Stop("fast"))
 			f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(successor))
 			f.startOrigin()
+			f.confirmHistory(successor)
 			f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
 			f.expectValue("price:{1}", "7.00")
 
@@ -339,7 +334,7 @@ func TestSelectPrimary(t *testing.T) {
 		var known lineage
 		for _, server := range test.followed {
 			known.recordTimelines(server)
-			known.recordFollowed(&server, 0)
+			known.recordFollowed(&server)
 		}
 		if selected, err := known.selectPrimary(test.results, "lodestar"); selected != test.expected || !errors.Is(err, test.expectedErr) {
 			t.Errorf("%s: selectPrimary = %v, %v, expected %v, %v", name, &selected, err, &test.expected, test.expectedErr)
@@ -360,53 +355,58 @@ func TestConfirmationOfARestoreIsValidOnce(t *testing.T) {
 	}
 }
 
-func TestLineageOfFormatVersion1IsRead(t *testing.T) {
-	expected := lineage{followed: serverIdentity{7, 2, 9}, floors: []timelineFloor{{7, 3}}, token: "abc"}
-	var decoded lineage
-	encoded, err := os.ReadFile("testdata/lineage-v1.bin")
-	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
-		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
+func TestStoredLineagesAreRead(t *testing.T) {
+	followed, surveyed := serverIdentity{7, 3, 9}, serverIdentity{7, 3, 10}
+	for version, expected := range map[int]lineage{
+		1: {followed: serverIdentity{7, 2, 9}, accepted: serverIdentity{7, 2, 9}, minReplayedUnixMicro: 9},
+		2: {followed: followed, accepted: followed, minReplayedUnixMicro: 9},
+		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: position{50, 60}},
+		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: position{50, 60}},
+	} {
+		expected.floors, expected.token = []timelineFloor{{7, 3}}, "abc"
+		var decoded lineage
+		encoded, err := os.ReadFile(fmt.Sprintf("testdata/lineage-v%d.bin", version))
+		if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
+			t.Errorf("format %d: lineage is %+v (%v), expected %+v", version, decoded, err, expected)
+		}
 	}
 }
 
-func TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation(t *testing.T) {
-	type run struct {
-		host string
-		// slotLSN is 0 without a slot, and cursorLSN without a position. A marker follows at markerLSN.
-		slotLSN, cursorLSN, markerLSN pglogrepl.LSN
-		isContinuous                  bool
+func TestDiscontinuityNeedsTheAcceptedRunOrAPromotion(t *testing.T) {
+	newPrimary := func(systemID int64, timeline uint32, start, replayedUnixMicro int64) probeResult {
+		return probeResult{serverIdentity: serverIdentity{systemID, timeline, start}, IsWritable: true, ReplayedUnixMicro: replayedUnixMicro, NowUnixMicro: 100}
 	}
-	for name, test := range map[string]struct {
-		runs      []run
-		isRefused bool
-	}{
-		"first restore of a snapshot":            {runs: []run{{"a", 50, 200, 60, false}}},
-		"repeated create-log":                    {runs: []run{{"a", 200, 0, 300, false}, {"a", 300, 0, 400, false}}},
-		"lost slot, then create-log":             {runs: []run{{"a", 0, 200, 300, false}, {"a", 300, 0, 400, false}}},
-		"two invalidated slots":                  {runs: []run{{"a", 200, 200, 300, false}, {"a", 400, 400, 500, false}}},
-		"return after a base backup":             {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
-		"return after a move":                    {runs: []run{{"b", 200, 200, 300, true}, {"a", 200, 400, 0, false}}, isRefused: true},
-		"return after a restore with create-log": {runs: []run{{"b", 0, 0, 300, false}, {"a", 200, 400, 0, false}}, isRefused: true},
-		"return after create-log":                {runs: []run{{"b", 0, 200, 300, false}, {"a", 200, 0, 0, false}}, isRefused: true},
+	current := newPrimary(5, 2, 1, 0)
+	for event, prepareLineage := range map[string]func(*lineage){
+		"create-log on a lost disk": func(l *lineage) { l.recordSurvey(&Survey{primary: current}) },
+		"undone major upgrade, confirmed with a slow clock": func(l *lineage) {
+			l.recordFollowed(new(newPrimary(5, 3, 2, 99)))
+			l.recordFollowed(new(newPrimary(6, 1, 2, 0)))
+			confirmed := current
+			confirmed.publicationComment, confirmed.NowUnixMicro = l.formatConfirmation(), 50
+			if _, err := l.selectPrimary([]probeResult{confirmed}, "lodestar"); err != nil {
+				t.Fatal(err)
+			}
+		},
 	} {
-		var known lineage
-		var err error
-		known.recordFollowed(&probeResult{serverIdentity: serverIdentity{1, 1, 1}, endpoint: endpoint{host: "a"}}, 100)
-		for index, next := range test.runs {
-			server, slotLSN := &probeResult{serverIdentity: serverIdentity{1, 1, int64(index) + 2}, endpoint: endpoint{host: next.host}}, &next.slotLSN
-			if next.slotLSN == 0 {
-				slotLSN = nil
+		for name, test := range map[string]struct {
+			server   probeResult
+			expected error
+		}{
+			"same run":                  {current, nil},
+			"later promotion":           {newPrimary(5, 3, 3, 100), nil},
+			"earlier promotion":         {newPrimary(5, 3, 2, 99), errSuperseded},
+			"restart after a promotion": {newPrimary(5, 3, 3, 0), errSuperseded},
+			"same timeline":             {newPrimary(5, 2, 3, 100), errSuperseded},
+			"earlier system":            {newPrimary(4, 3, 3, 100), errSuperseded},
+			"later system":              {newPrimary(6, 3, 3, 100), errSuperseded},
+		} {
+			var known, stored lineage
+			prepareLineage(&known)
+			err := wire.Decode(wire.Append(nil, &known), &stored)
+			if err = errors.Join(err, stored.recordDiscontinuity(&test.server, "no slot", "lodestar")); !errors.Is(err, test.expected) {
+				t.Errorf("%s, %s: error = %v, expected %v", event, name, err, test.expected)
 			}
-			if next.cursorLSN == 0 {
-				known.recordSurvey(&Survey{primary: server.serverIdentity})
-			}
-			if !next.isContinuous {
-				err = errors.Join(err, known.recordDiscontinuity(server, slotLSN, next.cursorLSN, "lodestar"))
-			}
-			known.recordFollowed(server, next.markerLSN)
-		}
-		if errors.Is(err, errSuperseded) != test.isRefused {
-			t.Errorf("%s: error = %v, expected a refusal: %v", name, err, test.isRefused)
 		}
 	}
 }

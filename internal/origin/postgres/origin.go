@@ -65,7 +65,6 @@ type backend struct {
 	lineage          *lineageStore
 	permits          permitGate
 	scanOrder        scanOrder
-	history          markerHistory
 	watches          keyWatches
 	readFailures     familyFailures
 	decodeFailures   familyFailures
@@ -211,7 +210,7 @@ func (b *backend) CheckAvailable() error {
 	case b.metrics.getProgressAge() > evidenceTimeout:
 		return errBehind
 	default:
-		return errors.Join(s.dials.getFailure(), b.getViews().checkReadable(), *b.lag.Load(),
+		return errors.Join(s.dials.getFailure(), s.checkHostsIdentified(), b.getViews().checkReadable(), *b.lag.Load(),
 			b.readFailures.joinRecent(), b.writeFailures.joinRecent(), b.decodeFailures.joinRecent())
 	}
 }

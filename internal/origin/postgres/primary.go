@@ -149,6 +149,10 @@ type loginRejection struct {
 	receivedAt time.Time
 }
 
+func isLoginRejected(err error) bool {
+	return hasCode(err, codeTooManyConnections, classInvalidAuthorization) || errors.Is(err, errPasswordFile)
+}
+
 // attemptLogin checks that a new connection reaches the session's server. isRejected is set if err is that of a loginRejection.
 func (s *session) attemptLogin() (isRejected bool, _ error) {
 	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
@@ -171,7 +175,7 @@ func (s *session) attemptLogin() (isRejected bool, _ error) {
 		s.lastRejection.Store(nil)
 		return false, s.checkSameServer(ctx, conn)
 	}
-	isRejected = isSameAddress.Load() && (hasCode(err, codeTooManyConnections, classInvalidAuthorization) || errors.Is(err, errPasswordFile))
+	isRejected = isSameAddress.Load() && isLoginRejected(err)
 	if isRejected && !isSuspended && s.lastRejection.Swap(&loginRejection{err, time.Now()}) == nil {
 		s.logger.Warn("PostgreSQL rejects new connections; the origin continues on its open ones, but could not reconnect", "error", err)
 	}

@@ -38,6 +38,7 @@ func TestRestoredBackupIsAGap(t *testing.T) {
 			f.restoreBackup()
 			f.execute(laterStatement)
 			f.startOrigin()
+			f.confirmHistory(f.server)
 			f.expectValue("price:{1}", "1.00")
 			f.expectValue("price:{200}", absent)
 			f.expectGapCount(1)
@@ -64,7 +65,9 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 				f.restoreBackup()
 				expected, expectedGapCount = "old", 1
 			}
-			f.startOrigin()
+			if f.startOrigin(); isRestored {
+				f.confirmHistory(f.server)
+			}
 			f.expectValue("body:1", expected)
 			f.expectGapCount(expectedGapCount)
 			for id := 2; id <= 1000; id += 10 {

@@ -211,7 +211,13 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 	}
 	markerCatalog.known = maps.Clone(applierCatalog.known) // The first marker must check the tables' types too.
 
+	backendCount, err := s.countBackends()
+	if err != nil {
+		return err
+	}
+
 	var goroutines sync.WaitGroup
+	goroutines.Go(func() { s.monitorConnections(backendCount) })
 	goroutines.Go(s.monitorEndpoints)
 	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
 	for _, reader := range readers {

@@ -73,6 +73,7 @@ func TestMajorUpgradeAfterDroppingTheSlot(t *testing.T) {
 	f.requireNoError(upgraded.Resume())
 	f.server, f.config.URL = upgraded, upgraded.GetURL()
 	f.startOrigin()
+	f.confirmHistory(upgraded)
 	f.expectValue("price:{1}", "2.00")
 	f.execute("UPDATE products SET price = 3")
 	f.expectValue("price:{1}", "3.00")

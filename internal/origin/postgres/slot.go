@@ -46,7 +46,6 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	if err := queryObject(s.ctx, control, &facts, slotQuery, slot); err != nil {
 		return 0, err
 	}
-	a.slotLSN = facts.ConfirmedLSN
 	if err := a.recordUpgrade(); err != nil {
 		return 0, err
 	}
@@ -55,8 +54,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	}
 	cause := facts.findDiscontinuity(&a.savedCursor)
 	if cause == "" {
-		err := s.lineage.applyChange(func(l *lineage) { l.recordStream(&s.server, a.slotLSN, a.savedCursor.anchor.commitLSN) })
-		return a.savedCursor.getStartLSN(), err
+		return a.savedCursor.getStartLSN(), nil
 	}
 	if err := a.abandonHistory(cause); err != nil {
 		return 0, err
@@ -82,10 +80,14 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 // create-log deleted the families' state too, so each of them still has a gap.
 func (a *applier) restoreCursor(facts *slotFacts) error {
 	return a.lineage.applyChange(func(l *lineage) {
-		former := cursor{anchor: l.findRequiredAnchor(a.server.serverIdentity, a.slotLSN)}
-		if a.savedCursor.anchor == (position{}) && facts.findDiscontinuity(&former) == "" {
-			a.state.cursor, a.savedCursor = former, former
+		former := cursor{anchor: l.formerAnchor}
+		if former.anchor == (position{}) || a.savedCursor.anchor != (position{}) && a.savedCursor.anchor != former.anchor {
+			return
 		}
+		if a.server.serverIdentity != l.surveyed || facts.findDiscontinuity(&former) != "" {
+			former = cursor{}
+		}
+		a.state.cursor, a.savedCursor = former, former
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 // Survey holds a reply from every host of the URL. It replaces what a lost lineage knew about former primaries.
 type Survey struct {
 	results []probeResult
-	primary serverIdentity
+	primary probeResult
 	// anchor is zero unless LoadAnchor found one.
 	anchor position
 }
@@ -39,7 +39,7 @@ func SurveyServers(ctx context.Context, c *config.Postgres) (*Survey, error) {
 		return nil, fmt.Errorf("every host of url must reply, since any may be the current primary; start this one, or remove it from url if it is not: %w", err)
 	}
 	primary, err := findLatestPrimary(results)
-	return &Survey{results: results, primary: primary.serverIdentity}, err
+	return &Survey{results: results, primary: primary}, err
 }
 
 // checkHostsReplied requires all of a host's IPv4 addresses or all of its IPv6 addresses, which lead to the same servers.

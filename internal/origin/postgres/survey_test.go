@@ -2,14 +2,12 @@ package postgres
 
 import (
 	"errors"
-	"os"
-	"reflect"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pglogrepl"
 
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -36,28 +34,13 @@ func TestSurveyReplacesALostLineage(t *testing.T) {
 	f.expectValue("price:{1}", "7.00")
 }
 
-func TestOnlyALaterTimelineOrANewSlotFollowsASurvey(t *testing.T) {
-	primary, slotLSN := serverIdentity{1, 2, 1}, new(pglogrepl.LSN(500))
-	for name, test := range map[string]struct {
-		server   serverIdentity
-		slotLSN  *pglogrepl.LSN
-		expected error
-	}{
-		"surveyed primary":                 {primary, slotLSN, nil},
-		"failover with a copied slot":      {serverIdentity{1, 3, 2}, slotLSN, nil},
-		"restored base backup":             {serverIdentity{1, 2, 2}, nil, nil},
-		"former primary of the timeline":   {serverIdentity{1, 2, 2}, slotLSN, errSuperseded},
-		"former primary of another system": {serverIdentity{9, 3, 2}, slotLSN, errSuperseded},
-	} {
-		// The lineage is lost, or is a copy from when the origin followed the server.
-		for _, known := range []lineage{{}, {followed: test.server, forkedAt: test.server}} {
-			known.recordSurvey(&Survey{primary: primary})
-			var stored lineage
-			err := wire.Decode(wire.Append(nil, &known), &stored)
-			if err = errors.Join(err, stored.recordDiscontinuity(&probeResult{serverIdentity: test.server}, test.slotLSN, 0, "lodestar")); !errors.Is(err, test.expected) {
-				t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
-			}
-		}
+func TestOldCopyOfALineageAdmitsNoFormerPrimary(t *testing.T) {
+	var known lineage
+	former := probeResult{serverIdentity: serverIdentity{1, 2, 1}}
+	known.recordFollowed(&former)
+	known.recordSurvey(&Survey{primary: probeResult{serverIdentity: serverIdentity{1, 2, 2}}})
+	if err := known.recordDiscontinuity(&former, "no position", "lodestar"); !errors.Is(err, errSuperseded) {
+		t.Errorf("error = %v, expected errSuperseded", err)
 	}
 }
 
@@ -79,52 +62,17 @@ func TestConfirmedRestoreAdmitsNoFormerPrimary(t *testing.T) {
 	first, second := &probeResult{serverIdentity: serverIdentity{1, 1, 1}}, &probeResult{serverIdentity: serverIdentity{1, 2, 2}}
 	var known lineage
 	known.recordTimelines(*second)
-	known.recordFollowed(second, 200)
+	known.recordFollowed(second)
 	restored := probeResult{serverIdentity: serverIdentity{1, 1, 3}, IsWritable: true, publicationComment: known.formatConfirmation()}
 	_, err := known.selectPrimary([]probeResult{restored}, "lodestar")
-	if err = errors.Join(err, known.recordDiscontinuity(&restored, new(pglogrepl.LSN(50)), 300, "lodestar")); err != nil {
+	if err = errors.Join(err, known.recordDiscontinuity(&restored, "no slot", "lodestar")); err != nil {
 		t.Fatal(err)
 	}
-	known.recordFollowed(&restored, 60)
+	known.recordFollowed(&restored)
 	for _, former := range []*probeResult{first, second} {
-		if err := known.recordDiscontinuity(former, new(pglogrepl.LSN(100)), 70, "lodestar"); !errors.Is(err, errSuperseded) {
+		if err := known.recordDiscontinuity(former, "no slot", "lodestar"); !errors.Is(err, errSuperseded) {
 			t.Errorf("%v: error = %v, expected errSuperseded", former, err)
 		}
-	}
-}
-
-func TestInterruptedStreamAdmitsNoFormerPrimary(t *testing.T) {
-	former := &probeResult{serverIdentity: serverIdentity{1, 1, 1}, endpoint: endpoint{host: "a"}}
-	var known lineage
-	known.recordFollowed(former, 100)
-	known.recordFollowed(&probeResult{serverIdentity: serverIdentity{1, 1, 2}}, 200)
-	known.recordStream(former, new(pglogrepl.LSN(150)), 400)
-	if err := known.recordDiscontinuity(former, new(pglogrepl.LSN(400)), 400, "lodestar"); !errors.Is(err, errSuperseded) {
-		t.Errorf("error = %v, expected errSuperseded", err)
-	}
-}
-
-func TestLineageOfFormatVersion2IsRead(t *testing.T) {
-	expected := lineage{
-		followed: serverIdentity{7, 3, 9}, floors: []timelineFloor{{7, 3}}, token: "abc",
-		leftTimeline: timelineFloor{7, 3}, leftLSN: 500, forkedAt: serverIdentity{7, 3, 8}, followedEndpoint: "a:1",
-	}
-	var decoded lineage
-	encoded, err := os.ReadFile("testdata/lineage-v2.bin")
-	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
-		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
-	}
-}
-
-func TestLineageOfFormatVersion3IsRead(t *testing.T) {
-	expected := lineage{
-		followed: serverIdentity{7, 3, 9}, floors: []timelineFloor{{7, 3}}, token: "abc", forkedAt: serverIdentity{7, 3, 8}, leftLSN: 100,
-		followedEndpoint: "a:1", leftTimeline: timelineFloor{7, 2}, isIncomplete: true, surveyed: serverIdentity{7, 3, 10}, formerAnchor: position{50, 60},
-	}
-	var decoded lineage
-	encoded, err := os.ReadFile("testdata/lineage-v3.bin")
-	if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
-		t.Fatalf("lineage is %+v (%v), expected %+v", decoded, err, expected)
 	}
 }
 
@@ -134,17 +82,14 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
-			backup, err := f.server.TakeBackup()
-			f.requireNoError(err)
-			restored, err := backup.StartCopy()
-			f.requireNoError(errors.Join(err, backup.Close()))
-			t.Cleanup(func() { _ = restored.Close() })
+			restored := f.startBaseBackup()
 			f.execute("CREATE TABLE unmapped AS SELECT generate_series(1, 100000); UPDATE products SET price = 5")
 			f.expectValue("price:{1}", "5.00")
 			f.stopOrigin()
 			f.requireNoError(f.server.Stop("fast"))
 			f.config.URL = restored.GetURL()
 			f.startOrigin()
+			f.confirmHistory(restored)
 			f.expectValue("price:{1}", "1.00")
 
 			f.stopOrigin()
@@ -161,6 +106,7 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 				f.requireNoError(errors.Join(survey.LoadAnchor(f.disk, "/origin", 0), rowstore.Renumber(f.disk, "/origin", 0, 0), SaveSurvey(f.disk, "/origin", 0, survey)))
 			}
 			f.startOrigin()
+			var err error
 			f.waitUntil("the origin follows or refuses the server", func() bool {
 				err = f.backend.CheckAvailable()
 				return err == nil || errors.Is(err, errSuperseded)
@@ -178,11 +124,19 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 }
 
 func TestOnlyTheSurveyedPrimaryMayRepeatTheFormerAnchor(t *testing.T) {
-	known, survey := lineage{leftLSN: 500}, &Survey{primary: serverIdentity{1, 1, 1}, anchor: position{400, 9}}
-	known.recordSurvey(survey)
-	for server, expected := range map[serverIdentity]position{survey.primary: survey.anchor, {1, 1, 2}: {}} {
-		if anchor := known.findRequiredAnchor(server, new(pglogrepl.LSN(300))); anchor != expected {
-			t.Errorf("findRequiredAnchor(%v) = %v, expected %v", server, anchor, expected)
+	f, survey := &testFleet{T: t, disk: vfs.NewMem()}, &Survey{primary: probeResult{serverIdentity: serverIdentity{1, 1, 1}}, anchor: position{400, 9}}
+	f.requireNoError(errors.Join(Create(f.disk, "/origin", 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
+		stored, err := openLineageStore(store)
+		f.requireNoError(err)
+		a := &applier{backend: &backend{lineage: stored}}
+		for index, expected := range []position{survey.anchor, {}} {
+			a.server.serverIdentity = serverIdentity{1, 1, int64(index) + 1}
+			f.requireNoError(a.restoreCursor(&slotFacts{ConfirmedLSN: new(pglogrepl.LSN(300)), FlushedLSN: 500}))
+			if a.savedCursor.anchor != expected {
+				t.Errorf("anchor for %v = %v, expected %v", a.server.serverIdentity, a.savedCursor.anchor, expected)
+			}
 		}
-	}
+		return nil
+	}))
 }

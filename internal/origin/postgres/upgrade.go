@@ -9,11 +9,11 @@ import (
 
 const loginTriggerQuery = "SELECT min(evtname::text) FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D'"
 
-// recordUpgrade sets a.isUpgrade, before the session's server is judged. A release without a lineage may have left any slot.
+// recordUpgrade sets a.isUpgrade, before the session's server is judged. A release without a lineage may have left any history.
 func (a *applier) recordUpgrade() error {
 	return a.lineage.applyChange(func(l *lineage) {
 		if a.isUpgrade = l.followed == (serverIdentity{}) && a.savedCursor.anchor != (position{}); a.isUpgrade {
-			l.recordUnknownForks(a.server.SystemID, a.server.Timeline)
+			l.excludeEarlierPromotions(a.savedCursor.anchor.commitUnixMicro)
 		}
 	})
 }

@@ -113,7 +113,8 @@ func (r *stepRun) promoteStandby(hasAllWAL bool) error {
 	c := r.cluster
 	keepsSlot := c.copiesSlot && (hasAllWAL || c.decodesAfterStandby) && checkTrue(r.ctx, c.standby, r.buildSlotCopyQuery()) == nil
 	r.logger.Info("promoting the standby", "keeps_slot", keepsSlot)
-	r.hasLostSlot = r.hasLostSlot || !keepsSlot
+	r.history.hasLostSlot = r.history.hasLostSlot || !keepsSlot
+	r.history.hasPromoted, r.history.hasRestarted = true, r.history.hasRestarted || c.standbyState == standbyStopped
 	return c.promoteStandby(r.ctx)
 }
 
@@ -209,6 +210,7 @@ const unloggedQuery = `SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence 
 
 // sampleNewPrimary runs while the application is paused. Neither a crash nor a standby keeps an unlogged table's rows.
 func (r *stepRun) sampleNewPrimary(mayLoseCommits bool) error {
+	r.history.confirmations = nil // The new primary may lack them.
 	for _, t := range r.tables {
 		isUnlogged, err := runQuery(r.ctx, r.cluster.primary.Load(), fmt.Sprintf(unloggedQuery, t.name))
 		if err != nil {
@@ -229,6 +231,7 @@ func restartDatabase(r *stepRun) error {
 	if r.random.IntN(3) == 0 {
 		r.runAdminSQL("CHECKPOINT") // This saves the slot's position.
 	}
+	r.history.hasRestarted = true
 	return r.replacePrimary(false, primary.Resume)
 }
 
@@ -241,9 +244,7 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 		return err
 	}
 	c.servers = append(c.servers, backup)
-	r.restoreCount++
 	if r.random.IntN(2) == 0 { // A snapshot of the disk has the slot, unlike a base backup.
-		r.hasRestoredSlot = true
 		slot := "/pg_replslot/" + r.shard.slot
 		r.recordOutcome("copy the slot", backup.Run("cp", "-pR", c.primary.Load().GetDataDirectory()+slot, backup.GetDataDirectory()+slot))
 	}
@@ -266,7 +267,7 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 				return err
 			}
 		}
-		c.standbyState = standbyDiverged
+		c.standbyState, r.history.hasRestored = standbyDiverged, true
 		c.setPrimary(restored)
 		return nil
 	})
@@ -305,6 +306,14 @@ func restoreBeforeNested(r *stepRun) error {
 	if err != nil {
 		return err
 	}
+	// An enclosing step can keep an origin from asking, and checkRecovery then confirms.
+	confirmedCount := 0
+	r.recordOutcome("confirm the restore", retryUntilTimeout(r.ctx, confirmationTimeout, func() error {
+		if confirmedCount += r.confirmHistory(); confirmedCount < r.fleet.shardCount {
+			return fmt.Errorf("%d origins asked for a confirmation, expected %d", confirmedCount, r.fleet.shardCount)
+		}
+		return nil
+	}))
 	if r.random.IntN(2) == 0 { // The new history overtakes the lost one.
 		r.sleepPastBound()
 		r.runAdminSQL("{bulk}; SELECT pg_switch_wal()", "{bulk}")
@@ -438,6 +447,7 @@ func dropConnections(r *stepRun) error {
 
 // dropSlot drops the slot, replaces it, or moves it past a change that Lodestar has not received.
 func dropSlot(r *stepRun) error {
+	r.history.hasDroppedSlot = true
 	if err := killProcesses(r.ctx, r.shard.origin); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -39,9 +38,6 @@ var fleetActions = []action{
 func (r *stepRun) exportAndInstall(flags ...string) error {
 	directory := filepath.Join(r.fleet.directory, r.expandTemplate("export-{new}"))
 	arguments := slices.Concat([]string{"export", "--output", directory, "--rows-per-second", pickOne(r.random, "200", "1000", "20000")}, flags, r.shard.flags)
-	if slices.Contains(flags, "--standby") && r.cluster.standbyState == standbyStreaming {
-		r.confirmStandby(directory + "-unconfirmed")
-	}
 	awaitExport := r.startCommand(exportTimeout, func(ctx context.Context) error {
 		return errors.Join(os.RemoveAll(directory), r.fleet.runCommand(ctx, arguments...))
 	})
@@ -65,19 +61,6 @@ func (r *stepRun) exportAndInstall(flags ...string) error {
 	}
 	defer r.sleepPastBound()
 	return r.fleet.startProcesses(nodes...)
-}
-
-var standbyConfirmationPattern = regexp.MustCompile(`COMMENT ON PUBLICATION \S+ IS 'standby confirmed \w+'`)
-
-// confirmStandby runs the statement that an export to directory asks for, if any. A fault may prevent that, and then the next export too.
-func (r *stepRun) confirmStandby(directory string) {
-	ctx, cancel := context.WithTimeout(r.ctx, exportTimeout)
-	defer cancel()
-	refusal := r.fleet.runCommand(ctx, append([]string{"export", "--standby", "--output", directory}, r.shard.flags...)...)
-	if statement := standbyConfirmationPattern.FindString(fmt.Sprint(refusal)); statement != "" {
-		_, err := runQuery(ctx, r.cluster.primary.Load(), statement)
-		r.recordOutcome("confirm the standby", err)
-	}
 }
 
 // startCommand repeats attempt in the background until it succeeds or timeout has passed.
@@ -185,7 +168,7 @@ func replaceLog(r *stepRun) error {
 	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, r.shard.origin), r.wipeProcesses(lost...)); err != nil {
 		return err
 	}
-	r.hasReplacedLog = true
+	r.history.hasReplacedLog = true
 	arguments := append([]string{"create-log", "--budget=40000"}, r.shard.flags...)
 	// An enclosing step may cancel the command's statement.
 	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.fleet.runCommand(r.ctx, arguments...) }); err != nil {

@@ -5,14 +5,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"time"
 )
 
 // runAndCheck runs a top-level step, repairs what an operator would, and checks everything that clients have seen.
 func (s *schedule) runAndCheck(p plan) error {
-	s.repairs, s.isOnlyStep, s.hasLostSlot, s.hasRestoredSlot = nil, len(p[0].nested) == 0, false, false
+	s.repairs, s.isOnlyStep, s.history = nil, len(p[0].nested) == 0, historyEvents{}
 	earlierReads := s.oracle.listLastReads(s.expectImpacts(p))
 	if err := s.runSteps(p); err != nil {
 		return err
@@ -23,7 +22,7 @@ func (s *schedule) runAndCheck(p plan) error {
 	if err := s.checkRecovery(); err != nil {
 		return err
 	}
-	if !s.hasLostSlot {
+	if !s.history.hasLostSlot {
 		if err := s.oracle.checkVersionsKept(earlierReads); err != nil {
 			return err
 		}
@@ -80,8 +79,8 @@ func (s *schedule) checkRecovery() error {
 		for _, t := range s.tables {
 			err = cmp.Or(err, s.probeTable(t, random))
 		}
-		if err != nil && (s.hasRestoredSlot && s.restoreCount > 1 || s.hasReplacedLog) {
-			s.confirmRestore()
+		if err != nil && s.history.mayNeedConfirmation() {
+			s.confirmHistory()
 		}
 		violation = cmp.Or(s.fleet.checkExits(), s.checkReads())
 		if violation != nil {
@@ -93,16 +92,6 @@ func (s *schedule) checkRecovery() error {
 		recoveryErr = fmt.Errorf("no recovery within %v: %w", recoveryTimeout, recoveryErr)
 	}
 	return cmp.Or(context.Cause(s.ctx), violation, recoveryErr)
-}
-
-var confirmationPattern = regexp.MustCompile(`COMMENT ON PUBLICATION \S+ IS 'restored \w+'`)
-
-// confirmRestore runs the statements that the status asks for. The caller retries.
-func (s *schedule) confirmRestore() {
-	for _, statement := range confirmationPattern.FindAllString(fmt.Sprint(s.fleet.runCommand(s.ctx, "status")), -1) {
-		_, err := runQuery(s.ctx, s.cluster.primary.Load(), statement)
-		s.logger.Info("confirmed a restore", "error", err)
-	}
 }
 
 func (s *schedule) probeTable(t *table, random *rand.Rand) error {

@@ -85,14 +85,7 @@ type schedule struct {
 	stalls      stallMonitor
 
 	goroutines, pendingCommits sync.WaitGroup
-	// hasReplacedLog is true after create-log, from which a slot that does not continue across a restart needs a confirmation.
-	hasReplacedLog bool
-	// hasLostSlot is true if the current top-level step has promoted a standby that may be unable to continue the stream.
-	hasLostSlot bool
-	// hasRestoredSlot is true if it has restored a copy with the slot, which looks like a former primary.
-	hasRestoredSlot bool
-	// restoreCount counts those of all steps. The first needs no confirmation.
-	restoreCount int
+	history                    historyEvents
 	// repairs revert the current top-level step's changes of the schema.
 	repairs []func()
 	// isOnlyStep is true if the current top-level step has no nested one.

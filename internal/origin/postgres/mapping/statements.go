@@ -89,14 +89,29 @@ func (f *Family) buildProbe() string {
 
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
 // The columns of a UNION do not name their table, so such a query has the Fields again, as NULLs that do.
-func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
-	index := f.findKeyIndex()
-	buildOrder := func(alias string) string {
-		return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
-			return index.Orderings[name].buildSortKey(alias + "." + QuoteIdentifier(name))
-		})
+func (f *Family) BuildPage(lastKey []string, rowCount int) Statement {
+	s, isUnion := f.buildPageRows(lastKey, rowCount)
+	if isUnion {
+		s.Text = f.buildDescribedPage("*", s.Text)
 	}
-	limit := fmt.Sprint(buildOrder("target"), " LIMIT ", rowCount)
+	return s
+}
+
+func (f *Family) buildKeyOrder(alias string) string {
+	index := f.findKeyIndex()
+	return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
+		return index.Orderings[name].buildSortKey(alias + "." + QuoteIdentifier(name))
+	})
+}
+
+// buildDescribedPage selects columns from rowsQuery as "found", and from the table without any row as "described".
+func (f *Family) buildDescribedPage(columns, rowsQuery string) string {
+	return fmt.Sprintf("SELECT %s FROM (%s) found LEFT JOIN (%s) described ON false%s", columns, rowsQuery, f.buildSelect("false"), f.buildKeyOrder("found"))
+}
+
+func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement, isUnion bool) {
+	index := f.findKeyIndex()
+	limit := fmt.Sprint(f.buildKeyOrder("target"), " LIMIT ", rowCount)
 	buildRange := func(_ int, condition string) string {
 		return f.buildSelect("(" + QuoteIdentifiers(index.Columns) + ") IS NOT NULL AND " + condition + limit)
 	}
@@ -105,9 +120,9 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) (s Statement) {
 		conditions = f.buildSuccessorConditions(f.addKey(&s, lastKey))
 	}
 	if s.Text = joinFormatted(conditions, ") UNION ALL (", buildRange); len(conditions) > 1 {
-		s.Text = fmt.Sprintf("SELECT * FROM (SELECT * FROM ((%s)) AS target%s) found LEFT JOIN (%s) described ON false%s", s.Text, limit, f.buildSelect("false"), buildOrder("found"))
+		s.Text = fmt.Sprintf("SELECT * FROM ((%s)) AS target%s", s.Text, limit)
 	}
-	return s
+	return s, len(conditions) > 1
 }
 
 // buildSuccessorConditions returns the disjoint ranges of the key's index that follow key. A row
