@@ -141,7 +141,7 @@ func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 }
 
 func (a *applier) observeCatalogs(s *session) error {
-	seen, _, err := a.catalog.observeTables(s.ctx, a.mappings.Load(), nil)
+	seen, err := a.catalog.observeTablesAndTypes(s.ctx, a.mappings.Load())
 	if err != nil {
 		return fmt.Errorf("read the catalogs: %w", err)
 	}
@@ -328,7 +328,12 @@ func (a *applier) completeMarker(m *marker, committed position) {
 	a.metrics.recordMarker()
 	a.silentStreamCount.Store(0)
 	a.lag.Store(new(a.describeLag()))
-	m.progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies()}
+	m.progress.Progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies()}
+	for _, t := range a.trackers {
+		if t.isSuspended() && !a.isLagging(t.name) {
+			m.progress.suspendedFamilies = append(m.progress.suspendedFamilies, t.name)
+		}
+	}
 	close(m.applied)
 }
 
@@ -419,6 +424,9 @@ func (a *applier) applyTransaction(s *session, t *transaction) error {
 
 // addChange makes t the anchor only now: a stream's commit is sent even without a change, but would not be sent again.
 func (a *applier) addChange(t *transaction, change origin.Write, overtaken []*largeTransaction) {
+	if a.getViews()[string(keyspace.GetFamily(change.Key))].isSuspended {
+		change = origin.Write{Key: change.Key, IsInvalidation: true}
+	}
 	source := changeSource{id: t.id}
 	for _, earlier := range overtaken {
 		earlier.markOvertaken(change.Key)

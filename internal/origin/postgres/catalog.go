@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -126,4 +127,17 @@ func (c *catalogReader) observeTables(ctx context.Context, mappings *mappingSet,
 	}
 	seen.mappings = mappings
 	return seen, results[len(results)-1].Rows, nil
+}
+
+// observeTablesAndTypes repeats observeTables until the tables' types were known before it. IsBeingAltered covers only those.
+func (c *catalogReader) observeTablesAndTypes(ctx context.Context, mappings *mappingSet) (*observation, error) {
+	hasSameTypes := func(first, second *mapping.Table) bool {
+		return first == second || first.GetTypeIDs() == second.GetTypeIDs()
+	}
+	for {
+		previous := maps.Clone(c.known)
+		if seen, _, err := c.observeTables(ctx, mappings, nil); err != nil || maps.EqualFunc(previous, c.known, hasSameTypes) {
+			return seen, err
+		}
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -30,8 +29,8 @@ var (
 //   - the session's server takes writes, and a new connection to its endpoint, begun after the call, reaches it;
 //   - no other responsive endpoint of the URL leads to a later timeline or a second primary;
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
-//     Of the lagging families, that holds only for keys.
-func (s *session) awaitProgress(keys ...[]byte) (origin.Progress, error) {
+//     Of the lagging families, that holds only for keys. Of the suspended ones, it holds once their generations continue.
+func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
 	for deadline := time.Now().Add(evidenceTimeout); time.Now().Before(deadline); {
 		m := s.markers.requestMarker(keys...)
 		progress, err := s.awaitMarker(m)
@@ -42,17 +41,17 @@ func (s *session) awaitProgress(keys ...[]byte) (origin.Progress, error) {
 			return progress, nil
 		}
 	}
-	return origin.Progress{}, errLagging
+	return markerProgress{}, errLagging
 }
 
 // awaitMarker checks the endpoints, and returns the progress of a marker that the caller has just requested.
-func (s *session) awaitMarker(marker *marker) (origin.Progress, error) {
+func (s *session) awaitMarker(marker *marker) (markerProgress, error) {
 	dialed := s.requestDial()
 	if err := s.checkOtherEndpoints(); err != nil {
-		return origin.Progress{}, err
+		return markerProgress{}, err
 	}
 	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {
-		return origin.Progress{}, err
+		return markerProgress{}, err
 	}
 	return marker.progress, dialed.err
 }

@@ -51,10 +51,11 @@ type familyView struct {
 	*mapping.Family
 	// epoch changes when decoding of the family starts anew.
 	epoch uint64
-	// generation is valid if failure is nil.
-	generation generation
-	horizon    pruneHorizon
-	failure    error
+	// generation is valid if failure is nil or isSuspended is set.
+	generation  generation
+	horizon     pruneHorizon
+	failure     error
+	isSuspended bool
 }
 
 // familyViews is keyed by the families' names. It is immutable.
@@ -72,13 +73,13 @@ func (v familyViews) findReadable(key []byte) (*familyView, error) {
 
 // getFollowed returns the view of family if it has a generation, and otherwise nil.
 func (v familyViews) getFollowed(family []byte) *familyView {
-	if view := v[string(family)]; view != nil && view.failure == nil {
+	if view := v[string(family)]; view != nil && (view.failure == nil || view.isSuspended) {
 		return view
 	}
 	return nil
 }
 
-// continues reports whether the generation of earlier has not ended.
+// continues reports whether the generation of earlier is known not to have ended.
 func (v familyViews) continues(earlier *familyView) bool {
 	view := v[earlier.Settings.GetFamily()]
 	return view != nil && view.failure == nil && view.epoch == earlier.epoch

@@ -42,11 +42,17 @@ type marker struct {
 	// committed is closed once seen is set, and applied once progress is.
 	committed, applied chan struct{}
 	seen               *observation
-	progress           origin.Progress
+	progress           markerProgress
 	// progress covers keys even if their families lag.
 	keys [][]byte
 	// deferredKeys is set with progress, and holds the exceptions.
 	deferredKeys map[string]bool
+}
+
+// markerProgress is the Progress of the backlog, and the families that are suspended instead of lagging.
+type markerProgress struct {
+	origin.Progress
+	suspendedFamilies []string
 }
 
 func newMarker(id uint64) *marker {

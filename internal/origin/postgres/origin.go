@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -229,5 +230,6 @@ func (b *backend) AwaitProgress() (origin.Progress, error) {
 	if err != nil {
 		return origin.Progress{}, err
 	}
-	return s.awaitProgress()
+	progress, err := s.awaitProgress()
+	return origin.Progress{Index: progress.Index, LaggingFamilies: slices.Concat(progress.LaggingFamilies, progress.suspendedFamilies)}, err
 }

@@ -45,6 +45,7 @@ const (
 
 var (
 	errRecovering     = errors.New("waiting for PostgreSQL's open write transactions to end, after a gap or at the first start")
+	errBeingAltered   = errors.New("an open transaction alters or locks the catalog row of the publication, a type or a partition, expected it to end")
 	errAwaitingStream = fmt.Errorf("waiting for up to %v, until a new replication stream would not delay the other families", maxReplacementDelay)
 )
 
@@ -78,6 +79,13 @@ type tracker struct {
 
 // mayBeCached reports whether a gap must discard the family's entries.
 func (t *tracker) mayBeCached() bool { return t.phase == phaseUnknown || t.phase == phaseReadable }
+
+// isSuspended reports whether decoding may follow DDL that no snapshot shows yet. The catalogs do not tell that from a
+// row lock or from DDL that will roll back, so the generation lasts: DDL that becomes visible is a gap then.
+// Until then the family has no proofs, reads or writes, and its changes are plain invalidations.
+func (t *tracker) isSuspended() bool {
+	return t.phase == phaseReadable && t.family != nil && t.table.IsBeingAltered
+}
 
 // restart begins a recovery. The scope of an unfinished one carries over.
 func (t *tracker) restart(scope gapScope, epoch uint64) {
@@ -158,7 +166,7 @@ func (t *tracker) advanceRecovery(m *marker, markerLSN, streamLSN pglogrepl.LSN)
 }
 
 func (t *tracker) buildView() *familyView {
-	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation, horizon: t.horizon}
+	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation, horizon: t.horizon, isSuspended: t.isSuspended()}
 	switch {
 	case t.problem != nil:
 		view.failure = fmt.Errorf("family %q: %w", t.name, t.problem)
@@ -170,6 +178,8 @@ func (t *tracker) buildView() *familyView {
 		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errAwaitingStream)
 	case t.phase != phaseReadable:
 		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errRecovering)
+	case view.isSuspended:
+		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errBeingAltered)
 	}
 	return view
 }

@@ -31,20 +31,40 @@ WHERE id IS NOT NULL ORDER BY rank LIMIT 1`
 const StatusExpression = `(SELECT pg_catalog.pg_xact_status((base OPERATOR(pg_catalog.+) (id OPERATOR(pg_catalog.-) base)::bit(32)::integer)::pg_catalog.text::pg_catalog.xid8)
 	FROM CAST(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text AS bigint) AS base)`
 
-// isRecentExpression is true unless the transaction whose 32-bit ID is id ended before all that the snapshot does not show.
-// If such an old one is the xmax of a visible row, it only locked that row. It is independent of search_path.
-const isRecentExpression = `(id OPERATOR(pg_catalog.-) pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::pg_catalog.text::bigint)::bit(32)::integer OPERATOR(pg_catalog.>=) 0`
+// replacersQuery lists the transactions and subtransactions that may have replaced the catalog row named examined. SQL does
+// not show whether its xmax is a transaction or a multixact, so it is read as each. It is independent of search_path.
+const replacersQuery = `SELECT examined.xmax AS replacer UNION ALL SELECT xid FROM pg_catalog.pg_get_multixact_members((
+		SELECT examined.xmax FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) examined.tableoid AND pg_catalog.mxid_age(examined.xmax) OPERATOR(pg_catalog.>) 0
+		AND pg_catalog.mxid_age(examined.xmax) OPERATOR(pg_catalog.<=) pg_catalog.mxid_age(relminmxid)
+	)) WHERE mode OPERATOR(pg_catalog.=) ANY ('{nokeyupd,upd}')`
+
+// isRecentExpression is true if replacer has been assigned and does not precede the snapshot's xmin. It is independent of search_path.
+const isRecentExpression = `pg_catalog.age(replacer) OPERATOR(pg_catalog.>) 0
+	AND pg_catalog.age(replacer) OPERATOR(pg_catalog.<=) pg_catalog.age(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::pg_catalog.xid)`
+
+// mayBeHiddenExpression is false if the snapshot shows the commit of replacer. A snapshot lists no subtransaction, so
+// each older transaction that has committed since it may be the parent. It is independent of search_path.
+const mayBeHiddenExpression = `pg_catalog.age(replacer) OPERATOR(pg_catalog.<=) pg_catalog.age(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.xid)
+	OR EXISTS (SELECT FROM pg_catalog.pg_snapshot_xip(pg_catalog.pg_current_snapshot()) AS parent
+		WHERE pg_catalog.age(replacer) OPERATOR(pg_catalog.<=) pg_catalog.age(parent::pg_catalog.xid) AND pg_catalog.pg_xact_status(parent) OPERATOR(pg_catalog.=) 'committed')`
+
+// hiddenStatusesQuery lists the statuses of the replacers of examined, without those whose commits the snapshot
+// shows. It also shows the row, so those only locked it. It is independent of search_path.
+const hiddenStatusesQuery = `SELECT status FROM (
+		SELECT replacer, CASE WHEN ` + isRecentExpression + ` THEN ` + StatusExpression + ` END AS status
+		FROM (` + replacersQuery + `) replacers, CAST(replacer::pg_catalog.text AS bigint) AS id OFFSET 0
+	) statuses WHERE CASE WHEN status OPERATOR(pg_catalog.=) 'committed' THEN ` + mayBeHiddenExpression + ` ELSE status IS NOT NULL END`
 
 // alterationQuery finds DDL that the snapshot does not show, and that excludes no writer. Decoding follows
 // such DDL from its commit record on, even while it waits for a synchronous standby and others overtake it.
 const alterationQuery = `
 SELECT EXISTS (SELECT FROM (
-		SELECT xmax FROM pg_publication WHERE pubname = $5::name
-		UNION ALL SELECT xmax FROM pg_publication_rel WHERE prrelid = root.id
-		UNION ALL SELECT xmax FROM pg_inherits WHERE inhrelid = ANY (members.ids)
-		UNION ALL SELECT xmax FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])
-		UNION ALL SELECT xmax FROM pg_class WHERE oid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))
-	) replaced, CAST(xmax::text AS int8) AS id WHERE CASE WHEN id <> 0 AND ` + isRecentExpression + ` THEN ` + StatusExpression + ` <> 'aborted' END) AS is_being_altered OFFSET 0`
+		SELECT tableoid, xmax FROM pg_publication WHERE pubname = $5::name
+		UNION ALL SELECT tableoid, xmax FROM pg_publication_rel WHERE prrelid = root.id
+		UNION ALL SELECT tableoid, xmax FROM pg_inherits WHERE inhrelid = ANY (members.ids)
+		UNION ALL SELECT tableoid, xmax FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])
+		UNION ALL SELECT tableoid, xmax FROM pg_class WHERE oid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))
+	) examined WHERE CASE WHEN xmax <> 0 THEN 'aborted' <> ANY (` + hiddenStatusesQuery + `) END) AS is_being_altered OFFSET 0`
 
 // hasStatementActions is true if the table has a rule, or a trigger for each INSERT or UPDATE statement. The mask
 // of tgtype has the bits for FOR EACH ROW (1), INSERT (4) and UPDATE (16). It is independent of search_path.

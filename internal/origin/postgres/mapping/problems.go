@@ -77,7 +77,6 @@ type Setup struct {
 
 func (f *Family) checkTable(problems *Problems) {
 	root := f.Table.FindMember(f.Table.ID)
-	problems.Require(!f.Table.IsBeingAltered, "", "an open transaction alters the publication, a type or a partition of %s, expected it to end", f.TableName)
 	problems.Require(!root.IsPartition, "", "%s is a partition, expected its partitioned table", f.TableName)
 	problems.Require(!root.HasRowSecurity, "", "%s has row security, which decoding would bypass, expected none", f.TableName)
 	problems.Require(root.Kind == kindPartitioned || len(f.Table.Members) == 1, "", "%s has inheritance children, whose keys need not be unique, expected none", f.TableName)

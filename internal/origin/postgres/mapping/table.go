@@ -22,7 +22,7 @@ type Table struct {
 	Stamp string
 	// ID is 0 if there is no such table.
 	ID uint32
-	// IsBeingAltered is set while an unfinished transaction changes how the rows are published or printed.
+	// IsBeingAltered is set while an unfinished transaction may change how the rows are published or printed.
 	IsBeingAltered bool
 	// HasStatementActions is set if an INSERT or UPDATE that affects no row can still run a trigger or rule.
 	HasStatementActions bool

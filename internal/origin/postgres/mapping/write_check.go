@@ -50,14 +50,14 @@ func FindRollback(code, message string) Rollback {
 // currentRowCondition is false for a catalog row that a committed transaction has replaced. Above
 // read committed, the snapshot can precede DDL for whose lock the transaction has waited.
 const currentRowCondition = `CASE WHEN xmax = '0' OR pg_catalog.current_setting('transaction_isolation') = 'read committed' THEN true
-	ELSE (SELECT (` + isRecentExpression + ` AND ` + StatusExpression + ` = 'committed') IS NOT TRUE FROM CAST(xmax::pg_catalog.text AS bigint) AS id) END`
+	ELSE NOT 'committed' = ANY (` + hiddenStatusesQuery + `) END`
 
 // definitionFormat takes the table's OID and name, the ID of the key's index, and the numbers and descriptions of the mapped columns.
 const definitionFormat = `pg_catalog.to_regclass(%[2]s)::pg_catalog.oid = '%[1]d'
-AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = '%[1]d' AND NOT relrowsecurity AND ` + currentRowCondition + `
+AND EXISTS (SELECT FROM pg_catalog.pg_class examined WHERE oid = '%[1]d' AND NOT relrowsecurity AND ` + currentRowCondition + `
 	AND (relkind = 'p' OR NOT relhassubclass OR NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhparent = '%[1]d')))
-AND (EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE oid = '%[3]d' AND ` + currentRowCondition + `) OR pg_catalog.pg_table_is_visible('%[3]d') IS NOT NULL)
-AND ARRAY(SELECT pg_catalog.concat_ws(' ', attnum, atttypid, atttypmod, attname) FROM pg_catalog.pg_attribute
+AND (EXISTS (SELECT FROM pg_catalog.pg_constraint examined WHERE oid = '%[3]d' AND ` + currentRowCondition + `) OR pg_catalog.pg_table_is_visible('%[3]d') IS NOT NULL)
+AND ARRAY(SELECT pg_catalog.concat_ws(' ', attnum, atttypid, atttypmod, attname) FROM pg_catalog.pg_attribute examined
 	WHERE attrelid = '%[1]d' AND attnum = ANY ('%[4]s') AND ` + currentRowCondition + `) OPERATOR(pg_catalog.@>) %[5]s`
 
 // coverageFormat continues definitionFormat, with the count of mapped columns and whether the table has no other stored one.
