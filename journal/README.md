@@ -174,6 +174,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-identity-override.md](postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-invisible-commits-deadlock.md](postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](postgres-json-default.md) | A column default stopped every family |
+| [postgres-lock-waits-add-up.md](postgres-lock-waits-add-up.md) | Lock waits added up and failed other tables' writes |
 | [postgres-locked-catalog-row.md](postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
 | [postgres-locked-partition.md](postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 func TestLockTimeoutsOfAGroupAreBounded(t *testing.T) {
@@ -94,4 +95,94 @@ func TestLockedPartitionDelaysOtherTablesForABoundedTime(t *testing.T) {
 	time.Sleep(lockedKeyDelay)
 	applyGroup(1, "item:1001", "item:1002", "item:1003")
 	expectTimeout("items", 1003, "00:00:00.1") // One locked key does not shorten the others' waits.
+}
+
+// startFleetWithTimeouts maps the families item0, item1 and so on to tables in turn. Each row records the lock_timeout of its insert.
+func startFleetWithTimeouts(t *testing.T, tableCount, familyCount int) *testFleet {
+	var statements []string
+	for index := range tableCount {
+		statements = append(statements, fmt.Sprintf("CREATE TABLE items%d (id int PRIMARY KEY, value text, timeout text DEFAULT current_setting('lock_timeout'))", index))
+	}
+	var families []config.PostgresTable
+	for index := range familyCount {
+		families = append(families, config.PostgresTable{
+			Keys: fmt.Sprintf("item%d:<id>", index), Table: fmt.Sprint("items", index%tableCount), ValueColumn: "value", Writes: config.WritesAll,
+		})
+	}
+	f := startFleet(t, strings.Join(statements, ";"), families...)
+	f.expectValue("item0:0", absent)
+	return f
+}
+
+// applySets sets the keys that keyFormat gives for 0 to keyCount-1, in one group.
+func (f *testFleet) applySets(keyFormat string, keyCount int) []origin.Outcome {
+	writes := make([]origin.Write, keyCount)
+	for index := range writes {
+		writes[index] = origin.Write{Key: fmt.Appendf(nil, keyFormat, index), Value: []byte("6")}
+	}
+	return f.backend.ApplyWrites(writes)()
+}
+
+func TestLockWaitsThatSucceedAreBounded(t *testing.T) {
+	f := startFleetWithTimeouts(t, 1, 1)
+	f.execute(`CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+			IF NEW.timeout <> ''1ms'' THEN SET LOCAL lock_timeout = 0; PERFORM pg_advisory_xact_lock(NEW.id); END IF; RETURN NEW; END';
+		CREATE TRIGGER wait_for_lock BEFORE INSERT ON items0 FOR EACH ROW EXECUTE FUNCTION wait_for_lock()`)
+	holder := f.connect()
+	f.executeOn(holder, "SELECT pg_advisory_lock(generate_series(0, 19))")
+	// The holder releases each lock 80 ms after a write has begun to wait for it.
+	holder.Exec(t.Context(), `DO 'BEGIN FOR id IN 0..19 LOOP
+		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE objid = id AND NOT granted) LOOP PERFORM pg_sleep(0.005); END LOOP;
+		PERFORM pg_sleep(0.08), pg_advisory_unlock(id); END LOOP; END'`)
+	f.applySets("item0:%d", 20)
+	if timeouts := f.execute("SELECT string_agg(timeout, ' ' ORDER BY id) FROM items0 WHERE id IN (0, 19)"); timeouts != "100ms 1ms" {
+		t.Fatalf("the first and last writes had lock_timeout %q, expected 100ms and 1ms", timeouts)
+	}
+}
+
+func TestLockWaitsOfAllTablesAreBounded(t *testing.T) {
+	for name, lockFormat := range map[string]string{"rows": "INSERT INTO items%d VALUES (1)", "tables": "LOCK items%d IN SHARE MODE"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleetWithTimeouts(t, 9, 9)
+			holder := f.connect()
+			f.executeOn(holder, "BEGIN")
+			for index := range 8 {
+				f.executeOn(holder, fmt.Sprintf(lockFormat, index))
+			}
+			f.applySets("item%d:1", 9)
+			if timeout := f.execute("SELECT timeout FROM items8"); timeout != "1ms" {
+				t.Fatalf("the write after those of 8 locked tables had lock_timeout %q, expected 1ms", timeout)
+			}
+		})
+	}
+}
+
+// A full lockTimeout for each family would outlast the session.
+func TestFamiliesOfALockedTableShareItsLockWaits(t *testing.T) {
+	const familyCount = int((statementTimeout+2*groupLockTimeout)/lockTimeout) + 10
+	f := startFleetWithTimeouts(t, 1, familyCount)
+	f.executeOn(f.connect(), "BEGIN; LOCK items0 IN SHARE MODE")
+	for index, outcome := range f.applySets("item%d:1", familyCount) {
+		if outcome.Status != wire.WriteRefused || !strings.Contains(outcome.Reason, "locks the table") {
+			t.Fatalf("write %d has status %d (%s), expected a refusal that names the lock", index, outcome.Status, outcome.Reason)
+		}
+	}
+}
+
+func TestShortLockTimeoutsOfAllTablesAreBounded(t *testing.T) {
+	const tableCount = 8
+	locks, sentCount := newLockWaits(), 0
+	for index := range tableCount * maxShortTimeoutCount {
+		write := &pendingWrite{
+			Write:  origin.Write{Key: fmt.Append(nil, index)},
+			family: &familyView{Family: &mapping.Family{Table: &mapping.Table{ID: uint32(index % tableCount)}}},
+		}
+		if write.isLocked = locks.admitWrite(write, lockTimeout); write.isLocked {
+			sentCount++
+			locks.recordResult(write, time.Now())
+		}
+	}
+	if sentCount > maxShortTimeoutCount+tableCount {
+		t.Fatalf("%d writes waited for a lock, expected at most %d", sentCount, maxShortTimeoutCount+tableCount)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -36,6 +37,7 @@ type pendingWrite struct {
 	isLocked  bool
 	// hasShortTimeout is set if the write waits for locks for only minLockTimeout.
 	hasShortTimeout bool
+	lockTimeout     time.Duration
 	// isInsert is set if the template's probe found no row, and isDuplicate if the insert then violated a unique index.
 	isInsert, isDuplicate bool
 	// isSkipped is set if the results show that a SET wrote no row, or that a delete left a value.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -62,13 +63,13 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 }
 
 // prepareStatement does nothing if the connection has too many prepared statements.
-func (w *writer) prepareStatement(ctx context.Context, statement *writeStatement) error {
+func (w *writer) prepareStatement(ctx context.Context, statement *writeStatement, timeout time.Duration) error {
 	if statement.prepared != nil || statement.Text == "" {
 		return nil
 	}
 	key := statement.Text + mapping.FormatNumbers(statement.Types)
 	if w.prepared[key] == nil && len(w.prepared) < maxPreparedStatements {
-		prepared, err := w.conn.Prepare(ctx, fmt.Sprint("write", len(w.prepared)), statement.Text, statement.Types)
+		prepared, err := w.parseStatement(ctx, fmt.Sprint("write", len(w.prepared)), statement, timeout)
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type writer struct {
 	templates map[templateKey]*writeTemplate
 	lastID    uint64
 	locks     *lockWaits
+	// currentTimeout is the lock_timeout of conn.
+	currentTimeout time.Duration
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
 	standbyCommitMode string
 	// isExclusive is set once the writers of earlier sessions have exited.
@@ -45,7 +47,7 @@ type writer struct {
 func newWriter(s *session) *writer {
 	return &writer{
 		session: s, prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{},
-		locks: newLockWaits(),
+		locks: newLockWaits(), currentTimeout: lockTimeout,
 	}
 }
 
@@ -104,6 +106,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 		return err
 	}
 	w.locks.dropExpired(time.Now())
+	go w.locks.sampleBackend(ctx, w.session, processID)
 	var accepted []*pendingWrite
 	probedFamilies := map[*familyView]bool{}
 	for _, write := range writes {
@@ -114,7 +117,6 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 			accepted = append(accepted, write)
 			w.pending.Store(write.id, write)
 		}
-		w.locks.recordResult(write, time.Now())
 	}
 	if err := w.convertDeadlines(ctx, accepted); err != nil {
 		return err
@@ -158,35 +160,53 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 	if !write.parseRow(w.session.getViews()) {
 		return nil
 	}
-	write.template = w.getTemplate(write)
-	failures := &w.session.writeFailures
-	if !probedFamilies[write.family] && failures.checkUnlocked(write.family) == nil {
-		probedFamilies[write.family] = true
-		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
-		change := &write.template.change
-		_, err := w.conn.Prepare(ctx, "", change.Text, change.Types)
-		if hasCode(err, codeLockNotAvailable) {
-			_ = failures.recordFailure(write.family, err) // checkUnlocked returns it.
-		} else if err != nil {
-			return write.recordError(err)
-		}
-	}
-	if err := failures.checkUnlocked(write.family); err != nil {
+	if err := w.session.writeFailures.checkUnlocked(write.family); err != nil {
 		write.reject(wire.WriteRefused, err)
 		return nil
 	}
-	template := write.template
+	if !w.locks.admitWrite(write, lockTimeout) {
+		return nil
+	}
+	template := w.getTemplate(write)
+	write.template = template
+	var err error
+	if !probedFamilies[write.family] {
+		probedFamilies[write.family] = true
+		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
+		_, err = w.parseStatement(ctx, "", &template.change, write.lockTimeout)
+	}
 	for _, statement := range []*writeStatement{&template.message, &template.change, &template.check, &template.probe, &template.insert} {
-		if err := w.prepareStatement(ctx, statement); err != nil {
-			return write.recordError(err)
+		if err == nil {
+			err = w.prepareStatement(ctx, statement, write.lockTimeout)
 		}
+	}
+	if err := write.recordError(err); err != nil {
+		return err
+	}
+	if w.locks.recordResult(write, time.Now()); write.isLocked {
+		write.reject(wire.WriteRefused, w.session.writeFailures.recordFailure(write.family, err))
 	}
 	return nil
 }
 
+// parseStatement waits for the statement's locks for at most timeout each.
+func (w *writer) parseStatement(ctx context.Context, name string, statement *writeStatement, timeout time.Duration) (*pgconn.StatementDescription, error) {
+	if timeout != w.currentTimeout {
+		if _, err := queryText(ctx, w.conn, buildLockTimeoutStatement(timeout)); err != nil {
+			return nil, err
+		}
+		w.currentTimeout = timeout
+	}
+	return w.conn.Prepare(ctx, name, statement.Text, statement.Types)
+}
+
+func buildLockTimeoutStatement(timeout time.Duration) string {
+	return fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds())
+}
+
 // runPipeline applies writes, in one round trip for each maxUnreadLockWait, and up to two more for each write with a probe.
 func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
-	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout), currentTimeout: lockTimeout}
+	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout)}
 	pipeline.fullTimeout = min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), minLockTimeout), lockTimeout)
 	var err error
 	for index := 0; index < len(writes) && err == nil; index++ {
@@ -210,7 +230,7 @@ type writePipeline struct {
 	// probeDeadline keeps the round trips of a large group from ending the session.
 	probeDeadline time.Time
 	// fullTimeout is the lock_timeout of a write without hasShortTimeout.
-	fullTimeout, currentTimeout time.Duration
+	fullTimeout time.Duration
 	// unread has nil for a transaction that sets lock_timeout.
 	unread         []*pendingWrite
 	unreadLockWait time.Duration
@@ -222,14 +242,10 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 			return err
 		}
 	}
-	if !p.writer.locks.admitWrite(write) {
+	if !p.writer.locks.admitWrite(write, p.fullTimeout) {
 		return nil
 	}
-	if write.hasShortTimeout {
-		p.setLockTimeout(minLockTimeout)
-	} else {
-		p.setLockTimeout(p.fullTimeout)
-	}
+	p.setLockTimeout(write.lockTimeout)
 	if write.template.probe.Text != "" {
 		if err := p.readResults(); err != nil {
 			return err
@@ -243,7 +259,7 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 		}
 	}
 	write.sendStatements(p.Pipeline, []byte(p.writer.session.token))
-	p.unread, p.unreadLockWait = append(p.unread, write), p.unreadLockWait+p.currentTimeout
+	p.unread, p.unreadLockWait = append(p.unread, write), p.unreadLockWait+write.lockTimeout
 	return nil
 }
 
@@ -274,10 +290,10 @@ func (p *writePipeline) readThroughSync() (err error) {
 }
 
 func (p *writePipeline) setLockTimeout(timeout time.Duration) {
-	if timeout == p.currentTimeout {
+	if timeout == p.writer.currentTimeout {
 		return
 	}
-	p.SendQueryParams(fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds()), nil, nil, nil, nil)
+	p.SendQueryParams(buildLockTimeoutStatement(timeout), nil, nil, nil, nil)
 	p.SendPipelineSync()
-	p.currentTimeout, p.unread = timeout, append(p.unread, nil)
+	p.writer.currentTimeout, p.unread = timeout, append(p.unread, nil)
 }
