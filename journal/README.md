@@ -126,6 +126,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [lagging-log-replica-reports-ready.md](lagging-log-replica-reports-ready.md) | A log replica that was far behind reported ready |
 | [relayed-write-order.md](relayed-write-order.md) | A cancelled relayed write overwrote the next, and ordered relaying was slow |
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
+| [log-on-an-unfinished-copy.md](log-on-an-unfinished-copy.md) | Log replicas served a truncated copy, or deleted an incomplete one |
+| [power-loss-after-a-promotion.md](power-loss-after-a-promotion.md) | A log replica reported ready before its promotion was durable |
 | [log-of-two-replicas.md](log-of-two-replicas.md) | A log of two replicas needed `create-log` after one lost disk |
 | [low-transfer-rate.md](low-transfer-rate.md) | A very low transfer rate copied one entry per round trip |
 | [metered-seeds-did-not-replay.md](metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |

@@ -4,7 +4,7 @@
 - **Symptom:** the empty replica never rejoined, and the only way out emptied every cache node.
 - **Cause:** it needs a leader's confirmation and the removal of its old member. Both need a quorum, which includes the lost member.
 - **Fix:** every quorum also includes the survivor, so that holds each committed entry. On `replace-log`'s announcement it drops the lost member from its Raft node, in memory only, and elects itself.
-  The usual removal, addition and promotion follow. No format or message changes. A peer counts as lost if it is empty, or has another member ID and is behind or no voter.
+  The usual removal, addition and promotion follow. No format or message changes. A peer counts as lost if it is empty, or has another member ID and is behind or no voter; the last case was [narrowed later](power-loss-after-a-promotion.md).
 - **Needed with it:** Raft answers a sole voter's ReadIndex before the term's first commit. The guard for a log of one now covers two, and forwarded requests. Without it, the random faults fail.
 - **Rejected without being built:**
   - Continuing without the command. A replaced host that still runs sees an empty peer with an old config file exactly as a survivor does, and would serve an old log.

@@ -39,6 +39,9 @@ type raftDriver struct {
 	// successorRank is the peer to which a draining leader last handed over, or -1.
 	successorRank int
 
+	// voterID is the replica's member ID while it is a voter, and durableVoterID once its disk says so.
+	voterID, durableVoterID storage.MemberID
+
 	recovery   recovery
 	election   election
 	leadership leadership
@@ -53,8 +56,8 @@ type driverListener interface {
 	broadcastPublishState(isRejected bool)
 }
 
-// Close releases the open segment. Call it after the Env has stopped.
-func (r *raftDriver) Close() error { return r.storage.Writer.CloseFile() }
+// Close releases the open files. Call it after the Env has stopped.
+func (r *raftDriver) Close() error { return r.storage.Writer.Close() }
 
 // CheckReady returns nil if the replica is a voter that keeps up with a leader.
 func (r *raftDriver) CheckReady() error {
@@ -73,7 +76,7 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("the log has no leader")
 	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm || r.isLagging():
 		return errors.New("catching up with the leader")
-	case !r.isVoter():
+	case !r.isVoter() || r.durableVoterID != r.storage.MemberID:
 		return errors.New("waiting to become a voter")
 	default:
 		return nil
@@ -82,6 +85,17 @@ func (r *raftDriver) CheckReady() error {
 
 func (r *raftDriver) isVoter() bool {
 	return r.storage.Applied.Members[r.options.ReplicaIndex] == storage.Member{ID: r.storage.MemberID, IsVoter: true}
+}
+
+// trackPromotion delays readiness until the promotion is durable. A power loss would otherwise leave
+// a learner, whose entries protect no record against the next lost disk (I8).
+func (r *raftDriver) trackPromotion() {
+	if id := r.storage.MemberID; !r.isVoter() {
+		r.voterID, r.durableVoterID = 0, 0
+	} else if r.voterID != id {
+		r.voterID = id
+		r.storage.Writer.RunWhenDurable(func() { r.durableVoterID = id })
+	}
 }
 
 // hasVerifiedLog reports whether the replica holds a prefix of the fleet's log.

@@ -69,6 +69,7 @@ func (r *raftDriver) scheduleFlush() {
 func (r *raftDriver) flush() {
 	if r.recovery.isVerified() {
 		r.processReadyStates()
+		r.trackPromotion()
 		r.observeLeader()
 		r.updateLeadership()
 		r.advanceRecovery()

@@ -26,14 +26,15 @@ func (r *raftDriver) findBlockingPeer() *peer {
 	return nil
 }
 
-// hasLostDisk is false for a peer with another log, and for a voter with a later position:
-// this replica may be the outdated one.
+// hasLostDisk is false for a peer with another log, and for one with a later position, unless that is
+// a learner which this replica was adding when it lost power: this replica may be the outdated one.
 func (r *raftDriver) hasLostDisk(p *peer) bool {
 	if p.status.LogID != r.storage.LogID {
 		return p.status.LogID == 0
 	}
-	isBehind := storage.LogPosition{Term: p.status.LastTerm, Index: p.status.LastIndex}.Compare(r.storage.GetLastPosition()) < 0
-	return storage.MemberID(p.status.MemberID) != r.storage.Applied.Members[p.rank].ID && (isBehind || !p.status.IsVoter)
+	id, order := storage.MemberID(p.status.MemberID), storage.LogPosition{Term: p.status.LastTerm, Index: p.status.LastIndex}.Compare(r.storage.GetLastPosition())
+	isBehind := order < 0
+	return id != r.storage.Applied.Members[p.rank].ID && (isBehind || !p.status.IsVoter && (order == 0 || r.storage.HasUnappliedChange(id)))
 }
 
 // excludeLostPeer makes the survivor the only voter of its Raft node. It stores nothing:

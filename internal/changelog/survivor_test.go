@@ -175,3 +175,51 @@ func TestOldDiskOfSoleVoterDoesNotElectItself(t *testing.T) {
 	c.runReplaceLog()
 	c.checkAllRecords()
 }
+
+// Replica 1 loses power as soon as it reports ready, and replica 0 returns with an earlier disk. testConsumer fails on a stale head.
+func TestPowerLossAfterAPromotionLosesNoRecord(t *testing.T) {
+	for _, isLearnerKnown := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isLearnerKnown=%v", isLearnerKnown), func(t *testing.T) {
+			c := startTwoReplicas(t)
+			oldDisk := c.copyDisk(0)
+			c.restartReplica(1, vfs.NewCrashableMem())
+			c.Run(3 * time.Second)
+			c.announceAddresses()
+			c.waitUntil("replica 1 is a learner", 5*time.Second, func() bool {
+				id := c.servers[1].storage.MemberID
+				return id != 0 && c.servers[0].storage.Applied.Members[1] == storage.Member{ID: id}
+			})
+			c.servers[1].process.Pause()
+			if c.Run(100 * time.Millisecond); isLearnerKnown {
+				oldDisk = c.copyDisk(0)
+			}
+			c.publishRecords(10)
+			c.servers[1].process.Resume()
+			c.waitUntilReady()
+			c.isReplaceLogRunning = true
+			c.restartReplica(1, nil)
+			c.restartReplica(0, oldDisk)
+			c.startConsumer(0).startFollowing()
+			c.runReplaceLog()
+			c.checkAllRecords()
+		})
+	}
+}
+
+// Two disks are unrepaired, so the log may stop. The learner has a record that the old disk lacks.
+func TestOldDiskDoesNotExcludeALearnerThatIsAhead(t *testing.T) {
+	c := startTwoReplicas(t)
+	oldDisk := c.copyDisk(0)
+	c.publishRecords(10)
+	c.restartReplica(1, vfs.NewCrashableMem())
+	c.Run(3 * time.Second)
+	c.announceAddresses()
+	learner := c.servers[1].storage
+	c.waitUntil("replica 1 has every record", 5*time.Second, func() bool {
+		return learner.Applied.Head == c.origin.written && learner.IsReleasable(learner.Applied.Index)
+	})
+	c.isReplaceLogRunning = true
+	c.restartReplica(1, nil)
+	c.restartReplica(0, oldDisk)
+	c.expectNoHead()
+}

@@ -46,13 +46,18 @@ func (k *checkpoint) Code(c *wire.Codec) {
 	}
 }
 
-func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
-	file, err := fs.Open(fs.PathJoin(directory, CheckpointFileName))
+func readFrameFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxFrameBytes))
-	if err := errors.Join(err, file.Close()); err != nil {
+	return data, errors.Join(err, file.Close())
+}
+
+func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
+	data, err := readFrameFile(fs, fs.PathJoin(directory, CheckpointFileName))
+	if err != nil {
 		return nil, err
 	}
 	if body, err := verifyFrame(data); err == nil && body[0] != formatVersion {

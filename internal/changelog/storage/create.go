@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -20,6 +21,10 @@ func Create(fs vfs.FS, directory string, own Identity, replicaCount int, head ke
 	if err := removeLogFiles(fs, directory); err != nil {
 		return err
 	}
+	initial := watermarkFile{watermark: watermark{lastSegment: 1}}
+	if err := errors.Join(initial.open(fs, directory), initial.close()); err != nil {
+		return err
+	}
 	members := make(Membership, replicaCount)
 	for rank := range members {
 		members[rank] = Member{ID: NewMemberID(rank, 1), IsVoter: true}
@@ -27,6 +32,7 @@ func Create(fs vfs.FS, directory string, own Identity, replicaCount int, head ke
 	return writeCheckpoint(fs, directory, appendFrame(nil, &checkpoint{
 		Identity:     own,
 		term:         1,
+		vote:         computeFlaggedVote(1),
 		base:         AppliedState{LogPosition: LogPosition{Term: 1, Index: 1}, Head: head, Members: members},
 		firstSegment: 1,
 	}))

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -19,6 +20,8 @@ const minLoggedWriteDuration = 250 * time.Millisecond
 type diskWrite struct {
 	segment SegmentNumber
 	data    []byte
+	// firstSegment is that of a checkpoint.
+	firstSegment SegmentNumber
 }
 
 // writeBatch is the unit of group commit.
@@ -53,6 +56,9 @@ type diskWriter struct {
 	// Only the batch in progress accesses these fields.
 	file        vfs.File
 	fileSegment SegmentNumber
+	watermark   watermarkFile
+	// mustRemoveFiles makes the first write remove the files of an unusable log.
+	mustRemoveFiles bool
 }
 
 // appendFrame queues frame and returns its position and size.
@@ -62,6 +68,7 @@ func (w *diskWriter) appendFrame(logID keyspace.LogID, frame *segmentFrame) (dis
 	}
 	if w.end.offset == 0 {
 		w.queueFrame(&segmentFrame{kind: frameHeader, version: formatVersion, logID: logID, previousEnd: w.previousEnd})
+		w.queueFrame(&segmentFrame{kind: frameHardState, vote: needsWatermarkFlag})
 	}
 	position := w.end
 	w.queueFrame(frame)
@@ -87,7 +94,7 @@ func (w *diskWriter) rotateSegment() {
 }
 
 func (w *diskWriter) replaceCheckpoint(replacement *checkpoint) {
-	w.next.writes = append(w.next.writes, diskWrite{data: appendFrame(nil, replacement)})
+	w.next.writes = append(w.next.writes, diskWrite{data: appendFrame(nil, replacement), firstSegment: replacement.firstSegment})
 }
 
 // RunWhenDurable runs callback once every queued write is durable, which may be at once.
@@ -140,9 +147,27 @@ func (w *diskWriter) StartBatch() {
 	})
 }
 
+func (w *diskWriter) prepareDirectory() error {
+	if w.watermark.file != nil {
+		return nil
+	}
+	if w.mustRemoveFiles {
+		if err := removeLogFiles(w.fs, w.directory); err != nil {
+			return err
+		}
+	}
+	return w.watermark.open(w.fs, w.directory)
+}
+
 func (w *diskWriter) performWrites(writes []diskWrite) error {
+	if err := w.prepareDirectory(); err != nil {
+		return err
+	}
 	for _, write := range writes {
-		var err error
+		err := w.watermark.recordSegment(max(write.segment, write.firstSegment))
+		if err != nil {
+			return err
+		}
 		if write.segment == 0 {
 			err = writeCheckpoint(w.fs, w.directory, write.data)
 		} else {
@@ -172,8 +197,21 @@ func (w *diskWriter) writeSegment(write diskWrite) error {
 	if _, err := w.file.Write(write.data); err != nil {
 		return err
 	}
-	return w.file.SyncData()
+	start := w.watermark.syncedEnd
+	if start.segment != write.segment {
+		start = diskPosition{segment: write.segment}
+	}
+	if err := w.file.SyncData(); err != nil {
+		// The kernel may keep the pages readable and never write them. The next run must take them for a torn tail.
+		_, overwriteErr := w.file.WriteAt(make([]byte, frameHeaderBytes), int64(start.offset))
+		return errors.Join(err, overwriteErr)
+	}
+	w.watermark.syncedEnd = diskPosition{segment: write.segment, offset: start.offset + uint32(len(write.data))}
+	return w.watermark.writeWatermark()
 }
+
+// Close closes the open files. No batch may be in progress.
+func (w *diskWriter) Close() error { return errors.Join(w.CloseFile(), w.watermark.close()) }
 
 func (w *diskWriter) CloseFile() error {
 	file := w.file

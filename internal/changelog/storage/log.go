@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -53,6 +54,10 @@ type Log struct {
 	// MembershipChanges holds the state after each retained membership change.
 	MembershipChanges []AppliedState
 	firstSegment      SegmentNumber
+	// lastFlaggedSegment is the last one that Open found with needsWatermarkFlag, or at which a flagged checkpoint starts, or 0.
+	lastFlaggedSegment SegmentNumber
+	// hasUnflaggedCheckpoint is set while the checkpoint is that of an earlier release.
+	hasUnflaggedCheckpoint bool
 
 	// The tail is the entries from tailIndex on, which are all cached. It
 	// includes every entry that is not yet applied or not yet durable.
@@ -194,6 +199,9 @@ func (s *Log) Save(message *raftpb.Message) error {
 
 // SaveHardState queues a write of the term, vote and commit index.
 func (s *Log) SaveHardState() {
+	if s.hasUnflaggedCheckpoint {
+		s.SaveCheckpoint()
+	}
 	s.Writer.appendFrame(s.LogID, &segmentFrame{kind: frameHardState, term: s.CurrentTerm, vote: s.Vote, commit: s.Commit})
 }
 
@@ -252,6 +260,13 @@ func (s *Log) shrinkTail() {
 	info.Cached = nil
 	s.tailBytes -= int(info.Size)
 	s.tailIndex++
+}
+
+// HasUnappliedChange reports whether an entry that is not yet applied changes the membership of id.
+func (s *Log) HasUnappliedChange(id MemberID) bool {
+	return slices.ContainsFunc(s.entries[s.Applied.Index-s.Base.Index:], func(info EntryInfo) bool {
+		return info.Cached.ConfChange != nil && MemberID(info.Cached.ConfChange.GetNodeId()) == id
+	})
 }
 
 // GetEntryAge returns the time since this replica stored the entry at index.

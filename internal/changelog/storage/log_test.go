@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -157,6 +158,7 @@ func FuzzOpenStorage(f *testing.F) {
 	f.Add(storagetest.ReadFile(f, original, names[0]), storagetest.ReadFile(f, original, names[1]), storagetest.ReadFile(f, original, names[2]))
 	f.Fuzz(func(t *testing.T, checkpointData, firstSegment, secondSegment []byte) {
 		disk := vfs.NewMem()
+		storagetest.WriteFile(t, disk, watermarkFileName, appendFrame(nil, &watermark{lastSegment: math.MaxUint32})) // It rejects no input.
 		for index, data := range [][]byte{checkpointData, firstSegment, secondSegment} {
 			storagetest.WriteFile(t, disk, names[index], sealFrames(data))
 		}

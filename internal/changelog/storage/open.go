@@ -14,8 +14,8 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// Open reads and verifies the whole directory. It discards a corrupt
-// log, so that the replica rejoins as an empty one. It blocks.
+// Open reads and verifies the whole directory. It ignores an incomplete or corrupt log, so that the
+// replica rejoins as an empty one. Those files remain until the first write, which a leader must confirm. It blocks.
 func Open(env rpc.Env, options *Options) (*Log, error) {
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
@@ -26,16 +26,16 @@ func Open(env rpc.Env, options *Options) (*Log, error) {
 	createReserve(options)
 	s := newEmptyStorage(env, options)
 	stored, err := readCheckpoint(options.FS, options.Directory)
-	switch {
-	case errors.Is(err, os.ErrNotExist):
+	if errors.Is(err, os.ErrNotExist) {
 		options.Logger.Warn("the directory holds no log; waiting to join an existing one", "directory", options.Directory)
-		return s, removeLogFiles(options.FS, options.Directory)
-	case err == nil:
+		return s, nil
+	}
+	if err == nil {
 		err = s.recoverLog(stored)
 	}
 	if errors.Is(err, errCorrupt) {
-		options.Logger.Error("discarding a corrupt log; waiting to rejoin", "directory", options.Directory, "error", err)
-		return newEmptyStorage(env, options), removeLogFiles(options.FS, options.Directory)
+		options.Logger.Error("ignoring an incomplete or corrupt log; waiting to rejoin, or for a restart on a finished copy", "directory", options.Directory, "error", err)
+		return newEmptyStorage(env, options), nil
 	}
 	return s, err
 }
@@ -43,6 +43,7 @@ func Open(env rpc.Env, options *Options) (*Log, error) {
 func newEmptyStorage(env rpc.Env, options *Options) *Log {
 	s := &Log{env: env, options: options, openedWallTime: options.GetWallTime(), firstSegment: 1, Writer: diskWriter{
 		env: env, fs: options.FS, directory: options.Directory, onFailure: options.OnFailure, logger: options.Logger, end: diskPosition{segment: 1},
+		mustRemoveFiles: true,
 	}}
 	s.Writer.measureLimit, s.Writer.onLimit = func() int64 { return measureSpaceLimit(options) }, s.setSizeLimit
 	s.setSizeLimit(measureSpaceLimit(options))
@@ -57,7 +58,10 @@ func (s *Log) recoverLog(stored *checkpoint) error {
 	if err := stored.LogID.CheckShard(s.options.Shard); err != nil {
 		return err
 	}
-	s.Identity, s.CurrentTerm, s.Vote, s.firstSegment = stored.Identity, stored.term, stored.vote, stored.firstSegment
+	s.Identity, s.CurrentTerm, s.firstSegment = stored.Identity, stored.term, stored.firstSegment
+	if s.hasUnflaggedCheckpoint = stored.vote != computeFlaggedVote(s.firstSegment); !s.hasUnflaggedCheckpoint {
+		s.lastFlaggedSegment = s.firstSegment
+	}
 	s.ResetTo(stored.base)
 	s.Writer.end = diskPosition{segment: s.firstSegment}
 	// What a killed process wrote may be readable without being durable.
@@ -68,23 +72,25 @@ func (s *Log) recoverLog(stored *checkpoint) error {
 	if err != nil {
 		return err
 	}
-	for _, segment := range segments {
-		if segment < s.firstSegment {
-			err = s.options.FS.Remove(s.getSegmentPath(segment))
-		} else {
-			err = s.recoverSegment(segment)
-		}
-		if err != nil {
+	trimmedCount, _ := slices.BinarySearch(segments, s.firstSegment)
+	for _, segment := range segments[trimmedCount:] {
+		if err := s.recoverSegment(segment); err != nil {
 			return fmt.Errorf("%s: %w", segment.GetFileName(), err)
 		}
 	}
+	if err := s.checkWatermark(); err != nil {
+		return err
+	}
+	s.Writer.mustRemoveFiles, s.Writer.watermark.watermark = false, watermark{syncedEnd: s.Writer.previousEnd, lastSegment: s.Writer.end.segment}
+	for _, segment := range segments[:trimmedCount] {
+		err = errors.Join(err, s.options.FS.Remove(s.getSegmentPath(segment)))
+	}
 	s.discountDowntime()
-	return nil
+	return err
 }
 
 // recoverSegment replays a segment up to its first damaged frame. The next
-// segment's header tells whether that was a torn tail. In the last segment,
-// corruption looks like a torn tail and has the effect of an old disk (I8).
+// segment's header tells whether that was a torn tail, and for the last segment the watermark does.
 func (s *Log) recoverSegment(segment SegmentNumber) (err error) {
 	if segment != s.Writer.end.segment {
 		return fmt.Errorf("%w: segment %d is missing or has no header", errCorrupt, s.Writer.end.segment)
@@ -153,7 +159,9 @@ func (s *Log) recoverFrame(frame *segmentFrame, size uint32) error {
 			return fmt.Errorf("%w: the previous segment is valid up to %+v, expected %+v", errCorrupt, s.Writer.previousEnd, frame.previousEnd)
 		}
 	case frameHardState:
-		if frame.term > s.CurrentTerm || frame.term == s.CurrentTerm && s.Vote == 0 {
+		if frame.vote == needsWatermarkFlag {
+			s.lastFlaggedSegment = position.segment
+		} else if frame.term > s.CurrentTerm || frame.term == s.CurrentTerm && s.Vote == 0 {
 			s.CurrentTerm, s.Vote = frame.term, frame.vote
 		}
 	case frameEntry:

@@ -81,8 +81,8 @@ func (s *Log) getFirstNeededSegment() SegmentNumber {
 // segments before it.
 func (s *Log) SaveCheckpoint() {
 	first, end := s.firstSegment, s.getFirstNeededSegment()
-	s.firstSegment = end
-	s.Writer.replaceCheckpoint(&checkpoint{Identity: s.Identity, term: s.CurrentTerm, vote: s.Vote, base: s.getBaseState(), firstSegment: end})
+	s.firstSegment, s.hasUnflaggedCheckpoint = end, false
+	s.Writer.replaceCheckpoint(&checkpoint{Identity: s.Identity, term: s.CurrentTerm, vote: computeFlaggedVote(end), base: s.getBaseState(), firstSegment: end})
 	s.Writer.RunWhenDurable(func() {
 		var err error
 		s.env.Go(func() {
