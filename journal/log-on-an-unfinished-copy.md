@@ -7,6 +7,7 @@
   The checkpoint and each segment carry a flag, which exposes a missing or outdated watermark. The flag takes the place of a stored vote, which every release replaces at its start, so a rollback still reads the files.
 - **Tests.** `TestLogOnUnfinishedCopiesWaitsUntilTheyAreFinished`, `TestUnfinishedCopyIsIgnoredOrEqualsOneOfItsSources`. `TestPowerLossAtAnyWriteKeepsTheLog` guards against false refusals.
 - **Failed or rejected.** A new format version would end rollbacks. A constant flag in the checkpoint survives a trim by an earlier release, and would refuse the next upgrade: `TestLogOpensAfterATrimByAnEarlierRelease`.
+  The random faults first failed in 2 of 400 seeds, because they tore the first write of a segment without the watermark's sync that precedes it. They now perform that sync.
 - **Cost.** One unsynced 32-byte write for each sync, one sync for each segment, and two at a start. A replica with a damaged last segment fetches the whole log instead of its end, and two such replicas of three stop the log.
 - **Limits.** A copy that has not yet altered the data of an earlier copy is an old disk. Files that only an earlier release has written have no watermark. After a power loss, it can lack the syncs since the kernel's last writeback.
 

@@ -131,6 +131,9 @@ func (c *testCluster) startReplica(rank int) {
 func (c *testCluster) killReplica(rank int) {
 	server := c.servers[rank]
 	server.process.Kill()
+	if server.isRunning {
+		requireNoError(c.t, server.storage.Writer.RecordSegmentInProgress())
+	}
 	server.disk = c.copyDisk(rank)
 	if server.isRunning {
 		c.tearWrite(server)

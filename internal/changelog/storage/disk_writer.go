@@ -147,24 +147,24 @@ func (w *diskWriter) StartBatch() {
 	})
 }
 
-func (w *diskWriter) prepareDirectory() error {
-	if w.watermark.file != nil {
-		return nil
-	}
+func (w *diskWriter) prepareWrite(write diskWrite) error {
 	if w.mustRemoveFiles {
 		if err := removeLogFiles(w.fs, w.directory); err != nil {
 			return err
 		}
+		w.mustRemoveFiles = false
 	}
-	return w.watermark.open(w.fs, w.directory)
+	if w.watermark.file == nil {
+		if err := w.watermark.open(w.fs, w.directory); err != nil {
+			return err
+		}
+	}
+	return w.watermark.recordSegment(max(write.segment, write.firstSegment))
 }
 
 func (w *diskWriter) performWrites(writes []diskWrite) error {
-	if err := w.prepareDirectory(); err != nil {
-		return err
-	}
 	for _, write := range writes {
-		err := w.watermark.recordSegment(max(write.segment, write.firstSegment))
+		err := w.prepareWrite(write)
 		if err != nil {
 			return err
 		}
@@ -239,6 +239,14 @@ func (w *diskWriter) GetIdleDuration() time.Duration {
 		return 0
 	}
 	return w.env.Now().Sub(w.startedAt) - w.lastDuration
+}
+
+// RecordSegmentInProgress performs the steps that precede the write of GetAppendInProgress. The Env must have stopped.
+func (w *diskWriter) RecordSegmentInProgress() error {
+	if w.inProgress == nil || w.inProgress.writes[0].segment == 0 {
+		return nil
+	}
+	return w.prepareWrite(w.inProgress.writes[0])
 }
 
 // GetAppendInProgress returns the first write of the batch in progress, if that appends to a
