@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -186,4 +187,39 @@ func TestChecksumFileGrowsPastOnePage(t *testing.T) {
 	if entries, err := readChecksumEntries(disk, testDirectory); err != nil || len(entries) != 2*entriesPerPage || entries[entriesPerPage] == (checksumEntry{}) {
 		t.Fatalf("the file has %d entries with error %v, expected 2 pages in use", len(entries), err)
 	}
+}
+
+// Pebble removes the replayed WALs in the background, which can precede its creation of the next.
+func TestStoreOpensAfterACrashBetweenTwoWALs(t *testing.T) {
+	disk := createKilledStore(t)
+	var crashed *vfs.MemFS
+	hasWAL := func() bool {
+		names, err := disk.List("/origin/database")
+		return err == nil && slices.ContainsFunc(names, isWAL)
+	}
+	requireRowCount(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isWAL(operation.Path) && crashed == nil {
+			for deadline := time.Now().Add(time.Minute); hasWAL(); time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Error("Pebble kept the replayed WAL for a minute, expected its removal")
+					break
+				}
+			}
+			requireNoError(t, syncDirectory(disk, "/origin/database"))
+			crashed = copyDisk(disk)
+		}
+		return nil
+	})), 4)
+	requireRowCount(t, crashed, 4)
+}
+
+func TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {
+	disk := createKilledStore(t)
+	runEarlierRelease(t, disk, func(store *Store) { commitRow(t, store, 4) })
+	for name := range readFiles(t, disk) {
+		if isWAL(name) {
+			requireNoError(t, disk.Remove("/origin/database/"+name))
+		}
+	}
+	requireRefusedUnchanged(t, disk, ".log")
 }

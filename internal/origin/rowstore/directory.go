@@ -12,7 +12,7 @@ import (
 
 // requiredFilePatterns match files that exist from the end of the first pebble.Open on. Without one
 // of them Pebble opens an empty or older database, and deletes the files that this does not use.
-var requiredFilePatterns = []string{"marker.manifest.*", "marker.format-version.*", "*.log"}
+var requiredFilePatterns = []string{"marker.manifest.*", "marker.format-version.*"}
 
 // checkDirectory returns nil if Pebble may open the database in directory, and ErrNoDatabase if one may be created there.
 func checkDirectory(fs vfs.FS, directory string) error {

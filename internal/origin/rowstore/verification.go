@@ -76,6 +76,9 @@ func (d *database) openWithoutChecksums(manifestName, recordedName string, marke
 	if err != nil {
 		return err
 	}
+	if len(wals) == 0 {
+		return errors.New("the last *.log file is missing")
+	}
 	if err := cmp.Or(d.checkEarlierReleaseRanLast(recordedName), checkWALsAreContiguous(wals)); err != nil {
 		return err
 	}
