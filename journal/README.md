@@ -128,6 +128,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [late-relayed-writes.md](late-relayed-writes.md) | A relayed write landed after its timeout |
 | [log-on-an-unfinished-copy.md](log-on-an-unfinished-copy.md) | Log replicas served a truncated copy, or deleted an incomplete one |
 | [power-loss-after-a-promotion.md](power-loss-after-a-promotion.md) | A log replica reported ready before its promotion was durable |
+| [export-with-first-release-admission.md](export-with-first-release-admission.md) | An export blamed the connection for admission servers that were too old |
 | [log-of-two-replicas.md](log-of-two-replicas.md) | A log of two replicas needed `create-log` after one lost disk |
 | [low-transfer-rate.md](low-transfer-rate.md) | A very low transfer rate copied one entry per round trip |
 | [metered-seeds-did-not-replay.md](metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |

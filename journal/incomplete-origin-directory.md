@@ -7,6 +7,15 @@
 - **Tests.** `TestIncompleteDirectoryIsRefusedUnchanged`.
 - **Failed or rejected.** A check for the WAL that the manifest names was not built: Pebble records a number without a file when it opens.
 
+## A crash between two WALs
+
+- **Found by** a model developer, who made each write of a start fail in turn.
+- **Symptom.** After a crash during a start, every later start refused the intact directory for lack of a WAL file.
+- **Cause.** Pebble removes the replayed WALs in the background, which can precede its creation of the next.
+- **Fix.** The entries of `checksums-v1` say which WALs must exist. Only a directory of an earlier release still needs one in any case.
+- **Tests.** `TestStoreOpensAfterACrashBetweenTwoWALs`, `TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged`.
+- **Limit.** If an earlier release crashed there, that release must open the directory once more before the upgrade.
+
 ## Truncated files
 
 - **Symptom.** With a truncated WAL or manifest, or one WAL missing among several, the store opened without some rows, and deleted the tables that the manifest no longer named.

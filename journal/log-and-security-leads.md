@@ -14,10 +14,14 @@ equals that before it. Only a message could tell them apart, so the one fix is a
 
 **A log of two replicas with one lost disk** did not recover. That was [fixed later](log-of-two-replicas.md).
 
+**Panics of the origin on a failing disk.** An independent model tester saw `panic: syscall.Errno(5)` and "unlock of unlocked mutex" in a power-cut run. A model developer made each of the 82 writes of a start, four commits
+and a flush return EIO, once and lastingly. 48 of those 164 runs panicked, with these messages among others. Pebble panics on purpose after a failed directory sync, and a failed `Open` races with its own goroutines.
+No run hung, and each store reopened with every acknowledged commit, once [one false refusal](incomplete-origin-directory.md#a-crash-between-two-wals) was fixed. The process must end in any case, so the panics remain.
+
 ## Not reproduced
 
 **`fsync` returns EIO.** strace injected it into one, two and three replicas of a real fleet. Each exited with the error. Writes went on with one, none was acknowledged with two or three, and every acknowledged write was readable after the restarts.
-The injection leaves the data intact. A kernel that drops it makes the disk an old or corrupt one, which other tests cover. The simulated origin also exited, and acknowledged nothing.
+The injection leaves the data intact. A kernel that drops it makes the disk an old or corrupt one, which other tests cover; [one gap was closed later](log-on-an-unfinished-copy.md#a-failed-sync). The simulated origin also exited, and acknowledged nothing.
 
 **A rejoining replica stays behind the trim point.** On virtual time it was ready within 12 s in all 12 cases: 9.5 to 38 MB/s of writes, about 3 to 7 s of retention, round trips of 60 to 300 ms, and a leader's link of 2.4 to 3 times the writes.
 `TestRejoiningReplicaOvertakesTrimPoint` keeps one. Retention below the time that a snapshot takes to arrive was not tried.

@@ -33,5 +33,20 @@ That proof needs a quorum that consists only of down replicas and one restarted 
 An independent model reviewer pointed out the case of five. `TestFleetWithFiveLogReplicasSurvivesRestartsWhileOneIsDown` shows it on real processes, and `TestLogOfFiveReplicasSurvivesRestartsWhileOneIsDown` in simulation.
 With regions 60 ms apart, a write and a `STRICT` read finished within 0.5 s of each of eight restarts. The other rows of four and five replicas follow from the rule, and were not run.
 
+### Why a clean stop is not enough
+
+A copy of B's directory from after a clean stop equals that directory, so no mark in it shows that B has not run since. Only A can know that. But A and B see the same in these histories:
+
+1. C is down. B stops cleanly. A pauses. B starts, and A resumes.
+2. C is down. B stops cleanly, and is backed up with its config file. A pauses. B and C start, the operator replaces A, and the three commit a write. B is restored from the backup, and the old A resumes.
+
+In the second, A's replacement has rejoined before B is rolled back, so the guarantees allow it. Serving would prove a replaced value fresh. The remaining designs each give up something that holds today, so none was built:
+
+| Design | What it gives up |
+| --- | --- |
+| A's evidence expires, and a replacement waits that long | The log's safety would depend on A's clock counting the pause. |
+| B's stop first removes C from the voters | Nothing is gained: a log of two also lets the operator replace A, which is the second history again. |
+| B's stop first makes A the only voter | The loss of A's disk alone would need `create-log`, which empties every cache. |
+
 With three, the way out is to start C, or
 [replace it](../docs/operations.md#replace-a-log-replica), by which the operator declares C's disk the lost one.

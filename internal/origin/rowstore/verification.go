@@ -77,7 +77,7 @@ func (d *database) openWithoutChecksums(manifestName, recordedName string, marke
 		return err
 	}
 	if len(wals) == 0 {
-		return errors.New("the last *.log file is missing")
+		return errors.New("the last *.log file is missing (if an earlier release crashed as it started, start that release once more)")
 	}
 	if err := cmp.Or(d.checkEarlierReleaseRanLast(recordedName), checkWALsAreContiguous(wals)); err != nil {
 		return err
