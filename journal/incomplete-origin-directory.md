@@ -12,9 +12,9 @@
 - **Found by** a model developer, who made each write of a start fail in turn.
 - **Symptom.** After a crash during a start, every later start refused the intact directory for lack of a WAL file.
 - **Cause.** Pebble removes the replayed WALs in the background, which can precede its creation of the next.
-- **Fix.** The entries of `checksums-v1` say which WALs must exist. Only a directory of an earlier release still needs one in any case.
+- **Fix.** The entries of `checksums-v1` say which WALs must exist. Only a directory of an earlier release still needs one, unless its options file is older than its manifest.
 - **Tests.** `TestStoreOpensAfterACrashBetweenTwoWALs`, `TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged`.
-- **Limit.** If an earlier release crashed there, that release must open the directory once more before the upgrade.
+- **Failed.** The first form lacked that exception. Random kills of three releases on one directory met the refusal within two minutes.
 
 ## Truncated files
 

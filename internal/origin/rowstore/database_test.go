@@ -191,13 +191,17 @@ func TestChecksumFileGrowsPastOnePage(t *testing.T) {
 
 // Pebble removes the replayed WALs in the background, which can precede its creation of the next.
 func TestStoreOpensAfterACrashBetweenTwoWALs(t *testing.T) {
+	requireRowCount(t, crashBetweenTwoWALs(t, runCurrentRelease), 4)
+	requireRowCount(t, crashBetweenTwoWALs(t, runEarlierRelease), 4)
+}
+
+func crashBetweenTwoWALs(t *testing.T, runRelease func(*testing.T, vfs.FS, func(*Store))) (crashed *vfs.MemFS) {
 	disk := createKilledStore(t)
-	var crashed *vfs.MemFS
 	hasWAL := func() bool {
 		names, err := disk.List("/origin/database")
 		return err == nil && slices.ContainsFunc(names, isWAL)
 	}
-	requireRowCount(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	runRelease(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && isWAL(operation.Path) && crashed == nil {
 			for deadline := time.Now().Add(time.Minute); hasWAL(); time.Sleep(time.Millisecond) {
 				if time.Now().After(deadline) {
@@ -209,8 +213,8 @@ func TestStoreOpensAfterACrashBetweenTwoWALs(t *testing.T) {
 			crashed = copyDisk(disk)
 		}
 		return nil
-	})), 4)
-	requireRowCount(t, crashed, 4)
+	})), func(*Store) {})
+	return crashed
 }
 
 func TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {

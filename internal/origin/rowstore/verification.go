@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const manifestMarkerPrefix = "marker.manifest."
@@ -76,8 +78,8 @@ func (d *database) openWithoutChecksums(manifestName, recordedName string, marke
 	if err != nil {
 		return err
 	}
-	if len(wals) == 0 {
-		return errors.New("the last *.log file is missing (if an earlier release crashed as it started, start that release once more)")
+	if len(wals) == 0 && !d.wasStartInterrupted(manifestName) {
+		return errors.New("the last *.log file is missing")
 	}
 	if err := cmp.Or(d.checkEarlierReleaseRanLast(recordedName), checkWALsAreContiguous(wals)); err != nil {
 		return err
@@ -87,6 +89,16 @@ func (d *database) openWithoutChecksums(manifestName, recordedName string, marke
 		d.entries = append(d.entries, newChecksumEntry(replayed.name))
 	}
 	return nil
+}
+
+// wasStartInterrupted relies on Pebble to write a manifest, then a WAL and then an options file at each start.
+func (d *database) wasStartInterrupted(manifestName string) bool {
+	description, err := pebble.Peek(d.path, d.fs)
+	if err != nil {
+		return false
+	}
+	optionsNumber, hasOptions := strings.CutPrefix(d.fs.PathBase(description.OptionsFilename), "OPTIONS-")
+	return hasOptions && compareFileNumbers(optionsNumber, strings.TrimPrefix(manifestName, manifestPrefix)) < 0
 }
 
 func (d *database) checkEarlierReleaseRanLast(recordedName string) error {
