@@ -157,6 +157,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [new-with-silent-address.md](new-with-silent-address.md) | One silent address failed client.New |
 | [node-confirmed-its-own-name.md](node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [old-log-map-hides-nodes.md](old-log-map-hides-nodes.md) | A map of the old log hid every new node |
+| [old-origin-disk-from-a-recovery.md](old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
 | [overload-at-fixed-rates.md](overload-at-fixed-rates.md) | Reported collapses, repeated at fixed rates |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
@@ -240,6 +241,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [versions-fell-under-a-moved-name.md](versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [warm-without-nodes.md](warm-without-nodes.md) | `warm` succeeded without any cache node |
 | [weakened-scenarios.md](weakened-scenarios.md) | Scenarios and simulated checks had been loosened |
 | [write-behind-reads-after-pause.md](write-behind-reads-after-pause.md) | A write behind reads outlasted the refusals after a pause |
 | [write-burst-blocks-transfer.md](write-burst-blocks-transfer.md) | A burst of writes to one partition blocked its transfer |

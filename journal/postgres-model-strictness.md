@@ -19,5 +19,8 @@
 - **Failed attempt.** A probe of only timers and syncs. With eight schedules on two cores, its wake-ups were about 2 ms late while five schedules had a refusal. Eleven more never answered every key within 90 s, seven of them before any fault. One schedule can fill two cores, and the same seeds passed three at a time.
 - **Cost.** A sixth step in each schedule, and a second shop of about 70 s.
 
-**Limits of the stall probe,** from an independent model review: a fleet that saturates its own cores excuses its refusals, no run requires that any page is judged, and CI does not pass `-ignore-stalls`.
-Also, after one `create-log` the model confirms every later refusal of a superseded primary, so it cannot find a false one there.
+An independent model review found two further exemptions:
+
+- **Saturated cores** excused most of CI's pages, because the other packages ran beside the model. `.ci/run` now repeats three schedules alone, with four cores for each.
+  A required share of judged pages was tried and dropped: on two cores of a busy host, 0 of 366 and 0 of 245 pages were judged, so it would be a speed target.
+- **After one `create-log`** the model confirmed every later refusal of a primary. It now confirms only in a step that needs it.

@@ -79,7 +79,7 @@ func (o *Operator) runScans(ctx context.Context, options WarmOptions, maxRestart
 		progress.addDiscardedFamilies(previous.discardedFamilies) // A node that restarts forgets them.
 		idleTime := timer.observeCounts(time.Now(), progress.warmCounts)
 		switch {
-		case len(progress.unfinishedNodes) == 0:
+		case len(progress.unfinishedNodes) == 0 && !progress.hasEmptyShard:
 			return progress, nil
 		case slices.ContainsFunc(scans, func(scan *shardScan) bool { return scan.progress.RestartCount >= maxRestartCount }):
 			return nil, errRestartLimit

@@ -25,6 +25,8 @@ type WarmProgress struct {
 	warmCounts
 	estimatedRowCount, evictionCount       uint64
 	isResumed, isScanning, isBudgetLimited bool
+	// hasEmptyShard is set while a log, such as a new one, knows no cache node.
+	hasEmptyShard bool
 	// originFailure is empty unless an origin cannot scan now.
 	originFailure string
 	// unfinishedNodes describes each node that is still to finish, those that make no progress first.
@@ -56,6 +58,9 @@ func summarizeScans(scans []*shardScan) *WarmProgress {
 			p.originFailure = scan.originErr.Error()
 		} else if scan.progress.Failure != "" {
 			p.originFailure = scan.origin.Name + ": " + scan.progress.Failure
+		}
+		if len(scan.nodes) == 0 {
+			p.hasEmptyShard, p.originFailure = true, scan.origin.Name+": no cache node has joined its log"
 		}
 		for _, node := range scan.nodes {
 			p.addNode(node)

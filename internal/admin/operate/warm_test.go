@@ -54,3 +54,14 @@ func TestRepeatedPassIsProgressUnlessItIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestWarmWaitsForAShardWithoutNodes(t *testing.T) {
+	operator := startMockLeader(t, func() *status.Placement { return &status.Placement{Epoch: 1} }, http.NotFound)
+	address := startMockProcess(t, func() status.Process { return status.NewProcess(pki.RoleOrigin, nil, false) }, func(writer http.ResponseWriter, _ *http.Request) {
+		status.WriteJSON(writer, status.OriginScan{ScanID: 1})
+	})
+	operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: pki.RoleOrigin, HTTPAddr: address})
+	if _, err := operator.WarmFleet(t.Context(), WarmOptions{Timeout: time.Millisecond}); err == nil || !strings.Contains(err.Error(), "no cache node") {
+		t.Fatalf("WarmFleet returned %v, expected a timeout that names the lack of cache nodes", err)
+	}
+}

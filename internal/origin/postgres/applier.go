@@ -14,7 +14,6 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -94,11 +93,9 @@ func newApplier(b *backend) (*applier, error) {
 func (a *applier) restoreTrackers(families []savedFamily) {
 	a.trackers = nil
 	for _, saved := range families {
-		t := &tracker{name: saved.name, phase: phaseBlocked, generation: saved.generation, horizon: saved.horizon, definition: saved.definition}
+		t := &tracker{name: saved.name, generation: saved.generation, horizon: saved.horizon, definition: saved.definition}
 		if saved.isReadable {
 			t.phase = phaseReadable
-		} else if saved.definition.Layout != (mapping.Layout{}) {
-			t.phase, t.scope = phaseRestarted, scopeTable
 		}
 		a.trackers = append(a.trackers, t)
 	}

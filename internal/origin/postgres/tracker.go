@@ -16,7 +16,8 @@ import (
 type phase int
 
 const (
-	// phaseUnknown: the store has no record of the family, so caches may hold anything about its keys.
+	// phaseUnknown: the store has no generation of the family. It may be a copy from before one began, so caches may hold
+	// anything about its keys. The definition is zero, unless a recovery of scopeTable was saved.
 	phaseUnknown phase = iota
 	// phaseBlocked: the table cannot serve the family. From here until phaseReadable, no cache has an entry of it.
 	phaseBlocked
@@ -122,7 +123,7 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		return &gap{t, scopePublication, t.problem.Error()}
 	case t.phase != phaseReadable && t.deferredProblem != nil:
 		return &gap{t, scopePublication, t.deferredProblem.Error()}
-	case t.phase <= phaseBlocked:
+	case t.phase == phaseBlocked || t.phase == phaseUnknown && t.definition.Layout == (mapping.Layout{}):
 		return &gap{t, scopePublication, "the family is new or repaired"}
 	case !family.Definition.IsPublishedLike(&t.definition):
 		return &gap{t, scopePublication, "the publication or the partitions of " + family.TableName + " changed"}
@@ -131,6 +132,8 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 			return &gap{t, scopePublication, "the mapping, the mapped columns or their types changed in " + family.TableName}
 		}
 		return &gap{t, scopeTable, family.TableName + " was truncated or rewritten, lost a partition, or its mapping or mapped columns changed"}
+	case t.phase == phaseUnknown:
+		return &gap{t, scopeTable, "the origin restarted during a recovery"}
 	}
 	if firstID := family.Definition.FindFirstNewLabelID(&t.definition); firstID != 0 {
 		t.newLabels = &newLabels{firstID: cmp.Or(t.newLabels.getFirstID(), firstID)}
