@@ -147,6 +147,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [pause-refused-streaming-writes.md](pause-refused-streaming-writes.md) | After a pause, a bulk loader was refused without bound |
 | [late-writes.md](late-writes.md) | An unknown write overtook a later one |
 | [locked-table-stops-scan.md](locked-table-stops-scan.md) | One locked table stopped the scan of all |
+| [pause-counted-by-the-wall-clock.md](pause-counted-by-the-wall-clock.md) | Evidence outlived a pause that only the wall clock counted |
 | [log-and-security-leads.md](log-and-security-leads.md) | Leads on the log, the clock and security |
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
 | [log-restart-with-one-replica-down.md](log-restart-with-one-replica-down.md) | With one log replica down, restarting another stopped the log |

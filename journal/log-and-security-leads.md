@@ -10,7 +10,7 @@ In a network namespace, all five roles refused `0.0.0.0`, `::`, an interface's a
 ## Reproduced, and open
 
 **A pause that the clock omits.** `TestPauseThatTheClockOmitsEndsTheProof`, an expected failure, gets a value that was replaced 5 s before. If a hypervisor stops all of a guest's clocks, the node's state after the pause
-equals that before it. Only a message could tell them apart, so the one fix is a round trip for each read, which is `STRICT`. A suspension is counted: in a time namespace that shifted only `CLOCK_BOOTTIME` by 1,000,000 s, `clock.Now` moved by as much.
+equals that before it. Only a message could tell them apart, so the one fix is a round trip for each read, which is `STRICT`. A suspension is counted: in a time namespace that shifted only `CLOCK_BOOTTIME` by 1,000,000 s, `clock.Now` moved by as much. [A pause that only the wall clock counts](pause-counted-by-the-wall-clock.md) is fixed.
 
 **A log of two replicas with one lost disk** did not recover. That was [fixed later](log-of-two-replicas.md).
 

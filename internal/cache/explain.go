@@ -32,7 +32,7 @@ func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 		view.AllowsStale = n.canServeStale(&local, now)
 	}
 	recorder := new(replyRecorder)
-	w := fill.Waiter{ReceivedAt: now, Deadline: now, Conn: recorder}
+	w := fill.Waiter{ReceivedAt: now, Deadline: now, MinValidAt: n.env.GetStepDetector().GetSteppedAt(), Conn: recorder}
 	lookup, _ := n.classifyLookup(&w, key)
 	if view.Lookup = status.Lookups[lookup]; n.answerFromMemory(&w, key, 0) {
 		reason := fmt.Sprintf("version %d is in memory, and was current %v ago", recorder.version, recorder.age.Round(time.Millisecond))

@@ -24,6 +24,8 @@ type localReader struct {
 	hits     prometheus.Counter
 	lookups  [localBatchSize]store.Lookup
 	isProved [localBatchSize]bool
+	// steppedAt is the last step of the wall clock before this call.
+	steppedAt clock.Instant
 	// evidence is that of each lookup during ReadLocalWithEvidence.
 	evidence [localBatchSize]frontend.Evidence
 	buffer   []byte
@@ -65,7 +67,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
 		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetKeyProof(keys[index])), 0)}
-		r.isProved[index] = r.evidence[index].Age < freshness.Bound
+		r.isProved[index] = r.isProved[index] && r.evidence[index].Age < freshness.Bound
 	}
 	count := r.answerLookups(receivedAt, lookups, results)
 	for index := range count {
@@ -103,6 +105,7 @@ func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination [
 // checkProofs returns the lookups of a prefix of keys. I4: it precedes readEntries.
 func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []store.Lookup {
 	n := r.node
+	r.steppedAt = n.env.GetStepDetector().DetectStep()
 	lookups := r.lookups[:min(len(keys), r.batchSize)]
 	for index := range lookups {
 		lookup, key := &lookups[index], keys[index]
@@ -111,9 +114,13 @@ func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []sto
 	// A short loop overlaps its cache misses. GetProof is inlined, and suffices unless a family lags.
 	for index := range lookups {
 		p := &n.partitions[lookups[index].Partition]
-		r.isProved[index] = freshness.IsFresh(p.GetProof(), receivedAt) || freshness.IsFresh(p.GetKeyProof(keys[index]), receivedAt)
+		r.isProved[index] = r.isFresh(p.GetProof(), receivedAt) || r.isFresh(p.GetKeyProof(keys[index]), receivedAt)
 	}
 	return lookups
+}
+
+func (r *localReader) isFresh(validAt, receivedAt clock.Instant) bool {
+	return validAt >= r.steppedAt && freshness.IsFresh(validAt, receivedAt)
 }
 
 // readEntries returns the prefix of lookups that it has read from the store.
@@ -145,7 +152,7 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			held := n.hotCopies.Get(lookup.Hash, lookup.Key)
 			// If a proof has arrived, a later lookup of this key may have read the
 			// store before this copy was made, and would be the lower version (I5).
-			if held != nil && receivedAt < held.RefreshAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
+			if held != nil && receivedAt < held.RefreshAt && held.ValidAt >= r.steppedAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}

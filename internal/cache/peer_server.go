@@ -61,7 +61,7 @@ func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {
 	now := n.env.Now()
 	w := fill.Waiter{
 		ReceivedAt: now, Deadline: now.Add(min(message.Timeout, n.options.RequestTimeout) - fill.ReplyMargin),
-		Required: message.Required.Index, IsLowPriority: message.IsLowPriority,
+		Required: message.Required.Index, IsLowPriority: message.IsLowPriority, MinValidAt: n.env.GetStepDetector().GetSteppedAt(),
 		Conn: conn, FetchID: message.ID, ReadCount: max(message.WaiterCount, 1),
 	}
 	switch {

@@ -20,7 +20,7 @@ type strictRead struct {
 func (n *Node) startClientRead(request *frontend.Request) {
 	w := fill.Waiter{
 		ReceivedAt: request.ReceivedAt, Deadline: n.getDeadline(request), Request: request, ReadCount: 1, Required: request.Floor.Index,
-		IsLowPriority: request.IsLowPriority || request.Session.IsLowPriority(),
+		IsLowPriority: request.IsLowPriority || request.Session.IsLowPriority(), MinValidAt: n.env.GetStepDetector().GetSteppedAt(),
 	}
 	if !request.IsStrict && n.answerFromMemory(&w, request.Key, request.MinVersion) {
 		return

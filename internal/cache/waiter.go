@@ -48,7 +48,7 @@ func (n *Node) answerWaiter(w *fill.Waiter, a *fill.Answer) {
 // version that the node does not know to be replaced; it is returned marked-stale
 // if the family and the read allow that.
 func (n *Node) refuseWaiter(w *fill.Waiter, refusal frontend.Result, lastKnown *fill.Answer) {
-	if lastKnown != nil && !n.canServeStale(&lastKnown.Observation, w.ReceivedAt) {
+	if lastKnown != nil && (lastKnown.ValidAt < w.MinValidAt || !n.canServeStale(&lastKnown.Observation, w.ReceivedAt)) {
 		lastKnown = nil
 	}
 	switch request := w.Request; {

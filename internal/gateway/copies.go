@@ -21,12 +21,12 @@ const (
 
 // hotCopy is a version that answers reads by its own age (I2). Only refreshAt changes.
 type hotCopy struct {
-	hash       keyspace.Hash
-	refreshAt  atomic.Int64
-	expiresAt  clock.Instant
-	key, value []byte
-	version    keyspace.Version
-	exists     bool
+	hash               keyspace.Hash
+	refreshAt          atomic.Int64
+	validAt, expiresAt clock.Instant
+	key, value         []byte
+	version            keyspace.Version
+	exists             bool
 }
 
 func (c *hotCopy) countBytes() int { return copyOverheadBytes + len(c.key) + len(c.value) }
@@ -77,6 +77,7 @@ func (t *copyTable) putCopy(now, validAt clock.Instant, candidate *hotCopy) {
 	if t.usedBytes+candidate.countBytes() > t.limitBytes {
 		return
 	}
+	candidate.validAt = validAt
 	candidate.expiresAt = min(now.Add(copyLifetime), validAt.Add(clock.FreshnessBound))
 	candidate.refreshAt.Store(int64(min(now.Add(copyRefreshAge), candidate.expiresAt)))
 	t.usedBytes += candidate.countBytes()

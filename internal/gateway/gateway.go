@@ -81,7 +81,10 @@ func New(env rpc.Env, options Options) *Gateway {
 	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options)}
 	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
 	g.history.copies.limitBytes = options.Memory.CopyBytes
-	g.reader = &reader{router: options.Router, history: g.history, outcomes: g.outcomes, waiterLimit: int(options.Memory.getBacklogBytes() / pendingBytes)}
+	g.reader = &reader{
+		router: options.Router, history: g.history, outcomes: g.outcomes, steps: env.GetStepDetector(),
+		waiterLimit: int(options.Memory.getBacklogBytes() / pendingBytes),
+	}
 	for index, addresses := range options.Shards {
 		w := newWriter(env, &g.options, g.history, g.outcomes, addresses.Origin)
 		g.shards = append(g.shards, shard{writer: w, log: newLogClient(env, &g.options, g.history, index)})
@@ -111,6 +114,7 @@ func (g *Gateway) handleTick() {
 // Submit implements frontend.Node.
 func (g *Gateway) Submit(requests ...*frontend.Request) {
 	var writes []*frontend.Request
+	g.reader.steps.DetectStep()
 	g.options.RunRouterTurn(func(now clock.Instant) {
 		var session *frontend.Session
 		var ids [prefetchCount]keyID
@@ -149,11 +153,11 @@ func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []f
 	for _, key := range keys {
 		prefetch.Object(&g.history.copies.slots[keyspace.HashKey(key)%copySlotCount])
 	}
-	hitCount := 0
+	hitCount, steppedAt := 0, g.reader.steps.DetectStep()
 	for index, key := range keys {
 		hash, result := keyspace.HashKey(key), &results[index]
 		*result = frontend.Result{KeyHash: uint32(hash)}
-		if held := g.history.copies.findCopy(hash, key); held != nil && int64(receivedAt) < held.refreshAt.Load() {
+		if held := g.history.copies.findCopy(hash, key); held != nil && int64(receivedAt) < held.refreshAt.Load() && held.validAt >= steppedAt {
 			result.Status, result.Exists, result.Version, result.Value = frontend.StatusOK, held.exists, held.version, held.value
 			hitCount++
 		}

@@ -24,6 +24,7 @@ type reader struct {
 	router   Router
 	history  *history
 	outcomes *outcomes
+	steps    *clock.StepDetector
 	// joinable is direct-mapped. A fill that is displaced continues, without further waiters.
 	joinable [fillSlotCount]*fill
 	free     []*fill
@@ -89,7 +90,7 @@ func isMergeable(request *frontend.Request) bool { return !request.IsStrict && r
 // answerFromCopy reports whether a copy has answered request. It starts the copy's refresh if that is due.
 func (r *reader) answerFromCopy(id keyID, request *frontend.Request) bool {
 	held := r.history.copies.findCopy(id.hash, request.Key)
-	if held == nil || request.ReceivedAt >= held.expiresAt || held.version < request.MinVersion {
+	if held == nil || request.ReceivedAt >= held.expiresAt || held.version < request.MinVersion || held.validAt < r.steps.GetSteppedAt() {
 		return false
 	}
 	if int64(request.ReceivedAt) >= held.refreshAt.Load() {
@@ -140,7 +141,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	}
 	r.countWaiters(f.id, -len(f.waiters))
 	for _, request := range f.waiters {
-		if !canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
+		if !r.canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
 			r.startRead(now, f.id, request)
 			continue
 		}
@@ -195,13 +196,13 @@ func (f *fill) canLendValue(size int) bool {
 
 // canAnswer judges a fill's result by one waiter's own start (I4). The node has
 // judged it for those that started before the fill was sent.
-func canAnswer(request *frontend.Request, result *frontend.Result, validAt, sentAt clock.Instant) bool {
+func (r *reader) canAnswer(request *frontend.Request, result *frontend.Result, validAt, sentAt clock.Instant) bool {
 	switch {
 	case result.Status != frontend.StatusOK:
 		return true
 	case result.IsStale:
 		return request.AllowsStale && request.ReceivedAt <= sentAt
 	default:
-		return request.ReceivedAt <= sentAt || request.ReceivedAt.Sub(validAt) < clock.FreshnessBound
+		return request.ReceivedAt <= sentAt || request.ReceivedAt.Sub(validAt) < clock.FreshnessBound && validAt >= r.steps.GetSteppedAt()
 	}
 }

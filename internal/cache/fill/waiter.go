@@ -12,6 +12,8 @@ import (
 // from another node.
 type Waiter struct {
 	ReceivedAt, Deadline clock.Instant
+	// MinValidAt is the last step of the wall clock before the read. Earlier evidence has an unknown age.
+	MinValidAt clock.Instant
 	// Required is the least as_of that may answer the read.
 	Required      keyspace.Index
 	IsLowPriority bool
@@ -26,5 +28,5 @@ type Waiter struct {
 // CanAccept reports whether o is a fresh answer for this read. Each waiter is
 // judged by its own start time (I4).
 func (w *Waiter) CanAccept(o *Observation) bool {
-	return o.AsOf >= w.Required && o.GetAge(w.ReceivedAt) < freshness.Bound
+	return o.AsOf >= w.Required && o.ValidAt >= w.MinValidAt && o.GetAge(w.ReceivedAt) < freshness.Bound
 }

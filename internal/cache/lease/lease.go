@@ -143,7 +143,12 @@ func (l *Lease) Renew(logID keyspace.LogID, sentAt clock.Instant) {
 }
 
 // IsHeld reports whether the lease covers every family now.
-func (l *Lease) IsHeld() bool { return l.env.Now().Sub(l.listedAt) < placement.NameLease }
+func (l *Lease) IsHeld() bool { return l.isWithin(l.listedAt, placement.NameLease) }
+
+// isWithin reports whether less than duration is known to have passed since start.
+func (l *Lease) isWithin(start clock.Instant, duration time.Duration) bool {
+	return start >= l.env.GetStepDetector().GetSteppedAt() && l.env.Now().Sub(start) < duration
+}
 
 // CanAnswerKey reports whether the lease allows a reply that carries a version of key.
 func (l *Lease) CanAnswerKey(key []byte) bool {
@@ -152,7 +157,7 @@ func (l *Lease) CanAnswerKey(key []byte) bool {
 
 // isLongLeaseHeld applies the log's bound too, for which alone the controller waits.
 func (l *Lease) isLongLeaseHeld(maxStale time.Duration) bool {
-	return l.env.Now().Sub(l.aliveAt) < min(maxStale, cmp.Or(l.longestLease, maxStale))
+	return l.isWithin(l.aliveAt, min(maxStale, cmp.Or(l.longestLease, maxStale)))
 }
 
 // CanAnswerAnyFamilyStale reports whether the lease of a family with marked-stale replies continues.

@@ -15,11 +15,13 @@ import (
 )
 
 // Env runs a state machine in turns. Turns never overlap, and they must not
-// block. Only Do and DoRequest may be called from outside a turn.
+// block. Only Do, DoRequest and GetStepDetector may be called from outside a turn.
 type Env interface {
 	// Now returns a clock reading taken at the start of this turn, after the
 	// turn's messages were received.
 	Now() clock.Instant
+	// GetStepDetector returns the process's detector, whose DetectStep runs at the start of each turn.
+	GetStepDetector() *clock.StepDetector
 	// After runs callback in a later turn, after at least delay.
 	After(delay time.Duration, callback func())
 	// Defer runs callback at the end of this turn. A turn delivers the

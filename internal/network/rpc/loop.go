@@ -34,6 +34,7 @@ type Loop struct {
 
 	dial       DialFunc
 	logger     *slog.Logger
+	steps      *clock.StepDetector
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -55,6 +56,7 @@ func NewLoop(dial DialFunc, logger *slog.Logger) *Loop {
 	return &Loop{
 		MaxBufferedBytes: DefaultMaxBufferedBytes,
 		dial:             dial, logger: logger, ctx: ctx, cancel: cancel,
+		steps:  clock.NewStepDetector(clock.Now, clock.ReadWallOffset),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 }
@@ -65,6 +67,7 @@ func (l *Loop) Do(callback func()) {
 	defer exitOnPanic()
 	l.mutex.Lock()
 	if !l.isClosed {
+		l.steps.DetectStep()
 		l.now = clock.Now()
 		callback()
 		l.finishTurn()
@@ -100,6 +103,9 @@ func (l *Loop) finishTurn() {
 
 // Now implements Env.
 func (l *Loop) Now() clock.Instant { return l.now }
+
+// GetStepDetector implements Env.
+func (l *Loop) GetStepDetector() *clock.StepDetector { return l.steps }
 
 // Random implements Env.
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -30,6 +30,8 @@ type Process struct {
 	world        *World
 	address      rpc.Address
 	clockBase    clock.Instant
+	wallOffset   time.Duration
+	steps        *clock.StepDetector
 	handler      rpc.Handler
 	acceptStream func(Stream) StreamHandler
 	conns        []*conn
@@ -49,6 +51,7 @@ func (w *World) Start(address rpc.Address) *Process {
 	}
 	p := &Process{world: w, address: address, clockBase: clock.Instant(w.random.Int64N(int64(1000 * time.Hour)))}
 	p.GetWorkDuration = func() time.Duration { return time.Duration(w.random.Int64N(int64(time.Millisecond))) }
+	p.steps = clock.NewStepDetector(p.Now, func() time.Duration { return p.wallOffset })
 	w.processes[address] = p
 	return p
 }
@@ -85,6 +88,12 @@ func (p *Process) ResetConnectionsTo(remote rpc.Address) {
 
 // StepClock advances the clock by step, and no timer with it.
 func (p *Process) StepClock(step time.Duration) { p.clockBase = p.clockBase.Add(step) }
+
+// StepWallClock moves only the wall clock by step.
+func (p *Process) StepWallClock(step time.Duration) { p.wallOffset += step }
+
+// GetStepDetector implements rpc.Env.
+func (p *Process) GetStepDetector() *clock.StepDetector { return p.steps }
 
 // DelayTimers postpones the pending timers. Together with a pause of the same
 // duration it is a suspended machine: Go's timers omit the time spent suspended.
@@ -159,6 +168,7 @@ func (p *Process) Do(callback func()) {
 	case p.isPaused:
 		p.suspended = append(p.suspended, callback)
 	default:
+		p.steps.DetectStep()
 		callback()
 		p.deferred.Run()
 	}
