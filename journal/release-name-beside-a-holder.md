@@ -6,4 +6,12 @@
 - **Fix:** it succeeds only if the name has already left an address, or its holder does not answer. It still changes nothing.
 - **Rejected:** always failing. That would stop runbooks of the earlier release which did no harm.
 - **Test:** `TestRemoveDeadNodesAndRegion`.
-- **Cost:** the command needs a log replica again. The status API's placement has the new field `moved_names`.
+- **Cost:** the command needs a log replica again.
+
+## After the name had moved
+
+- **Symptom:** the first fix trusted the map. Once the name had left an address, the command succeeded although the process there still ran.
+- **Fix:** the command connects to each former holder's RPC address, and has every cache node of the shard do so. Any accepted connection fails it, so a paused process counts. The current holder of a name that has not moved is probed alike. An address that another live node has taken is skipped.
+- **Tests:** `TestReleaseNameRefusesAReachableFormerHolder`, on real processes, and `TestReleaseNameAsksEveryNode`.
+- **Cost:** the endpoint `/v1/holder-probes`, and `holders` in the status's placement. The command waits, and then fails, while a live node gives no result.
+- **Limits:** the map forgets an address once its lease has ended. A holder that nobody reaches cannot be told from a dead one, which is why the command still changes nothing.

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,11 +129,28 @@ func handleCacheOperations(process *daemon.Process, node *cache.Node, stop func(
 	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
 		reply(node.ExplainKey(request), nil)
 	})
+	handleHolderProbes(process, node)
 	for method, onLeft := range map[string]func(){http.MethodPost: stop, http.MethodDelete: nil} {
 		daemon.HandleOperation(process, auth.AccessAdmin, method+" "+status.DrainPath, func(request *struct{}, reply func(any, error)) {
 			reply(request, node.SetLeaving(onLeft))
 		})
 	}
+}
+
+// handleHolderProbes dials only the addresses of the node's own map.
+func handleHolderProbes(process *daemon.Process, node *cache.Node) {
+	daemon.HandleOperation(process, auth.AccessAdmin, "POST "+status.HolderProbePath, func(holder *status.NameHolder, reply func(any, error)) {
+		current := node.GetPlacement()
+		if current == nil || !slices.Contains(current.ListHolders(), wire.NameHolder{Name: holder.Name, RPCAddr: holder.RPCAddr}) {
+			reply(nil, fmt.Errorf("name is %q and rpc_addr is %q, expected a holder in this node's placement map", holder.Name, holder.RPCAddr))
+			return
+		}
+		dial := func(ctx context.Context) (net.Conn, error) {
+			return process.DialStream(ctx, node.GetMember().Region, holder.RPCAddr)
+		}
+		var probe status.HolderProbe
+		process.Loop.Go(func() { probe = status.ProbeHolder(process.Loop.GetContext(), dial) }, func() { reply(probe, nil) })
+	})
 }
 
 func makeCacheOptions(process *daemon.Process, member wire.Member, plan cache.MemoryPlan) cache.Options {

@@ -43,7 +43,7 @@ type commandLine struct {
 	Drain        drainCommand        `cmd:"" group:"Operate" help:"Move a cache node's partitions to its region's other nodes, after which it exits."`
 	RemoveNode   removeNodeCommand   `cmd:"" group:"Operate" help:"Remove a dead cache node, and move its partitions at once."`
 	RemoveRegion removeRegionCommand `cmd:"" group:"Operate" help:"Remove a region whose cache nodes are all dead."`
-	ReleaseName  releaseNameCommand  `cmd:"" hidden:"" help:"Fail if a running node still has the name. A node that has moved does not wait for this command."`
+	ReleaseName  releaseNameCommand  `cmd:"" hidden:"" help:"Fail if this command or a cache node still reaches the name's former holder. A node that has moved does not wait for this command."`
 	Reload       reloadCommand       `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
 	Budget       budgetCommand       `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
 	ReplaceLog   replaceLogCommand   `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`

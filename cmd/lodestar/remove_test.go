@@ -1,8 +1,13 @@
 package main
 
 import (
+	"net/http"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
+
+	"example.com/lodestar/internal/admin/status"
 )
 
 func TestRemoveDeadNodesAndRegion(t *testing.T) {
@@ -29,4 +34,37 @@ func TestRemoveDeadNodesAndRegion(t *testing.T) {
 		fleet := f.waitUntilReady()
 		return len(fleet.Regions) == 1 && len(fleet.LostNodes) == 0
 	})
+}
+
+func TestReleaseNameRefusesAReachableFormerHolder(t *testing.T) {
+	acquireFleetSlot(t)
+	const name = "cache-r0-0"
+	f := &operatedFleet{T: t, directory: t.TempDir()}
+	_, f.processes = startUp(t, f.directory, "--regions", "1", "--nodes-per-region", "3", "--items", "100", "--partitions", "8", "--failure-grace", "1s")
+	f.waitUntilReady()
+	f.signalProcess(name, syscall.SIGSTOP)
+	f.waitForOutput(name+" is removed", "remove-node", name, "--reply-timeout", "2s")
+	f.expectResult(false, "still reaches "+name, "release-name", name)
+
+	flags := fleetFlags{ReplyTimeout: 20 * time.Second}
+	flags.Dir = f.directory
+	operator, err := flags.connect()
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := status.Member{HTTPAddr: f.processes["cache-r0-1"].HTTPAddr}
+	holders := operator.Client.FetchProcess(t.Context(), node, true).Placement.Holders
+	holder := holders[slices.IndexFunc(holders, func(holder status.NameHolder) bool { return holder.Name == name })]
+	for holderName, isListed := range map[string]bool{name: true, "unlisted": false} {
+		var probe status.HolderProbe
+		holder.Name = holderName
+		err := operator.Client.Call(t.Context(), http.MethodPost, node.HTTPAddr, status.HolderProbePath, holder, &probe)
+		if probe.IsReachable != isListed || (err == nil) != isListed {
+			t.Errorf("a node's probe of %+v = %+v with error %v, expected a connection only to a holder in its map", holder, probe, err)
+		}
+	}
+
+	f.signalProcess(name, syscall.SIGKILL)
+	f.waitForExit(name)
+	f.expectResult(true, name+" needs no release", "release-name", name)
 }

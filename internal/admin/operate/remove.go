@@ -55,19 +55,6 @@ func (o *Operator) RemoveRegion(ctx context.Context, region string) (nodeCount i
 	return len(nodes), o.removeNodes(ctx, nodes)
 }
 
-// CheckNameReleased returns an error unless name has left an address, or its holder is dead.
-func (o *Operator) CheckNameReleased(ctx context.Context, name string) error {
-	placements, _ := o.fetchPlacements(ctx) // locateNode reports a missing map.
-	if slices.ContainsFunc(placements, func(placement *status.Placement) bool { return slices.Contains(placement.MovedNames, name) }) {
-		return nil
-	}
-	_, node, err := o.locateNode(ctx, name)
-	if err != nil {
-		return err
-	}
-	return o.checkNodesDead(ctx, []status.Member{node})
-}
-
 func (o *Operator) checkNodesDead(ctx context.Context, nodes []status.Member) error {
 	isRunning := func(process *status.Process) bool {
 		return process.State != status.StateUnreachable && slices.Contains(nodes, process.Member)

@@ -59,6 +59,7 @@ func NewPlacement(current *placement.Map) *Placement {
 	}
 	for _, node := range current.Nodes {
 		member := Member{Name: node.Name, Role: pki.RoleCache, Region: node.Region, HTTPAddr: node.HTTPAddr, Shard: current.Shard.GetIndex()}
+		listed.Holders = append(listed.Holders, NameHolder{Name: node.Name, RPCAddr: node.RPCAddr, IsAlive: node.IsAlive})
 		if node.IsAlive || listed.OwnedPartitions[node.Name] > 0 {
 			listed.Nodes = append(listed.Nodes, member)
 		} else {
@@ -67,7 +68,7 @@ func NewPlacement(current *placement.Map) *Placement {
 	}
 	for _, holder := range current.FormerHolders {
 		if holder.Name != "" {
-			listed.MovedNames = append(listed.MovedNames, holder.Name)
+			listed.Holders = append(listed.Holders, NameHolder{Name: holder.Name, RPCAddr: holder.RPCAddr, IsFormer: true})
 		}
 	}
 	return listed

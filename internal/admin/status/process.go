@@ -94,8 +94,8 @@ type Placement struct {
 	OwnedPartitions map[string]int `json:"owned_partitions"`
 	// Lost lists the nodes that left the map by failing, until they return or an operator removes them.
 	Lost []Member `json:"lost,omitempty"`
-	// MovedNames lists the names that a former address may still hold.
-	MovedNames []string `json:"moved_names,omitempty"`
+	// Holders lists the current and former RPC addresses of each name.
+	Holders []NameHolder `json:"holders,omitempty"`
 	// Gateways lists those that a log replica has heard from within the failure grace.
 	Gateways []Member `json:"gateways,omitempty"`
 }
