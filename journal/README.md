@@ -113,6 +113,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [gateway-early-write-timeout.md](gateway-early-write-timeout.md) | A gateway ended writes early |
 | [gateway-threads-exceed-memory.md](gateway-threads-exceed-memory.md) | A small gateway exceeded its memory on a machine with many cores |
 | [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
+| [receive-buffers-of-many-peers.md](receive-buffers-of-many-peers.md) | The buffers of many peers took a node past `cache.memory` |
 | [heap-above-its-share.md](heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |

@@ -8,5 +8,5 @@
 - **Failed attempts:** a cap on the heap limit frees nothing, and makes the collector run continuously; see [stalls.md](stalls.md).
 - **Cost:** the store stays smaller until a restart, and existence filters that grow draw on the same quarter.
 - **Second fix, in part:** the pool of idle socket buffers kept 8 MiB, half of a small node's working memory. The memory plan now sizes it, at 2 MiB there. Under 2,000 connections with values of up to 1 MB, the highest of twelve nodes of 60 MiB fell from 56.6 and 59.3 MiB to 50.5 and 49.9, in two runs each. `TestPoolRetainsNoMoreThanALowerLimit` covers it. Nodes below 512 MiB allocate large buffers more often.
-- **Still open:** receive buffers take up to two frames for each connection. With 600 connections on one node of 60 MiB, in a region of 12 with values of 1 MB, it peaked at 72 MiB before the second fix, and at 70 and 76 after it. Those buffers held 12 to 20 MB. `TestLimitHasUpperBound` is an expected failure.
-- **Rejected, not built:** making readers wait for one shared budget. A peer that pauses within a frame would hold its part, and could stop the log's input. A fetch must instead say how many bytes its reply may have, which changes the protocol.
+- **What remained:** receive buffers took up to two frames for each connection. With 600 connections on one node of 60 MiB, in a region of 12 with values of 1 MB, it peaked at 72 MiB before the second fix, and at 70 and 76 after it. Those buffers held 12 to 20 MB. [They now share a budget](receive-buffers-of-many-peers.md).
+- **Rejected then:** making readers wait for one shared budget. A peer that pauses within a frame would hold its part, and could stop the log's input. A fetch must instead say how many bytes its reply may have, which changes the protocol.

@@ -66,7 +66,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 			}
 		})
 	}
-	defer heaplimit.Enforce(heapBytes.Load, growHeap, func(excessBytes int64) {
+	defer heaplimit.Enforce(heapBytes.Load, heaplimit.MaxExcessBytes, growHeap, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of cache.memory; raise cache.memory, or set cache.initial_nodes to the size of a region",
 			"share_bytes", heapBytes.Load(), "excess_bytes", excessBytes)
 	})()

@@ -47,7 +47,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer heaplimit.Enforce(func() int64 { return plan.HeapBytes }, nil, func(excessBytes int64) {
+	defer heaplimit.Enforce(func() int64 { return plan.HeapBytes }, heaplimit.MaxExcessBytes, nil, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of gateway.memory", "share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
 	})()
 	driver := router.NewDriver(

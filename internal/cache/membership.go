@@ -273,6 +273,7 @@ func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
 				n.recipient.HandleChunk(message)
 			}
 		},
+		ReceiveBudget: n.receiveBudget,
 		OnDisconnect: func() {
 			n.fills.AbandonFetches(p)
 			n.recipient.AbandonRequests(p.Link)

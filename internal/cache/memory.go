@@ -28,7 +28,7 @@ type MemoryPlan struct {
 	// FilterBytes bounds the existence filters.
 	FilterBytes int64
 	// PeerBytes bounds each of: pending writes, one peer's unsent replies, idle socket buffers, transfer
-	// chunks in flight, versions ahead of the log, and a snapshot's unwritten changes. All peers' replies get twice as much.
+	// chunks in flight, versions ahead of the log, and a snapshot's unwritten changes. All peers' replies get twice as much in each direction.
 	PeerBytes int
 	// MaxThreadCount bounds GOMAXPROCS.
 	MaxThreadCount int

@@ -91,6 +91,8 @@ type Node struct {
 	pacing    *transfer.Pacing
 	snapshots *persist.Writer
 	scan      *scanclient.Client
+	// receiveBudget is that of the links to nodes and admission. The log's input never waits for it.
+	receiveBudget *rpc.ReceiveBudget
 	// hasSnapshotGap is set once a snapshot outside the log has been counted as a gap.
 	hasSnapshotGap bool
 }
@@ -106,6 +108,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	}
 	n := &Node{env: env, options: options, store: entries, membership: membership{peerLinks: rpc.NewLinkGroup(env)}}
 	n.partitions = coverage.NewPartitions(options.PartitionCount, &n.log)
+	n.receiveBudget = rpc.NewReceiveBudget(2 * options.Memory.PeerBytes)
 	n.ahead.MaxCount = options.Memory.PeerBytes / aheadVersionBytes
 	n.metrics = newMetrics(options.Registerer, entries)
 	transferHost{n}.connect()

@@ -99,6 +99,9 @@ func (c *unreadConn) Send(message wire.Message) {
 func (c *unreadConn) Close()                { c.bufferedBytes = 0 }
 func (c *unreadConn) GetBufferedBytes() int { return c.bufferedBytes }
 
+// GetVersion selects uncompressed chunks.
+func (*unreadConn) GetVersion() wire.Version { return wire.Version1 }
+
 func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 	const peerCount, valueBytes = 39, 512 << 10
 	f := startFleet(t, 1)
@@ -119,6 +122,32 @@ func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 	}
 	f.run(unreadReplyTimeout)
 	f.nodes["r0-1"].get(catalogKey).expectStatus(frontend.StatusOK)
+}
+
+func TestUnsentChunksOfAllRecipientsShareOneLimit(t *testing.T) {
+	const recipientCount, valueBytes = 39, 512 << 10
+	f := startFleet(t, 1)
+	f.backend.commit(priceKey, make([]byte, valueBytes))
+	f.run(time.Second)
+	donor, conns := f.nodes["r0-0"], make([]unreadConn, recipientCount)
+	request := wire.TransferRequest{Partition: pricePartition, Required: f.backend.getHead(), Tier: wire.TierAll, MaxBytes: valueBytes}
+	totalBytes := 0
+	for index := range conns {
+		donor.process.Do(func() { donor.HandleMessage(&conns[index], &request) })
+		f.run(40 * time.Millisecond)
+		totalBytes += conns[index].bufferedBytes
+	}
+	if limit := donor.options.Memory.PeerBytes + 2*valueBytes; totalBytes < valueBytes || totalBytes > limit {
+		t.Errorf("unsent bytes = %d, expected %d to %d", totalBytes, valueBytes, limit)
+	}
+	f.run(unreadReplyTimeout)
+	next := new(unreadConn)
+	for range 2 {
+		donor.process.Do(func() { donor.HandleMessage(next, &request) })
+	}
+	if next.bufferedBytes < valueBytes {
+		t.Errorf("a later recipient got %d bytes, expected a chunk of %d", next.bufferedBytes, valueBytes)
+	}
 }
 
 func TestSilenceOfAnOverloadedPeerCausesNoOriginRead(t *testing.T) {

@@ -21,7 +21,8 @@ type peerServer struct {
 	// readers holds *peerReader.
 	readers       sync.Pool
 	parkedLookups flow.DeadlineQueue[parkedLookup]
-	backlog       replyBacklog
+	// Chunks have their own limit, so that they cannot displace the replies to fetches.
+	backlog, chunkBacklog replyBacklog
 	// reply is the encoding source. As a field, it is not allocated per message.
 	reply wire.FetchReply
 }
@@ -55,6 +56,7 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 // HandleClose implements rpc.Handler. The requests of conn end by themselves.
 func (n *Node) HandleClose(conn rpc.Conn, _ error) {
 	n.server.backlog.removeConn(conn)
+	n.server.chunkBacklog.removeConn(conn)
 }
 
 func (n *Node) handleFetch(conn rpc.Conn, message *wire.Fetch) {

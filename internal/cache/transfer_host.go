@@ -35,7 +35,7 @@ func (h transferHost) connect() {
 	})
 	h.donor = transfer.NewDonor(h.env, transfer.DonorOptions{
 		Store: h.store, Filters: h.filters, Pacing: h.pacing, DescribePartition: h.describePartition,
-		MaxUnsentBytes: memory.PeerBytes / 2, SentBytes: h.metrics.transferSentBytes,
+		CanSendChunk: h.canSendChunk, MaxUnsentBytes: memory.PeerBytes / 2, SentBytes: h.metrics.transferSentBytes,
 	})
 	h.recipient = transfer.NewRecipient(h.env, h.options.PartitionCount, transfer.RecipientOptions{
 		Host: h, Store: h.store, Filters: h.filters, Pacing: h.pacing, MaxBytes: memory.PeerBytes,
@@ -61,6 +61,10 @@ func (h transferHost) releaseStoreMemory(extraBytes int64) int {
 		h.options.OnHeapGrowth(int64(releasedBytes))
 	}
 	return releasedBytes
+}
+
+func (h transferHost) canSendChunk(conn rpc.Conn) bool {
+	return h.server.chunkBacklog.reserveBytes(h.env.Now(), conn, transfer.MaxChunkBytes, h.options.Memory.PeerBytes)
 }
 
 func (h transferHost) countRequests() (clientCount, peerCount float64) {

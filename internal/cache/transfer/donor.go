@@ -38,7 +38,9 @@ type DonorOptions struct {
 	Pacing  *Pacing
 	// DescribePartition returns whether the node can donate a partition, and the evidence of its entries.
 	DescribePartition func(keyspace.Partition, wire.ScanID) (wire.TransferStatus, wire.Evidence)
-	// MaxUnsentBytes bounds the output to one recipient.
+	// CanSendChunk bounds the output to all recipients.
+	CanSendChunk func(rpc.Conn) bool
+	// MaxUnsentBytes bounds the chunks that are being compressed.
 	MaxUnsentBytes int
 	SentBytes      prometheus.Counter
 }
@@ -115,7 +117,7 @@ func (d *Donor) ServeRequests() {
 		case status != wire.TransferOK && (status != wire.TransferCold || !request.AcceptsCold):
 			chunk.Status = status
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
-		case request.conn.GetBufferedBytes() > d.MaxUnsentBytes:
+		case !d.CanSendChunk(request.conn):
 		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
 			waiting = append(waiting, request)
 			continue

@@ -1,4 +1,4 @@
-// Package heaplimit sets the Go runtime's memory limit, and keeps it above the live heap.
+// Package heaplimit sets the Go runtime's memory limit, and keeps it above the live heap up to a cap.
 //
 // The runtime collects continuously once the live heap reaches the limit. That
 // frees nothing and takes the processor from the process's work. See journal/stalls.md.
@@ -14,7 +14,11 @@ import (
 // A collection starts only after the heap has grown by 1/headroomDivisor of its live size.
 const headroomDivisor = 8
 
+// MaxExcessBytes is the part of a node's or gateway's reserve for its executable that the heap may take.
+const MaxExcessBytes = 10 << 20
+
 type limiter struct {
+	maxExcessBytes  int64
 	getPlannedBytes func() int64
 	growPlan        func(requiredBytes int64)
 	onExcess        func(excessBytes int64)
@@ -26,11 +30,11 @@ type limiter struct {
 }
 
 // Enforce sets the memory limit to the planned bytes. After each collection it raises the limit
-// as far as the live heap requires, or lowers it again. It calls onExcess when the limit
+// as far as the live heap requires, by at most maxExcessBytes, or lowers it again. It calls onExcess when the requirement
 // first exceeds the plan, and whenever the excess has doubled. Each time that it exceeds the plan, growPlan,
 // unless nil, is asked to take the memory from another user; it must not block. stop restores the previous limit.
-func Enforce(getPlannedBytes func() int64, growPlan func(requiredBytes int64), onExcess func(excessBytes int64)) (stop func()) {
-	l := &limiter{getPlannedBytes: getPlannedBytes, limitBytes: getPlannedBytes(), growPlan: growPlan, onExcess: onExcess}
+func Enforce(getPlannedBytes func() int64, maxExcessBytes int64, growPlan func(requiredBytes int64), onExcess func(excessBytes int64)) (stop func()) {
+	l := &limiter{getPlannedBytes: getPlannedBytes, maxExcessBytes: maxExcessBytes, limitBytes: getPlannedBytes(), growPlan: growPlan, onExcess: onExcess}
 	previousBytes := debug.SetMemoryLimit(l.limitBytes)
 	l.scheduleAdjustment()
 	return func() {
@@ -56,16 +60,18 @@ func (l *limiter) adjustLimit() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples)
 	liveBytes, goalBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-	if limitBytes := max(l.limitBytes+liveBytes+liveBytes/headroomDivisor-goalBytes, l.getPlannedBytes()); limitBytes != l.limitBytes {
+	plannedBytes := l.getPlannedBytes()
+	requiredBytes := max(l.limitBytes+liveBytes+liveBytes/headroomDivisor-goalBytes, plannedBytes)
+	if limitBytes := min(requiredBytes, plannedBytes+l.maxExcessBytes); limitBytes != l.limitBytes {
 		l.limitBytes = limitBytes
 		debug.SetMemoryLimit(limitBytes)
 	}
-	if excessBytes := l.limitBytes - l.getPlannedBytes(); excessBytes > 2*l.reportedExcessBytes {
+	if excessBytes := requiredBytes - plannedBytes; excessBytes > 2*l.reportedExcessBytes {
 		l.reportedExcessBytes = excessBytes
 		l.onExcess(excessBytes)
 	}
-	if l.growPlan != nil && l.limitBytes > l.getPlannedBytes() {
-		l.growPlan(l.limitBytes)
+	if l.growPlan != nil && requiredBytes > plannedBytes {
+		l.growPlan(requiredBytes)
 	}
 	l.scheduleAdjustment()
 }

@@ -28,7 +28,7 @@ func collectUntil(t *testing.T, expectation string, isMet func() bool) {
 func TestLimitFollowsALiveHeapThatExceedsIt(t *testing.T) {
 	const plannedBytes, liveBytes = 32 << 20, 64 << 20
 	var reportCount atomic.Int64
-	defer Enforce(func() int64 { return plannedBytes }, nil, func(int64) { reportCount.Add(1) })()
+	defer Enforce(func() int64 { return plannedBytes }, 2*liveBytes, nil, func(int64) { reportCount.Add(1) })()
 	if limitBytes := debug.SetMemoryLimit(-1); limitBytes != plannedBytes {
 		t.Fatalf("limit = %d, expected %d", limitBytes, plannedBytes)
 	}
@@ -48,7 +48,7 @@ func TestLimitFollowsALiveHeapThatExceedsIt(t *testing.T) {
 func TestPlanIsAskedToCoverTheLiveHeap(t *testing.T) {
 	var plannedBytes atomic.Int64
 	plannedBytes.Store(16 << 20)
-	defer Enforce(plannedBytes.Load, plannedBytes.Store, func(int64) {})()
+	defer Enforce(plannedBytes.Load, MaxExcessBytes, plannedBytes.Store, func(int64) {})()
 	live := make([]byte, 48<<20)
 	collectUntil(t, "a plan that covers the live heap and the limit", func() bool {
 		return plannedBytes.Load() > int64(len(live)) && debug.SetMemoryLimit(-1) <= plannedBytes.Load()

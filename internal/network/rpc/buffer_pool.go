@@ -29,15 +29,17 @@ func LimitIdleBuffers(limitBytes int) {
 	largeBuffers.limitBytes = min(limitBytes, maxPooledBytes)
 }
 
-// takeBuffer returns nil if the pool is empty.
-func (p *bufferPool) takeBuffer() (buffer []byte) {
+// takeBuffer returns the latest buffer with a capacity from minBytes to maxBytes, or nil.
+func (p *bufferPool) takeBuffer(minBytes, maxBytes int) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if count := len(p.buffers); count > 0 {
-		buffer = p.buffers[count-1]
-		p.buffers, p.byteCount = slices.Delete(p.buffers, count-1, count), p.byteCount-cap(buffer)
+	for index, buffer := range slices.Backward(p.buffers) {
+		if minBytes <= cap(buffer) && cap(buffer) <= maxBytes {
+			p.buffers, p.byteCount = slices.Delete(p.buffers, index, index+1), p.byteCount-cap(buffer)
+			return buffer
+		}
 	}
-	return buffer
+	return nil
 }
 
 func (p *bufferPool) addBuffer(buffer []byte) {
@@ -50,12 +52,12 @@ func (p *bufferPool) addBuffer(buffer []byte) {
 	}
 }
 
-// acquireLargeBuffer returns an empty buffer with a capacity of at least minBytes.
-func acquireLargeBuffer(minBytes int) []byte {
-	if pooled := largeBuffers.takeBuffer(); cap(pooled) >= minBytes {
+// acquireLargeBuffer returns an empty buffer with a capacity from minBytes to maxBytes.
+func acquireLargeBuffer(minBytes, maxBytes int) []byte {
+	if pooled := largeBuffers.takeBuffer(minBytes, maxBytes); pooled != nil {
 		return pooled[:0]
 	}
-	return make([]byte, 0, minBytes+minBytes/4)
+	return make([]byte, 0, min(minBytes+minBytes/8, maxBytes))
 }
 
 // releaseIfLarge pools a buffer past maxOwnedBufferBytes and returns nil. It returns any other buffer.

@@ -9,7 +9,7 @@ func TestPoolRetainsBoundedBytes(t *testing.T) {
 	}
 	retainedBytes := 0
 	for range bufferCount {
-		if cap(acquireLargeBuffer(maxOwnedBufferBytes)) == bufferBytes {
+		if cap(acquireLargeBuffer(maxOwnedBufferBytes, maxPooledBytes)) == bufferBytes {
 			retainedBytes += bufferBytes
 		}
 	}
@@ -26,7 +26,7 @@ func TestPoolRetainsNoMoreThanALowerLimit(t *testing.T) {
 		releaseIfLarge(make([]byte, bufferBytes))
 	}
 	retainedBytes := 0
-	for buffer := largeBuffers.takeBuffer(); buffer != nil; buffer = largeBuffers.takeBuffer() {
+	for buffer := largeBuffers.takeBuffer(0, maxPooledBytes); buffer != nil; buffer = largeBuffers.takeBuffer(0, maxPooledBytes) {
 		retainedBytes += cap(buffer)
 	}
 	if retainedBytes == 0 || retainedBytes > limitBytes {

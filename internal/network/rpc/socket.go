@@ -61,7 +61,7 @@ func (s *socket) appendOutput(message wire.Message) {
 	}
 	s.mutex.Lock()
 	if s.output == nil && s.wasBatchLarge {
-		s.output = acquireLargeBuffer(maxOwnedBufferBytes)
+		s.output = acquireLargeBuffer(maxOwnedBufferBytes, maxPooledBytes)
 	}
 	previousSize := len(s.output)
 	s.output = wire.AppendFrameOfVersion(s.output, message, s.GetVersion())

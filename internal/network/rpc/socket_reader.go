@@ -22,18 +22,22 @@ type inputBatch struct {
 // socketReader passes the input of a socket to its handler.
 type socketReader struct {
 	*socket
-	batch *inputBatch
-	// buffer is owned, or a shared one while a larger frame arrives.
-	buffer, owned []byte
+	batch  *inputBatch
+	stream net.Conn
+	budget *ReceiveBudget
+	// buffer grows up to maxOwnedBufferBytes.
+	buffer []byte
 	// largeTurn is the turn of the last large frame. The next frame is read and decrypted
 	// while it waits for the loop, which would otherwise be idle for that time.
 	largeTurn sync.WaitGroup
 }
 
 func (s *socket) readFrames(stream net.Conn) error {
-	r := socketReader{socket: s, batch: new(inputBatch), owned: make([]byte, minReadBufferBytes)}
+	r := socketReader{socket: s, batch: new(inputBatch), stream: stream, buffer: make([]byte, minReadBufferBytes)}
 	defer r.largeTurn.Wait()
-	r.buffer = r.owned
+	if link, isLink := s.handler.(*Link); isLink {
+		r.budget = link.callbacks.ReceiveBudget
+	}
 	preamble := r.buffer[:len(wire.Preamble)]
 	if _, err := io.ReadFull(stream, preamble); err != nil {
 		return err
@@ -58,24 +62,18 @@ func (r *socketReader) handleInput(input []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	previous, hasMessages := r.buffer, len(r.batch.messages) > 0
-	switch {
-	case hasMessages && len(previous) > maxOwnedBufferBytes:
-		r.moveRemainder(remainder, neededBytes)
-		r.startLargeTurn(previous)
-	case hasMessages || len(remainder) < len(input) || neededBytes > len(previous):
-		r.runTurn()
-		if len(input) == len(r.owned) {
-			neededBytes = max(neededBytes, min(len(r.owned)+1, maxOwnedBufferBytes))
-		}
-		r.moveRemainder(remainder, neededBytes)
-		releaseIfLarge(previous)
-	}
-	if hasMessages && len(input) >= maxOwnedBufferBytes {
+	r.runTurn()
+	if max(len(input), neededBytes) >= maxOwnedBufferBytes {
 		// On one core, this would otherwise drain a bulk transfer before the writers send the next requests.
-		runtime.Gosched()
+		defer runtime.Gosched()
 	}
-	return len(remainder), nil
+	if neededBytes > maxOwnedBufferBytes {
+		return 0, r.readLargeFrame(remainder, neededBytes)
+	}
+	if size := len(r.buffer); neededBytes > size || len(input) == size && size < maxOwnedBufferBytes {
+		r.buffer = make([]byte, min(max(2*size, neededBytes), maxOwnedBufferBytes))
+	}
+	return copy(r.buffer, remainder), nil
 }
 
 // parseFrames adds whole frames to the batch. It returns the incomplete one, and the size that it needs.
@@ -92,21 +90,6 @@ func (r *socketReader) parseFrames(input []byte) ([]byte, int, error) {
 	}
 }
 
-// moveRemainder selects a buffer of at least neededBytes, and copies remainder to its start.
-func (r *socketReader) moveRemainder(remainder []byte, neededBytes int) {
-	switch {
-	case neededBytes > maxOwnedBufferBytes:
-		r.buffer = acquireLargeBuffer(neededBytes)
-		r.buffer = r.buffer[:cap(r.buffer)]
-	case neededBytes > len(r.owned):
-		r.owned = make([]byte, min(max(2*len(r.owned), neededBytes), maxOwnedBufferBytes))
-		r.buffer = r.owned
-	default:
-		r.buffer = r.owned
-	}
-	copy(r.buffer, remainder)
-}
-
 func (r *socketReader) runTurn() {
 	if len(r.batch.messages) > 0 {
 		r.largeTurn.Wait()
@@ -114,15 +97,31 @@ func (r *socketReader) runTurn() {
 	}
 }
 
-// startLargeTurn hands the batch, and the buffer that it refers to, to another goroutine.
-func (r *socketReader) startLargeTurn(buffer []byte) {
+// readLargeFrame reads the frame that starts with prefix into a shared buffer, and hands it to another
+// goroutine. It reads no further, so no buffer is held during a wait for the budget.
+func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
+	maxBufferBytes := frameBytes + frameBytes/4
+	releaseBytes, err := r.budget.reserveBytes(r.ctx, maxBufferBytes)
+	if err != nil {
+		return err
+	}
+	frame := acquireLargeBuffer(frameBytes, maxBufferBytes)[:frameBytes]
+	if err = r.budget.readFull(r.stream, frame[copy(frame, prefix):], r.cancel); err == nil {
+		_, _, err = r.parseFrames(frame)
+	}
+	if err != nil {
+		releaseBytes()
+		return err
+	}
 	r.largeTurn.Wait()
 	batch := r.batch
 	r.batch = new(inputBatch)
 	r.largeTurn.Go(func() {
 		r.deliverBatch(batch)
-		releaseIfLarge(buffer)
+		releaseIfLarge(frame)
+		releaseBytes()
 	})
+	return nil
 }
 
 // deliverBatch empties batch. The calls for one socket do not overlap.

@@ -1,0 +1,109 @@
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/format/wire"
+)
+
+const (
+	testValueBytes = 1 << 20
+	// oneFrameLimitBytes has room for one frame of testValueBytes, and not for two.
+	oneFrameLimitBytes = testValueBytes * 4 / 3
+)
+
+// budgetFixture receives on unbuffered streams, so the bytes that a peer has written are in the receiver's memory.
+type budgetFixture struct {
+	*testing.T
+	budget *ReceiveBudget
+	// halfReadCount frames have been read up to their middle.
+	halfReadCount, deliveredCount, closedCount atomic.Int32
+}
+
+// startPeer sends half of a frame, and the rest in partCount parts with delay before each.
+func (f *budgetFixture) startPeer(valueBytes, partCount int, delay time.Duration) {
+	local, remote := net.Pipe()
+	loop := NewLoop(func(context.Context, string, string) (net.Conn, error) { return local, nil }, slog.New(slog.DiscardHandler))
+	f.Cleanup(loop.Close)
+	loop.Do(func() {
+		loop.Dial(Address{}, &Link{env: loop, callbacks: LinkCallbacks{ReceiveBudget: f.budget, OnMessage: func(wire.Message) { f.deliveredCount.Add(1) }}})
+	})
+	data := wire.AppendFrame([]byte(wire.Preamble), &wire.FetchReply{Value: make([]byte, valueBytes)})
+	go func() {
+		_, err := remote.Write(data[:len(data)/2])
+		f.halfReadCount.Add(1)
+		for index, rest := 0, data[len(data)/2:]; index < partCount && err == nil; index++ {
+			time.Sleep(delay)
+			_, err = remote.Write(rest[index*len(rest)/partCount : (index+1)*len(rest)/partCount])
+		}
+		if err != nil {
+			f.closedCount.Add(1)
+		}
+	}()
+	synctest.Wait()
+}
+
+func (f *budgetFixture) expectCountsAfter(delay time.Duration, expectedDelivered, expectedClosed int32) {
+	f.Helper()
+	time.Sleep(delay)
+	synctest.Wait()
+	if delivered, closed := f.deliveredCount.Load(), f.closedCount.Load(); delivered != expectedDelivered || closed != expectedClosed {
+		f.Errorf("deliveredCount = %d and closedCount = %d, expected %d and %d", delivered, closed, expectedDelivered, expectedClosed)
+	}
+}
+
+func runWithBudget(t *testing.T, limitBytes int, test func(*budgetFixture)) {
+	synctest.Test(t, func(t *testing.T) { test(&budgetFixture{T: t, budget: NewReceiveBudget(limitBytes)}) })
+}
+
+func TestLargeFramesOfAllLinksShareOneBudget(t *testing.T) {
+	const peerCount, expectedFrameCount = 12, 3
+	runWithBudget(t, expectedFrameCount*oneFrameLimitBytes, func(f *budgetFixture) {
+		for range peerCount {
+			f.startPeer(testValueBytes, 1, time.Millisecond)
+		}
+		if count := f.halfReadCount.Load(); count != expectedFrameCount {
+			f.Errorf("%d frames are in memory, expected %d", count, expectedFrameCount)
+		}
+		f.startPeer(100, 1, 0)
+		f.expectCountsAfter(0, 1, 0)
+		f.expectCountsAfter(time.Second, 1+peerCount, 0)
+	})
+}
+
+func TestPeerThatStopsWithinAFrameYieldsItsMemory(t *testing.T) {
+	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
+		f.startPeer(testValueBytes, 1, time.Minute)
+		f.startPeer(testValueBytes, 1, 0)
+		f.expectCountsAfter(2*BriefStallDuration, 1, 0)
+		f.expectCountsAfter(time.Minute, 1, 1)
+	})
+}
+
+func TestPeerThatDelaysNoOtherKeepsItsConnection(t *testing.T) {
+	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
+		f.startPeer(testValueBytes, 1, time.Minute)
+		f.expectCountsAfter(time.Minute, 1, 0)
+	})
+}
+
+func TestSlowPeerKeepsItsConnection(t *testing.T) {
+	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
+		f.startPeer(testValueBytes, 10, BriefStallDuration/2)
+		f.startPeer(testValueBytes, 1, 0)
+		f.expectCountsAfter(time.Minute, 2, 0)
+	})
+}
+
+func TestFrameAboveTheBudgetIsReceived(t *testing.T) {
+	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
+		f.startPeer(4*testValueBytes, 1, 0)
+		f.expectCountsAfter(0, 1, 0)
+	})
+}
