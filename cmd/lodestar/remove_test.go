@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,23 @@ func TestReleaseNameRefusesAReachableFormerHolder(t *testing.T) {
 	f.signalProcess(name, syscall.SIGKILL)
 	f.waitForExit(name)
 	f.expectResult(true, name+" needs no release", "release-name", name)
+}
+
+func TestReleaseNameRefusesASecondMoveFromALiveHolder(t *testing.T) {
+	acquireFleetSlot(t)
+	const name = "cache-r0-0"
+	f := &operatedFleet{T: t, directory: t.TempDir()}
+	_, f.processes = startUp(t, f.directory, "--regions", "1", "--nodes-per-region", "1", "--items", "100", "--partitions", "8")
+	f.waitUntilReady()
+	f.signalProcess(name, syscall.SIGKILL)
+	f.waitForExit(name)
+	f.startProcess(name, "--host", "127.0.0.2", "--data-dir", t.TempDir())
+	f.waitUntilReady()
+	f.expectResult(true, name+" needs no release", "release-name", name)
+
+	f.startProcess(name, "--host", "127.0.0.3", "--data-dir", t.TempDir())
+	waitUntil(t, "release-name names the live holder", func() bool {
+		output, isSuccess := f.tryCommand("", "release-name", name)
+		return !isSuccess && strings.Contains(output, "still reaches "+name)
+	})
 }

@@ -15,6 +15,9 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 		Term: r.storage.CurrentTerm, Head: uint64(r.storage.Applied.Head), TrimPoint: uint64(r.storage.Base.Head),
 		RetainedBytes: r.storage.RetainedBytes, Subscriptions: r.countSubscriptions(),
 	}
+	if r.isServingLeader() {
+		process.Log.ContestedNames = r.leadership.controller.ListContestedNames(r.env.Now())
+	}
 	for _, p := range r.peers {
 		process.Log.Peers = append(process.Log.Peers, status.LogPeer{ReplicaIndex: p.rank, RPCAddr: r.options.Replicas[p.rank].HostPort, IsResponsive: p.isResponsive()})
 	}

@@ -100,6 +100,8 @@ type member struct {
 	reportedAliveEpoch, unwitnessedEpoch uint64
 	// hasStopped means that the process at this address has only NameLease.
 	hasStopped bool
+	// contestedUntil is when the last heartbeat of a process that waits for this name expires.
+	contestedUntil clock.Instant
 
 	// The remaining fields are scratch space for rebalance and buildMap.
 	plannedCount, incomingCount, quota int
@@ -160,6 +162,7 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 	// A name belongs to one process until that stops or is dead.
 	hasHolderExited := m != nil && c.hasPassedLock(now, m, heartbeat.Lock)
 	if m != nil && m.IsAlive && m.RPCAddr != node.RPCAddr && !hasHolderExited {
+		m.contestedUntil = now.Add(heartbeatTimeout)
 		return
 	}
 	if m != nil && m.Region != node.Region {
@@ -176,6 +179,7 @@ func (c *Controller) HandleHeartbeat(now clock.Instant, heartbeat *wire.Heartbea
 		if !hasHolderExited {
 			c.addFormerHolder(m)
 		}
+		m.contestedUntil = clock.Never
 		c.removeFormerHolder(node.Member)
 		c.departedAliveEpoch = max(c.departedAliveEpoch, m.aliveEpoch)
 		m.hasStopped, m.aliveEpoch = false, c.epoch

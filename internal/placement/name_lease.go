@@ -81,6 +81,17 @@ type formerHolder struct {
 	witnesses map[string]bool
 }
 
+// ListContestedNames returns, in order, the names that a second process waits for.
+func (c *Controller) ListContestedNames(now clock.Instant) (names []string) {
+	for name, m := range c.members {
+		if m.contestedUntil > now {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // HandleCommit records that the map of epoch is committed, from which moment no
 // replica renews the leases that it ends. Call it before each Tick.
 func (c *Controller) HandleCommit(now clock.Instant, epoch uint64) {

@@ -26,6 +26,23 @@ func TestSecondProcessWaitsForTheName(t *testing.T) {
 	}
 }
 
+func TestNameIsContestedOnlyWhileBothProcessesRun(t *testing.T) {
+	for _, isHolderStopped := range []bool{false, true} {
+		f := startTestFleet(t, 4)
+		first, second := f.nodes[1], f.addNodes("r0", 1)
+		second.Name, second.RPCAddr = first.Name, "127.0.0.1:1"
+		f.run(5 * time.Second)
+		if names := f.controller.ListContestedNames(f.now); len(names) != 1 || names[0] != first.Name {
+			t.Errorf("contested names = %q, expected %q", names, first.Name)
+		}
+		first.isStopped, second.isStopped = isHolderStopped, !isHolderStopped
+		f.run(2500 * time.Millisecond)
+		if names := f.controller.ListContestedNames(f.now); len(names) > 0 {
+			t.Errorf("contested names = %q with isHolderStopped = %v, expected none", names, isHolderStopped)
+		}
+	}
+}
+
 func TestFormerHolderIsListedUntilItsLeaseEnds(t *testing.T) {
 	tests := map[string]struct {
 		stop          func(f *testFleet, node *testNode)

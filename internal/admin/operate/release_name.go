@@ -14,7 +14,7 @@ import (
 var errHolderReachable = errors.New("expected a dead node: stop it first")
 
 // CheckNameReleased returns an error if this process or a cache node of the name's shard reaches
-// a former holder of name or, if the name has not moved, its current holder.
+// a former holder of name or, if the name has yet to move, its current holder.
 func (o *Operator) CheckNameReleased(ctx context.Context, name string) error {
 	return o.waitWithText(ctx, func() (string, error) {
 		placements, _ := o.fetchPlacements(ctx) // locateNode reports a missing map.
@@ -30,6 +30,9 @@ func (o *Operator) CheckNameReleased(ctx context.Context, name string) error {
 			placements = []*status.Placement{placement}
 		}
 		err := runConcurrently(placements, func(placement *status.Placement) error {
+			if err := o.checkNameUncontested(ctx, placement, name); err != nil {
+				return err
+			}
 			return runConcurrently(listHolders(placement, name, hasMoved), func(holder status.NameHolder) error { return o.probeHolder(ctx, placement, holder) })
 		})
 		if err != nil && !errors.Is(err, errHolderReachable) {
@@ -37,6 +40,30 @@ func (o *Operator) CheckNameReleased(ctx context.Context, name string) error {
 		}
 		return "", err
 	})
+}
+
+// checkNameUncontested returns errHolderReachable if a second process waits for the name of a live node.
+func (o *Operator) checkNameUncontested(ctx context.Context, placement *status.Placement, name string) error {
+	holders := listHolders(placement, name, false)
+	if len(holders) == 0 || !holders[0].IsAlive {
+		return nil
+	}
+	node, err := findNode(placement, name)
+	if err != nil {
+		return err
+	}
+	leader, err := o.findLeader(ctx, node.Shard)
+	if err != nil {
+		return fmt.Errorf("find the log's leader: %w", err)
+	}
+	if slices.Contains(leader.Log.ContestedNames, name) {
+		return newReachableError(leader.Name, holders[0])
+	}
+	return nil
+}
+
+func newReachableError(source string, holder status.NameHolder) error {
+	return fmt.Errorf("%s still reaches %s at %s, %w", source, holder.Name, holder.RPCAddr, errHolderReachable)
 }
 
 func listHolders(placement *status.Placement, name string, isFormer bool) []status.NameHolder {
@@ -52,7 +79,7 @@ func (o *Operator) probeHolder(ctx context.Context, placement *status.Placement,
 	}
 	checkProbe := func(source string, probe status.HolderProbe) error {
 		if probe.IsReachable {
-			return fmt.Errorf("%s still reaches %s at %s, %w", source, holder.Name, holder.RPCAddr, errHolderReachable)
+			return newReachableError(source, holder)
 		}
 		return nil
 	}

@@ -141,6 +141,8 @@ type Log struct {
 	RetainedBytes int64     `json:"retained_bytes"`
 	Subscriptions int       `json:"subscriptions"`
 	Peers         []LogPeer `json:"peers"`
+	// ContestedNames lists, at the leader, the live cache nodes for whose name a second process waits.
+	ContestedNames []string `json:"contested_names,omitempty"`
 }
 
 // LogPeer is one replica's view of another.
