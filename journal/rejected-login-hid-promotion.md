@@ -6,4 +6,12 @@
 - **Fix.** A host that rejects the login, or whose certificate is untrusted, stops all proofs unless an open connection shows its role. One IP version of a host suffices, as for `create-log`.
 - **Tests.** `TestRejectedLoginHidesNoPromotion` and `TestRejectionAtOneIPVersionOfAnIdentifiedHostIsIgnored`.
 - **Cost.** A listed standby that never admits the origin now stops the fleet, and the status names it.
-- **Limit.** While logins are rejected, an open connection stands for its address, even if a proxy has moved that address to a third server.
+
+An independent model tester of the core then found two more lost writes of this kind. Both were shortcuts around a new connection after the request.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A silently dropped connection to the standby hid its promotion for up to 10 s. | Logins waited for a mutex that the stalled query held. | The query takes the connection out of the monitor, which has no mutex. | `TestStalledConnectionToAStandbyDelaysNoLogin` |
+| Writes were lost for up to 500 ms after a second proxy of the primary had moved. | An address that led to the primary was only polled. | Every address is checked alike. After a rejected login, a cancel request must also show that the address still leads to the open connection's server. | `TestMoveOfASecondAddressStopsProgress` |
+
+Each further address of the primary now costs it an open connection and up to 100 logins a second. The open connection stays, because a distant standby's login takes longer than a request waits.

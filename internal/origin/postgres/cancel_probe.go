@@ -44,20 +44,25 @@ func (p *cancelProbe) queryText(ctx context.Context, query string, arguments ...
 func (p *cancelProbe) checkAddress(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
-	defer cancel()
 	if isReadOnly, err := queryText(ctx, p.conn, readOnlyDefaultQuery); err != nil || isReadOnly == "t" {
 		return cmp.Or(err, errReadOnly)
 	}
-	statement, results := p.conn.Exec(ctx, "SELECT pg_sleep(1)"), make(chan error, 1)
+	return checkCancelRequest(ctx, p.conn)
+}
+
+// checkCancelRequest returns nil if a new connection to the address of conn reaches the same server.
+func checkCancelRequest(ctx context.Context, conn *pgconn.PgConn) error {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	statement, results := conn.Exec(ctx, "SELECT pg_sleep(1)"), make(chan error, 1)
 	go func() { results <- statement.Close() }()
 	// The server ignores a request that arrives before the statement.
 	for delay := pollInterval; ; delay *= 2 {
-		if err := cmp.Or(p.conn.CancelRequest(ctx), ctx.Err()); err != nil {
+		if err := cmp.Or(conn.CancelRequest(ctx), ctx.Err()); err != nil {
 			statementErr := <-results
 			// A request that was sent may still arrive, and must not count for a later check.
 			if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
-				closeConnection(p.conn)
+				closeConnection(conn)
 			}
 			return errors.Join(err, statementErr)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,16 +33,13 @@ type endpointMonitor struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	logins, queries timedCheck
-	// isAlias is set while the endpoint leads to the session's server. Only monitorEndpoints then checks it.
-	isAlias atomic.Bool
 	// rejection, unless nil, is the error of the last login, and does not show that the server is down.
 	rejection atomic.Pointer[error]
-	// hasConnection is set while conn is.
-	hasConnection atomic.Bool
-
-	mutex sync.Mutex // guards conn
-	// conn, unless nil, is that of the last login. A query on it needs one round trip, no free connection slot and no password.
-	conn *pgconn.PgConn
+	// isIdentified is set if the last new connection, which after a rejection is a cancel request, reached a server that passed checkIdentity.
+	isIdentified atomic.Bool
+	// idleConn, unless nil, is that of the last login. A query on it needs one round trip, no free connection slot and no password.
+	// The query removes it meanwhile, so that a stalled one delays no login.
+	idleConn atomic.Pointer[pgconn.PgConn]
 }
 
 // timedCheck is a check for which requests wait, except from an expired wait until a run takes at most timeout. Its result takes effect either way.
@@ -54,9 +50,9 @@ type timedCheck struct {
 	isSlow   atomic.Bool
 }
 
-// requestRun returns a function that waits for a run that starts after the call.
-func (c *timedCheck) requestRun() (await func()) {
-	attempt := c.attempts.shareDial(func() error {
+// queueRun returns a run that starts after the call.
+func (c *timedCheck) queueRun() *dial {
+	return c.attempts.shareDial(func() error {
 		startedAt := time.Now()
 		c.run()
 		if time.Since(startedAt) <= c.timeout {
@@ -64,6 +60,11 @@ func (c *timedCheck) requestRun() (await func()) {
 		}
 		return nil
 	})
+}
+
+// requestRun returns a function that waits for the result of queueRun.
+func (c *timedCheck) requestRun() (await func()) {
+	attempt := c.queueRun()
 	// The run may be queued behind another.
 	deadline := time.Now().Add(2 * c.timeout)
 	return func() {
@@ -83,7 +84,7 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 	m.ctx, m.cancel = context.WithCancel(s.ctx)
 	m.logins.run, m.logins.timeout = m.checkNewConnection, otherHostLoginTimeout
 	m.queries.run, m.queries.timeout, m.queries.attempts.isSerial = m.checkOpenConnection, otherHostTimeout, true
-	context.AfterFunc(m.ctx, func() { m.replaceConnection(nil) })
+	context.AfterFunc(m.ctx, func() { m.releaseConnection(nil) })
 	return m
 }
 
@@ -94,47 +95,49 @@ func (m *endpointMonitor) checkNewConnection() {
 		m.rejection.Store(&err)
 		return
 	}
-	defer m.rejection.Store(nil) // The identity must take effect first.
-	if err != nil {
-		return // A standby may be down.
+	// After any other error, a standby may be down. A promotion must end the session before rejection is cleared.
+	isIdentified := err == nil && m.checkIdentity(conn)
+	m.isIdentified.Store(isIdentified)
+	m.rejection.Store(nil)
+	if isIdentified {
+		conn = m.idleConn.Swap(conn)
 	}
-	if !m.checkIdentity(conn) {
-		closeConnection(conn)
-		return
-	}
-	m.replaceConnection(conn)
-	if m.ctx.Err() != nil {
-		m.replaceConnection(nil)
-	}
+	m.releaseConnection(conn)
 }
 
 func (m *endpointMonitor) checkOpenConnection() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.conn != nil && !m.checkIdentity(m.conn) {
-		closeConnection(m.conn)
-		m.conn = nil
-		m.hasConnection.Store(false)
+	conn, isRejected := m.idleConn.Swap(nil), m.rejection.Load() != nil
+	isUsable := conn != nil && m.checkIdentity(conn)
+	if isRejected {
+		m.isIdentified.Store(isUsable && checkCancelRequest(m.ctx, conn) == nil)
 	}
+	if isUsable && m.idleConn.CompareAndSwap(nil, conn) {
+		conn = nil
+	}
+	m.releaseConnection(conn)
 }
 
-func (m *endpointMonitor) replaceConnection(conn *pgconn.PgConn) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.conn != nil {
-		closeConnection(m.conn)
+// releaseConnection closes conn unless it is nil, and also idleConn once the monitor has ended.
+func (m *endpointMonitor) releaseConnection(conn *pgconn.PgConn) {
+	if conn != nil {
+		closeConnection(conn)
 	}
-	m.conn = conn
-	m.hasConnection.Store(conn != nil)
+	if m.ctx.Err() != nil {
+		if idle := m.idleConn.Swap(nil); idle != nil {
+			closeConnection(idle)
+		}
+	}
 }
 
 // checkIdentity ends the session if the server on conn displaces its own. It reports whether conn should stay open.
 func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) bool {
 	s, result := m.session, queryIdentity(m.ctx, conn, m.endpoint)
+	for hasCode(result.err, codeQueryCanceled) { // A surplus cancel request can interrupt it.
+		result = queryIdentity(m.ctx, conn, m.endpoint)
+	}
 	if result.err != nil {
 		return false
 	}
-	m.isAlias.Store(result.serverIdentity == s.server.serverIdentity)
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.isClosed {
@@ -151,19 +154,27 @@ func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) bool {
 	if err != nil {
 		s.fail(err)
 	}
-	return err == nil && !m.isAlias.Load()
+	return err == nil
 }
 
 // checkOtherEndpoints waits until each responsive endpoint has been checked after the call.
 func (s *session) checkOtherEndpoints() error {
 	var waits []func()
 	for _, m := range *s.monitors.Load() {
-		if !m.isAlias.Load() {
-			waits = append(waits, m.logins.requestRun(), m.queries.requestRun())
-		}
+		waits = append(waits, m.logins.requestRun(), m.queries.requestRun())
 	}
 	for _, wait := range waits {
 		wait()
+	}
+	// An endpoint that rejects logins is reachable, so its check is awaited however slow it is.
+	var checks []chan struct{}
+	for _, m := range *s.monitors.Load() {
+		if m.rejection.Load() != nil {
+			checks = append(checks, m.queries.queueRun().done)
+		}
+	}
+	if err := awaitEvents(s.ctx, checks...); err != nil {
+		return err
 	}
 	if err := s.checkHostsIdentified(); err != nil || s.ctx.Err() == nil {
 		return err
@@ -176,7 +187,7 @@ func (s *session) checkHostsIdentified() error {
 	results := []probeResult{s.server}
 	for _, m := range *s.monitors.Load() {
 		result := probeResult{endpoint: m.endpoint, err: errNoReply}
-		if m.hasConnection.Load() || m.isAlias.Load() {
+		if m.isIdentified.Load() {
 			result.err = nil
 		} else if rejection := m.rejection.Load(); rejection != nil {
 			result.err = fmt.Errorf("%w: %w", errUnidentifiedHost, *rejection)

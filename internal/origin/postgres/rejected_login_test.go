@@ -1,10 +1,16 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"net/url"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 func TestRejectedLoginHidesNoPromotion(t *testing.T) {
@@ -21,7 +27,7 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 			f.waitUntil("the origin has a connection to the standby", func() bool {
 				s := f.backend.session.Load()
-				return s != nil && (*s.monitors.Load())[0].hasConnection.Load()
+				return s != nil && (*s.monitors.Load())[0].isIdentified.Load()
 			})
 			f.requireNoError(rejectLogins(f))
 			f.expectValue("price:{1}", "1.00")
@@ -37,6 +43,67 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 			f.expectValue("price:{1}", "7.00")
 		})
 	}
+}
+
+func TestMoveOfASecondAddressStopsProgress(t *testing.T) {
+	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := startFleetWithPassword(t)
+			successor, firstURL := f.startStandby(), f.config.URL
+			f.executeAt(successor, "SELECT pg_promote()")
+			f.stopOrigin()
+			second := f.startProxy()
+			secondURL, err := url.Parse(f.config.URL)
+			f.requireNoError(err)
+			f.config.URL = strings.Replace(firstURL, "/postgres?", ","+secondURL.Host+"/postgres?", 1)
+			s, _ := f.startMonitoredSession()
+			f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte(password), 0o600))
+			f.waitUntil("both addresses lead to the primary", func() bool { return s.checkOtherEndpoints() == nil })
+			second.target.Store(successor)
+			if s.checkOtherEndpoints() == nil {
+				t.Fatal("checkOtherEndpoints = nil, expected an error after the second address has moved")
+			}
+		})
+	}
+}
+
+func TestStalledConnectionToAStandbyDelaysNoLogin(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.startListedStandby()
+	f.stopOrigin()
+	_, m := f.startMonitoredSession()
+	processID := int(m.idleConn.Load().PID())
+	f.requireNoError(syscall.Kill(processID, syscall.SIGSTOP))
+	defer func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }()
+	query := m.queries.queueRun()
+	f.waitUntil("the query has started", func() bool { return m.idleConn.Load() == nil })
+	select {
+	case <-m.logins.queueRun().done:
+	case <-query.done:
+		t.Fatal("the stalled query ended first, expected the login not to wait for it")
+	}
+}
+
+// startMonitoredSession returns a session with only the monitor of the URL's other endpoint, which never counts as slow.
+func (f *testFleet) startMonitoredSession() (*session, *endpointMonitor) {
+	store, err := rowstore.Open(f.disk, "/origin", storeKind, rowstore.Options{Logger: slog.Default()})
+	f.requireNoError(err)
+	f.Cleanup(func() { f.requireNoError(store.Close()) })
+	s := &session{backend: &backend{config: f.config}}
+	s.ctx, s.fail = context.WithCancelCause(f.Context())
+	s.writer = newWriter(s)
+	f.Cleanup(s.close)
+	s.lineage, err = openLineageStore(store)
+	f.requireNoError(errors.Join(err, store.EnableWrites()))
+	endpoints, err := resolveEndpoints(s.ctx, f.config)
+	f.requireNoError(err)
+	s.server = probeEndpoint(s.ctx, f.config, endpoints[0])
+	f.requireNoError(s.server.err)
+	m := newEndpointMonitor(s, endpoints[1])
+	m.logins.timeout, m.queries.timeout = testTimeout, testTimeout
+	s.monitors.Store(&[]*endpointMonitor{m})
+	m.checkNewConnection()
+	return s, m
 }
 
 func TestRejectionAtOneIPVersionOfAnIdentifiedHostIsIgnored(t *testing.T) {
