@@ -237,6 +237,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [suspected-wrong-answers.md](suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [tests-on-two-cores.md](tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
 | [transfer-latency-test.md](transfer-latency-test.md) | A weakened test no longer showed that transfers yield to reads |
+| [truncate-during-rolling-upgrade.md](truncate-during-rolling-upgrade.md) | Rows that were truncated during a rolling upgrade returned |
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [upgrade-kept-wrong-values.md](upgrade-kept-wrong-values.md) | An upgrade kept an earlier release's wrong values |

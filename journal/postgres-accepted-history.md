@@ -10,3 +10,4 @@
 - **What cannot be decided.** `create-log` on a lost disk takes the primary that `url` leads to, because nothing else is left. The time of a replayed commit is from a database server's clock, so after a lost disk, a promotion that preceded `create-log` by less than those clocks differ counts as later.
 - **The former primary's slot** stays when that server rejoins as a standby. The origin does not drop it: before PostgreSQL 17 it cannot tell it from a copy that a failover manager maintains. The switchover procedure has the statement.
 - **The model** was meant to confirm any refusal after one `create-log`. It now confirms only within a step that can need it. It had in fact never confirmed anything, because it looked for the statement in the error of a `status` that succeeds.
+- **An old copy of the directory** could forget a promotion that caused no record, as a model reviewer found by reading. Following another timeline now commits one, so the log exposes that copy: `TestPromotionWithoutAGapCommitsARecord`.

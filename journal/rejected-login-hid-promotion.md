@@ -15,3 +15,6 @@ An independent model tester of the core then found two more lost writes of this 
 | Writes were lost for up to 500 ms after a second proxy of the primary had moved. | An address that led to the primary was only polled. | Every address is checked alike. After a rejected login, a cancel request must also show that the address still leads to the open connection's server. | `TestMoveOfASecondAddressStopsProgress` |
 
 Each further address of the primary now costs it an open connection and up to 100 logins a second. The open connection stays, because a distant standby's login takes longer than a request waits.
+
+**A fault of the first fix,** found by an independent model tester of the PostgreSQL origin: it listed the errors that are rejections, and missed a TLS alert and `ssl = off`. A host now counts as down only if it sent no byte,
+timed out, or said that it is starting or stopping: `TestHostThatRepliesWithoutALoginIsUnidentified`. A pooler that answers for a stopped standby therefore stops the fleet.

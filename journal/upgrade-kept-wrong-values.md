@@ -9,4 +9,5 @@
 - **A fault of the first fix.** The tester's script still failed after a rollback and a second upgrade, because the record of the first survived. Each state now has a digest, which earlier releases leave outdated: `TestSecondUpgradeAfterARollbackIsRecognized`.
 - **Rejected.** A gap of all families would make every upgrade a cold start: 14 hours for 2 billion keys at 40,000 reads/s. Discarding gradually would serve the wrong values meanwhile.
 - **Cost.** Those families refill at the budget, and in some fleets they are all. A login trigger or `standby_url` that was removed before the upgrade leaves no evidence, and neither does a `TRUNCATE` between the origin's upgrade and a cache node's. An upgraded origin needs the restore confirmation if a server has its slot, does not continue its position, and is neither the followed run nor on a later timeline.
-- **Open.** `TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved` is the expected failure for a removed login trigger or `standby_url`. An independent model tester showed the `TRUNCATE`: with the node upgraded last, `STRICT` returned 33 to 47 of 400 removed rows, which the earlier release's node had saved after the origin's discard. The changelog now requires the cache nodes before a PostgreSQL origin, which nothing enforces and no test shows. An upgraded node could skip an earlier release's change files; that was not tried.
+- **Open.** A wrong value whose cause is gone survives: a removed login trigger or `standby_url`, or a reverted schema change under the first release, which an independent model tester showed. `TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved` is the expected failure. Such a fleet differs from a healthy one only in its cached values, most of which are on the nodes and not in the origin's store. Finding them means reading every row again, which costs as much as discarding them. Discarding every family would fix it, but a released version's data must open whole, so a healthy fleet keeps its cache. Neither was built.
+- **A `TRUNCATE` during the upgrade** is [fixed](truncate-during-rolling-upgrade.md).

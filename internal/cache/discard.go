@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -24,11 +25,7 @@ func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
 		n.metrics.logGaps.Inc()
 		n.options.Logger.Warn("the origin reported a gap; discarding entries", "family", cmp.Or(string(record.Key), "(all)"), "index", record.Index)
 	}
-	// From here on, install rejects every discarded value, whatever its source.
-	if n.store.DiscardFamily(record.Key, record.Version) {
-		n.env.After(discardSweepInterval, n.sweepDiscarded)
-	}
-	n.hotCopies.Decay(math.MaxInt64)
+	n.raiseVersionFloor(record.Key, record.Version)
 	if len(record.Key) > 0 {
 		n.discardFamily(p, record)
 		return
@@ -40,6 +37,23 @@ func (n *Node) applyDiscard(p *coverage.Partition, record *keyspace.Record) {
 	if state == coverage.StateVisible {
 		n.startTransfer(p)
 	}
+}
+
+// applyVersionFloors covers the discards that precede the node's snapshots. A node of an earlier release can have saved or donated their entries.
+func (n *Node) applyVersionFloors(floors wire.VersionFloors) {
+	for _, floor := range floors {
+		if floor.Version > n.store.GetVersionFloor([]byte(floor.Family+":")) {
+			n.raiseVersionFloor([]byte(floor.Family), floor.Version)
+		}
+	}
+}
+
+// raiseVersionFloor hides the entries of family below version. From here on, install rejects them, whatever their source.
+func (n *Node) raiseVersionFloor(family []byte, version keyspace.Version) {
+	if n.store.DiscardFamily(family, version) {
+		n.env.After(discardSweepInterval, n.sweepDiscarded)
+	}
+	n.hotCopies.Decay(math.MaxInt64)
 }
 
 // discardFamily keeps the other families' entries, fills and filter, and the progress of the transfer.

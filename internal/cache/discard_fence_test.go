@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -88,6 +89,21 @@ func TestSnapshotLoadsNoDiscardedEntry(t *testing.T) {
 	node.waitUntilLoaded()
 	if entryCount := node.store.GetStats().EntryCount; entryCount != 0 {
 		t.Fatalf("entry count = %d, expected 0", entryCount)
+	}
+}
+
+// An earlier release could save a discarded entry at an offset past its discard.
+func TestHeadHidesEntryThatWasSavedAfterItsDiscard(t *testing.T) {
+	for _, family := range []string{"price", ""} {
+		f := startFleet(t, 1)
+		f.write(priceKey)
+		row, disk := f.backend.rows[priceKey], vfs.NewMem()
+		f.truncateFamily(family)
+		f.backend.versionFloors = wire.VersionFloors{{Family: family, Version: discardVersion}}
+		f.saveSnapshot(disk, pricePartition, f.backend.getHead(), nil, wire.AppendEntry(nil, &row.Entry))
+		restarted := f.startNode("r0-0", disk)
+		f.waitUntil(5*time.Second, "the restored node", restarted.isWarm)
+		restarted.getPriceStrictly().expectAbsent(discardVersion)
 	}
 }
 

@@ -37,6 +37,7 @@ func (n logHost) HandleQueryInterval() {
 }
 
 func (n logHost) HandleHead(reply *wire.HeadReply, sentAt clock.Instant, followsMap bool) {
+	n.applyVersionFloors(reply.VersionFloors)
 	n.publishProofs()
 	if followsMap {
 		n.lease.Renew(reply.Head.LogID, sentAt)

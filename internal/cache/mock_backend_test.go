@@ -36,6 +36,7 @@ type mockBackend struct {
 	originReadCount       int
 	lastFetch             wire.Fetch
 	laggingFamilies       []string
+	versionFloors         wire.VersionFloors
 	// headDelay delays head replies after the head is read.
 	headDelay time.Duration
 	// The nodes with these names get no heads, or no records.
@@ -108,6 +109,7 @@ func (b *mockBackend) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.HeadQuery:
 		if !slices.Contains(b.withoutHeads, consumer.name) {
 			reply := &wire.HeadReply{ID: message.ID, Head: b.getHead(), TrimPoint: b.trimPoint, Retention: 20 * time.Second, LaggingFamilies: b.laggingFamilies}
+			reply.VersionFloors = b.versionFloors
 			b.env.After(b.headDelay, func() { conn.Send(reply) })
 		}
 	case *wire.Write:

@@ -6,6 +6,7 @@ import (
 	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -30,6 +31,9 @@ type headService struct {
 	// reads waits for ReadIndex rounds. progress waits for an origin that is also written
 	// directly to report what its database has committed.
 	reads, progress roundQueue
+	// versionFloors is from the ProgressReply with the highest Committed, which is floorsIndex.
+	versionFloors wire.VersionFloors
+	floorsIndex   keyspace.Index
 }
 
 // headSource starts the rounds of a headService.
@@ -101,6 +105,9 @@ func (h *headService) handleReadIndex(round, readIndex uint64) {
 func (h *headService) handleProgressReply(reply *wire.ProgressReply) {
 	if reply.Committed.LogID != h.storage.LogID {
 		return
+	}
+	if reply.Committed.Index >= h.floorsIndex {
+		h.versionFloors, h.floorsIndex = reply.VersionFloors, reply.Committed.Index
 	}
 	h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index), reply.LaggingFamilies)
 }

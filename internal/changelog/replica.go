@@ -182,6 +182,7 @@ func (r *Replica) sendHead(c *client, id uint64, lagging wire.LaggingFamilies) {
 	r.metrics.headQueries.Inc()
 	c.conn.Send(&wire.HeadReply{
 		ID: id, Head: r.getOffset(r.storage.Applied.Head), TrimPoint: r.storage.Base.Head, Retention: r.options.Retention, LaggingFamilies: lagging,
+		VersionFloors: r.heads.versionFloors,
 	})
 }
 

@@ -42,6 +42,7 @@ type Progress struct {
 	Index keyspace.Index
 	// LaggingFamilies lists the families of which some changes still have no record.
 	LaggingFamilies []string
+	VersionFloors   wire.VersionFloors
 }
 
 // ErrInvalidKey means that a key is misspelled, or of a family that an ExternalBackend does not map.
@@ -119,7 +120,7 @@ func (p *publisher) handleProgressQuery(r *replica, id uint64) {
 		var progress Progress
 		var err error
 		s.env.Go(func() { progress, err = s.external.AwaitProgress() }, func() {
-			reply.Committed.Index, reply.LaggingFamilies = progress.Index, progress.LaggingFamilies
+			reply.Committed.Index, reply.LaggingFamilies, reply.VersionFloors = progress.Index, progress.LaggingFamilies, progress.VersionFloors
 			// A restarted replica reuses the IDs.
 			if err == nil && r.connectionCount == connectionCount && reply.LaggingFamilies.FitsVersion(r.link.GetVersion()) {
 				r.link.Send(&reply)

@@ -111,6 +111,7 @@ type HeadReply struct {
 	TrimPoint       keyspace.Index
 	Retention       time.Duration
 	LaggingFamilies LaggingFamilies
+	VersionFloors   VersionFloors
 }
 
 // Type implements Message.
@@ -123,6 +124,7 @@ func (m *HeadReply) Code(c *Codec) {
 	Int(c, &m.TrimPoint)
 	Int(c, &m.Retention)
 	m.LaggingFamilies.Code(c)
+	m.VersionFloors.Code(c)
 }
 
 // Subscribe replaces the connection's subscription. An empty Partitions ends it.

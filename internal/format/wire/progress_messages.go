@@ -35,6 +35,7 @@ type ProgressReply struct {
 	// database committed before the query arrived.
 	Committed       keyspace.Offset
 	LaggingFamilies LaggingFamilies
+	VersionFloors   VersionFloors
 }
 
 // Type implements Message.
@@ -45,6 +46,7 @@ func (m *ProgressReply) Code(c *Codec) {
 	Int(c, &m.ID)
 	Offset(c, &m.Committed)
 	m.LaggingFamilies.Code(c)
+	m.VersionFloors.Code(c)
 }
 
 // LaggingFamilies lists the families for which an offset may not cover the database's commits.
@@ -59,5 +61,24 @@ func (f *LaggingFamilies) FitsVersion(version Version) bool {
 func (f *LaggingFamilies) Code(c *Codec) {
 	if c.HasFieldsOf(Version2) {
 		Slice(c, (*[]string)(f), String)
+	}
+}
+
+// VersionFloor says that the origin has discarded every entry of Family below Version (I7). An empty Family selects all.
+type VersionFloor struct {
+	Family  string
+	Version keyspace.Version
+}
+
+// VersionFloors summarizes every discard of a log, also those that were trimmed.
+type VersionFloors []VersionFloor
+
+// Code implements Coder. It must be the last field of its message.
+func (f *VersionFloors) Code(c *Codec) {
+	if c.HasFieldsOf(Version3) {
+		TrailingSlice(c, (*[]VersionFloor)(f), func(c *Codec, floor *VersionFloor) {
+			String(c, &floor.Family)
+			Int(c, &floor.Version)
+		})
 	}
 }

@@ -294,7 +294,7 @@ func (a *applier) handleMarker(s *session, t *transaction) error {
 		return err
 	}
 	if m.id == 1 {
-		if err := a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&s.server) }); err != nil {
+		if err := a.recordFollowed(); err != nil {
 			return err
 		}
 	}
@@ -325,7 +325,7 @@ func (a *applier) completeMarker(m *marker, committed position) {
 	a.metrics.recordMarker()
 	a.silentStreamCount.Store(0)
 	a.lag.Store(new(a.describeLag()))
-	m.progress.Progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies()}
+	m.progress.Progress = origin.Progress{Index: a.GetCommitted(), LaggingFamilies: a.listLaggingFamilies(), VersionFloors: a.listVersionFloors()}
 	for _, t := range a.trackers {
 		if t.isSuspended() && !a.isLagging(t.name) {
 			m.progress.suspendedFamilies = append(m.progress.suspendedFamilies, t.name)

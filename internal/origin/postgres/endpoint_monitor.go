@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,25 +88,40 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 }
 
 func (m *endpointMonitor) checkNewConnection() {
-	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if isUntrusted || isLoginRejected(err) || hasCode(err, codeInsufficientPrivilege) {
-		m.rejection.Store(&err)
+	conn, rejection := m.attemptLogin()
+	if rejection != nil && !isLoginRejected(rejection) {
+		conn, rejection = m.attemptLogin() // The server may have crashed during the first attempt.
+	}
+	if rejection != nil {
+		m.rejection.Store(&rejection)
 		return
 	}
-	// After any other error, a standby may be down. A promotion must end the session before rejection is cleared.
-	isIdentified := err == nil && m.checkIdentity(conn)
-	m.isIdentified.Store(isIdentified)
+	m.isIdentified.Store(conn != nil)
 	m.rejection.Store(nil)
-	if isIdentified {
-		conn = m.idleConn.Swap(conn)
+	if conn != nil {
+		m.releaseConnection(m.idleConn.Swap(conn))
 	}
-	m.releaseConnection(conn)
+}
+
+// attemptLogin returns a connection that has passed checkIdentity. If the server is down, both results are nil.
+func (m *endpointMonitor) attemptLogin() (_ *pgconn.PgConn, rejection error) {
+	var detector replyDetector
+	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint, detector.wrapDialer)
+	if err == nil {
+		if err = m.checkIdentity(conn); err == nil {
+			return conn, nil
+		}
+		closeConnection(conn)
+	}
+	if !detector.isServerDown(err) {
+		rejection = err
+	}
+	return nil, rejection
 }
 
 func (m *endpointMonitor) checkOpenConnection() {
 	conn, isRejected := m.idleConn.Swap(nil), m.rejection.Load() != nil
-	isUsable := conn != nil && m.checkIdentity(conn)
+	isUsable := conn != nil && m.checkIdentity(conn) == nil
 	if isRejected {
 		m.isIdentified.Store(isUsable && checkCancelRequest(m.ctx, conn) == nil)
 	}
@@ -129,19 +143,19 @@ func (m *endpointMonitor) releaseConnection(conn *pgconn.PgConn) {
 	}
 }
 
-// checkIdentity ends the session if the server on conn displaces its own. It reports whether conn should stay open.
-func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) bool {
+// checkIdentity ends the session if the server on conn displaces its own.
+func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) error {
 	s, result := m.session, queryIdentity(m.ctx, conn, m.endpoint)
 	for hasCode(result.err, codeQueryCanceled) { // A surplus cancel request can interrupt it.
 		result = queryIdentity(m.ctx, conn, m.endpoint)
 	}
 	if result.err != nil {
-		return false
+		return result.err
 	}
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.isClosed {
-		return false
+		return errDisconnected
 	}
 	err := s.lineage.runTransaction(func(l *lineage) error {
 		l.recordTimelines(result)
@@ -154,7 +168,7 @@ func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) bool {
 	if err != nil {
 		s.fail(err)
 	}
-	return err == nil
+	return err
 }
 
 // checkOtherEndpoints waits until each responsive endpoint has been checked after the call.

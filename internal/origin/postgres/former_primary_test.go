@@ -123,3 +123,17 @@ func TestFailoversAfterALostDiskNeedNoConfirmation(t *testing.T) {
 		f.expectValue("price:{1}", f.execute("UPDATE products SET price = price + 1 WHERE id = 1 RETURNING price"))
 	}
 }
+
+// Without a record, an origin would start on a copy of its directory that knows only the former primary.
+func TestPromotionWithoutAGapCommitsARecord(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	earlierIndex := f.getCommittedIndex()
+	f.requireNoError(errors.Join(f.server.Stop("fast"), f.server.Run("touch", "data/standby.signal"), f.server.Resume()))
+	f.execute("SELECT pg_promote()")
+	f.expectValue("price:{1}", "1.00")
+	f.expectGapCount(0)
+	if index := f.getCommittedIndex(); index <= earlierIndex {
+		t.Fatalf("the last record has index %d, expected one above %d", index, earlierIndex)
+	}
+}

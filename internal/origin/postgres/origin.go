@@ -231,5 +231,6 @@ func (b *backend) AwaitProgress() (origin.Progress, error) {
 		return origin.Progress{}, err
 	}
 	progress, err := s.awaitProgress()
-	return origin.Progress{Index: progress.Index, LaggingFamilies: slices.Concat(progress.LaggingFamilies, progress.suspendedFamilies)}, err
+	progress.LaggingFamilies = slices.Concat(progress.LaggingFamilies, progress.suspendedFamilies)
+	return progress.Progress, err
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/url"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -104,6 +106,32 @@ func (f *testFleet) startMonitoredSession() (*session, *endpointMonitor) {
 	s.monitors.Store(&[]*endpointMonitor{m})
 	m.checkNewConnection()
 	return s, m
+}
+
+func TestHostThatRepliesWithoutALoginIsUnidentified(t *testing.T) {
+	// The replies to the request for TLS are none, a refusal, and a fatal unknown_ca alert.
+	for reply, expectsRejection := range map[string]bool{"": false, "N": true, "S\x15\x03\x03\x00\x02\x02\x30": true} {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = conn.Read(make([]byte, 8))
+				_, _ = conn.Write([]byte(reply))
+				_ = conn.Close()
+			}
+		}()
+		s := &session{ctx: t.Context(), backend: &backend{config: &config.Postgres{URL: "postgres://" + listener.Addr().String() + "/?sslmode=require"}}}
+		endpoints, err := resolveEndpoints(s.ctx, s.config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, rejection := newEndpointMonitor(s, endpoints[0]).attemptLogin(); (rejection != nil) != expectsRejection {
+			t.Errorf("rejection = %v after the reply %q, expected one: %t", rejection, reply, expectsRejection)
+		}
+	}
 }
 
 func TestRejectionAtOneIPVersionOfAnIdentifiedHostIsIgnored(t *testing.T) {

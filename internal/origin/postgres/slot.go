@@ -91,6 +91,20 @@ func (a *applier) restoreCursor(facts *slotFacts) error {
 	})
 }
 
+// recordFollowed commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
+func (a *applier) recordFollowed() error {
+	var previous serverIdentity
+	if err := a.lineage.applyChange(func(l *lineage) { previous = l.followed }); err != nil {
+		return err
+	}
+	if previous != (serverIdentity{}) && !previous.hasSameTimeline(a.server.serverIdentity) {
+		if err := a.publishCommit(a.CommitNoOp()); err != nil {
+			return err
+		}
+	}
+	return a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&a.server) })
+}
+
 // DropSlot drops the origin's replication slot, if it exists. The origin creates another at its next start, after a gap.
 func DropSlot(ctx context.Context, settings *config.Postgres) error {
 	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
