@@ -12,6 +12,8 @@
   `TestStoreOpensAfterARollbackThatLostTheChecksumFile`, and the former expected failure `TestUnfinishedCopyWithOutdatedChecksumsIsRefusedUnchanged`.
 - **Failed.** The first form accepted a WAL without an entry if it had no batch, since a crash could leave one. A copy that ended inside its first batch looked the same.
   The test of all subsets then failed now and then: two directories can leave markers of one iteration, of which Pebble selects either. Those are refused.
-- **Cost.** A start replays the WALs twice. `lodestar budget N` cannot finish at an origin that has not reached the log since its start.
+  An independent model tester then had an intact directory refused after a killed start and a rollback: with nothing to flush, Pebble writes no manifest. Contiguous WALs without entries are now accepted
+  while the last recorded WAL has no synced byte (`TestStoreOpensAfterAnInterruptedStartAndARollback`). A copy of, or over, a directory in that state is checked less.
+- **Cost.** A start replays the WALs twice, and each WAL takes one more sync. `lodestar budget N` cannot finish at an origin that has not reached the log since its start.
   A directory of an earlier release with two markers is refused until that release opens it: that takes a copy over an earlier copy, or a crash within one directory sync of its last start.
 - **Limits.** An earlier copy plus files that it does not use is a complete, outdated directory. Only the log exposes it, so `create-log` accepts it. If the copy is finished after that, it is complete or refused.

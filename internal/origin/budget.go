@@ -96,7 +96,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	}
 	// The last second may hold as many reads as the previous run allowed.
 	current.ceiling = max(current.budget, previous.ceiling)
-	s.applySettings(current)
+	s.applySettings(current, current.ceiling)
 	return previous.runID, nil
 }
 
@@ -119,7 +119,7 @@ func (s *Server) SetBudget(fleetBudget int, done func(error)) {
 // changeBudget must not overlap a call of saveSettings.
 func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)) {
 	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
-	next.budget, next.ceiling = budget, max(budget, s.options.Budget)
+	next.budget, next.ceiling = budget, max(budget, next.ceiling)
 	next.recordChange(s.options.Shard, fleetBudget, revision)
 	if !s.publisher.isVerified {
 		// No share is granted before enableWrites has saved the settings.
@@ -141,7 +141,7 @@ func (s *Server) applyBudgetChange(next settings) {
 	if next.budget < s.budget.settings.budget {
 		s.requestBudgetRecord()
 	}
-	s.applySettings(next)
+	s.applySettings(next, max(next.budget, s.options.Budget))
 }
 
 func (s *Server) saveSettings(next settings, done func(error)) {
@@ -157,10 +157,10 @@ func (s *Server) saveSettings(next settings, done func(error)) {
 	})
 }
 
-func (s *Server) applySettings(next settings) {
-	s.budget.settings, s.budget.isAwaitingConfirmations = next, next.budget < next.ceiling
+func (s *Server) applySettings(next settings, budgetInForce int) {
+	s.budget.settings, s.budget.isAwaitingConfirmations = next, next.budget < budgetInForce
 	s.budget.changeCount++
-	s.enforceBudget(next.ceiling)
+	s.enforceBudget(budgetInForce)
 	s.shares.resizeShares(next.budget)
 	if s.external != nil {
 		s.external.SetBudget(next.budget) // Reads of a higher budget may still be queued in it.
@@ -176,7 +176,7 @@ func (s *Server) advanceLowering() {
 		b.isAwaitingConfirmations = false
 		s.env.After(loweringDelay, func() { s.finishLowering(changeCount) })
 	}
-	if b.settings.ceiling > s.options.Budget && !b.isSaving && s.publisher.isVerified {
+	if b.settings.ceiling > s.options.Budget && !b.isSaving && s.publisher.isVerified && !s.isBudgetAwaitingLog() {
 		b.settings.ceiling = s.options.Budget
 		s.saveSettings(b.settings, func(error) {})
 	}

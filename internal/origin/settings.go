@@ -25,7 +25,7 @@ type settings struct {
 	// budget is the shard's part of the last one that was set, while Options.Budget was configuredBudget.
 	// That is the fleet's, so that any change of it ends the override in every shard.
 	budget, configuredBudget int
-	// ceiling is at least the budget in force.
+	// ceiling is at least the budget in force, and falls only once the log has the lowering.
 	ceiling int
 	budgetHistory
 }

@@ -121,6 +121,7 @@ func (origins Origins) Sum() (sum *Origin) {
 		sum.ReadsTotal += origin.ReadsTotal
 		sum.RejectedTotal += origin.RejectedTotal
 		sum.KeyCount += origin.KeyCount
+		sum.IsBudgetUnsaved = sum.IsBudgetUnsaved || origin.IsBudgetUnsaved
 	}
 	return sum
 }

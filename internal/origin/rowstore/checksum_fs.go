@@ -68,6 +68,7 @@ type checksumWriter struct {
 	vfs.File
 	checksums *checksumFile
 	written   checksumEntry
+	hasSynced bool
 }
 
 func (w *checksumWriter) Write(data []byte) (int, error) {
@@ -87,5 +88,10 @@ func (w *checksumWriter) recordSync(syncErr error) error {
 	if syncErr != nil {
 		return syncErr
 	}
-	return w.checksums.setEntry(w.written)
+	if err := w.checksums.setEntry(w.written); err != nil || w.hasSynced || w.written.ByteCount == 0 {
+		return err
+	}
+	// An entry of 0 bytes is trusted less, so none may describe a confirmed write.
+	w.hasSynced = true
+	return w.checksums.file.SyncData()
 }

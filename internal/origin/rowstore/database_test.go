@@ -227,3 +227,23 @@ func TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {
 	}
 	requireRefusedUnchanged(t, disk, ".log")
 }
+
+// Pebble writes no manifest at a start that has no batch to flush.
+func TestStoreOpensAfterAnInterruptedStartAndARollback(t *testing.T) {
+	disk := createKilledStore(t)
+	var mutex sync.Mutex // guards crashedDisks
+	var crashedDisks []*vfs.MemFS
+	runCurrentRelease(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
+			crashedDisks = append(crashedDisks, copyDisk(disk), disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})), func(*Store) {})
+	for _, crashed := range crashedDisks {
+		runEarlierRelease(t, crashed, func(store *Store) { commitRow(t, store, 4) })
+		requireRowCount(t, crashed, 5)
+		requireRowCount(t, crashed, 5)
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,8 +24,8 @@ func (d *database) verifyAndOpen() error {
 	if err := errors.Join(manifestErr, markerErr, err); err != nil {
 		return err
 	}
-	// Each start writes a manifest, whose entry is durable before Pebble selects it.
-	if recordedName := findLastManifest(entries); compareFileNumbers(recordedName, manifestName) < 0 {
+	// A manifest's entry is durable before Pebble selects it.
+	if recordedName := findLastManifest(entries); parseFileNumber(recordedName) < parseFileNumber(manifestName) {
 		return d.openWithoutChecksums(manifestName, recordedName, markers)
 	}
 	d.entries = slices.DeleteFunc(entries, func(entry checksumEntry) bool { return entry == checksumEntry{} })
@@ -47,17 +49,49 @@ func (d *database) listManifestMarkers() ([]string, error) {
 }
 
 func (d *database) openWithChecksums(manifestName string) (err error) {
-	for _, entry := range d.entries {
-		err = errors.Join(err, entry.verifyFile(d.fs, d.path))
-	}
+	// Without a batch to flush, an earlier release starts on the same manifest. It removes obsolete files, and adds WALs.
+	mayHaveRolledBack := !d.hasBatchInLastWAL(manifestName)
+	d.entries = slices.DeleteFunc(d.entries, func(entry checksumEntry) bool {
+		fileErr := entry.verifyFile(d.fs, d.path)
+		mayBeObsolete := isWAL(entry.getName()) || parseFileNumber(entry.getName()) < parseFileNumber(manifestName)
+		if mayHaveRolledBack && mayBeObsolete && errors.Is(fileErr, iofs.ErrNotExist) {
+			return true
+		}
+		err = errors.Join(err, fileErr)
+		return false
+	})
 	if err := cmp.Or(err, d.checkRecorded(manifestName)); err != nil {
 		return err
 	}
 	wals, err := d.openReadOnly()
+	if mayHaveRolledBack && err == nil {
+		return d.adoptWALs(wals)
+	}
 	for _, replayed := range wals {
 		err = errors.Join(err, d.checkRecorded(replayed.name))
 	}
 	return err
+}
+
+// hasBatchInLastWAL reports whether the last recorded WAL follows the manifest, and has synced bytes.
+func (d *database) hasBatchInLastWAL(manifestName string) (hasBatch bool) {
+	lastNumber := parseFileNumber(manifestName)
+	for _, entry := range d.entries {
+		if number := parseFileNumber(entry.getName()); isWAL(entry.getName()) && number > lastNumber {
+			lastNumber, hasBatch = number, entry.ByteCount > 0
+		}
+	}
+	return hasBatch
+}
+
+// adoptWALs adds entries for the WALs of an earlier release.
+func (d *database) adoptWALs(wals []replayedWAL) error {
+	for _, replayed := range wals {
+		if d.checkRecorded(replayed.name) != nil {
+			d.entries = append(d.entries, newChecksumEntry(replayed.name))
+		}
+	}
+	return checkWALsAreContiguous(wals)
 }
 
 func (d *database) checkRecorded(name string) error {
@@ -81,24 +115,17 @@ func (d *database) openWithoutChecksums(manifestName, recordedName string, marke
 	if len(wals) == 0 && !d.wasStartInterrupted(manifestName) {
 		return errors.New("the last *.log file is missing")
 	}
-	if err := cmp.Or(d.checkEarlierReleaseRanLast(recordedName), checkWALsAreContiguous(wals)); err != nil {
+	if err := d.checkEarlierReleaseRanLast(recordedName); err != nil {
 		return err
 	}
 	d.entries = []checksumEntry{newChecksumEntry(manifestName)}
-	for _, replayed := range wals {
-		d.entries = append(d.entries, newChecksumEntry(replayed.name))
-	}
-	return nil
+	return d.adoptWALs(wals)
 }
 
-// wasStartInterrupted relies on Pebble to write a manifest, then a WAL and then an options file at each start.
+// wasStartInterrupted relies on Pebble to write a manifest, then a WAL and then an options file at a start that removes WALs.
 func (d *database) wasStartInterrupted(manifestName string) bool {
 	description, err := pebble.Peek(d.path, d.fs)
-	if err != nil {
-		return false
-	}
-	optionsNumber, hasOptions := strings.CutPrefix(d.fs.PathBase(description.OptionsFilename), "OPTIONS-")
-	return hasOptions && compareFileNumbers(optionsNumber, strings.TrimPrefix(manifestName, manifestPrefix)) < 0
+	return err == nil && description.OptionsFilename != "" && parseFileNumber(description.OptionsFilename) < parseFileNumber(manifestName)
 }
 
 func (d *database) checkEarlierReleaseRanLast(recordedName string) error {
@@ -113,7 +140,7 @@ func (d *database) checkEarlierReleaseRanLast(recordedName string) error {
 		return err
 	case !hasEarlierOriginRun && recordedName == "":
 		return fmt.Errorf("%s is missing or empty", checksumFileName)
-	case !hasEarlierOriginRun && compareFileNumbers(recordedName, string(startManifest)) < 0:
+	case !hasEarlierOriginRun && parseFileNumber(recordedName) < parseFileNumber(string(startManifest)):
 		return d.checkRecorded(string(startManifest))
 	case encodedDescriptor == nil:
 		return errors.New("it has no descriptor")
@@ -124,14 +151,15 @@ func (d *database) checkEarlierReleaseRanLast(recordedName string) error {
 
 func findLastManifest(entries []checksumEntry) (lastName string) {
 	for _, entry := range entries {
-		if name := entry.getName(); strings.HasPrefix(name, manifestPrefix) && compareFileNumbers(lastName, name) < 0 {
+		if name := entry.getName(); strings.HasPrefix(name, manifestPrefix) && parseFileNumber(lastName) < parseFileNumber(name) {
 			lastName = name
 		}
 	}
 	return lastName
 }
 
-// compareFileNumbers orders names that differ only in a decimal number.
-func compareFileNumbers(first, second string) int {
-	return cmp.Or(cmp.Compare(len(first), len(second)), cmp.Compare(first, second))
+// parseFileNumber returns the number of a WAL, manifest or options file, or of a marker's manifest. It returns 0 for any other name.
+func parseFileNumber(name string) uint64 {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name[strings.LastIndex(name, "-")+1:], ".log"), 10, 64)
+	return number
 }

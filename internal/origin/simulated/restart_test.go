@@ -103,8 +103,11 @@ func TestBudgetOfAStartingOriginIsSavedOnceTheLogAnswers(t *testing.T) {
 	h.log.setLeader(nil)
 	h.startOrigin()
 	isSaved := h.lowerBudget()
+	if !h.origin.GetStatus(false).Origin.IsBudgetUnsaved {
+		t.Error("IsBudgetUnsaved is false before the log has answered")
+	}
 	h.log.setLeader(h.replicas[0])
-	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
+	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved && !h.origin.GetStatus(false).Origin.IsBudgetUnsaved })
 	h.crashOrigin()
 	h.startOrigin()
 	if budget := h.origin.GetStatus(false).Origin.TargetBudget; budget != 100 {
@@ -332,4 +335,20 @@ func TestTrimAddsNoSyncToASlowCommit(t *testing.T) {
 		t.Error("TrimOutbox waited for the disk during a commit")
 	}
 	requireNoError(t, errors.Join(<-commitResult, database.Close()))
+}
+
+func TestLoweringToTheConfiguredBudgetAwaitsTheLogAfterARestart(t *testing.T) {
+	h := startHarness(t, nil)
+	h.log.setLeader(nil)
+	for _, budget := range []int{5000, h.options.Budget, h.options.Budget} {
+		h.process.Do(func() { h.origin.SetBudget(budget, func(err error) { requireNoError(t, err) }) })
+		h.world.Run(3 * time.Second)
+	}
+	h.crashOrigin()
+	h.startOrigin()
+	if h.world.Run(3 * time.Second); !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog {
+		t.Fatal("IsBudgetAwaitingLog is false, although the log has been down since the lowering")
+	}
+	h.log.setLeader(h.replicas[0])
+	h.waitUntil(time.Second, "the lowering was in the log", func() bool { return !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog })
 }
