@@ -17,7 +17,8 @@
 - **Fix.** The origin's status says whether the lowering's record is in the log, and the command waits for that.
 - **Test.** `TestLoweredBudgetIsConfirmedOnlyOnceItIsInTheLog`.
 - **Failed.** An independent model tester broke the first form twice. A restart forgot the wait after a lowering to the configured budget; the stored ceiling now stays until the record is in the log
-  (`TestLoweringToTheConfiguredBudgetAwaitsTheLogAfterARestart`). A starting origin showed an unsaved budget like a saved one (`TestBudgetOfAStartingOriginIsSavedOnceTheLogAnswers`).
+  (`TestLoweringToTheConfiguredBudgetAwaitsTheLogAfterARestart`). A starting origin, whose database is read-only, kept a lowering only in memory;
+  it now saves it in `pending-settings-v1` (`TestBudgetOfAStartingOriginIsSavedWithoutTheLog`). An earlier release ignores that file.
 - **Cost.** Without a log, the command fails after its timeout, although the lower budget is in force. `PUT /v1/budget` still replies once the budget is saved.
 
 ## Open: a restore together with the log

@@ -14,6 +14,6 @@
   The test of all subsets then failed now and then: two directories can leave markers of one iteration, of which Pebble selects either. Those are refused.
   An independent model tester then had an intact directory refused after a killed start and a rollback: with nothing to flush, Pebble writes no manifest. Contiguous WALs without entries are now accepted
   while the last recorded WAL has no synced byte (`TestStoreOpensAfterAnInterruptedStartAndARollback`). A copy of, or over, a directory in that state is checked less.
-- **Cost.** A start replays the WALs twice, and each WAL takes one more sync. `lodestar budget N` cannot finish at an origin that has not reached the log since its start.
+- **Cost.** A start replays the WALs twice, and each WAL takes one more sync.
   A directory of an earlier release with two markers is refused until that release opens it: that takes a copy over an earlier copy, or a crash within one directory sync of its last start.
 - **Limits.** An earlier copy plus files that it does not use is a complete, outdated directory. Only the log exposes it, so `create-log` accepts it. If the copy is finished after that, it is complete or refused.

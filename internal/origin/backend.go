@@ -17,7 +17,7 @@ type OutboxStore interface {
 	// LoadOutbox is called once, before any other method.
 	LoadOutbox() (Outbox, error)
 	// EnableWrites is called once the log has shown that the store is current. It precedes
-	// every change, that of the settings included, and overlaps no other call.
+	// every change but that of the settings, and overlaps no other call.
 	EnableWrites() error
 	// TrimOutbox discards the batches that end at or before a sequenced index.
 	// The trim need not be durable. Calls never overlap.

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -27,8 +26,6 @@ type budgetState struct {
 	changeCount int
 	// record is that of the last lowering, or nil if this run has needed none.
 	record *budgetRecord
-	// onFirstSave, unless nil, ends the last change that was made while the store was read-only.
-	onFirstSave func(error)
 }
 
 // budgetRecord is committed after a lowering is saved. Once the log has it, a restored copy with the higher budget does not start.
@@ -46,15 +43,6 @@ func (s *Server) requestBudgetRecord() {
 func (s *Server) isBudgetAwaitingLog() bool {
 	record := s.budget.record
 	return record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
-}
-
-var errBudgetReplaced = errors.New("another change replaced the budget before the starting origin could save it")
-
-func (b *budgetState) finishUnsavedChange(err error) {
-	if done := b.onFirstSave; done != nil {
-		b.onFirstSave = nil
-		done(err)
-	}
 }
 
 // CheckBudget returns an error if budget is out of range.
@@ -121,13 +109,6 @@ func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)
 	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
 	next.budget, next.ceiling = budget, max(budget, next.ceiling)
 	next.recordChange(s.options.Shard, fleetBudget, revision)
-	if !s.publisher.isVerified {
-		// No share is granted before enableWrites has saved the settings.
-		s.applyBudgetChange(next)
-		s.budget.finishUnsavedChange(errBudgetReplaced)
-		s.budget.onFirstSave = done
-		return
-	}
 	s.saveSettings(next, func(err error) {
 		if err == nil {
 			s.applyBudgetChange(next)

@@ -125,7 +125,7 @@ func (p *publisher) queryReplica(r *replica) {
 func (p *publisher) handleMessage(r *replica, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadReply:
-		if !p.hasMatchedHead {
+		if !p.hasMatchedHead && !p.server.budget.isSaving { // The next tick asks again.
 			p.verifyHead(message.Head)
 		}
 	case *wire.PublishState:

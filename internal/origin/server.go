@@ -137,6 +137,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 }
 
 // enableWrites makes the store writable and saves this run's settings. It then calls onSuccess in a turn.
+// It must not overlap a call of saveSettings.
 func (s *Server) enableWrites(onSuccess func()) {
 	var err error
 	encoded := wire.Append(nil, &s.budget.settings)
@@ -147,7 +148,6 @@ func (s *Server) enableWrites(onSuccess func()) {
 		}
 	}, func() {
 		s.budget.isSaving = false
-		s.budget.finishUnsavedChange(err)
 		if err != nil {
 			s.fail(err)
 		} else {

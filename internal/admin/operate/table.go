@@ -181,9 +181,6 @@ func describeBudget(origin *status.Origin) string {
 	} else if origin.ConfiguredBudget != origin.Budget {
 		text += fmt.Sprintf(" (configured: %s)", formatCount(origin.ConfiguredBudget))
 	}
-	if origin.IsBudgetUnsaved {
-		text += " (not saved until the log answers, so a restart undoes it)"
-	}
 	return text + fmt.Sprintf(", %s used in the last second (%d%%), %s rejected",
 		formatCount(origin.ReadsLastSecond), 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), formatCount(origin.RejectedTotal))
 }

@@ -176,8 +176,6 @@ type Origin struct {
 	SequencedIndex   uint64 `json:"sequenced_index"`
 	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last lowering.
 	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
-	// IsBudgetUnsaved is set for a change that a starting origin cannot save before the log answers.
-	IsBudgetUnsaved bool `json:"is_budget_unsaved,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
 	KeyCount uint64 `json:"key_count,omitempty"`
 	// Export is nil unless one is in progress.

@@ -121,7 +121,6 @@ func (origins Origins) Sum() (sum *Origin) {
 		sum.ReadsTotal += origin.ReadsTotal
 		sum.RejectedTotal += origin.RejectedTotal
 		sum.KeyCount += origin.KeyCount
-		sum.IsBudgetUnsaved = sum.IsBudgetUnsaved || origin.IsBudgetUnsaved
 	}
 	return sum
 }

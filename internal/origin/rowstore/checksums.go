@@ -63,15 +63,7 @@ func (e *checksumEntry) verifyFile(fs vfs.FS, databasePath string) error {
 
 // readChecksumEntries returns no entries if directory has no checksum file.
 func readChecksumEntries(fs vfs.FS, directory string) ([]checksumEntry, error) {
-	file, err := fs.Open(fs.PathJoin(directory, checksumFileName))
-	if errors.Is(err, iofs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(file)
+	content, err := readOptionalFile(fs, directory, checksumFileName)
 	if err != nil {
 		return nil, err
 	}
@@ -94,17 +86,15 @@ type checksumFile struct {
 func createChecksumFile(fs vfs.FS, directory string, usedEntries []checksumEntry) (*checksumFile, error) {
 	entries, filePath := make([]checksumEntry, (len(usedEntries)/entriesPerPage+1)*entriesPerPage), fs.PathJoin(directory, checksumFileName)
 	copy(entries, usedEntries)
-	file, err := fs.Create(filePath+".tmp", vfs.WriteCategoryUnspecified)
+	content, err := binary.Append(nil, binary.BigEndian, entries)
+	if err == nil {
+		err = writeFileAtomically(fs, directory, checksumFileName, content)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(binary.Write(file, binary.BigEndian, entries), file.Sync(), file.Close()); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(fs.Rename(filePath+".tmp", filePath), syncDirectory(fs, directory)); err != nil {
-		return nil, err
-	}
-	if file, err = fs.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified); err != nil {
+	file, err := fs.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
 	return &checksumFile{file: file, entries: entries}, nil

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	iofs "io/fs"
 	"path"
 	"slices"
@@ -51,6 +52,32 @@ func createDirectory(fs vfs.FS, directory string) error {
 		return err
 	}
 	return errors.Join(fs.MkdirAll(directory, 0o755), syncDirectory(fs, parent))
+}
+
+// readOptionalFile returns nil if the file does not exist.
+func readOptionalFile(fs vfs.FS, directory, name string) ([]byte, error) {
+	file, err := fs.Open(fs.PathJoin(directory, name))
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func writeFileAtomically(fs vfs.FS, directory, name string, content []byte) error {
+	filePath := fs.PathJoin(directory, name)
+	file, err := fs.Create(filePath+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(fs.Rename(filePath+".tmp", filePath), syncDirectory(fs, directory))
 }
 
 func syncDirectory(fs vfs.FS, directory string) error {

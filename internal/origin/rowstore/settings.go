@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 
@@ -12,12 +13,34 @@ import (
 
 var settingsKey = []byte("s")
 
-// LoadSettings implements origin.SettingsStore.
-func (s *Store) LoadSettings() ([]byte, error) { return readValue(s.pebble, settingsKey) }
+// pendingSettingsFileName holds the settings that were saved while the database was read-only. They
+// follow the SHA-256 of those that they replace, so any later settings in the database supersede them.
+const pendingSettingsFileName = "pending-settings-v1"
 
-// SaveSettings implements origin.SettingsStore.
+// LoadSettings implements origin.SettingsStore.
+func (s *Store) LoadSettings() ([]byte, error) {
+	stored, storedErr := readValue(s.pebble, settingsKey)
+	content, err := readOptionalFile(s.pebble.fs, s.pebble.directory, pendingSettingsFileName)
+	if pending, isCurrent := bytes.CutPrefix(content, computeDigest(stored)); isCurrent {
+		stored = pending
+	}
+	return stored, errors.Join(storedErr, err)
+}
+
+// SaveSettings implements origin.SettingsStore. It does not need EnableWrites.
 func (s *Store) SaveSettings(encoded []byte) error {
-	return s.pebble.saveSettings(encoded)
+	fs, directory := s.pebble.fs, s.pebble.directory
+	if s.isWritable {
+		if err := s.pebble.saveSettings(encoded); err != nil {
+			return err
+		}
+		return fs.RemoveAll(fs.PathJoin(directory, pendingSettingsFileName))
+	}
+	stored, err := readValue(s.pebble, settingsKey)
+	if err != nil {
+		return err
+	}
+	return writeFileAtomically(fs, directory, pendingSettingsFileName, append(computeDigest(stored), encoded...))
 }
 
 // AccessSettings calls access with the settings of the stopped origin of shard in directory.

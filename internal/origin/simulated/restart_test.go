@@ -83,7 +83,7 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	expectedFiles := formatFiles(h.fs)
 	h.log.setLeader(nil)
 	h.startOrigin()
-	isSaved := h.lowerBudget()
+	h.lowerBudget()
 	h.world.Run(2 * time.Second)
 	h.log.setLeader(h.replicas[0])
 	h.waitUntil(time.Second, "the start was refused", func() bool { return h.failure != nil })
@@ -92,22 +92,18 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 		t.Error("BindLog accepted the log of another shard")
 	}
 	requireNoError(t, Export(t.Context(), h.fs, testDirectory, host.ExportOptions{OutputDirectory: "/export", PartitionCount: 16, Preload: 1}))
-	requireNoError(t, h.fs.RemoveAll("/export"))
-	if files := formatFiles(h.fs); files != expectedFiles || *isSaved {
-		t.Errorf("isSaved is %v, expected false; the files are\n%sexpected\n%s", *isSaved, files, expectedFiles)
+	requireNoError(t, errors.Join(h.fs.RemoveAll("/export"), h.fs.Remove(testDirectory+"/pending-settings-v1")))
+	if files := formatFiles(h.fs); files != expectedFiles {
+		t.Errorf("the files are\n%sexpected\n%s", files, expectedFiles)
 	}
 }
 
-func TestBudgetOfAStartingOriginIsSavedOnceTheLogAnswers(t *testing.T) {
+func TestBudgetOfAStartingOriginIsSavedWithoutTheLog(t *testing.T) {
 	h := newHarness(t, 1)
 	h.log.setLeader(nil)
 	h.startOrigin()
 	isSaved := h.lowerBudget()
-	if !h.origin.GetStatus(false).Origin.IsBudgetUnsaved {
-		t.Error("IsBudgetUnsaved is false before the log has answered")
-	}
-	h.log.setLeader(h.replicas[0])
-	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved && !h.origin.GetStatus(false).Origin.IsBudgetUnsaved })
+	h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
 	h.crashOrigin()
 	h.startOrigin()
 	if budget := h.origin.GetStatus(false).Origin.TargetBudget; budget != 100 {
@@ -120,19 +116,18 @@ func TestCopyFromBeforeALoweredBudgetIsBehindTheLog(t *testing.T) {
 		h := startHarness(t, nil)
 		oldDisk := h.fs.CrashClone(vfs.CrashCloneCfg{})
 		if isLogDown {
+			h.stopOrigin()
 			h.log.setLeader(nil)
+			h.startOrigin()
 		}
-		isSaved := h.lowerBudget()
-		h.waitUntil(time.Second, "the budget was saved", func() bool { return *isSaved })
+		h.process.Do(func() { h.origin.SetBudget(100, func(err error) { requireNoError(t, err) }) })
+		h.world.Run(3 * time.Second)
 		if isLogDown {
 			h.crashOrigin()
 			h.log.setLeader(h.replicas[0])
 			h.startOrigin()
-			if committed := h.origin.database.GetCommitted(); committed != 0 {
-				t.Fatalf("the committed index is %d, expected a crash before the lowering's record", committed)
-			}
+			h.world.Run(time.Second)
 		}
-		h.world.Run(time.Second)
 		h.stopOrigin()
 		h.fs = oldDisk
 		h.startOrigin()
