@@ -1,6 +1,13 @@
 package frontend
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+// largestRequestBytes covers a read or write of the largest value, in any protocol.
+const largestRequestBytes = keyspace.MaxValueBytes + 64<<10
 
 // The classes of memory.
 const (
@@ -24,6 +31,8 @@ type BufferBudget struct {
 	limitBytes   int64
 	reserveBytes int64
 	classBytes   atomic.Int64
+	// extensionBytes is used only in the class of connections.
+	extensionBytes atomic.Int64
 }
 
 // NewBufferBudget returns a budget of limitBytes that charges reads.
@@ -46,7 +55,7 @@ func (b *BufferBudget) ForConnections() *BufferBudget { return &b.classes[classC
 func (b *BufferBudget) Reserve(size int) bool {
 	for {
 		usedBytes := b.totalBytes.Load()
-		if usedBytes+int64(size) > b.limitBytes {
+		if usedBytes+int64(size) > b.getExtendedLimitBytes() {
 			return false
 		}
 		if b.totalBytes.CompareAndSwap(usedBytes, usedBytes+int64(size)) {
@@ -54,6 +63,21 @@ func (b *BufferBudget) Reserve(size int) bool {
 			return true
 		}
 	}
+}
+
+// ChargeConnections changes the memory of admitted connections by size bytes. Its calls must not overlap.
+//
+// In a small budget, a full pool would leave no room for the largest request beside the reserves. The limit is then
+// extended by what is missing, which is less than the pool would exceed it by if it had opened after the requests.
+func (b *BufferBudget) ChargeConnections(size int) {
+	connections := b.ForConnections()
+	connections.Release(-size)
+	requestBytes := largestRequestBytes + b.classes[classReads].reserveBytes + b.ForWrites().reserveBytes
+	connections.extensionBytes.Store(max(connections.classBytes.Load()+requestBytes-b.limitBytes, 0))
+}
+
+func (b *BufferBudget) getExtendedLimitBytes() int64 {
+	return b.limitBytes + b.ForConnections().extensionBytes.Load()
 }
 
 // Release returns size bytes to the budget.
@@ -82,7 +106,7 @@ func (b *BufferBudget) GetUsedBytes() int64 { return b.totalBytes.Load() }
 
 // GetAvailableBytes returns the free bytes, less the unused reserves of the other classes.
 func (b *BufferBudget) GetAvailableBytes() int64 {
-	availableBytes := b.limitBytes - b.totalBytes.Load()
+	availableBytes := b.getExtendedLimitBytes() - b.totalBytes.Load()
 	for class := range b.classes {
 		if other := &b.classes[class]; other != b {
 			availableBytes -= max(other.reserveBytes-other.classBytes.Load(), 0)

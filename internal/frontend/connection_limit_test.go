@@ -200,6 +200,31 @@ func TestFullPoolCanWriteOnEachConnection(t *testing.T) {
 	expectNativeWrite(100)
 }
 
+func TestFullPoolLeavesRoomForTheLargestValue(t *testing.T) {
+	s := startKeyServer(t, math.MaxInt)
+	expectNativeWrite, pool := s.connectNative(), s.fillRESPPort()
+	for range 7 {
+		s.expectStatus("/v1/keys/absent", http.StatusNotFound) // The HTTP port admits 8 past the limit.
+	}
+	httpClient, value := s.connect(s.httpAddress), strings.Repeat("v", 1<<20)
+	httpClient.getStatus("/v1/keys/absent")
+	idleBytes := s.budget.GetUsedBytes()
+	waitUntilIdle := func() {
+		waitUntil(t, "the request's memory is released", func() bool { return s.budget.GetUsedBytes() <= idleBytes })
+	}
+	pool[0].expectOK("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n" + value + "\r\n")
+	waitUntilIdle()
+	expectNativeWrite(len(value))
+	waitUntilIdle()
+	if reply := httpClient.sendCommand("PUT /v1/keys/k HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer secret\r\nContent-Length: 1048576\r\n\r\n" + value); reply != "HTTP/1.1 200 OK\r\n" {
+		t.Errorf("reply to PUT = %q, expected 200", reply)
+	}
+	waitUntilIdle()
+	if reply := pool[0].sendCommand("GET k\r\n"); reply != "$1048576\r\n" {
+		t.Errorf("reply to GET = %q, expected the value's header", reply)
+	}
+}
+
 func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 	s := startKeyServer(t, math.MaxInt)
 	s.connect(s.respAddress).expectOK(authCommand) // The loops have reserved their buffers after this.

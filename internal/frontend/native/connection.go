@@ -92,6 +92,7 @@ func (c *connection) serveTurn(now time.Time) {
 	err := c.advancePhase(now)
 	c.backlog.Advance(c.server.ReadClock(), c.receivedBytes, func() int { return inputBufferBytes + multiplex.CountUnreadBytes(c.stream.GetConn()) })
 	if err == nil && !c.isBlocked() {
+		c.reloadValues(now)
 		err = c.serveInput(now)
 	}
 	if c.input == nil && !c.stream.HasInput() {
@@ -101,6 +102,7 @@ func (c *connection) serveTurn(now time.Time) {
 		err = c.flushIfDue(now)
 	}
 	if err == nil {
+		c.reloadValues(now)
 		err = c.checkDeadline(now)
 	}
 	if err != nil {

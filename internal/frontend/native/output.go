@@ -75,8 +75,11 @@ type output struct {
 	// reservedBytes is released once buffer has been written.
 	reservedBytes int
 	isDiscarded   bool
-	// submittedCount counts the requests that the node holds.
+	// submittedCount counts the requests that the node or dropped holds.
 	submittedCount int
+	// dropped holds the reads whose values did not fit in memory, and reloadCount counts those that the node holds again.
+	dropped     []*submission
+	reloadCount int
 	// dueAt is zero if nothing waits for a flush.
 	dueAt, flushedAt, hitsAddedAt time.Time
 	// concurrentVersions holds the versions that were queued since beginLookup.
@@ -118,12 +121,17 @@ func (o *output) addFrame(frameType Type, body wire.Coder, now time.Time) {
 }
 
 // addCompletion queues the result of a submitted request, and takes over its reservation.
-func (o *output) addCompletion(s *submission, result *frontend.Result) {
+// It returns false if it has dropped the value instead, and kept s for reloadValues.
+func (o *output) addCompletion(s *submission, result *frontend.Result) (hasEnded bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isDiscarded {
 		s.memory.Release(s.reservedBytes)
-		return
+		return true
+	}
+	if s.missingBytes > 0 {
+		o.reloadCount--
+		o.stream.Wake()
 	}
 	reservedBytes := s.reservedBytes
 	if s.memory != o.memory {
@@ -134,10 +142,18 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) {
 	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveRequest(size) {
 		reservedBytes += size
 	} else if s.Operation == frontend.OperationRead {
-		result = &quota.Refusal
+		s.missingBytes, o.dropped = size, append(o.dropped, s)
+		o.stream.Wake()
+		return false
 	} else {
 		result.WrittenKind, result.Value = 0, nil
 	}
+	o.queueCompletion(s, result, reservedBytes)
+	return true
+}
+
+// queueCompletion requires o.mutex.
+func (o *output) queueCompletion(s *submission, result *frontend.Result, reservedBytes int) {
 	if o.isLookupRunning {
 		if o.concurrentVersions == nil {
 			o.concurrentVersions = make(map[keyspace.Hash]keyspace.Version)
@@ -300,5 +316,8 @@ func (o *output) discard() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.memory.Release(o.reservedBytes)
-	o.buffer, o.reservedBytes, o.isDiscarded = nil, 0, true
+	for _, s := range o.dropped {
+		s.memory.Release(s.reservedBytes)
+	}
+	o.buffer, o.reservedBytes, o.dropped, o.isDiscarded = nil, 0, nil, true
 }

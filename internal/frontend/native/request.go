@@ -98,7 +98,9 @@ type submission struct {
 	// memory has reservedBytes for the request.
 	memory        *quota.Account
 	reservedBytes int
-	startedAt     time.Time
+	// missingBytes is the further memory that a dropped value needs, or 0 if none was dropped.
+	missingBytes int
+	startedAt    time.Time
 	// storage holds a short key and value, which saves an allocation.
 	storage [40]byte
 }
@@ -107,9 +109,8 @@ type submission struct {
 var submissionPool sync.Pool
 
 func (s *submission) complete(result frontend.Result) {
-	s.output.addCompletion(s, &result)
-	if s.Operation == frontend.OperationRead {
-		s.output, s.page, s.memory, s.Session = nil, nil, nil, nil
+	if s.output.addCompletion(s, &result) && s.Operation == frontend.OperationRead {
+		s.output, s.page, s.memory, s.Session, s.missingBytes = nil, nil, nil, nil, 0
 		submissionPool.Put(s)
 	}
 }

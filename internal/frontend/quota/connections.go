@@ -91,7 +91,7 @@ func (p *Port) Admit(size int, onEvict func()) *Slot {
 	if !t.makeRoom(now, size) && p.count >= reservedConnectionCount {
 		return nil
 	}
-	t.budget.ForConnections().Release(-size)
+	t.budget.ChargeConnections(size)
 	p.count, p.usedBytes = p.count+1, p.usedBytes+size
 	s := &Slot{port: p, size: size, onEvict: onEvict, admittedAt: now}
 	s.element = t.unauthenticated.PushBack(s)
@@ -207,5 +207,5 @@ func (s *Slot) releaseLocked() {
 	t.unauthenticated.Remove(s.element)
 	t.authenticated.Remove(s.element)
 	s.element, p.count, p.usedBytes = nil, p.count-1, p.usedBytes-s.size
-	t.budget.ForConnections().Release(s.size)
+	t.budget.ChargeConnections(-s.size)
 }

@@ -76,7 +76,7 @@ func (c *connection) ServeStream() {
 		c.stream.Yield()
 		return
 	}
-	c.output.checkUnsent()
+	c.pipeline.releaseReadMemory(&c.output, c.output.checkUnsent())
 	c.applyEviction()
 	c.applyShutdown()
 	if c.phase == phaseLingering {

@@ -56,7 +56,7 @@ func (m *memory) selectAccount(definition *command) {
 // reserveRequired reserves memory without which the connection cannot progress. The caller
 // retries after getRetryDelay, and so waits once per shortage, not once per command.
 func (m *memory) reserveRequired(account *quota.Account, size int) reservation {
-	if account.Reserve(size) {
+	if size == 0 || account.Reserve(size) {
 		m.starvedAt, m.lastOutcome = 0, reservationGranted
 		return m.lastOutcome
 	}

@@ -130,18 +130,18 @@ func (o *output) writeStream(data []byte) {
 	}
 }
 
-// checkUnsent learns what the stream has sent since the last turn.
-func (o *output) checkUnsent() {
+// checkUnsent learns what the stream has sent since the last turn. The caller releases sentBytes.
+func (o *output) checkUnsent() (sentBytes int) {
 	if o.reservedBytes == 0 {
-		return
+		return 0
 	}
 	unsentBytes := o.stream.GetUnsentBytes()
 	o.hasProgressed = o.hasProgressed || unsentBytes < o.unsentBytes
 	o.unsentBytes = unsentBytes
 	if unsentBytes == 0 {
-		o.account.Release(o.reservedBytes)
-		o.reservedBytes = 0
+		sentBytes, o.reservedBytes = o.reservedBytes, 0
 	}
+	return sentBytes
 }
 
 func (o *output) takeProgress() (hasProgressed bool) {

@@ -94,6 +94,7 @@ func (p *pipeline) popReply() {
 	r := p.replies.pop()
 	p.backpressureCount = max(p.backpressureCount-1, 0)
 	r.account.Release(r.reservedBytes)
+	p.memory.reads.Release(r.spareBytes)
 	// After an abort, the node may still own the requests.
 	if !p.mailbox.isClosed {
 		r.recycle()

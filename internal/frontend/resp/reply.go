@@ -47,6 +47,8 @@ type reply struct {
 	// The remaining fields are those of a reply that has operations.
 
 	hasReloaded bool
+	// largestDroppedBytes of its values' memory stay reserved until its end, and spareBytes of that are unused.
+	largestDroppedBytes, spareBytes int
 	// awaitedCount is the number of its operations that the node has.
 	awaitedCount atomic.Int32
 	// pendingCount is the number of those whose result the pipeline has not collected.

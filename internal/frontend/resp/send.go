@@ -38,13 +38,13 @@ func (p *pipeline) sendHead(out *output) executionStatus {
 		return statusBlocked
 	}
 	if out.isTruncated {
-		p.abandonReply(r)
+		p.abandonReply(out, r)
 		return statusContinue
 	}
 	if !r.isStarted && !isReady(r) {
 		if failure := findFailure(r); failure != nil {
 			out.writeFailure(failure)
-			p.abandonReply(r)
+			p.abandonReply(out, r)
 			return statusContinue
 		}
 		// Read dropped values before anything is sent, while a refusal can still replace the reply.
@@ -86,7 +86,7 @@ func (p *pipeline) sendResults(out *output, r *reply) executionStatus {
 			return statusContinue
 		default:
 			r.writeResult(out, o)
-			p.releaseValue(o)
+			p.releaseValue(out, o)
 		}
 	}
 	if r.definition != nil && r.definition.format == formatCount {
@@ -115,8 +115,18 @@ func (r *reply) writeResult(out *output, o *operation) {
 	}
 }
 
-func (p *pipeline) releaseValue(o *operation) {
-	p.memory.reads.Release(o.reservedBytes + o.earlierBytes)
+// releaseReadMemory releases size bytes, except what the first reply needs for its dropped values and will not get from out.
+func (p *pipeline) releaseReadMemory(out *output, size int) {
+	if r := p.replies.head; r != nil {
+		size += r.spareBytes
+		r.spareBytes = min(size, max(r.largestDroppedBytes-out.reservedBytes, 0))
+		size -= r.spareBytes
+	}
+	p.memory.reads.Release(size)
+}
+
+func (p *pipeline) releaseValue(out *output, o *operation) {
+	p.releaseReadMemory(out, o.reservedBytes+o.earlierBytes)
 	o.result.Value, o.earlier, o.reservedBytes, o.earlierBytes = nil, nil, 0, 0
 }
 
@@ -168,8 +178,17 @@ func hasDroppedValue(r *reply) bool {
 	return false
 }
 
+func getLargestDroppedBytes(r *reply) (size int) {
+	for index := range r.operations {
+		if o := &r.operations[index]; o.lacksValue() {
+			size = max(size, o.valueBytes)
+		}
+	}
+	return size
+}
+
 // abandonReply removes the first reply, whose operations all have results, without sending it.
-func (p *pipeline) abandonReply(r *reply) {
+func (p *pipeline) abandonReply(out *output, r *reply) {
 	for index := range r.operations {
 		o := &r.operations[index]
 		o.needsValue = false
@@ -180,7 +199,7 @@ func (p *pipeline) abandonReply(r *reply) {
 			o.state = stateFinished
 			p.settleChain(o)
 		}
-		p.releaseValue(o)
+		p.releaseValue(out, o)
 	}
 	p.popReply()
 }
@@ -190,16 +209,26 @@ func (p *pipeline) abandonReply(r *reply) {
 // Only the values that are sent next take required memory, and they are refused
 // if none becomes available. Later values could not be released before those
 // are sent, so they take optional memory or wait for a later call.
+//
+// The first of them takes enough for any value of its reply, and passes that on.
+// So other clients cannot leave a reply without memory after it has begun.
 func (p *pipeline) reloadValues() executionStatus {
 	head, windowBytes := p.replies.head, 0
 	p.reloadedAt = p.loop.getRoundTime()
 	p.overdue.advance(p.reloadedAt)
+	if !head.isStarted {
+		head.largestDroppedBytes = getLargestDroppedBytes(head)
+	}
 	for o := range head.iterateOperations() {
 		if o.state != stateDropped {
 			continue
 		}
-		extraBytes := max(0, o.valueBytes-o.reservedBytes)
-		isNext := windowBytes == 0
+		isNext, requiredBytes := windowBytes == 0, o.valueBytes
+		if isNext {
+			requiredBytes = max(requiredBytes, head.largestDroppedBytes)
+			o.reservedBytes, head.spareBytes = o.reservedBytes+head.spareBytes, 0
+		}
+		extraBytes := max(0, requiredBytes-o.reservedBytes)
 		windowBytes += o.valueBytes
 		switch {
 		case p.mailbox.isClosed:

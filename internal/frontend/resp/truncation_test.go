@@ -1,11 +1,14 @@
 package resp
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // refuseAfterReplyHasBegun sends commands that read the large values a and b. The second read of b is refused.
@@ -63,4 +66,55 @@ func TestReplyThatHasBegunGetsATimeoutForEachSecondRead(t *testing.T) {
 	}
 	later.Done(makeResult(1, "b"))
 	client.expect("[a b]")
+}
+
+func TestOtherClientsCannotTakeTheMemoryOfAReplyThatHasBegun(t *testing.T) {
+	f, client := startDroppingFixture(t)
+	values := map[string]string{"a": largestValue[:900_000], "b": largestValue, "c": largestValue[:950_000]}
+	f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+		return makeResult(1, values[string(request.Key)]), true
+	})
+	client.send("MGET a b c")
+	f.node.Complete(f.takeExpected("read a, read b, read c")...)
+	reload := f.takeExpected("read a")
+	f.budget.Release(-smallestBudgetBytes)
+	defer f.budget.Release(smallestBudgetBytes)
+	f.node.SetHolding(false)
+	f.node.Complete(reload...)
+	client.expectLines("*3")
+	client.expect(values["a"], values["b"], values["c"])
+}
+
+func TestRefusedSecondReadOfMGETKeepsTheConnection(t *testing.T) {
+	client := refuseAfterReplyHasBegun(t, "MGET a b", "PING")
+	var symptom error
+	for line := ""; line != "+PONG\r\n" && symptom == nil; {
+		line, symptom = client.reader.ReadString('\n')
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
+
+// The node may complete each request as late as the request timeout after its ReceivedAt.
+func TestReplyLargerThanTheMemoryEndsWithinTheTimeout(t *testing.T) {
+	const readDuration = 50 * time.Millisecond
+	f, client := startDroppingFixture(t)
+	keys := makeKeys(4)
+	client.send("MGET " + strings.Join(keys, " "))
+	requests := f.node.TakeHeld(t, len(keys))
+	receivedAt, extension := requests[0].ReceivedAt, time.Duration(0)
+	for _, request := range requests {
+		request.Done(makeResult(1, largestValue))
+	}
+	for range keys {
+		request := f.node.TakeHeld(t, 1)[0]
+		extension = request.ReceivedAt.Sub(receivedAt)
+		time.Sleep(readDuration)
+		request.Done(makeResult(1, "v"))
+	}
+	client.expect("[v v v v]")
+	var symptom error
+	if extension >= readDuration {
+		symptom = fmt.Errorf("the last read's timeout ends %v after the command's, expected that the node's time is not added", extension)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }

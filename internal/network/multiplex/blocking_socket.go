@@ -1,9 +1,12 @@
 package multiplex
 
 import (
+	"errors"
 	"math"
+	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/lodestar/internal/network/rawsocket"
 )
@@ -40,9 +43,14 @@ func startBlockingSocket(s *stream) *blockingSocket {
 
 func (b *blockingSocket) runReader() {
 	buffer := make([]byte, blockingReadBytes)
-	for isOpen := true; isOpen; {
-		size, err := b.stream.conn.Read(buffer)
-		hasMore := size == len(buffer) || rawsocket.HasInput(b.stream.conn)
+	for isOpen, wasFull := true, false; isOpen; {
+		read := b.stream.conn.Read
+		if wasFull {
+			read = b.readBuffered
+		}
+		size, err := read(buffer)
+		wasFull = size == len(buffer)
+		hasMore := wasFull || rawsocket.HasInput(b.stream.conn)
 		b.mutex.Lock()
 		b.received, b.readErr = buffer[:size], err
 		b.stream.isReadable.Store(true) // HasInput must not be false between these.
@@ -56,6 +64,18 @@ func (b *blockingSocket) runReader() {
 			_, isOpen = <-b.consumed
 		}
 	}
+}
+
+// readBuffered returns the input that a layer such as TLS holds, without waiting for the socket.
+func (b *blockingSocket) readBuffered(destination []byte) (int, error) {
+	conn := b.stream.conn
+	_ = conn.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection, which Read reports.
+	size, err := conn.Read(destination)
+	_ = conn.SetReadDeadline(time.Time{})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return size, nil
+	}
+	return size, err
 }
 
 func (b *blockingSocket) read(destination []byte) (int, error) {

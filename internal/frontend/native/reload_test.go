@@ -1,0 +1,78 @@
+package native
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/keyspace"
+)
+
+const smallestNodeBudgetBytes = 4 << 20
+
+// startBulkRead sends a page of keyCount misses with the largest value, and waits until the unread replies block the server.
+func startBulkRead(t *testing.T, keyCount int) (*Server, *testClient) {
+	node, value, startedAt := newFakeNode(), make([]byte, keyspace.MaxValueBytes), time.Now()
+	node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+		return frontend.Result{Status: frontend.StatusOK, Exists: true, Version: 1, Value: value}, true
+	})
+	server := newTestServer(node, smallestNodeBudgetBytes)
+	server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
+	client, reads := connectVersion2(t, server), make([]Request, keyCount)
+	for index := range reads {
+		reads[index] = Request{ID: uint64(index), Key: []byte(strconv.Itoa(index)), Timeout: time.Second}
+	}
+	client.send(encodePage(reads...))
+	synctest.Wait()
+	return server, client
+}
+
+func (c *testClient) countRefusals(server *Server, keyCount int) (refusedCount int) {
+	for keyCount > 0 {
+		if usedBytes := server.budget.GetUsedBytes(); usedBytes > smallestNodeBudgetBytes/2 {
+			c.t.Fatalf("used bytes = %d, expected at most half of %d", usedBytes, smallestNodeBudgetBytes)
+		}
+		for _, result := range c.readResults() {
+			if keyCount--; result.Status != frontend.StatusOK {
+				refusedCount++
+			}
+		}
+	}
+	return refusedCount
+}
+
+func TestBulkReadIsNotRefusedForItsOwnReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, client := startBulkRead(t, 20)
+		if refusedCount := client.countRefusals(server, 20); refusedCount != 0 {
+			t.Errorf("refused count = %d, expected 0", refusedCount)
+		}
+	})
+}
+
+func TestDroppedValueIsRefused(t *testing.T) {
+	for name, prepare := range map[string]func(*Server){
+		"after its deadline":               func(*Server) { time.Sleep(time.Second) },
+		"if other clients hold the memory": func(server *Server) { server.budget.Release(-smallestNodeBudgetBytes) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server, client := startBulkRead(t, 20)
+			prepare(server)
+			if refusedCount := client.countRefusals(server, 20); refusedCount != 19 {
+				t.Errorf("%s: refused count = %d, expected 19", name, refusedCount)
+			}
+		})
+	}
+}
+
+func TestVanishedClientReleasesItsDroppedReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, client := startBulkRead(t, 20)
+		requireNoError(t, client.conn.Close())
+		synctest.Wait()
+		requireEmptyBudget(t, server)
+	})
+}
