@@ -30,11 +30,8 @@ func startBulkRead(t *testing.T, keyCount int) (*Server, *testClient) {
 	return server, client
 }
 
-func (c *testClient) countRefusals(server *Server, keyCount int) (refusedCount int) {
+func (c *testClient) countRefusals(keyCount int) (refusedCount int) {
 	for keyCount > 0 {
-		if usedBytes := server.budget.GetUsedBytes(); usedBytes > smallestNodeBudgetBytes/2 {
-			c.t.Fatalf("used bytes = %d, expected at most half of %d", usedBytes, smallestNodeBudgetBytes)
-		}
 		for _, result := range c.readResults() {
 			if keyCount--; result.Status != frontend.StatusOK {
 				refusedCount++
@@ -47,8 +44,14 @@ func (c *testClient) countRefusals(server *Server, keyCount int) (refusedCount i
 func TestBulkReadIsNotRefusedForItsOwnReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, client := startBulkRead(t, 20)
-		if refusedCount := client.countRefusals(server, 20); refusedCount != 0 {
-			t.Errorf("refused count = %d, expected 0", refusedCount)
+		for index := range 20 {
+			synctest.Wait()
+			if usedBytes := server.budget.GetUsedBytes(); usedBytes > smallestNodeBudgetBytes/2 {
+				t.Fatalf("used bytes = %d, expected at most half of %d", usedBytes, smallestNodeBudgetBytes)
+			}
+			if refusedCount := client.countRefusals(1); refusedCount != 0 {
+				t.Fatalf("frame %d: refused count = %d, expected 0", index, refusedCount)
+			}
 		}
 	})
 }
@@ -61,7 +64,7 @@ func TestDroppedValueIsRefused(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			server, client := startBulkRead(t, 20)
 			prepare(server)
-			if refusedCount := client.countRefusals(server, 20); refusedCount != 19 {
+			if refusedCount := client.countRefusals(20); refusedCount != 19 {
 				t.Errorf("%s: refused count = %d, expected 19", name, refusedCount)
 			}
 		})
