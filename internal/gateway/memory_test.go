@@ -1,10 +1,16 @@
 package gateway
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/transport"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestMemoryPlanLeavesRoomForTheRuntime(t *testing.T) {
@@ -17,4 +23,18 @@ func TestMemoryPlanLeavesRoomForTheRuntime(t *testing.T) {
 			t.Errorf("limitBytes = %d: plan = %+v, expected %d spare bytes of heap and room for the largest write", limitBytes, plan, minRuntimeBytes)
 		}
 	}
+}
+
+func TestDefaultMemoryHolds20000TLSConnections(t *testing.T) {
+	const expectedCount, respConnectionBytes = 20_000, 2 << 10
+	plan := PlanMemory(1 << 30)
+	budget := frontend.NewBufferBudget(plan.ClientBytes)
+	table := quota.NewConnectionTable(budget, math.MaxInt)
+	table.TLSBytes = plan.TLSBytes
+	connectionBytes := respConnectionBytes + table.ComputeTLSCharge(transport.GetTLSBytes(new(transport.TLSConn)))
+	var symptom error
+	if count := int(budget.GetMaxConnectionBytes()) / connectionBytes; count < expectedCount {
+		symptom = fmt.Errorf("connection count = %d, expected at least %d", count, expectedCount)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }

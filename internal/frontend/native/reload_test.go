@@ -1,6 +1,7 @@
 package native
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const smallestNodeBudgetBytes = 4 << 20
@@ -77,5 +79,21 @@ func TestVanishedClientReleasesItsDroppedReads(t *testing.T) {
 		requireNoError(t, client.conn.Close())
 		synctest.Wait()
 		requireEmptyBudget(t, server)
+	})
+}
+
+func TestSmallestNodeHoldsTheMissesOfOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode()
+		node.SetHolding(true)
+		client := connectVersion2(t, newTestServer(node, smallestNodeBudgetBytes))
+		var symptom error
+		for index := 0; index < keyspace.MaxKeysPerCommand && symptom == nil; index++ {
+			client.send(encodeRequests(newRead(uint64(index), fmt.Sprintf("%0250d", index))))
+			if synctest.Wait(); node.GetHeldCount() == index {
+				symptom = fmt.Errorf("pending miss count = %d, expected %d", index, keyspace.MaxKeysPerCommand)
+			}
+		}
+		knownissue.ExpectFailure(t, symptom)
 	})
 }
