@@ -17,3 +17,7 @@ Two further runs had 602 and 1,877 late replies, up to 2.1 s; the faults differ 
 **Tests.** `TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn` and `TestDroppedStaleValueGetsNoSecondTimeout` fail without the fix. So do `TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline` and `TestTimeoutRunsWhileEarlierValuesAreReadAgain`, which replaces a test that required the pause. `TestTimeoutPausesWhileTheClientReadsEarlierReplies` covers the pause that remains.
 
 **Cost.** A dropped value behind a timeout is refused unless it is a hit. After a slow first read, so is one that takes longer than the rest of its timeout.
+
+## A large reply's end stays unbounded
+
+A reply of size S needs S/M reads in turn with memory M, and S can be 4 GiB. So an unlimited reply, bounded memory and a deadline for its end cannot all hold. One timeout for all its reads was built, as the third fix, and an `MGET` of 40 MB then failed on every attempt. Refusing such a command in advance would limit the reply's size instead, and a gateway has no disk to spill to. `TestReplyLargerThanTheMemoryEndsWithinTheTimeout` is an expected failure.

@@ -16,3 +16,5 @@
 
 **A fault of the first fix.** Its test failed in a full run on a loaded machine. A blocking socket reads 4 KiB at a time, and between two reads the backlog seemed to have ended. It now reports input while
 its last read was full or the kernel held more. The test then passed 96 runs on two shared cores, of which over half had failed. Small TLS records that the library has buffered stay invisible on such a socket.
+
+**A fault of that remedy.** An independent model tester sent commands of exactly 4 KiB. The last read was then always full, so the backlog never ended, and all writes after a pause were refused. A read that does not wait now follows each full one. `TestInputEndsAfterAFullRead` fails without it.

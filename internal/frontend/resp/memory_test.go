@@ -82,7 +82,14 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 		t.Fatalf("header = %q, expected *4096", header)
 	}
 	client.expect(slices.Repeat([]string{largestValue}, 24)...)
-	if growthBytes := getLiveBytes() - baselineBytes; growthBytes > smallestBudgetBytes+keyspace.MaxValueBytes {
+	// A collection counts what is allocated during it as live, so the server must first have filled the socket's buffers.
+	var growthBytes int64
+	waitUntil(t, "the server reads no further value", func() bool {
+		counts := f.node.GetCounts()
+		growthBytes = getLiveBytes() - baselineBytes
+		return f.node.GetCounts() == counts
+	})
+	if growthBytes > smallestBudgetBytes+keyspace.MaxValueBytes {
 		t.Errorf("memory growth = %d bytes, expected at most the budget and the node's value", growthBytes)
 	}
 	bystander := f.connect()
