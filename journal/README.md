@@ -140,6 +140,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [tls-buffers-locked-out-clients.md](tls-buffers-locked-out-clients.md) | The TLS buffers of a busy pool locked out new clients |
 | [reads-between-pipelined-writes.md](reads-between-pipelined-writes.md) | Reads between pipelined writes each took a round trip |
 | [burst-taken-for-overload.md](burst-taken-for-overload.md) | A starved Go client took one burst for an overload |
+| [idle-node-refused-large-requests.md](idle-node-refused-large-requests.md) | An idle small node refused legal requests |
 | [pipelined-write-overtaken.md](pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [mget-error-as-value.md](mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
 | [http-pipeline-false-overload.md](http-pipeline-false-overload.md) | HTTP pipelines made an idle node refuse requests |
