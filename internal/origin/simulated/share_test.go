@@ -159,3 +159,19 @@ func TestBudgetHoldsUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestShareOfAnotherRunIsNotResumed(t *testing.T) {
+	h := startHarness(t, nil)
+	h.stopOrigin()
+	h.startOrigin()
+	h.waitUntilReady()
+	c := h.startClient()
+	c.onShareState = func([]wire.Share) {
+		if c.shares[0].IsResumed {
+			t.Error("share 0 was resumed, although the previous run did not suspend it")
+		}
+	}
+	c.query = &wire.ShareQuery{ServerCount: 1, SuspendedRunID: 2, SuspendedShares: 1} // Run IDs are odd.
+	c.sendQuery()
+	h.waitUntil(time.Second, "the client had a share state", func() bool { return len(c.shares) > 0 })
+}
