@@ -169,11 +169,16 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-altered-input.md](postgres-altered-input.md) | A SET stored another value than it was given |
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
 | [postgres-bulk-changes-delay-markers.md](postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
+| [postgres-cancelled-standby-wait.md](postgres-cancelled-standby-wait.md) | The origin cancelled its write's wait for a standby |
 | [postgres-changing-toast-row.md](postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
 | [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](postgres-earlier-writer.md) | A write of an earlier session could land late |
 | [postgres-accepted-history.md](postgres-accepted-history.md) | A former primary without a slot was followed |
+| [postgres-old-write-connection.md](postgres-old-write-connection.md) | The write connection kept old plans and settings |
+| [postgres-other-partitions.md](postgres-other-partitions.md) | A lock on one partition refused the others |
+| [postgres-repeated-delete.md](postgres-repeated-delete.md) | A delete of an absent key was always unknown |
+| [postgres-replaced-row.md](postgres-replaced-row.md) | A SET denied a row that was being replaced |
 | [rejected-login-hid-promotion.md](rejected-login-hid-promotion.md) | A rejected login hid a standby's promotion |
 | [closed-idle-connection.md](closed-idle-connection.md) | After an idle connection was closed, a password change refused every read |
 | [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |

@@ -43,6 +43,6 @@ const (
 	ReasonNameInUse     = frontend.ReasonNameInUse
 	ReasonWrongShard    = frontend.ReasonWrongShard
 	ReasonLogReplaced   = "the log was replaced"
-	ReasonFamilyLagging = "a large transaction on the key's table is still being applied"
+	ReasonFamilyLagging = "a large transaction on the key's table is still being applied, or a schema change is unfinished"
 	ReasonNoSuchVersion = frontend.ReasonNoSuchVersion
 )

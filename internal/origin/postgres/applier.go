@@ -448,7 +448,14 @@ func (a *applier) applyEmptyWrite(t *transaction) error {
 	// After a schema's rename, the write may have looked for the key in another table.
 	wasAbsent := a.getViews()[t.write.family.Settings.GetFamily()].HasKeptSchemaName(t.write.family.Family) && !t.write.existed.Load()
 	row, err := a.readLatestRow(t.write.family, t.write.Key)
-	if err == nil && (row.Kind == keyspace.KindAbsent || row.Kind == 0 && wasAbsent) {
+	isUnchanged := row.Kind == 0
+	if err == nil && row.Kind == keyspace.KindInvalidated {
+		if a.group.findChange(t.write.Key) != nil {
+			err = a.saveGroup() // The watch lists only saved records.
+		}
+		isUnchanged = a.watches.areRecordsVisible(t.write.watch, t.write.snapshot.Load())
+	}
+	if err == nil && (row.Kind == keyspace.KindAbsent || isUnchanged && wasAbsent) {
 		a.addChange(t, origin.Write{Key: t.write.Key, IsDelete: true}, a.backlog)
 		a.group.addWrite(t.write, false)
 	}

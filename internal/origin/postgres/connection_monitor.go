@@ -17,6 +17,8 @@ var errConnectionClosed = errors.New("an idle connection of the session was clos
 
 // countBackends returns the number of the session's connections that the server still has, as text.
 func (s *session) countBackends() (string, error) {
+	s.mutex.Lock() // replaceConnections must not close a listed connection during the query.
+	defer s.mutex.Unlock()
 	var processIDs []uint32
 	for _, conn := range s.connections {
 		processIDs = append(processIDs, conn.PID())

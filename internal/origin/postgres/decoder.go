@@ -155,7 +155,7 @@ func (d *decoder) commitTransaction(ctx context.Context) error {
 	}
 }
 
-// handleOwnMessage takes "marker ID" or "write ID EXISTED".
+// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot.
 func (d *decoder) handleOwnMessage(fields []string) error {
 	id, err := strconv.ParseUint(fields[1], 10, 64)
 	if fields[0] == "marker" {
@@ -164,6 +164,11 @@ func (d *decoder) handleOwnMessage(fields []string) error {
 	} else if write := d.session.writer.findWrite(id); write != nil {
 		write.existed.Store(fields[2] == "t")
 		d.current.write = write
+		if write.IsDelete {
+			snapshot, err := parseSnapshot(fields[3])
+			write.snapshot.Store(&snapshot)
+			return err
+		}
 	}
 	return err
 }

@@ -244,9 +244,8 @@ func (f *testFleet) pauseBackend(condition string) func() {
 	var pid int
 	f.waitUntil("a backend has "+condition, func() bool {
 		pid, _ = strconv.Atoi(f.execute("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND " + condition))
-		return pid > 0
+		return pid > 0 && syscall.Kill(pid, syscall.SIGSTOP) == nil // The backend may have exited.
 	})
-	f.requireNoError(syscall.Kill(pid, syscall.SIGSTOP))
 	resume := sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
 	f.Cleanup(resume)
 	return resume
@@ -321,6 +320,10 @@ func (f *testFleet) expectGapCount(expected float64) {
 
 // getCommittedIndex returns the index of the origin's last record.
 func (f *testFleet) getCommittedIndex() keyspace.Index {
+	f.waitUntil("the origin has reopened its store for writing", func() (isReady bool) {
+		f.backend.env.Do(func() { isReady = f.backend.host.CheckReady() == nil })
+		return isReady
+	})
 	view, err := f.backend.OpenView()
 	f.requireNoError(err)
 	defer view.Close()

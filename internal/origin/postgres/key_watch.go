@@ -21,14 +21,15 @@ type watchedChange struct {
 	index keyspace.Index
 }
 
-// keyWatch lists the records of one key during one fill.
+// keyWatch lists the records of one key during one fill or delete.
 type keyWatch struct {
 	key          string
 	changes      []watchedChange
 	absentFamily *familyView
+	isRemoved    bool
 }
 
-// keyWatches holds the watches of the fills in progress.
+// keyWatches holds the watches of the fills and deletes in progress.
 type keyWatches struct {
 	mutex sync.Mutex // guards byKey, and the fields of each keyWatch
 	byKey map[string][]*keyWatch
@@ -49,6 +50,7 @@ func (w *keyWatches) addWatch(key []byte) *keyWatch {
 func (w *keyWatches) removeWatch(watch *keyWatch) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	watch.isRemoved = true
 	if w.byKey[watch.key] = slices.DeleteFunc(w.byKey[watch.key], func(other *keyWatch) bool { return other == watch }); len(w.byKey[watch.key]) == 0 {
 		delete(w.byKey, watch.key)
 	}
@@ -76,6 +78,13 @@ func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Ind
 	}
 	// The delete of an absent key holds no row lock, so it can become visible out of order.
 	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.hasEnded(change.id) || change.overtakenIndex > index })
+}
+
+// areRecordsVisible reports whether seen, which is from after the start of watch, is known to show every record of its key.
+func (w *keyWatches) areRecordsVisible(watch *keyWatch, seen *transactionSnapshot) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !watch.isRemoved && !slices.ContainsFunc(watch.changes, func(change watchedChange) bool { return !seen.hasEnded(change.id) })
 }
 
 // markAbsent is called once the key is known to be absent whenever it has no row in the generation of family.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -184,5 +185,36 @@ func TestShortLockTimeoutsOfAllTablesAreBounded(t *testing.T) {
 	}
 	if sentCount > maxShortTimeoutCount+tableCount {
 		t.Fatalf("%d writes waited for a lock, expected at most %d", sentCount, maxShortTimeoutCount+tableCount)
+	}
+}
+
+const twoPartitionsSchema = `CREATE TABLE items (id int PRIMARY KEY, value text) PARTITION BY RANGE (id);
+	CREATE TABLE low PARTITION OF items FOR VALUES FROM (0) TO (1000); CREATE TABLE high PARTITION OF items DEFAULT;
+	INSERT INTO items SELECT generate_series(0, 1999), 'stored'; ANALYZE items`
+
+func TestLockedPartitionRefusesNoWriteOfAnother(t *testing.T) {
+	f := startFleet(t, twoPartitionsSchema, writableItemTable)
+	// The server considers a generic plan after five executions.
+	for range 6 {
+		f.write("item:1", absent, frontend.StatusOK)
+		f.write("item:1", "first", frontend.StatusOK)
+	}
+	f.executeOn(f.connect(), "BEGIN; LOCK high")
+	for index, outcome := range f.backend.ApplyWrites([]origin.Write{{Key: []byte("item:1"), IsDelete: true}, {Key: []byte("item:1"), Value: []byte("second")}})() {
+		if outcome.Status != wire.WriteSequenced {
+			t.Fatalf("write %d has status %d (%s), expected it to be sequenced", index, outcome.Status, outcome.Reason)
+		}
+	}
+}
+
+func TestLockedPartitionRefusesNoMissOfAnother(t *testing.T) {
+	f := startFleet(t, twoPartitionsSchema, writableItemTable)
+	f.expectValue("item:0", "stored")
+	f.executeOn(f.connect(), "BEGIN; LOCK high")
+	for range 2 {
+		results := f.backend.ReadRows([][]byte{[]byte("item:1000"), []byte("item:1")}, skipReservation)
+		if !hasCode(results[0].Err, codeLockNotAvailable) || string(results[1].Row.Value) != "stored" {
+			t.Fatalf("results are %+v, expected a lock timeout and a value", results)
+		}
 	}
 }

@@ -13,8 +13,7 @@ import (
 const churnStatements = "INSERT INTO products SELECT generate_series(1001, 4000), 1; DELETE FROM products WHERE id > 1000"
 
 func (f *testFleet) runPrunePasses(minTombstoneCount uint64, passCount int) {
-	_, err := f.backend.AwaitProgress()
-	f.requireNoError(err)
+	f.awaitMarkers()
 	f.requireNoError(f.backend.runInApplier(f.Context(), func(a *applier) error {
 		a.isScanned = false // As for the first pruner of a process.
 		return nil

@@ -16,6 +16,9 @@ const (
 	readTimeout = 1500 * time.Millisecond
 	// maxQueryKeys bounds the keys of one query.
 	maxQueryKeys = 512
+	// These bound the queries of retryLockedReads, for which other families wait.
+	singleQueriesPerSecond = 100
+	singleQueryBurst       = 20
 )
 
 // A query that waits for its table's lock delays the other families' keys in its batch. Without sorts, a lookup needs the key's index.
@@ -115,28 +118,63 @@ func (s *session) answerRequests(catalog *catalogReader, requests []*readRequest
 		}
 	}
 	for family, reads := range readsByFamily {
-		for len(reads) > 0 {
-			count, err := s.awaitPermits(family, min(len(reads), maxQueryKeys), reads[0].deadline)
-			if err != nil {
-				failReads(reads, err)
-				break
+		if err := s.readFailures.checkUnlocked(family); err != nil {
+			failReads(reads, err)
+		} else if err := s.answerReads(catalog, reads); err != nil {
+			return err
+		}
+		if len(family.Table.Members) > 1 {
+			if err := s.retryLockedReads(catalog, reads); err != nil {
+				return err
 			}
-			err = s.queryFamily(catalog, reads[:count])
-			if isConnectionError(err) {
-				return err // The query may still run, so its permits stay in use.
-			}
-			s.permits.releasePermits(count)
-			if err != nil {
-				failReads(reads[:count], s.readFailures.recordFailure(family, err))
-			}
-			if slices.ContainsFunc(reads[:count], func(read *keyRead) bool { return errors.Is(read.err, origin.ErrReadMemory) }) {
-				failReads(reads[count:], origin.ErrReadMemory) // Their values would be dropped too.
-				break
-			}
-			reads = reads[count:]
 		}
 	}
 	return nil
+}
+
+// answerReads queries keys of one family. It returns an error only if the connection is unusable.
+func (s *session) answerReads(catalog *catalogReader, reads []*keyRead) error {
+	for len(reads) > 0 {
+		count, err := s.awaitPermits(min(len(reads), maxQueryKeys), reads[0].deadline)
+		if err != nil {
+			failReads(reads, err)
+			break
+		}
+		err = s.queryFamily(catalog, reads[:count])
+		if isConnectionError(err) {
+			return err // The query may still run, so its permits stay in use.
+		}
+		s.permits.releasePermits(count)
+		if hasCode(err, codeLockNotAvailable) {
+			count = len(reads)
+		}
+		if err != nil {
+			failReads(reads[:count], s.readFailures.recordFailure(reads[0].family, err))
+		}
+		if slices.ContainsFunc(reads[:count], func(read *keyRead) bool { return errors.Is(read.err, origin.ErrReadMemory) }) {
+			failReads(reads[count:], origin.ErrReadMemory) // Their values would be dropped too.
+			break
+		}
+		reads = reads[count:]
+	}
+	return nil
+}
+
+// retryLockedReads queries singly the keys that a lock has failed, because their own partitions may be unlocked. Each takes a new permit.
+func (s *session) retryLockedReads(catalog *catalogReader, reads []*keyRead) error {
+	reads = slices.DeleteFunc(reads, func(read *keyRead) bool { return !hasCode(read.err, codeLockNotAvailable) || !s.singleQueries.Allow() })
+	if len(reads) == 0 {
+		return nil
+	}
+	_, err := queryText(s.ctx, catalog.conn, buildLockTimeoutStatement(minLockTimeout))
+	for index := 0; index < len(reads) && err == nil; index++ {
+		reads[index].state, reads[index].err = origin.Write{Key: reads[index].state.Key, IsDelete: true}, nil
+		err = s.answerReads(catalog, reads[index:index+1])
+	}
+	if err == nil {
+		_, err = queryText(s.ctx, catalog.conn, "RESET lock_timeout")
+	}
+	return err
 }
 
 // isConnectionError reports whether err, from queryRows, leaves the connection unusable.
@@ -144,11 +182,8 @@ func isConnectionError(err error) bool {
 	return err != nil && getStatementError(err) == nil && !errors.Is(err, errSchemaChanged)
 }
 
-// awaitPermits returns how many of keyCount keys of family may be queried now.
-func (s *session) awaitPermits(family *familyView, keyCount int, deadline time.Time) (int, error) {
-	if err := s.readFailures.checkUnlocked(family); err != nil {
-		return 0, err
-	}
+// awaitPermits returns how many of keyCount keys may be queried now.
+func (s *session) awaitPermits(keyCount int, deadline time.Time) (int, error) {
 	for time.Now().Before(deadline) {
 		if count := s.permits.takePermits(keyCount); count > 0 {
 			return count, nil

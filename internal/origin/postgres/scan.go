@@ -144,7 +144,10 @@ func (s *session) readPage(request *pageRequest, page *scanner.Page) error {
 // answerPage returns an error only if the connection is unusable.
 func (s *session) answerPage(catalog *catalogReader, request *pageRequest) error {
 	defer close(request.done)
-	if request.rowCount, request.err = s.awaitPermits(request.family, request.rowCount, time.Now().Add(readTimeout)); request.err != nil {
+	if request.err = s.readFailures.checkUnlocked(request.family); request.err != nil {
+		return nil
+	}
+	if request.rowCount, request.err = s.awaitPermits(request.rowCount, time.Now().Add(readTimeout)); request.err != nil {
 		return nil
 	}
 	err := s.queryPage(catalog, request)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
@@ -52,6 +54,7 @@ type session struct {
 	reads         chan *readRequest
 	pages         chan *pageRequest
 	writer        *writer
+	singleQueries *rate.Limiter
 
 	mutex       sync.Mutex // guards connections
 	connections []*pgconn.PgConn
@@ -66,6 +69,7 @@ func (b *backend) runSession(ctx context.Context) error {
 	s := &session{
 		backend: b, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10),
 		markers: newMarkerQueue(), reads: make(chan *readRequest), pages: make(chan *pageRequest),
+		singleQueries: rate.NewLimiter(singleQueriesPerSecond, singleQueryBurst),
 	}
 	s.writer = newWriter(s)
 	s.monitors.Store(new([]*endpointMonitor))
@@ -158,10 +162,15 @@ func (s *session) openConnection(applicationName string, settings map[string]str
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	s.connections = append(s.connections, conn)
-	s.mutex.Unlock()
+	s.registerConnection(conn, nil)
 	return conn, s.checkSameServer(s.ctx, conn)
+}
+
+// registerConnection adds conn to s.connections, and removes replaced, which may be nil.
+func (s *session) registerConnection(conn, replaced *pgconn.PgConn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections = append(slices.DeleteFunc(s.connections, func(other *pgconn.PgConn) bool { return other == replaced }), conn)
 }
 
 // pollUntilZero repeats a query until it returns 0, for at most statementTimeout.
@@ -219,6 +228,7 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { s.monitorConnections(backendCount) })
 	goroutines.Go(s.monitorEndpoints)
+	goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
 	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
 	for _, reader := range readers {
 		goroutines.Go(func() { s.fail(s.serveReads(reader)) })

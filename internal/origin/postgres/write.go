@@ -46,6 +46,9 @@ type pendingWrite struct {
 	isDurable bool
 	// The decoder sets existed and hasDecodedValue, and the applier outcome, before any later marker is applied.
 	existed atomic.Bool
+	// A delete has the snapshot of existed, and a watch that began before it was sent.
+	snapshot atomic.Pointer[transactionSnapshot]
+	watch    *keyWatch
 	// hasDecodedValue is set if a change of the transaction gave the key a value, which its invalidation does not show.
 	hasDecodedValue atomic.Bool
 	outcome         atomic.Pointer[origin.Outcome]
@@ -63,6 +66,9 @@ func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 	}
 	for index, write := range writes {
 		pending[index] = &pendingWrite{Write: write}
+		if write.IsDelete {
+			pending[index].watch = b.watches.addWatch(write.Key)
+		}
 	}
 	err = s.writer.sendWrites(pending)
 	if err != nil {
@@ -74,6 +80,9 @@ func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 		}
 		for index, write := range pending {
 			s.writer.pending.Delete(write.id)
+			if write.IsDelete {
+				b.watches.removeWatch(write.watch)
+			}
 			write.refuseIfOutdated(s.getViews())
 			outcomes[index] = write.getOutcome(err == nil)
 		}
@@ -157,6 +166,9 @@ func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
 	}
 	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.id), w.serverDeadline))
 	change.send(pipeline, w.row.Arguments)
+	if w.IsDelete {
+		w.template.undeleted.send(pipeline, keyArguments)
+	}
 	w.template.check.send(pipeline, keyArguments)
 }
 
@@ -174,7 +186,7 @@ func (w *pendingWrite) refuseIfInserted(ctx context.Context, conn *pgconn.PgConn
 
 // readResults reads through the end of the write's transaction. Reading raises warningCount.
 func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int) error {
-	const changeIndex, checkIndex = 1, 2
+	const changeIndex, undeletedIndex = 1, 2
 	for index := 0; ; index++ {
 		earlierWarningCount := *warningCount
 		result, err := pipeline.GetResults()
@@ -185,7 +197,7 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 		case *pgconn.ResultReader:
 			var tag pgconn.CommandTag
 			tag, err = result.Close()
-			if hasRows := tag.RowsAffected() > 0; index == changeIndex && !w.IsDelete && !hasRows || index == checkIndex && hasRows {
+			if hasRows := tag.RowsAffected() > 0; index == changeIndex && !w.IsDelete && !hasRows || index == undeletedIndex && w.IsDelete && hasRows {
 				w.isSkipped = true
 			}
 		default:
@@ -220,7 +232,7 @@ func (w *pendingWrite) recordError(err error) error {
 		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
 	case mapping.RollbackEquatedKey:
 		w.reject(wire.WriteInvalid, fmt.Errorf("%s: %s", w.family.TableName, rollback))
-	case mapping.RollbackChangedDefinition, mapping.RollbackExpired, mapping.RollbackConcurrentInsert:
+	case mapping.RollbackChangedDefinition, mapping.RollbackExpired, mapping.RollbackConcurrentInsert, mapping.RollbackConcurrentDelete:
 		w.reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, rollback))
 	default:
 		w.reject(status, fmt.Errorf("PostgreSQL rejected the write: %s (SQLSTATE %s)", failure.Message, failure.Code))

@@ -21,8 +21,8 @@ const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_ca
 // writeTemplate holds the statements of the writes of one shape. The server is idle while the writer builds them, so it keeps them.
 type writeTemplate struct {
 	message, change, check writeStatement
-	// probe and insert may have no text; see mapping.WriteStatements.
-	probe, insert writeStatement
+	// These may have no text; see mapping.WriteStatements.
+	undeleted, probe, insert writeStatement
 }
 
 type templateKey struct {
@@ -54,10 +54,13 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 	}
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
+	if write.IsDelete {
+		message.Text += ", ' ', pg_catalog.pg_current_snapshot()"
+	}
 	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode, mapping.BuildDeadlineCheck(message.AddText()))
 	w.templates[key] = &writeTemplate{
 		message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check},
-		probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},
+		undeleted: writeStatement{Statement: built.Undeleted}, probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},
 	}
 	return w.templates[key]
 }

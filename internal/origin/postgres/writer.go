@@ -28,56 +28,29 @@ type writer struct {
 	pending sync.Map
 
 	mutex sync.Mutex // guards the fields below
-	// conn is nil unless the writer is open.
-	conn      *pgconn.PgConn
-	prepared  map[string]*pgconn.StatementDescription
-	templates map[templateKey]*writeTemplate
-	lastID    uint64
-	locks     *lockWaits
-	// currentTimeout is the lock_timeout of conn.
-	currentTimeout time.Duration
-	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
-	standbyCommitMode string
+	// writeConnection is nil unless the writer is open.
+	*writeConnection
+	lastID uint64
+	locks  *lockWaits
 	// isExclusive is set once the writers of earlier sessions have exited.
 	isExclusive bool
-	// warningCount counts the server's notices.
-	warningCount int
 }
 
-func newWriter(s *session) *writer {
-	return &writer{
-		session: s, prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{},
-		locks: newLockWaits(), currentTimeout: lockTimeout,
-	}
-}
+func newWriter(s *session) *writer { return &writer{session: s, locks: newLockWaits()} }
 
 func (w *writer) open() (err error) {
-	w.conn, err = w.session.openConnection("lodestar-writer "+w.session.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
-		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { w.warningCount++ }
-	})
-	if err != nil {
+	if w.writeConnection, err = w.session.openWriteConnection(); err != nil {
 		return err
 	}
-	if err := w.terminateEarlierWriters(w.session.ctx); err != nil {
-		return err
-	}
-	w.standbyCommitMode, err = queryText(w.session.ctx, w.conn, "SHOW synchronous_commit")
-	if err != nil {
-		return err
-	}
-	if w.standbyCommitMode != "remote_apply" {
-		w.standbyCommitMode = "on"
-	}
-	// Without standbys, the marker that follows flushes a whole group of writes.
-	_, err = queryText(w.session.ctx, w.conn, "SET synchronous_commit = off")
-	return err
+	w.session.registerConnection(w.conn, nil)
+	return w.terminateEarlierWriters(w.session.ctx)
 }
 
 // close waits until the connection is unused. The session must have ended.
 func (w *writer) close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.conn = nil
+	w.writeConnection = nil
 }
 
 // findWrite returns the write that a message names, or nil.
@@ -92,7 +65,7 @@ func (w *writer) findWrite(id uint64) *pendingWrite {
 func (w *writer) sendWrites(writes []*pendingWrite) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.conn == nil {
+	if w.writeConnection == nil {
 		return errDisconnected
 	}
 	ctx, cancel := context.WithCancel(w.session.ctx)
@@ -175,7 +148,12 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
 		_, err = w.parseStatement(ctx, "", &template.change, write.lockTimeout)
 	}
-	for _, statement := range []*writeStatement{&template.message, &template.change, &template.check, &template.probe, &template.insert} {
+	statements := []*writeStatement{&template.check}
+	// The generic plan of a prepared statement would lock every partition.
+	if len(write.family.Table.Members) == 1 {
+		statements = append(statements, &template.message, &template.change, &template.undeleted, &template.probe, &template.insert)
+	}
+	for _, statement := range statements {
 		if err == nil {
 			err = w.prepareStatement(ctx, statement, write.lockTimeout)
 		}

@@ -13,6 +13,7 @@ type Rollback string
 // The reasons for a Rollback.
 const (
 	RollbackChangedDefinition Rollback = "the definition of the table has changed"
+	RollbackConcurrentDelete  Rollback = "another transaction has deleted or replaced the row"
 	RollbackConcurrentInsert  Rollback = "another transaction has inserted the key"
 	RollbackEquatedKey        Rollback = "a unique index equates the key with that of another row"
 	RollbackExpired           Rollback = "the write has waited past its request timeout"
@@ -39,7 +40,7 @@ func BuildDeadlineCheck(deadline string) string {
 
 // FindRollback returns the Rollback that caused the server's error with the SQLSTATE code and message, or an empty one.
 func FindRollback(code, message string) Rollback {
-	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow} {
+	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentDelete, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow} {
 		if code == codeUndefinedObject && strings.Contains(message, rollbackPrefix+string(rollback)) {
 			return rollback
 		}

@@ -38,8 +38,9 @@ type WriteStatements struct {
 	Existence Statement
 	// Change takes all arguments, and returns or affects a row only if it wrote one.
 	Change Statement
-	// Check takes the arguments of the key columns. It fails if the table does not have the definition
-	// that Change assumed, and returns a row if a delete has left the key with a value.
+	// Undeleted has a Text only for a delete. It takes the arguments of the key columns, and returns a row if the key still has a value.
+	Undeleted Statement
+	// Check takes the arguments of the key columns. It fails if the table does not have the definition that Change assumed.
 	Check Statement
 	// Probe and Insert have a Text only if one statement cannot both update and insert, because it would run the actions of both.
 	// Probe takes the arguments of the key columns, and locks and returns the row. Without one, Insert replaces Change.
@@ -77,21 +78,22 @@ func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
 	key := f.addKey(&s.Existence, keyTexts)
 	f.addKey(&s.Change, keyTexts)
 	f.addKey(&s.Check, keyTexts)
-	isUndeleted := "false"
 	if write.isDelete {
 		s.Existence.Text = fmt.Sprintf("EXISTS (SELECT FROM %s AS target WHERE %s)", f.TableName, f.buildValueCondition(key))
-		s.Change.Text, isUndeleted = f.buildDelete(key), s.Existence.Text
+		s.Change.Text = f.buildDelete(key)
+		s.Undeleted = Statement{Text: "SELECT WHERE " + s.Existence.Text, Types: s.Check.Types}
 	} else {
 		withoutRow := "false"
 		if !f.canInsert() {
 			withoutRow = RollbackMissingRow.buildExpression()
 		}
-		s.Existence.Text = fmt.Sprintf("COALESCE((SELECT %s FROM %s AS target WHERE %s FOR NO KEY UPDATE), %s)",
-			f.buildValueCondition(key), f.TableName, f.buildKeyCondition(key), withoutRow)
+		// The lock skips a row that was deleted after the snapshot, which does not show any row that has replaced it.
+		s.Existence.Text = fmt.Sprintf("COALESCE((SELECT %s %s FOR NO KEY UPDATE), CASE WHEN EXISTS (SELECT %[2]s) THEN %s ELSE %s END)",
+			f.buildValueCondition(key), "FROM "+f.TableName+" AS target WHERE "+f.buildKeyCondition(key), RollbackConcurrentDelete.buildExpression(), withoutRow)
 		f.addSetStatements(s, key, write.fields)
 	}
-	s.Check.Text = fmt.Sprintf("SELECT WHERE (SELECT CASE WHEN %s THEN %s ELSE %s END)",
-		f.buildDefinitionCondition(write), isUndeleted, RollbackChangedDefinition.buildExpression())
+	s.Check.Text = fmt.Sprintf("SELECT WHERE (SELECT CASE WHEN %s THEN false ELSE %s END)",
+		f.buildDefinitionCondition(write), RollbackChangedDefinition.buildExpression())
 	return s
 }
 

@@ -1,0 +1,114 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/clock"
+)
+
+// writeConnectionLifetime bounds the age of what a backend keeps until it exits: the
+// settings of its role and database, and PL/pgSQL's plans, which a type change can break.
+const writeConnectionLifetime = 5 * time.Second
+
+var errCancelForbidden = errors.New("a cancel request would make a write visible before a synchronous standby has it")
+
+// writeConnection is a connection for writes, with the state of its backend.
+type writeConnection struct {
+	conn      *pgconn.PgConn
+	prepared  map[string]*pgconn.StatementDescription
+	templates map[templateKey]*writeTemplate
+	// currentTimeout is the lock_timeout of conn.
+	currentTimeout time.Duration
+	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
+	standbyCommitMode string
+	monetaryLocale    string
+	// warningCount counts the server's notices.
+	warningCount int
+}
+
+func (s *session) openWriteConnection() (_ *writeConnection, err error) {
+	c := &writeConnection{prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{}, currentTimeout: lockTimeout}
+	var isEstablished atomic.Bool
+	defer isEstablished.Store(true)
+	c.conn, err = s.connectToServer(s.ctx, "lodestar-writer "+s.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
+		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { c.warningCount++ }
+		// pgconn dials again to send a cancel request whenever it abandons a connection, and has no option against that.
+		dialAddress := options.DialFunc
+		options.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isEstablished.Load() {
+				return nil, errCancelForbidden
+			}
+			return dialAddress(ctx, network, address)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.configureBackend(s); err != nil {
+		closeConnection(c.conn)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *writeConnection) configureBackend(s *session) (err error) {
+	if err := s.checkSameServer(s.ctx, c.conn); err != nil {
+		return err
+	}
+	if c.monetaryLocale, err = queryText(s.ctx, c.conn, "SHOW lc_monetary"); err != nil {
+		return err
+	}
+	if c.standbyCommitMode, err = queryText(s.ctx, c.conn, "SHOW synchronous_commit"); err != nil {
+		return err
+	}
+	if c.standbyCommitMode != "remote_apply" {
+		c.standbyCommitMode = "on"
+	}
+	// Without standbys, the marker that follows flushes a whole group of writes.
+	_, err = queryText(s.ctx, c.conn, "SET synchronous_commit = off")
+	return err
+}
+
+// replaceConnections runs until the session must end. Between two groups no write is in flight, so the order of writes is kept.
+func (w *writer) replaceConnections() error {
+	for {
+		if err := clock.Sleep(w.session.ctx, writeConnectionLifetime); err != nil {
+			return err
+		}
+		// Until isExclusive is set, a write would terminate the next connection too.
+		w.mutex.Lock()
+		err := w.terminateEarlierWriters(w.session.ctx)
+		isExclusive := w.isExclusive
+		w.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if !isExclusive {
+			continue
+		}
+		next, err := w.session.openWriteConnection()
+		if err != nil {
+			continue // Writes outlast rejected logins, and the dials report any other cause.
+		}
+		if next.monetaryLocale != w.monetaryLocale {
+			closeConnection(next.conn) // It could not parse the values that the session's other connections print.
+			return fmt.Errorf("lc_monetary of a new write connection is %q, expected %q", next.monetaryLocale, w.monetaryLocale)
+		}
+		w.mutex.Lock()
+		previous := w.conn
+		w.writeConnection = next
+		w.mutex.Unlock()
+		w.session.registerConnection(next.conn, previous)
+		_, err = queryText(w.session.ctx, previous, "SELECT 1") // The connections of a session fail together.
+		if closeConnection(previous); err != nil {
+			return errors.Join(errConnectionClosed, err)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A lock on one partition refused the others
+
+**Found by** an independent model tester of the earlier fixes.
+
+**Symptom.** During `CREATE INDEX` on one partition, 100 of 100 writes of another were refused. During `LOCK`, so were half of its misses or more.
+
+**Cause.** The generic plan of a prepared write locks every partition. A miss that timed out failed its batch, and the family's other misses for 500 ms.
+
+**Fix.** The statements that name a partitioned table are not prepared. Its misses that a lock has failed are queried singly, with a `lock_timeout` of 1 ms. None of 100 was then refused in either case.
+
+**Tests.** `TestLockedPartitionRefusesNoWriteOfAnother` and `TestLockedPartitionRefusesNoMissOfAnother` failed before.
+
+**Cost.** Pipelined writes to a table of four partitions fell from 2,400 to 1,100 a second on three cores, in three runs each. Those to a plain table fell from 3,700 to 2,900, with this and the other fixes of the writer together.
+
+**Remaining.** Single queries are limited to 100 a second. By reading, the lookup of a key of several columns selects its partition only when it runs, so it needs every partition's lock.
