@@ -175,7 +175,7 @@ type Result struct {
 	Evidence Evidence
 
 	// WrittenKind is KindValue or KindAbsent if Value is the key's state at the version of a write with ReturnsState.
-	// That can differ from the request's. It is 0 if the state is not available.
+	// That can differ from the request's. Any write has KindInvalidated if the origin could not return its state.
 	WrittenKind keyspace.Kind
 
 	// Code is set with StatusRefused.

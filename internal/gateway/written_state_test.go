@@ -19,8 +19,8 @@ func TestWriteReturnsTheStoredState(t *testing.T) {
 		"set":            {frontend.OperationSet, wire.WriteReply{}, keyspace.KindValue, "1"},
 		"delete":         {frontend.OperationDelete, wire.WriteReply{}, keyspace.KindAbsent, ""},
 		"rewritten":      {frontend.OperationSet, wire.WriteReply{IsRewritten: true, RewrittenKind: keyspace.KindValue, RewrittenValue: []byte("1.00")}, keyspace.KindValue, "1.00"},
-		"not decoded":    {frontend.OperationSet, wire.WriteReply{IsRewritten: true, RewrittenKind: keyspace.KindInvalidated}, 0, ""},
-		"earlier origin": {frontend.OperationSet, wire.WriteReply{IsRewritten: true}, 0, ""},
+		"not decoded":    {frontend.OperationSet, wire.WriteReply{IsRewritten: true, RewrittenKind: keyspace.KindInvalidated}, keyspace.KindInvalidated, ""},
+		"earlier origin": {frontend.OperationSet, wire.WriteReply{IsRewritten: true}, keyspace.KindInvalidated, ""},
 	} {
 		f := startFixture(t)
 		f.editWriteReply = func(reply *wire.WriteReply) {

@@ -57,7 +57,7 @@ type Write struct {
 	IsInvalidation bool
 	// Deadline, unless 0, is the time from which an ExternalBackend must not start the write.
 	Deadline clock.Instant
-	// ReturnsState asks an ExternalBackend for the Outcome's RewrittenKind and RewrittenValue.
+	// ReturnsState asks an ExternalBackend for the Outcome's RewrittenValue.
 	ReturnsState bool
 
 	// Backend.Commit sets the remaining fields.

@@ -66,7 +66,7 @@ type Outcome struct {
 	Existed bool
 	// IsRewritten means that the key's new state differs from the written bytes.
 	IsRewritten bool
-	// RewrittenKind and RewrittenValue are that state, if the write IsRewritten and has ReturnsState.
+	// RewrittenKind and RewrittenValue are that state, if the write IsRewritten. The value also needs ReturnsState.
 	RewrittenKind  keyspace.Kind
 	RewrittenValue []byte
 }

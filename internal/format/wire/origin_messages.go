@@ -77,7 +77,7 @@ type Write struct {
 	IsDelete bool
 	// Deadline, from Version3, is the reading of the origin's clock from which it refuses the write, or 0.
 	Deadline int64
-	// ReturnsState, from Version3, asks for the reply's RewrittenKind and RewrittenValue.
+	// ReturnsState, from Version3, asks for the reply's RewrittenValue.
 	ReturnsState bool
 }
 
@@ -113,7 +113,7 @@ type WriteReply struct {
 	// IsRewritten means that the database stored something other than the written
 	// bytes, such as 19.90 for 19.9.
 	IsRewritten bool
-	// RewrittenKind and RewrittenValue, from Version3, are the record's if the write IsRewritten and had ReturnsState.
+	// RewrittenKind and RewrittenValue, from Version3, are the record's if the write IsRewritten. The value also needs ReturnsState.
 	RewrittenKind  keyspace.Kind
 	RewrittenValue []byte
 	// IsClosing means that the origin refuses every later write on this connection,

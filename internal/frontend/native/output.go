@@ -146,7 +146,10 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) (hasEnded
 		o.stream.Wake()
 		return false
 	} else {
-		result.WrittenKind, result.Value = 0, nil
+		result.WrittenKind, result.Value = keyspace.KindInvalidated, nil
+	}
+	if !s.ReturnsState {
+		result.WrittenKind = 0 // A client before Version3 cannot decode it.
 	}
 	o.queueCompletion(s, result, reservedBytes)
 	return true

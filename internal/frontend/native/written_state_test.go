@@ -36,3 +36,17 @@ func TestBoundedWriteReturnsItsStateOnRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestWrittenKindIsSentOnlyOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode()
+		node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+			return frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, true
+		})
+		client := connectVersion2(t, newTestServer(node, defaultBudgetBytes))
+		client.send(AppendFrame(nil, TypeWrite, &Write{Request{Operation: frontend.OperationSet}}))
+		if result := client.readResults()[0]; result.Status != frontend.StatusOK || result.WrittenKind != 0 {
+			t.Errorf("result = %+v, expected an acknowledgement with WrittenKind 0", result)
+		}
+	})
+}

@@ -140,7 +140,7 @@ func (p *pipeline) queueWrite(o *operation, isBlockedByKey bool) {
 // startWaitingWrites submits a shard's waiting writes, up to the first that its key blocks.
 func (p *pipeline) startWaitingWrites(shardIndex int, overtakesReads bool) {
 	for queue := p.waitingWrites[shardIndex]; len(queue) > 0; queue[0], queue = nil, queue[1:] {
-		if queue[0].isBlockedByKey && (!overtakesReads || !queue[0].canOvertakeReads) {
+		if queue[0].isBlockedByKey && (!overtakesReads || !p.canOvertake(queue[0])) {
 			p.waitingWrites[shardIndex] = queue
 			return
 		}
@@ -208,6 +208,9 @@ func (p *pipeline) settleChain(o *operation) {
 			return
 		}
 		o.state, o.precedingWrite = stateSettled, nil
+		if !o.isRead() {
+			p.loop.server.missingStates.recordWrite(p.loop.getRoundTime(), o)
+		}
 		next := o.successor
 		if next == nil {
 			p.lastOperations.remove(o)

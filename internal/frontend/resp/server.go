@@ -82,6 +82,7 @@ type Server struct {
 	port                       quota.Port
 	connections                sync.WaitGroup
 	stage                      atomic.Int32
+	missingStates              missingStates
 	// startNative hands a connection's stream over.
 	startNative      func(*connection)
 	connectionCount  atomic.Int64

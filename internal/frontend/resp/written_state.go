@@ -39,6 +39,11 @@ func (p *pipeline) requestWrittenState(lastRead *operation) {
 	lastRead.successor.canOvertakeReads = true
 }
 
+// canOvertake reports whether a state is expected for the reads that block write.
+func (p *pipeline) canOvertake(write *operation) bool {
+	return write.canOvertakeReads && !p.loop.server.missingStates.containsKey(p.loop.getRoundTime(), write.request.Key)
+}
+
 // applyWrittenState finishes the reads that wait for write, which has ReturnsState and has settled.
 // Without a state, it leaves them to the node unless the next write has overtaken them.
 func (p *pipeline) applyWrittenState(write *operation) {
@@ -46,7 +51,8 @@ func (p *pipeline) applyWrittenState(write *operation) {
 	for nextWrite.isRead() {
 		nextWrite = nextWrite.successor
 	}
-	hasState := write.result.Status == frontend.StatusOK && write.result.WrittenKind != 0 && !write.lacksValue()
+	kind := write.result.WrittenKind
+	hasState := write.result.Status == frontend.StatusOK && (kind == keyspace.KindValue || kind == keyspace.KindAbsent) && !write.lacksValue()
 	if !hasState && nextWrite.state == stateWaiting {
 		nextWrite.canOvertakeReads = false
 		return

@@ -1,12 +1,15 @@
 package resp
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func makeWriteResult(version keyspace.Version, value string) frontend.Result {
@@ -52,6 +55,58 @@ func TestOvertakenReadWithoutAStateIsRefused(t *testing.T) {
 			client.expect(test.expected, "-RETRYAFTER ..."+overwrittenRefusal.Reason, "+OK")
 		})
 	}
+}
+
+func TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry(t *testing.T) {
+	for name, test := range map[string]struct {
+		result             frontend.Result
+		expected, laterKey string
+	}{
+		"not decoded": {frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, "+OK", "b:2"},
+		"invalid":     {frontend.Result{Status: frontend.StatusInvalid, Reason: "rejected"}, "-ERR rejected", "b:1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, defaultBudgetBytes)
+			f.node.SetReturnsState(true)
+			f.node.Put("b:1", "stored")
+			f.node.Put("b:2", "stored")
+			f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+				return test.result, string(request.Value) == "first"
+			})
+			readBetweenWrites := func(key string) string {
+				client := f.connect()
+				client.send("SET a:1 1", "GET a:1", "SET a:1 2", "SET "+key+" first", "GET "+key, "SET "+key+" stored")
+				client.expect("+OK", "1", "+OK", test.expected)
+				defer client.expect("+OK")
+				return client.readReply()
+			}
+			var symptom error
+			if reply := readBetweenWrites("b:1"); strings.HasSuffix(reply, overwrittenRefusal.Reason) {
+				symptom = fmt.Errorf("the server's first such read = %q, expected the value", reply)
+			}
+			knownissue.ExpectFailure(t, symptom)
+			if reply := readBetweenWrites(test.laterKey); reply != "stored" {
+				t.Errorf("the later read = %q, expected the value", reply)
+			}
+		})
+	}
+}
+
+func TestKeysWithoutAStateShareRoundTrips(t *testing.T) {
+	node, handler := startScriptedConnection("SET a 1\r\nGET a\r\nSET a 2\r\nSET b 1\r\nGET b\r\nSET b 2\r\n")
+	node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+		return frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, request.Operation == frontend.OperationSet
+	})
+	roundCount := 0
+	for handler.ServeStream(); node.GetHeldCount() > 0; handler.ServeStream() {
+		roundCount++
+		node.Complete(node.TakeHeld(t, node.GetHeldCount())...)
+	}
+	var symptom error
+	if roundCount > 3 {
+		symptom = fmt.Errorf("round count = %d, expected at most 3", roundCount)
+	}
+	knownissue.ExpectFailure(t, symptom)
 }
 
 func TestReadsBetweenRefusedWritesAreAnswered(t *testing.T) {

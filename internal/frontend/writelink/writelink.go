@@ -42,7 +42,9 @@ func (w Write) isHeld() bool { return w.SentAt == clock.Never }
 // GetWrittenState returns the WrittenKind and Value of the result of w, which reply has acknowledged.
 func (w Write) GetWrittenState(reply *wire.WriteReply) (keyspace.Kind, []byte) {
 	switch {
-	case !w.Request.ReturnsState || reply.RewrittenKind == keyspace.KindInvalidated:
+	case reply.IsRewritten && reply.RewrittenKind != keyspace.KindValue && reply.RewrittenKind != keyspace.KindAbsent:
+		return keyspace.KindInvalidated, nil
+	case !w.Request.ReturnsState:
 		return 0, nil
 	case reply.IsRewritten:
 		return reply.RewrittenKind, bytes.Clone(reply.RewrittenValue)

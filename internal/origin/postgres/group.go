@@ -79,8 +79,10 @@ func (g *group) setOutcomes() {
 			Status: wire.WriteSequenced, Version: change.Version, Index: change.Index, Existed: write.existed,
 			IsRewritten: change.GetKind() != write.GetKind() || !bytes.Equal(change.Value, write.Value),
 		}
-		if outcome.IsRewritten && write.ReturnsState {
-			outcome.RewrittenKind, outcome.RewrittenValue = change.GetKind(), bytes.Clone(change.Value)
+		if outcome.IsRewritten {
+			if outcome.RewrittenKind = change.GetKind(); write.ReturnsState {
+				outcome.RewrittenValue = bytes.Clone(change.Value)
+			}
 		}
 		write.outcome.Store(outcome)
 	}
