@@ -14,3 +14,13 @@
 **Tests.** `TestIndependentKeysOfAPipelineShareRoundTrips` was an expected failure. The files `written_state_test.go` cover each layer, and `TestRandomSchedules` has 12 further seeds with states. With PostgreSQL, rewritten values and 80 ms, the 50 keys had 136 errors before. They now have none, and take 0.4 s, or 0.8 s through a relay.
 
 **Cost.** A read is refused if its write fails, or returns no state, after the next write was sent. While each first write fails, each still takes a round trip. These reads are not in `lodestar_reads_total`. Writes and their acknowledgements have new fields, which earlier releases are not sent. A pipeline of dependent commands still takes several round trips: through a relay in a third region, 551 of 1,500 random commands on 10 keys were refused, and none without the relay.
+
+## A fault of this fix
+
+An independent model tester had the read refused at every retry, on an idle fleet. A state from one key let all writes overtake, but none exists for a row with an unchanged TOAST column, or for a rewritten value at an earlier origin. An invalid first write had the same effect.
+
+A RESP server now remembers, for 10 minutes, the family of any acknowledged write without a state, and the key of such an invalid write. It overtakes none of their reads. The tester's script, which writes its keys first, has 0 refusals in 20 pipelines of each variant. `TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry` covers it.
+
+**Rejected, not built.** Excluding every family that can have a TOAST column would bring the round trips back for nearly all JSON values. A query in the write's transaction would run with the writer's settings, and before deferred triggers, so its bytes could differ from the version's.
+
+**Open,** with expected failures in that test and in `TestKeysWithoutAStateShareRoundTrips`. The first pipeline that shows a server such a write can have its read refused. In such a family, each key takes a round trip again.
