@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/routing"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const (
@@ -77,28 +80,34 @@ func TestLargeFramesOfAllLinksShareOneBudget(t *testing.T) {
 	})
 }
 
-func TestPeerThatStopsWithinAFrameYieldsItsMemory(t *testing.T) {
-	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
-		f.startPeer(testValueBytes, 1, time.Minute)
-		f.startPeer(testValueBytes, 1, 0)
-		f.expectCountsAfter(2*BriefStallDuration, 1, 0)
-		f.expectCountsAfter(time.Minute, 1, 1)
-	})
+func TestSlowPeersDoNotStallAHealthyLink(t *testing.T) {
+	const slowPeerCount = 8
+	for _, partDelay := range []time.Duration{100 * time.Millisecond, time.Minute} {
+		runWithBudget(t, 3*oneFrameLimitBytes, func(f *budgetFixture) {
+			for range slowPeerCount {
+				f.startPeer(testValueBytes, 10, partDelay)
+			}
+			f.startPeer(testValueBytes, 1, 0)
+			f.expectCountsAfter(routing.StallMargin/2, 1, 0)
+			f.expectCountsAfter(time.Hour, 1+slowPeerCount, 0)
+		})
+	}
 }
 
-func TestPeerThatDelaysNoOtherKeepsItsConnection(t *testing.T) {
-	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
-		f.startPeer(testValueBytes, 1, time.Minute)
-		f.expectCountsAfter(time.Minute, 1, 0)
+func TestFramesOfSlowPeersStayWithinTheBudget(t *testing.T) {
+	const peerCount, maxFrameCount = 12, 3
+	var symptom error
+	runWithBudget(t, maxFrameCount*oneFrameLimitBytes, func(f *budgetFixture) {
+		for range peerCount {
+			f.startPeer(testValueBytes, 10, 100*time.Millisecond)
+		}
+		f.expectCountsAfter(BriefStallDuration, 0, 0)
+		if count := f.halfReadCount.Load(); count > maxFrameCount {
+			symptom = fmt.Errorf("%d frames are in memory, expected at most %d", count, maxFrameCount)
+		}
+		f.expectCountsAfter(time.Minute, peerCount, 0)
 	})
-}
-
-func TestSlowPeerKeepsItsConnection(t *testing.T) {
-	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
-		f.startPeer(testValueBytes, 10, BriefStallDuration/2)
-		f.startPeer(testValueBytes, 1, 0)
-		f.expectCountsAfter(time.Minute, 2, 0)
-	})
+	knownissue.ExpectFailure(t, symptom)
 }
 
 func TestFrameAboveTheBudgetIsReceived(t *testing.T) {

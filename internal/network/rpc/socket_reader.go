@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
@@ -106,7 +107,10 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 		return err
 	}
 	frame := acquireLargeBuffer(frameBytes, maxBufferBytes)[:frameBytes]
-	if err = r.budget.readFull(r.stream, frame[copy(frame, prefix):], r.cancel); err == nil {
+	expiry := time.AfterFunc(maxReservedReadDuration, releaseBytes)
+	_, err = io.ReadFull(r.stream, frame[copy(frame, prefix):])
+	isReserved := expiry.Stop()
+	if err == nil {
 		_, _, err = r.parseFrames(frame)
 	}
 	if err != nil {
@@ -121,6 +125,9 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 		releaseIfLarge(frame)
 		releaseBytes()
 	})
+	if !isReserved {
+		r.largeTurn.Wait()
+	}
 	return nil
 }
 
