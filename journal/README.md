@@ -162,6 +162,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [old-log-map-hides-nodes.md](old-log-map-hides-nodes.md) | A map of the old log hid every new node |
 | [old-origin-disk-from-a-recovery.md](old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [origin-read-memory.md](origin-read-memory.md) | Unanswered reads had no bound in bytes |
+| [busy-donor-kept-sending.md](busy-donor-kept-sending.md) | A busy donor kept sending chunks, and its own reads were late |
 | [overload-at-fixed-rates.md](overload-at-fixed-rates.md) | Reported collapses, repeated at fixed rates |
 | [partial-export-replaces-snapshot.md](partial-export-replaces-snapshot.md) | A partial export replaced a full snapshot |
 | [periodic-discard-restarts-scan.md](periodic-discard-restarts-scan.md) | A periodic TRUNCATE restarted every scan of all families |

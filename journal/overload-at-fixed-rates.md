@@ -23,7 +23,7 @@ Where the generator kept up, no run stayed below its control, so none showed a s
 `TestWipedRegionCostsTheOthersNoRead` wipes a region while the others are at 80%, without a host's noise. At first 3 of 8 seeds failed, with the others as low as 78% for a second.
 Lookups were not the cause: the cold region throttled them to a few dozen per second. Transfers were, because their least and first rates are in bytes per second, and a simulated core is 50 times slower.
 With those two rates divided by 50, the others are 100% fresh on 16 seeds. The test fails if a busy node answers every lookup.
-So a donor loses reads if it lacks the capacity for the least transfer rate of 2 MiB/s, which is kept so that a region always becomes warm.
+The least rate of 2 MiB/s was blamed, but [the cause was another](busy-donor-kept-sending.md).
 
 ## Result
 

@@ -27,6 +27,8 @@ const (
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
 	maxChunksPerTurn  = 2
 	maxQueuedRequests = 1024
+	// busyChunkInterval spaces the chunks of a donor without spare capacity, which may lack it because a region is cold.
+	busyChunkInterval = 200 * time.Millisecond
 	// donorLogTimeout is how long a request waits for the log to reach its required index. It exceeds any hold of an invalidation.
 	donorLogTimeout = freshness.Bound
 )
@@ -55,6 +57,7 @@ type Donor struct {
 	compression            compressionPolicy
 	// compressingCount chunks are being compressed outside the turns.
 	compressingCount int
+	chunkSentAt      clock.Instant
 }
 
 type queuedRequest struct {
@@ -118,7 +121,8 @@ func (d *Donor) ServeRequests() {
 			chunk.Status = status
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case !d.CanSendChunk(request.conn):
-		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
+		case isBehind, d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes,
+			now.Sub(d.chunkSentAt) < busyChunkInterval && d.Pacing.hasQueuedRequests():
 			waiting = append(waiting, request)
 			continue
 		case pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
@@ -126,7 +130,7 @@ func (d *Donor) ServeRequests() {
 			waiting = append(waiting, request)
 			continue
 		default:
-			sentCount++
+			sentCount, d.chunkSentAt = sentCount+1, now
 			chunk.Status, chunk.Evidence, chunk.Wait = wire.TransferOK, evidence, now.Sub(request.receivedAt)
 			d.sendChunk(acquireChunkBuffer(&chunk), &request)
 			continue
