@@ -52,12 +52,12 @@ func (f *budgetFixture) startPeer(valueBytes, partCount int, delay time.Duration
 	synctest.Wait()
 }
 
-func (f *budgetFixture) expectCountsAfter(delay time.Duration, expectedDelivered, expectedClosed int32) {
+func (f *budgetFixture) expectCountsAfter(delay time.Duration, expectedDelivered int32) {
 	f.Helper()
 	time.Sleep(delay)
 	synctest.Wait()
-	if delivered, closed := f.deliveredCount.Load(), f.closedCount.Load(); delivered != expectedDelivered || closed != expectedClosed {
-		f.Errorf("deliveredCount = %d and closedCount = %d, expected %d and %d", delivered, closed, expectedDelivered, expectedClosed)
+	if delivered, closed := f.deliveredCount.Load(), f.closedCount.Load(); delivered != expectedDelivered || closed != 0 {
+		f.Errorf("deliveredCount = %d and closedCount = %d, expected %d and 0", delivered, closed, expectedDelivered)
 	}
 }
 
@@ -75,8 +75,8 @@ func TestLargeFramesOfAllLinksShareOneBudget(t *testing.T) {
 			f.Errorf("%d frames are in memory, expected %d", count, expectedFrameCount)
 		}
 		f.startPeer(100, 1, 0)
-		f.expectCountsAfter(0, 1, 0)
-		f.expectCountsAfter(time.Second, 1+peerCount, 0)
+		f.expectCountsAfter(0, 1)
+		f.expectCountsAfter(time.Second, 1+peerCount)
 	})
 }
 
@@ -88,8 +88,8 @@ func TestSlowPeersDoNotStallAHealthyLink(t *testing.T) {
 				f.startPeer(testValueBytes, 10, partDelay)
 			}
 			f.startPeer(testValueBytes, 1, 0)
-			f.expectCountsAfter(routing.StallMargin/2, 1, 0)
-			f.expectCountsAfter(time.Hour, 1+slowPeerCount, 0)
+			f.expectCountsAfter(routing.StallMargin/2, 1)
+			f.expectCountsAfter(time.Hour, 1+slowPeerCount)
 		})
 	}
 }
@@ -101,11 +101,11 @@ func TestFramesOfSlowPeersStayWithinTheBudget(t *testing.T) {
 		for range peerCount {
 			f.startPeer(testValueBytes, 10, 100*time.Millisecond)
 		}
-		f.expectCountsAfter(BriefStallDuration, 0, 0)
+		f.expectCountsAfter(BriefStallDuration, 0)
 		if count := f.halfReadCount.Load(); count > maxFrameCount {
 			symptom = fmt.Errorf("%d frames are in memory, expected at most %d", count, maxFrameCount)
 		}
-		f.expectCountsAfter(time.Minute, peerCount, 0)
+		f.expectCountsAfter(time.Minute, peerCount)
 	})
 	knownissue.ExpectFailure(t, symptom)
 }
@@ -113,6 +113,6 @@ func TestFramesOfSlowPeersStayWithinTheBudget(t *testing.T) {
 func TestFrameAboveTheBudgetIsReceived(t *testing.T) {
 	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
 		f.startPeer(4*testValueBytes, 1, 0)
-		f.expectCountsAfter(0, 1, 0)
+		f.expectCountsAfter(0, 1)
 	})
 }
