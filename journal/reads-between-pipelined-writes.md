@@ -19,8 +19,8 @@
 
 An independent model tester had the read refused at every retry, on an idle fleet. A state from one key let all writes overtake, but none exists for a row with an unchanged TOAST column, or for a rewritten value at an earlier origin. An invalid first write had the same effect.
 
-A RESP server now remembers, for 10 minutes, the family of any acknowledged write without a state, and the key of such an invalid write. It overtakes none of their reads. The tester's script, which writes its keys first, has 0 refusals in 20 pipelines of each variant. `TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry` covers it.
+A RESP server now remembers, for 10 minutes, up to 4,096 keys whose write was invalid or had no state. It overtakes none of their reads. A first version remembered the whole family, and the tester showed that one TOAST row then made the pipelines of all other rows time out. The tester's script, which writes its keys first, has 0 refusals in 20 pipelines of each variant. `TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry` covers it.
 
 **Rejected, not built.** Excluding every family that can have a TOAST column would bring the round trips back for nearly all JSON values. A query in the write's transaction would run with the writer's settings, and before deferred triggers, so its bytes could differ from the version's.
 
-**Open,** with expected failures in that test and in `TestKeysWithoutAStateShareRoundTrips`. The first pipeline that shows a server such a write can have its read refused. In such a family, each key takes a round trip again.
+**Open,** with expected failures in that test and in `TestKeysWithoutAStateShareRoundTrips`. The read of such a key can be refused while the server does not know the key. Once it does, each such key takes a round trip again.

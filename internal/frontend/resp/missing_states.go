@@ -14,19 +14,17 @@ const (
 	maxMissingStateCount  = 4096
 )
 
-// missingStates holds the keys and families whose writes have returned no state, for a cause that a retry would meet again.
+// missingStates holds the keys whose writes have returned no state, for a cause that a retry would meet again.
 // Their reads are not overtaken, so the retry of a refused one is answered. It is safe for concurrent use.
 type missingStates struct {
 	mutex     sync.Mutex
 	expiresAt map[keyspace.Hash]clock.Instant
 }
 
-// recordWrite adds the key of an invalid write, or the family of an acknowledged one without a state.
+// recordWrite adds the key of an acknowledged write whose state is not available, or of an invalid one whose state was requested.
 func (m *missingStates) recordWrite(now clock.Instant, write *operation) {
-	name := write.request.Key
-	if write.result.WrittenKind == keyspace.KindInvalidated || write.lacksValue() {
-		name = keyspace.GetFamily(name)
-	} else if write.result.Status != frontend.StatusInvalid || !write.request.ReturnsState {
+	isInvalid := write.request.ReturnsState && write.result.Status == frontend.StatusInvalid
+	if !isInvalid && write.result.WrittenKind != keyspace.KindInvalidated && !write.lacksValue() {
 		return
 	}
 	m.mutex.Lock()
@@ -34,11 +32,11 @@ func (m *missingStates) recordWrite(now clock.Instant, write *operation) {
 	if m.expiresAt == nil || len(m.expiresAt) == maxMissingStateCount {
 		m.expiresAt = map[keyspace.Hash]clock.Instant{}
 	}
-	m.expiresAt[keyspace.HashKey(name)] = now.Add(missingStateRetention)
+	m.expiresAt[keyspace.HashKey(write.request.Key)] = now.Add(missingStateRetention)
 }
 
 func (m *missingStates) containsKey(now clock.Instant, key []byte) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return now < max(m.expiresAt[keyspace.HashKey(key)], m.expiresAt[keyspace.HashKey(keyspace.GetFamily(key))])
+	return now < m.expiresAt[keyspace.HashKey(key)]
 }

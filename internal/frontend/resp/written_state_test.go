@@ -59,17 +59,16 @@ func TestOvertakenReadWithoutAStateIsRefused(t *testing.T) {
 
 func TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry(t *testing.T) {
 	for name, test := range map[string]struct {
-		result             frontend.Result
-		expected, laterKey string
+		result   frontend.Result
+		expected string
 	}{
-		"not decoded": {frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, "+OK", "b:2"},
-		"invalid":     {frontend.Result{Status: frontend.StatusInvalid, Reason: "rejected"}, "-ERR rejected", "b:1"},
+		"not decoded": {frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, "+OK"},
+		"invalid":     {frontend.Result{Status: frontend.StatusInvalid, Reason: "rejected"}, "-ERR rejected"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, defaultBudgetBytes)
 			f.node.SetReturnsState(true)
 			f.node.Put("b:1", "stored")
-			f.node.Put("b:2", "stored")
 			f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
 				return test.result, string(request.Value) == "first"
 			})
@@ -82,12 +81,17 @@ func TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry(t *testing.T
 			}
 			var symptom error
 			if reply := readBetweenWrites("b:1"); strings.HasSuffix(reply, overwrittenRefusal.Reason) {
-				symptom = fmt.Errorf("the server's first such read = %q, expected the value", reply)
+				symptom = fmt.Errorf("the key's first such read = %q, expected the value", reply)
 			}
 			knownissue.ExpectFailure(t, symptom)
-			if reply := readBetweenWrites(test.laterKey); reply != "stored" {
+			if reply := readBetweenWrites("b:1"); reply != "stored" {
 				t.Errorf("the later read = %q, expected the value", reply)
 			}
+			// The family's other keys still share a round trip.
+			f.node.SetHolding(true)
+			f.connect().send("SET a:1 1", "GET a:1", "SET a:1 2", "SET b:2 1", "GET b:2", "SET b:2 2")
+			f.node.Complete(f.takeExpected("set a:1")...)
+			f.node.Complete(f.takeExpected("set a:1, set b:2, set b:2")...)
 		})
 	}
 }
