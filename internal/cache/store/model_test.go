@@ -25,6 +25,8 @@ type model struct {
 	maxValueSize  int
 	entries       map[string]*keyspace.Entry
 	observedCount int64 // evictions that the model has applied
+	// rejectionCount counts the skipped puts that could have created an entry.
+	rejectionCount int64
 }
 
 func (m *model) drawKey() []byte {
@@ -92,6 +94,8 @@ func (m *model) applyPut() {
 	}
 	if result == PutStored {
 		m.entries[string(key)] = entry
+	} else if resident == nil && mode != PutUpdate {
+		m.rejectionCount++
 	}
 	if isResident := m.checkResident(key) != nil; isResident != (result != PutSkipped) {
 		m.t.Fatalf("Put(%q) = %d, and residency is %t", key, result, isResident)
@@ -141,7 +145,7 @@ func (m *model) checkContents() {
 	}
 	stats := m.store.GetStats()
 	expected.EvictionCount, expected.ResidentBytes = m.observedCount, min(stats.ResidentBytes, m.memoryLimit)
-	expected.RejectionCount = stats.RejectionCount // The model has no admission policy.
+	expected.RejectionCount = m.rejectionCount
 	if stats != expected {
 		m.t.Fatalf("stats = %+v, expected %+v", stats, expected)
 	}

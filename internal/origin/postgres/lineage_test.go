@@ -141,27 +141,30 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 		"connection limit": "ALTER ROLE shop CONNECTION LIMIT 1", "changed password": "ALTER ROLE shop PASSWORD 'second'",
 		"disabled role": "ALTER ROLE shop NOLOGIN",
 	} {
-		t.Run(name, func(t *testing.T) {
-			f, proxy := startFleetWithPassword(t)
-			other, initial := f.startStandby(), f.backend.session.Load()
-			f.execute(statement + "; UPDATE products SET price = 7")
-			time.Sleep(loginRetryInterval) // The requests then follow a rejected login, and overlap its retry.
-			f.expectValue("price:{1}", "7.00")
-			f.write("price:{2}", "8", frontend.StatusOK)
-			if f.backend.session.Load() != initial {
-				t.Fatal("the session ended, expected it to continue on its open connections")
-			}
-			// The other server rejects the login in the same way.
-			conn, err := connect(t.Context(), f.config, other.GetURLFor("shop"), "test", nil)
-			if err == nil {
-				defer closeConnection(conn)
-			}
-			f.waitUntil("the standby has the change", func() bool { return f.executeAt(other, "SELECT price FROM products WHERE id = 2") == "8.00" })
-			proxy.target.Store(other)
-			if _, err := f.backend.AwaitProgress(); err == nil {
-				t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
-			}
-		})
+		// After loginRetryInterval, the requests follow a rejected login and overlap its retry.
+		for _, delay := range []time.Duration{0, loginRetryInterval} {
+			t.Run(fmt.Sprint(name, "/delay=", delay), func(t *testing.T) {
+				f, proxy := startFleetWithPassword(t)
+				other, initial := f.startStandby(), f.backend.session.Load()
+				f.execute(statement + "; UPDATE products SET price = 7")
+				time.Sleep(delay)
+				f.expectValue("price:{1}", "7.00")
+				f.write("price:{2}", "8", frontend.StatusOK)
+				if f.backend.session.Load() != initial {
+					t.Fatal("the session ended, expected it to continue on its open connections")
+				}
+				// The other server rejects the login in the same way.
+				conn, err := connect(t.Context(), f.config, other.GetURLFor("shop"), "test", nil)
+				if err == nil {
+					defer closeConnection(conn)
+				}
+				f.waitUntil("the standby has the change", func() bool { return f.executeAt(other, "SELECT price FROM products WHERE id = 2") == "8.00" })
+				proxy.target.Store(other)
+				if _, err := f.backend.AwaitProgress(); err == nil {
+					t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
+				}
+			})
+		}
 	}
 }
 
