@@ -20,7 +20,7 @@ expired. `TestConcurrentRequestsWaitForADistantEndpoint` failed before that.
 two promotions without an archive or a start from a base backup. It now records where it left a history: at a lost position, or at a move to another address. Another run of a server that does not continue its
 position, and has the slot at or before that point, needs the confirmation. `TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline` failed before. The cost: a second restore of a disk snapshot on one timeline needs it too, which the model
 now gives after such a step. A first form recorded only that the timeline had forked. A second tester broke it three ways: a copied data directory left no mark, an invalidated slot was exempt, and a second
-`create-log` after a plain restart was refused. `TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation` has those cases. A former primary whose slot was dropped, or the first return to one behind an unchanged address
+`create-log` after a plain restart was refused. A unit test of the slot rule had those cases. A former primary whose slot was dropped, or the first return to one behind an unchanged address
 after a move that lost no position, looks exactly like a first restore, and is followed.
 
 **Rejected, not built.** Always following the later timeline: after a mistaken promotion, applications with the same URL still write to the first host. The origin refuses then.
@@ -34,12 +34,12 @@ primary that `url` does not list.
 
 **A lost or old record.** After `create-log` on a lost disk, the origin followed whichever server replied. `create-log` now needs a reply from every host, and stores their timelines and the primary. Unless
 the directory already names that run, it marks the record as incomplete: a server that has the slot and does not continue the position then needs the confirmation, at any LSN, unless its timeline is later.
-Tests: `TestSurveyReplacesALostLineage`, `TestOnlyALaterTimelineOrANewSlotFollowsASurvey`, `TestCreateLogNeedsEveryHostAndRecordsThePrimary`. The cost: a host that is down must be removed from `url`, and
+Tests: `TestSurveyReplacesALostLineage`, `TestCreateLogNeedsEveryHostAndRecordsThePrimary`. The cost: a host that is down must be removed from `url`, and
 a restart of PostgreSQL before the origin's first start, or together with an invalidated slot, needs the confirmation. If `url` leads only to a former primary during `create-log`, nothing that is left shows it.
 A random tag in a large object would identify each history without a slot. It was not built: the origin would write one at each restart, and another role's `pg_dump` needs a grant on each.
 
 **A third fault,** found by an independent model tester of the PostgreSQL origin: three ways to leave a slot were not recorded. A confirmed restore readmitted the former primaries of its timeline, and `create-log`
 erased the position that bounded the slot. Both now mark the record as incomplete. A stream advanced a former primary's slot past the bound before it found the discontinuity, so the bound now rises before the stream starts.
-Tests: `TestConfirmedRestoreAdmitsNoFormerPrimary`, `TestInterruptedStreamAdmitsNoFormerPrimary`, and a case of `TestOnlyASlotThatTheOriginHasLeftNeedsAConfirmation`.
+Tests: `TestConfirmedRestoreAdmitsNoFormerPrimary`, and two tests of the slot rule.
 
-The rules about slot positions, and their tests, were later [replaced](postgres-accepted-history.md).
+The rules about slot positions, and their tests, were later [replaced](postgres-accepted-history.md). `TestDiscontinuityNeedsTheAcceptedRunOrAPromotion` and `TestOldCopyOfALineageAdmitsNoFormerPrimary` test the new rule.

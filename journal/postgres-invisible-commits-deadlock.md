@@ -8,7 +8,7 @@
 
 **Fix.** The applier takes a snapshot every 100 ms while a commit is invisible.
 
-**Tests.** `TestApplierResumesAfterInvisibleCommitsFilledItsQueue` at first. Now `TestVisibleCommitIsAppliedWithoutAMarker`.
+**Tests.** `TestVisibleCommitIsAppliedWithoutAMarker`.
 
 **Cost.** Ten catalog queries a second meanwhile.
 

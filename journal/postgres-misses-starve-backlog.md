@@ -8,7 +8,7 @@
 
 **Fix.** A marker spends at most 10 ms on lookups. The other keys move to the next marker, and are refused after 2 s.
 
-**Tests.** `TestMarkerDefersKeysThatWouldDelayIt`.
+**Tests.** `TestMarkerDefersKeysThatWouldDelayIt`. It fails without the limit, and if a deferred key does not wait for another marker; each has a mutant.
 
 **Cost.** Under such load, more of the lagging family's own misses are refused.
 

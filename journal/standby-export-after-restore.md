@@ -12,7 +12,7 @@ or of a copy taken while the origin was stopped: `TestStandbyExportAfterAnUnobse
 **Fix.** No observation is needed any more. Every standby export needs a confirmation that names the primary's run, the standby's run, its replication connection and the origin's last discontinuity.
 No restore of either server keeps all four. It is checked before and after the scan.
 
-**Tests.** That test, and `TestStandbyConfirmationEndsWithTheRunOfEitherServer`.
+**Tests.** That test, and one of the confirmation, which the third fix removed.
 
 **Rejected.** A unique value written after the export began proves nothing: the markers are such values, and the standby in that test replays them. It differs from a healthy one only in its rows.
 Comparing those would need no operator, but scans the primary, which a standby export exists to avoid.
