@@ -30,7 +30,7 @@ timeline needs one SQL statement. The store has one more key, which earlier rele
 
 **What cannot be decided.** Take two runs in which a listed host is silent: in one it is a standby that is off, in the other it was promoted behind a network partition.
 The former primary is told of neither, so the origin receives the same bytes in both. Refusing in the second means refusing whenever a standby is down. The same holds for a
-primary that `url` does not list.
+primary that `url` does not list. `TestUnfencedFormerPrimaryIsRefusedWhileItsSuccessorIsUnreachable` is the expected failure.
 
 **A lost or old record.** After `create-log` on a lost disk, the origin followed whichever server replied. `create-log` now needs a reply from every host, and stores their timelines and the primary. Unless
 the directory already names that run, it marks the record as incomplete: a server that has the slot and does not continue the position then needs the confirmation, at any LSN, unless its timeline is later.
