@@ -153,6 +153,7 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 	var commitTimer, backlogTimer <-chan time.Time
 	visibilityTicker := time.NewTicker(visibilityPollInterval)
 	defer visibilityTicker.Stop()
+	keepalives := time.Tick(keepaliveInterval)
 	for err == nil {
 		if backlogTimer == nil && a.hasMarker && len(a.backlog) > 0 {
 			backlogTimer = time.After(0)
@@ -180,6 +181,8 @@ func (a *applier) run(ctx context.Context, s *session, startLSN pglogrepl.LSN, t
 			if len(a.pending) > 0 && a.unobservedBytes == 0 {
 				err = a.observeAndApply(s)
 			}
+		case <-keepalives:
+			s.sendKeepalive(a.catalog.conn)
 		case task := <-a.tasks:
 			err = task()
 		case t := <-input:

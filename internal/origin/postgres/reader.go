@@ -75,6 +75,7 @@ func failReads(reads []*keyRead, cause error) {
 
 // serveReads answers requests on one connection. Those that wait share its next queries.
 func (s *session) serveReads(catalog *catalogReader) error {
+	keepalives := time.Tick(keepaliveInterval)
 	for {
 		var requests []*readRequest
 		select {
@@ -84,6 +85,9 @@ func (s *session) serveReads(catalog *catalogReader) error {
 			if err := s.answerPage(catalog, page); err != nil {
 				return err
 			}
+			continue
+		case <-keepalives:
+			s.sendKeepalive(catalog.conn)
 			continue
 		case <-s.ctx.Done():
 			return nil

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
@@ -12,6 +13,8 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -40,6 +43,9 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 			f.waitForStatus("may have been promoted")
 			if _, err := f.backend.AwaitProgress(); err == nil {
 				t.Fatal("AwaitProgress = nil, expected an error while the successor rejects the login")
+			}
+			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{2}"), Value: []byte("3")}})()[0]; outcome.Status != wire.WriteRefused {
+				t.Fatalf("outcome is %+v, expected a refusal", outcome)
 			}
 			f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte("first"), 0o600))
 			f.expectValue("price:{1}", "7.00")
@@ -147,17 +153,27 @@ func TestRejectionAtOneIPVersionOfAnIdentifiedHostIsIgnored(t *testing.T) {
 }
 
 func TestClosedIdleConnectionIsReplacedBeforeLoginsAreRejected(t *testing.T) {
-	for name, condition := range map[string]string{"probe": "query LIKE '%pg_stat_get_activity%'", "writer": "application_name LIKE 'lodestar-writer%'"} {
+	for _, name := range []string{"probe", "writer"} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)
 			initial := f.backend.session.Load()
-			f.waitUntil("the backend is terminated", func() bool {
-				return f.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'shop' AND "+condition) == "t"
-			})
+			initial.writer.mutex.Lock()
+			processIDs := map[string]uint32{"probe": initial.cancelProbe.conn.PID(), "writer": initial.writer.conn.PID()}
+			initial.writer.mutex.Unlock()
+			f.execute(fmt.Sprintf("SELECT pg_terminate_backend(%d)", processIDs[name]))
 			f.waitUntil("the session has ended", func() bool { return f.backend.session.Load() != initial })
 			f.expectValue("price:{1}", "1.00")
 			f.execute("ALTER ROLE shop PASSWORD 'second'; UPDATE products SET price = 7")
 			f.expectValue("price:{1}", "7.00")
 		})
 	}
+}
+
+// A proxy's idle timeout would close such a connection, and so end the session's stream.
+func TestNoConnectionOfASessionStaysIdle(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	query := "SELECT bool_and(state_change > '" + f.execute("SELECT now()") + `') FROM pg_stat_activity
+		WHERE backend_type = 'client backend' AND application_name LIKE 'lodestar% lodestar'`
+	f.waitUntil("each connection has run a statement", func() bool { return f.execute(query) == "t" })
 }

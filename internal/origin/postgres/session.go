@@ -220,13 +220,8 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 	}
 	markerCatalog.known = maps.Clone(applierCatalog.known) // The first marker must check the tables' types too.
 
-	backendCount, err := s.countBackends()
-	if err != nil {
-		return err
-	}
-
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { s.monitorConnections(backendCount) })
+	goroutines.Go(s.sendKeepalives)
 	goroutines.Go(s.monitorEndpoints)
 	goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
 	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })

@@ -58,6 +58,9 @@ type pendingWrite struct {
 func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 	outcomes, pending := make([]origin.Outcome, len(writes)), make([]*pendingWrite, len(writes))
 	s, err := b.awaitSession()
+	if err == nil {
+		err = s.checkHostsIdentified() // The writes could commit, but not be acknowledged.
+	}
 	if err != nil {
 		for index := range outcomes {
 			outcomes[index] = origin.Outcome{Status: wire.WriteRefused, Reason: err.Error()}
