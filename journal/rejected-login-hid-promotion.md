@@ -17,4 +17,5 @@ An independent model tester of the core then found two more lost writes of this 
 Each further address of the primary now costs it an open connection and up to 100 logins a second. The open connection stays, because a distant standby's login takes longer than a request waits.
 
 **A fault of the first fix,** found by an independent model tester of the PostgreSQL origin: it listed the errors that are rejections, and missed a TLS alert and `ssl = off`. A host now counts as down only if it sent no byte,
-timed out, or said that it is starting or stopping: `TestHostThatRepliesWithoutALoginIsUnidentified`. A pooler that answers for a stopped standby therefore stops the fleet.
+or said that it is starting or stopping: `TestHostThatRepliesWithoutALoginIsUnidentified`. A pooler that answers for a stopped standby therefore stops the fleet.
+A first form also excused a timeout after a reply, which another independent model tester reached with `auth_delay`. Such a host takes effect only once two logins have timed out.

@@ -1,7 +1,7 @@
 package postgres
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -12,12 +12,14 @@ import (
 // keepaliveInterval is the period of the queries on a connection that may otherwise be idle.
 const keepaliveInterval = 3 * time.Second
 
+var errConnectionClosed = errors.New("an idle connection of the session was closed")
+
 // sendKeepalive keeps an idle timeout from closing conn, which the caller has for itself. If conn is closed anyway, it ends the
 // session, provided that the next one could log in. The loss would otherwise show only at the next use, when logins may be rejected.
 func (s *session) sendKeepalive(conn *pgconn.PgConn) {
 	if _, err := queryText(s.ctx, conn, "SELECT 'keepalive'"); err != nil && conn.IsClosed() {
 		if _, loginErr := s.attemptLogin(); loginErr == nil {
-			s.fail(fmt.Errorf("an idle connection of the session was closed: %w", err))
+			s.fail(errors.Join(errConnectionClosed, err))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/url"
@@ -115,8 +116,8 @@ func (f *testFleet) startMonitoredSession() (*session, *endpointMonitor) {
 }
 
 func TestHostThatRepliesWithoutALoginIsUnidentified(t *testing.T) {
-	// The replies to the request for TLS are none, a refusal, and a fatal unknown_ca alert.
-	for reply, expectsRejection := range map[string]bool{"": false, "N": true, "S\x15\x03\x03\x00\x02\x02\x30": true} {
+	// The replies to the request for TLS are none, a refusal, an acceptance that a timeout follows, and a fatal unknown_ca alert.
+	for reply, expectsRejection := range map[string]bool{"": false, "N": true, "S": true, "S\x15\x03\x03\x00\x02\x02\x30": true} {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -125,7 +126,9 @@ func TestHostThatRepliesWithoutALoginIsUnidentified(t *testing.T) {
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				_, _ = conn.Read(make([]byte, 8))
-				_, _ = conn.Write([]byte(reply))
+				if _, _ = conn.Write([]byte(reply)); reply == "S" {
+					_, _ = io.Copy(io.Discard, conn)
+				}
 				_ = conn.Close()
 			}
 		}()

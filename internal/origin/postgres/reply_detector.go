@@ -28,7 +28,7 @@ func (d *replyDetector) wrapDialer(options *pgconn.Config) {
 
 // isServerDown reports whether err, from the connection attempt or a query after it, is that of a stopped or silent server.
 func (d *replyDetector) isServerDown(err error) bool {
-	return !isLoginRejected(err) && (!d.hasReply.Load() || pgconn.Timeout(err) || hasCode(err, classServerStopped))
+	return !isLoginRejected(err) && (!d.hasReply.Load() || hasCode(err, classServerStopped))
 }
 
 type detectingConn struct {
