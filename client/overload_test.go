@@ -119,7 +119,7 @@ func TestCallsAreRefusedOnlyWhileTheRunQueueStands(t *testing.T) {
 	isRefusedAfter := func(queueDelay time.Duration, probeCount int) bool {
 		for range probeCount {
 			now = now.Add(queueDelay)
-			limiter.burstKeyCount.Add(maxBurstKeys)
+			limiter.burstKeyCount.Store(maxBurstKeys + 1)
 			limiter.recordDelay(now, queueDelay)
 		}
 		return errors.As(limiter.startCall(1), new(*RefusedError))

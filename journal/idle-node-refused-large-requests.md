@@ -30,4 +30,4 @@ With nodes of 60 MiB, a gateway refused each `MGET` of 20 values of 1 MB, and th
 
 ## A flaky test
 
-`TestLargestReplyIsStreamed` failed 8 times before these changes and 9 times after, in two contended runs of 80 repetitions with the race detector. It measured the live heap while the server was still filling the socket, and so counted garbage. It now takes the first measurement during which the server read no value, with the same limit.
+`TestLargestReplyIsStreamed` failed 8 times before these changes and 9 times after, in two contended runs of 80 repetitions with the race detector. It measured the live heap while the server was still filling the socket, and so counted garbage. Waiting until the server was idle missed transient peaks, as an independent model tester noted. The server's reads now wait during a measurement, and one is taken at every value, with the same limit.

@@ -14,7 +14,7 @@
 
 **Cost.** A node of 60 MiB takes about 80 TLS connections, and a gateway of 1 GiB 12,000 instead of 20,000, whose largest buffers never fitted. A node with a full, busy pool loses up to a quarter of its entries until it restarts. TLS input beyond 1 KiB takes about two reads for each record or KiB, whichever is larger. The effect on speed was not measured.
 
-## 20,000 connections do not fit in 1 GiB
+## A failed attempt at 20,000 connections in 1 GiB
 
 Their reservations take 762 of the 960 MiB that a gateway divides. A trial build raised the allowance for TLS from 120 to 413 MiB. Nearly all connections sent records that grow their buffers, and 300 others then sent large reads and writes.
 
@@ -23,4 +23,4 @@ Their reservations take 762 of the 960 MiB that a gateway divides. A trial build
 | Unchanged | 12,187 | 856 | 994 |
 | Trial | 18,876 | 985 | 1,084 |
 
-So the trial broke `gateway.memory`, and was dropped. Two other options were not built. crypto/tls has no interface that releases its input buffer. Admitting connections at their initial size means closing one when its buffer must grow, which makes its write unknown. `TestDefaultMemoryHolds20000TLSConnections` is an expected failure.
+So the trial broke `gateway.memory`, and was dropped. That does not show that 20,000 are impossible: smaller limits for requests were not tried. Two other options were not built. crypto/tls has no interface that releases its input buffer. Admitting connections at their initial size means closing one when its buffer must grow, which makes its write unknown. `TestDefaultMemoryHolds20000TLSConnections` is an expected failure.

@@ -69,7 +69,20 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 	client.sendRaw(encodeCommand(append([]string{"MGET"}, makeKeys(4096)...)...))
 	requests := f.node.TakeHeld(t, 4096)
 	sharedResult := makeResult(1, largestValue)
-	f.node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) { return sharedResult, true })
+	// A collection counts what is allocated during it as live, so the server's reads wait for each measurement.
+	var measuring sync.Mutex
+	var peakGrowthBytes int64
+	measurePeakGrowth := func() int64 {
+		measuring.Lock()
+		defer measuring.Unlock()
+		peakGrowthBytes = max(peakGrowthBytes, getLiveBytes()-baselineBytes)
+		return peakGrowthBytes
+	}
+	f.node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+		measuring.Lock()
+		defer measuring.Unlock()
+		return sharedResult, true
+	})
 	f.node.SetHolding(false)
 	for index, request := range slices.Backward(requests) {
 		if index > len(requests)-32 {
@@ -81,15 +94,11 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 	if header := client.readLine(); header != "*4096" {
 		t.Fatalf("header = %q, expected *4096", header)
 	}
-	client.expect(slices.Repeat([]string{largestValue}, 24)...)
-	// A collection counts what is allocated during it as live, so the server must first have filled the socket's buffers.
-	var growthBytes int64
-	waitUntil(t, "the server reads no further value", func() bool {
-		counts := f.node.GetCounts()
-		growthBytes = getLiveBytes() - baselineBytes
-		return f.node.GetCounts() == counts
-	})
-	if growthBytes > smallestBudgetBytes+keyspace.MaxValueBytes {
+	for range 24 {
+		measurePeakGrowth()
+		client.expect(largestValue)
+	}
+	if growthBytes := measurePeakGrowth(); growthBytes > smallestBudgetBytes+keyspace.MaxValueBytes {
 		t.Errorf("memory growth = %d bytes, expected at most the budget and the node's value", growthBytes)
 	}
 	bystander := f.connect()
