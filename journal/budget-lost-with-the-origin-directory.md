@@ -19,6 +19,7 @@
 - **Failed.** An independent model tester broke the first form twice. A restart forgot the wait after a lowering to the configured budget; the stored ceiling now stays until the record is in the log
   (`TestLoweringToTheConfiguredBudgetAwaitsTheLogAfterARestart`). A starting origin, whose database is read-only, kept a lowering only in memory;
   it now saves it in `pending-settings-v1` (`TestBudgetOfAStartingOriginIsSavedWithoutTheLog`). An earlier release ignores that file.
+  Another tester then had a change confirmed on an outdated copy, to which it was a raise, and flipped a bit of that file. Any change now waits for the log's first answer, and the file has a checksum (`TestDamagedPendingSettingsAreRefused`).
 - **Cost.** Without a log, the command fails after its timeout, although the lower budget is in force. `PUT /v1/budget` still replies once the budget is saved.
 
 ## Open: a restore together with the log

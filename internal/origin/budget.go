@@ -40,9 +40,10 @@ func (s *Server) requestBudgetRecord() {
 	s.writer.requestRecord(func() { record.index = s.publisher.committed })
 }
 
+// isBudgetAwaitingLog is true for any unverified store: a raise of an outdated copy's budget may be a lowering of the current one.
 func (s *Server) isBudgetAwaitingLog() bool {
 	record := s.budget.record
-	return record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
+	return !s.publisher.isVerified || record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
 }
 
 // CheckBudget returns an error if budget is out of range.

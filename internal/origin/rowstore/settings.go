@@ -2,7 +2,9 @@ package rowstore
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,12 +17,19 @@ var settingsKey = []byte("s")
 
 // pendingSettingsFileName holds the settings that were saved while the database was read-only. They
 // follow the SHA-256 of those that they replace, so any later settings in the database supersede them.
+// The file starts with the SHA-256 of its remainder.
 const pendingSettingsFileName = "pending-settings-v1"
 
 // LoadSettings implements origin.SettingsStore.
 func (s *Store) LoadSettings() ([]byte, error) {
 	stored, storedErr := readValue(s.pebble, settingsKey)
 	content, err := readOptionalFile(s.pebble.fs, s.pebble.directory, pendingSettingsFileName)
+	if content != nil && err == nil {
+		if len(content) < sha256.Size || !bytes.HasPrefix(content, computeDigest(content[sha256.Size:])) {
+			return nil, fmt.Errorf("%s in %s is incomplete or damaged: finish copying it, or remove it and set the budget again", pendingSettingsFileName, s.pebble.directory)
+		}
+		content = content[sha256.Size:]
+	}
 	if pending, isCurrent := bytes.CutPrefix(content, computeDigest(stored)); isCurrent {
 		stored = pending
 	}
@@ -40,7 +49,8 @@ func (s *Store) SaveSettings(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	return writeFileAtomically(fs, directory, pendingSettingsFileName, append(computeDigest(stored), encoded...))
+	content := append(computeDigest(stored), encoded...)
+	return writeFileAtomically(fs, directory, pendingSettingsFileName, append(computeDigest(content), content...))
 }
 
 // AccessSettings calls access with the settings of the stopped origin of shard in directory.

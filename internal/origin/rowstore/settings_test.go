@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -15,6 +16,21 @@ func TestPendingSettingsReplaceOnlyTheirBase(t *testing.T) {
 		replaceFile(t, disk, testDirectory+"/"+pendingSettingsFileName, string(sample))
 		if loaded, err := openTestStore(t, disk).LoadSettings(); err != nil || string(loaded) != expected {
 			t.Errorf("LoadSettings = %q, %v, expected %q", loaded, err, expected)
+		}
+	}
+}
+
+func TestDamagedPendingSettingsAreRefused(t *testing.T) {
+	sample, err := os.ReadFile("testdata/" + pendingSettingsFileName)
+	requireNoError(t, err)
+	disk := createKilledStore(t)
+	store := openTestStore(t, disk)
+	for index := range sample {
+		for _, damaged := range [][]byte{sample[:index], slices.Concat(sample[:index], []byte{^sample[index]}, sample[index+1:])} {
+			replaceFile(t, disk, testDirectory+"/"+pendingSettingsFileName, string(damaged))
+			if _, err := store.LoadSettings(); err == nil {
+				t.Fatalf("LoadSettings accepted %x", damaged)
+			}
 		}
 	}
 }

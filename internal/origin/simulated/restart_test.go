@@ -83,6 +83,9 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	expectedFiles := formatFiles(h.fs)
 	h.log.setLeader(nil)
 	h.startOrigin()
+	if !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog {
+		t.Error("IsBudgetAwaitingLog is false, so a change could be confirmed on an outdated copy")
+	}
 	h.lowerBudget()
 	h.world.Run(2 * time.Second)
 	h.log.setLeader(h.replicas[0])
