@@ -213,6 +213,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
 | [postgres-write-after-migration.md](postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](postgres-write-back.md) | Writing a value back changed json and xml text |
+| [postgres-write-deadlock.md](postgres-write-deadlock.md) | Writes aborted a migration with a deadlock |
 | [postgres-writer-settings.md](postgres-writer-settings.md) | Triggers ran with the origin's output settings |
 | [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md) | A redis-py cluster pipeline resent writes |
 | [refused-exec-reply.md](refused-exec-reply.md) | A refusal replaced the whole EXEC reply |

@@ -142,7 +142,13 @@ func (w *pendingWrite) getKeyArguments() [][]byte {
 	return slices.Clip(w.row.Arguments[:len(w.family.GetKeyFields())])
 }
 
-// probeRow begins the write's transaction, and sets isInsert or rejection. The pipeline must have no unread result.
+// sendTableLock begins the write's transaction with its strongest lock on the table, because an upgrade could deadlock with a migration.
+// Parsing this statement takes that lock. LOCK TABLE would need a transaction block, and a privilege on the whole table.
+func (w *pendingWrite) sendTableLock(pipeline *pgconn.Pipeline) {
+	pipeline.SendPrepare("", "EXPLAIN DELETE FROM "+w.family.TableName, nil)
+}
+
+// probeRow sets isInsert or rejection. The pipeline's only unread result must be that of sendTableLock.
 func (w *pendingWrite) probeRow(pipeline *pgconn.Pipeline) error {
 	w.template.probe.send(pipeline, w.getKeyArguments())
 	pipeline.SendFlushRequest()
@@ -150,6 +156,9 @@ func (w *pendingWrite) probeRow(pipeline *pgconn.Pipeline) error {
 		return err
 	}
 	result, err := pipeline.GetResults()
+	if err == nil {
+		result, err = pipeline.GetResults()
+	}
 	if rows, isRows := result.(*pgconn.ResultReader); isRows {
 		var tag pgconn.CommandTag
 		tag, err = rows.Close()
@@ -197,6 +206,8 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 		case *pgconn.PipelineSync:
 			w.isDurable = *warningCount == earlierWarningCount
 			return nil
+		case *pgconn.StatementDescription:
+			index-- // That of sendTableLock is unread unless there was a probe.
 		case *pgconn.ResultReader:
 			var tag pgconn.CommandTag
 			tag, err = result.Close()

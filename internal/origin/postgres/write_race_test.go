@@ -30,13 +30,18 @@ func TestDeleteOfAKeyThatAnInvalidationLeftAbsent(t *testing.T) {
 	f.expectValue("item:2", absent)
 }
 
+// buildWaitForLockRequest returns a statement that waits, for at most 5 s, until a request in pg_locks that meets condition is waiting.
+func buildWaitForLockRequest(condition string) string {
+	return `DO $$DECLARE deadline timestamptz = clock_timestamp() + '5 s'; BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND ` + condition + `) AND clock_timestamp() < deadline LOOP PERFORM pg_sleep(0.001); END LOOP;
+		END$$; `
+}
+
 // applyAround runs statements while write waits for a lock, and returns its outcome.
 func (f *testFleet) applyAround(write origin.Write, lockStatements, statements string) origin.Outcome {
 	holder := f.connect()
 	f.executeOn(holder, "BEGIN; "+lockStatements)
-	result := holder.Exec(f.Context(), `DO 'BEGIN
-		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) AND clock_timestamp() < statement_timestamp() + ''5 s'' LOOP PERFORM pg_sleep(0.001); END LOOP;
-		END'; `+statements)
+	result := holder.Exec(f.Context(), buildWaitForLockRequest("true")+statements)
 	outcome := f.backend.ApplyWrites([]origin.Write{write})()[0]
 	f.requireNoError(result.Close())
 	return outcome
@@ -63,4 +68,37 @@ func TestSetOfARowThatIsBeingReplacedIsRefused(t *testing.T) {
 		t.Fatalf("outcome is %+v, expected a refusal", outcome)
 	}
 	f.expectValue("price:{1}", "5.00")
+}
+
+// The first write delays the second until the migration has its first lock.
+func TestWriteDoesNotDeadlockWithAMigrationThatUpgradesItsLock(t *testing.T) {
+	f := startFleet(t, productsSchema+";"+addedValueSchema, priceTable, writableItemTable)
+	f.write("price:{1}", "2", frontend.StatusOK)
+	migration := f.connect()
+	f.executeOn(migration, "BEGIN; DELETE FROM items")
+	result := migration.Exec(t.Context(), buildWaitForLockRequest("true")+"LOCK products IN SHARE MODE; "+
+		buildWaitForLockRequest("locktype = 'relation'")+"ALTER TABLE products ADD note text; COMMIT")
+	f.backend.ApplyWrites([]origin.Write{{Key: []byte("item:1"), Value: []byte("x")}, {Key: []byte("price:{1}"), Value: []byte("3")}})()
+	f.requireNoError(result.Close())
+}
+
+func TestTimeoutOfAWritesTableLockRefusesOnlyThatWrite(t *testing.T) {
+	for name, rule := range map[string]string{"plain": "", "probed": "; CREATE RULE announce AS ON UPDATE TO products DO NOTIFY changes"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema+";"+addedValueSchema+rule+`;
+				CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET LOCAL lock_timeout = 0; PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+				CREATE TRIGGER wait_for_lock AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION wait_for_lock()`, priceTable, writableItemTable)
+			f.write("price:{1}", "2", frontend.StatusOK)
+			holder := f.connect()
+			f.executeOn(holder, "BEGIN; SELECT pg_advisory_lock(1)")
+			result := holder.Exec(t.Context(), buildWaitForLockRequest("true")+"LOCK products IN SHARE MODE; SELECT pg_advisory_unlock(1)")
+			outcomes := f.backend.ApplyWrites([]origin.Write{
+				{Key: []byte("item:1"), Value: []byte("x")}, {Key: []byte("price:{1}"), Value: []byte("3")}, {Key: []byte("item:2"), Value: []byte("y")},
+			})()
+			if f.requireNoError(result.Close()); outcomes[1].Status != wire.WriteRefused {
+				t.Fatalf("outcome is %+v, expected a refusal", outcomes[1])
+			}
+			f.expectValue("item:2", "y")
+		})
+	}
 }

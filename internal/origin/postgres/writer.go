@@ -232,6 +232,9 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 			write.reject(wire.WriteRefused, errSlowWrites)
 			return nil
 		}
+	}
+	write.sendTableLock(p.Pipeline)
+	if write.template.probe.Text != "" {
 		if err := write.probeRow(p.Pipeline); err != nil {
 			return err
 		}
