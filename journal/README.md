@@ -191,6 +191,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-locked-catalog-row.md](postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
 | [postgres-locked-partition.md](postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](postgres-login-trigger.md) | A login trigger changed the text of values |
+| [postgres-login-with-another-role.md](postgres-login-with-another-role.md) | A login with another role could not see its own backends |
 | [postgres-lookup-scans.md](postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-maintenance-limits.md](postgres-maintenance-limits.md) | Limits that PostgreSQL's maintenance meets |
 | [postgres-misplaced-rows.md](postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |

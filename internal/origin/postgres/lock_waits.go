@@ -34,7 +34,7 @@ const (
 	lockSampleInterval = 20 * time.Millisecond
 )
 
-const isWaitingQuery = "SELECT wait_event_type = 'Lock' FROM pg_stat_activity WHERE pid = $1::int8"
+const isWaitingQuery = "SELECT wait_event_type = 'Lock' FROM " + activityView + " WHERE pid = $1::int8"
 
 var errRowLocked = errors.New("the key's row is locked in PostgreSQL")
 

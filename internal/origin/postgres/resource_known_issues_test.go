@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +29,21 @@ func TestPublicationRejectsNoUpdateWhileAPrimaryKeyIsReplaced(t *testing.T) {
 	f.execute("ALTER TABLE products DROP CONSTRAINT products_pkey")
 	symptom := f.connect().Exec(t.Context(), "UPDATE products SET price = 7").Close()
 	if symptom != nil && !strings.Contains(symptom.Error(), "does not have a replica identity") {
+		t.Fatal(symptom)
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
+
+func TestManyMissesOfALockedPartitionRefuseNoMissOfAnother(t *testing.T) {
+	f := startFleet(t, twoPartitionsSchema, writableItemTable)
+	f.expectValue("item:0", "stored")
+	f.executeOn(f.connect(), "BEGIN; LOCK high")
+	var keys [][]byte
+	for id := 1200; id >= 999; id-- {
+		keys = append(keys, fmt.Appendf(nil, "item:%d", id))
+	}
+	symptom := f.backend.ReadRows(keys, skipReservation)[len(keys)-1].Err
+	if symptom != nil && !hasCode(symptom, codeLockNotAvailable) {
 		t.Fatal(symptom)
 	}
 	knownissue.ExpectFailure(t, symptom)

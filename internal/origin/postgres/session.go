@@ -25,7 +25,7 @@ import (
 // terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited. Writers
 // have another name: ending one that waits for a synchronous standby would make its commit visible.
 const terminateQuery = `
-SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+SELECT count(pg_terminate_backend(pid)) FROM ` + activityView + `
 WHERE application_name = $1 AND usename = session_user AND datname = current_database() AND pid <> pg_backend_pid()`
 
 // A marker must be flushed to be decoded. It waits for no standby, whose outage would then stop all reads.

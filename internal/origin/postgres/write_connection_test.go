@@ -58,3 +58,15 @@ func TestEndOfASessionCancelsNoWaitForAStandby(t *testing.T) {
 		})
 	}
 }
+
+func TestLoginWithAnotherRoleSeesItsWritersWaitForAStandby(t *testing.T) {
+	f := newFleet(t, productsSchema+`; CREATE ROLE shop REPLICATION; GRANT ALL ON products TO shop;
+		CREATE ROLE shop_login LOGIN REPLICATION IN ROLE shop; ALTER ROLE shop_login SET role = shop`)
+	f.config.URL = f.server.GetURLFor("shop_login")
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	f.requireMissingStandby()
+	f.write("price:{1}", "7", frontend.StatusUnknown)
+	f.stopOrigin()
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+}

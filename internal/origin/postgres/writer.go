@@ -118,7 +118,7 @@ func (w *writer) convertDeadlines(ctx context.Context, writes []*pendingWrite) e
 func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
 	defer cancel()
 	for {
-		event, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT wait_event FROM pg_stat_activity WHERE pid = $1::int8", fmt.Sprint(processID))
+		event, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT wait_event FROM "+activityView+" WHERE pid = $1::int8", fmt.Sprint(processID))
 		if event != "SyncRep" || clock.Sleep(ctx, statementTimeout) != nil {
 			break
 		}
