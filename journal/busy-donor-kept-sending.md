@@ -3,9 +3,9 @@
 - **Found by:** model reviews of the large runs, and [reproduced on simulated cores](overload-at-fixed-rates.md).
 - **Symptom:** a region is wiped while the others are at 80%. On 9 of 72 seeds they lost reads, down to 56% fresh in a second.
 - **Cause:** a node without spare capacity refused other regions' lookups, but still sent chunks. Only the rate yielded, which takes hundreds of milliseconds and ends at a floor.
-- **Fix:** chunks follow the rule of lookups. While a serving node has no spare capacity, it sends only one every 200 ms, so that a region still becomes warm. None of the 72 seeds loses a read.
-- **Tests:** `TestBusyDonorSendsFewChunksButNeverStops`, and `TestWipedRegionCostsSlowDonorsNoRead`, which was an expected failure.
-- **Cost:** 8 s after the wipe, the simulated cold region is 86.8% fresh instead of 89.5%. A donor that is always busy sends about 200 KiB/s.
+- **Reverted fix:** while a serving node had no spare capacity, it sent only one chunk every 200 ms. None of the 72 seeds lost a read.
+- **Why it was reverted:** an independent model tester kept a donor busy. Each empty chunk of a hot tier cost 200 ms too, so a node that had warmed in 2.4 s had 54 KiB of 3.4 MiB after 75 s. A limit in bytes instead of chunks was not tried.
+- **Still open:** `TestWipedRegionCostsSlowDonorsNoRead` is an expected failure.
 
 | Failed attempt | Seeds with losses |
 | --- | --- |
@@ -17,7 +17,7 @@
 
 `region-wipe-at-capacity` on real processes, with `cpu_quota = { cache = 0.15 }` on three shared cores, gave the other regions these fresh shares. Warming took as long as before, within a second.
 
-| Keys/s | Before | After |
+| Keys/s | Without that fix | With it |
 | --- | --- | --- |
 | 48,000 | 100%, 99.995% | 100%, 99.997% |
 | 88,000 | 99.81%, with 1,872 refusals | 99.92%, with 9 |

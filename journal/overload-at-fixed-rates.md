@@ -25,6 +25,16 @@ Lookups were not the cause: the cold region throttled them to a few dozen per se
 With those two rates divided by 50, the others are 100% fresh on 16 seeds. The test fails if a busy node answers every lookup.
 The least rate of 2 MiB/s was blamed, but [the cause was another](busy-donor-kept-sending.md).
 
+## Repeated beside control runs
+
+These ran once each on three cores, while a full test run loaded the machine. The checker found no wrong answer.
+
+| Case | Control | Trigger | Verdict |
+| --- | --- | --- | --- |
+| Cold fleet at 0.15 core per node, at 18,000 keys/s, then six times that, then 18,000 | A warm fleet: 100% in time throughout | 97.7%, 28.4% and 99.1% in time. At the peak, 0.03% took over 1.25 s. | It ends with the load, so it looks like a shortage of capacity for misses. |
+| 18 nodes at 0.08 core: eightfold load on a quarter of the CPU time, for 15 s | Before it, 100% fresh | Direct Go clients: 0.8% during it. From 3 s later, 100%, like RESP clients. | No lasting state at this size. |
+| `shard-death` at a tenth of its load | No fault: 99.998% fresh | The live shard: 100% while the other is paused or dead, but 94.1% with its restart included. With that shard on a core of its own, 97.9%, 98.7% and 98.6%. | **Open, without a test.** The late reads that were examined were RESP clients', probably behind replies of the restarting shard. The cause was not isolated. |
+
 ## Result
 
 - **Writes after `all-wipe-warm`** had [a cause of their own](read-backlog-refuses-writes.md).

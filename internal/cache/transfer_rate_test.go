@@ -171,31 +171,3 @@ func TestTransferKeepsReadLatencyBounded(t *testing.T) {
 		t.Errorf("the highest latency is %v from 2s later, and isWarm = %v, expected at most %v during the transfer", latency, recipient.isWarm(), maxSettledLatency)
 	}
 }
-
-func TestBusyDonorSendsFewChunksButNeverStops(t *testing.T) {
-	const valueBytes, minChunkCount, maxChunkCount = 4 << 10, 4, 6
-	f := startFleet(t, 1)
-	f.backend.commit(priceKey, make([]byte, valueBytes))
-	f.run(time.Second)
-	donor, conn := f.nodes["r0-0"], new(unreadConn)
-	request := wire.TransferRequest{Partition: pricePartition, Required: f.backend.getHead(), Tier: wire.TierAll, MaxBytes: valueBytes}
-	countChunksInSecond := func(queueDelay time.Duration) (chunkCount int) {
-		for range 100 {
-			for range 10 {
-				donor.GetShedder().ShouldShed(donor.process.Now(), queueDelay)
-			}
-			donor.get(priceKey)
-			donor.process.Do(func() { donor.HandleMessage(conn, &request) })
-			f.run(10 * time.Millisecond)
-			chunkCount, conn.bufferedBytes = chunkCount+conn.bufferedBytes/valueBytes, 0
-		}
-		return chunkCount
-	}
-	countChunksInSecond(2 * flow.TargetQueueDelay)
-	if count := countChunksInSecond(2 * flow.TargetQueueDelay); count < minChunkCount || count > maxChunkCount {
-		t.Errorf("a busy donor sent %d chunks in a second, expected %d to %d", count, minChunkCount, maxChunkCount)
-	}
-	if count := countChunksInSecond(0); count < 90 {
-		t.Errorf("the donor answered %d of 100 requests after its queue had emptied, expected at least 90", count)
-	}
-}

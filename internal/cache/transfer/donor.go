@@ -27,8 +27,6 @@ const (
 	// maxChunksPerTurn bounds the time for which a donor delays other events.
 	maxChunksPerTurn  = 2
 	maxQueuedRequests = 1024
-	// busyChunkInterval spaces the chunks of a donor without spare capacity, which may lack it because a region is cold.
-	busyChunkInterval = 200 * time.Millisecond
 	// donorLogTimeout is how long a request waits for the log to reach its required index. It exceeds any hold of an invalidation.
 	donorLogTimeout = freshness.Bound
 )
@@ -57,7 +55,6 @@ type Donor struct {
 	compression            compressionPolicy
 	// compressingCount chunks are being compressed outside the turns.
 	compressingCount int
-	chunkSentAt      clock.Instant
 }
 
 type queuedRequest struct {
@@ -121,8 +118,7 @@ func (d *Donor) ServeRequests() {
 			chunk.Status = status
 		case isBehind && now.Sub(request.receivedAt) > donorLogTimeout:
 		case !d.CanSendChunk(request.conn):
-		case isBehind, d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes,
-			now.Sub(d.chunkSentAt) < busyChunkInterval && d.Pacing.hasQueuedRequests():
+		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
 			waiting = append(waiting, request)
 			continue
 		case pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
@@ -130,7 +126,7 @@ func (d *Donor) ServeRequests() {
 			waiting = append(waiting, request)
 			continue
 		default:
-			sentCount, d.chunkSentAt = sentCount+1, now
+			sentCount++
 			chunk.Status, chunk.Evidence, chunk.Wait = wire.TransferOK, evidence, now.Sub(request.receivedAt)
 			d.sendChunk(acquireChunkBuffer(&chunk), &request)
 			continue

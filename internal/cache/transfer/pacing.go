@@ -139,12 +139,6 @@ func (p *Pacing) weighReceiveDelay(queueDelay time.Duration) time.Duration {
 	return time.Duration(float64(queueDelay) * float64(TargetQueueDelay) / float64(acceptedDelay))
 }
 
-// hasQueuedRequests reports whether the node serves requests, and has no spare capacity.
-func (p *Pacing) hasQueuedRequests() bool {
-	now := p.env.Now()
-	return now < max(p.clients.activeUntil, p.peers.activeUntil) && !p.Shedder.HasSpareCapacity(now)
-}
-
 // getProcessDelay returns how late a timer is that was due at dueAt, or at least how late the
 // clients' requests are. A timer passes their queue, which is in the sockets.
 func (p *Pacing) getProcessDelay(dueAt clock.Instant) time.Duration {
