@@ -34,8 +34,11 @@ type endpointMonitor struct {
 	logins, queries timedCheck
 	// rejection, unless nil, is the error of the last login, and does not show that the server is down.
 	rejection atomic.Pointer[error]
-	// isIdentified is set if the last new connection, which after a rejection is a cancel request, reached a server that passed checkIdentity.
+	// isIdentified is set if the last new connection, which after a rejection is a cancel request, reached a server that passed checkIdentity,
+	// and no query on idleConn has failed since.
 	isIdentified atomic.Bool
+	// identificationDone, unless nil, is closed at the end of the last login that got a reply while isIdentified was not set.
+	identificationDone atomic.Pointer[chan struct{}]
 	// idleConn, unless nil, is that of the last login. A query on it needs one round trip, no free connection slot and no password.
 	// The query removes it meanwhile, so that a stalled one delays no login.
 	idleConn atomic.Pointer[pgconn.PgConn]
@@ -88,9 +91,16 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 }
 
 func (m *endpointMonitor) checkNewConnection() {
-	conn, rejection := m.attemptLogin()
+	done := make(chan struct{})
+	defer close(done)
+	onReply := func() {
+		if !m.isIdentified.Load() {
+			m.identificationDone.Store(&done)
+		}
+	}
+	conn, rejection := m.attemptLogin(onReply)
 	if rejection != nil && !isLoginRejected(rejection) {
-		conn, rejection = m.attemptLogin() // The server may have crashed during the first attempt.
+		conn, rejection = m.attemptLogin(onReply) // The server may have crashed during the first attempt.
 	}
 	if rejection != nil {
 		m.rejection.Store(&rejection)
@@ -104,8 +114,8 @@ func (m *endpointMonitor) checkNewConnection() {
 }
 
 // attemptLogin returns a connection that has passed checkIdentity. If the server is down, both results are nil.
-func (m *endpointMonitor) attemptLogin() (_ *pgconn.PgConn, rejection error) {
-	var detector replyDetector
+func (m *endpointMonitor) attemptLogin(onReply func()) (_ *pgconn.PgConn, rejection error) {
+	detector := replyDetector{onReply: onReply}
 	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint, detector.wrapDialer)
 	if err == nil {
 		if err = m.checkIdentity(conn); err == nil {
@@ -124,6 +134,8 @@ func (m *endpointMonitor) checkOpenConnection() {
 	isUsable := conn != nil && m.checkIdentity(conn) == nil
 	if isRejected {
 		m.isIdentified.Store(isUsable && checkCancelRequest(m.ctx, conn) == nil)
+	} else if conn != nil && !isUsable {
+		m.isIdentified.Store(false)
 	}
 	if isUsable && m.idleConn.CompareAndSwap(nil, conn) {
 		conn = nil
@@ -180,11 +192,13 @@ func (s *session) checkOtherEndpoints() error {
 	for _, wait := range waits {
 		wait()
 	}
-	// An endpoint that rejects logins is reachable, so its check is awaited however slow it is.
+	// An endpoint that rejects logins, or has replied to its first one, is reachable, so its check is awaited however slow it is.
 	var checks []chan struct{}
 	for _, m := range *s.monitors.Load() {
 		if m.rejection.Load() != nil {
 			checks = append(checks, m.queries.queueRun().done)
+		} else if done := m.identificationDone.Load(); done != nil && !m.isIdentified.Load() {
+			checks = append(checks, *done)
 		}
 	}
 	if err := awaitEvents(s.ctx, checks...); err != nil {

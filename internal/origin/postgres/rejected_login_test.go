@@ -137,7 +137,7 @@ func TestHostThatRepliesWithoutALoginIsUnidentified(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, rejection := newEndpointMonitor(s, endpoints[0]).attemptLogin(); (rejection != nil) != expectsRejection {
+		if _, rejection := newEndpointMonitor(s, endpoints[0]).attemptLogin(nil); (rejection != nil) != expectsRejection {
 			t.Errorf("rejection = %v after the reply %q, expected one: %t", rejection, reply, expectsRejection)
 		}
 	}

@@ -12,7 +12,11 @@ import (
 const classServerStopped = "57P0"
 
 // replyDetector tells a server that is down from one that does not admit the origin.
-type replyDetector struct{ hasReply atomic.Bool }
+type replyDetector struct {
+	hasReply atomic.Bool
+	// onReply, unless nil, is called at the first byte.
+	onReply func()
+}
 
 // wrapDialer is an adjustment for connect.
 func (d *replyDetector) wrapDialer(options *pgconn.Config) {
@@ -39,8 +43,8 @@ type detectingConn struct {
 // Read implements net.Conn.
 func (c *detectingConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	if size > 0 {
-		c.detector.hasReply.Store(true)
+	if size > 0 && !c.detector.hasReply.Swap(true) && c.detector.onReply != nil {
+		c.detector.onReply()
 	}
 	return size, err
 }
