@@ -133,9 +133,11 @@ func TestExportFromALaggingStandby(t *testing.T) {
 	f.requireNoError(err)
 	f.executeOn(conn, "SELECT pg_wal_replay_pause()")
 	f.execute("UPDATE products SET price = 0 WHERE id < 50; DELETE FROM products WHERE id > 90; INSERT INTO products VALUES (110, 1)")
+	f.expectValue("price:{1}", "0.00")
 	f.requireNoError(f.export("/export", options))
 	f.restartNodeFrom("/export")
 	f.expectTableIsLocal()
+	f.expectValue("price:{1}", "0.00") // The scanned row has this value too, at a lower version.
 
 	f.execute("TRUNCATE products")
 	f.expectValue("price:{1}", absent)
