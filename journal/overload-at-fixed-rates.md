@@ -41,3 +41,15 @@ These ran once each on three cores, while a full test run loaded the machine. Th
 - **Not repeated:** fleets of 136 nodes or more, and `churn` at its full size.
 - **Open:** `gateway-overload-quota`. With one region on two cores, it was 100% fresh in the third second after the spike, but 84% to 97% in three of the next twelve. The generator shared those cores, and the cause was not isolated.
 - **Fix and cost:** none.
+
+## One gateway under a quota
+
+`gateway-overload-quota` with one region and one gateway, so that the generator keeps up, on a host that withheld about a tenth of the CPU time:
+
+| Runs | Result |
+| --- | --- |
+| Two at 80% of their own measured capacity | Both were 100% fresh in the third second after the spike. One stayed there; the other had two later seconds at 99.71% and 97.52%. |
+| Six at a fixed 56,000 keys/s, alternating with six without a spike | No verdict. All twelve missed 99.9% before the spike was due, and their worst later seconds were 38% to 60% with it, and 21% to 60% without. |
+| 19 pauses of random roles and of the generator, of up to 11 s, without a quota; five runs beside 4 to 30 busy loops | Each returned to 100%. |
+
+Unexplained: one capacity search stayed at 45% to 61% fresh through seven probes, down to 952 keys/s. It kept no logs, and 16 further searches did not repeat that.
