@@ -189,3 +189,29 @@ func TestStoreOpensAfterARollbackThatLostTheChecksumFile(t *testing.T) {
 	})
 	requireRowCount(t, disk, 4)
 }
+
+// Both copies are of a release without checksums, and the second ended inside the WAL.
+func TestUnfinishedCopyOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {
+	source := createKilledStore(t)
+	runEarlierRelease(t, source, func(store *Store) { commitRow(t, store, 4) })
+	requireNoError(t, syncDirectory(source, "/origin/database"))
+	target := copyDisk(source)
+	runEarlierRelease(t, source, func(store *Store) { commitRow(t, store, 5) })
+	for path, content := range readDirectory(t, source) {
+		if isWAL(path) {
+			content = content[:len(content)/2]
+		}
+		replaceFile(t, target, path, content)
+	}
+	requireRefusedUnchanged(t, target, "are of different runs")
+}
+
+func TestManifestMarkersOfOneIterationAreRefusedUnchanged(t *testing.T) {
+	disk := createKilledStore(t)
+	for name := range readFiles(t, disk) {
+		if strings.HasPrefix(name, manifestPrefix) {
+			replaceFile(t, disk, "/origin/database/"+manifestMarkerPrefix+"000999."+name, "")
+		}
+	}
+	requireRefusedUnchanged(t, disk, "are of different directories")
+}

@@ -2,9 +2,12 @@ package simulated
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	iofs "io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -71,8 +74,26 @@ func (h *harness) lowerBudget() (isSaved *bool) {
 	return isSaved
 }
 
-// formatFiles lists each file with its size. Pebble appends to a file or creates one with each change.
-func formatFiles(fs *vfs.MemFS) string { return fs.String() }
+// formatFiles lists each file under path with its size and digest. The checksum file changes without growing.
+func (h *harness) formatFiles(path string) string {
+	info, err := h.fs.Stat(path)
+	requireNoError(h.t, err)
+	if !info.IsDir() {
+		file, err := h.fs.Open(path)
+		requireNoError(h.t, err)
+		content, err := io.ReadAll(file)
+		requireNoError(h.t, errors.Join(err, file.Close()))
+		return fmt.Sprintf("%s %d %x\n", path, len(content), sha256.Sum256(content))
+	}
+	names, err := h.fs.List(path)
+	requireNoError(h.t, err)
+	slices.Sort(names)
+	lines := []string{path + "\n"}
+	for _, name := range names {
+		lines = append(lines, h.formatFiles(h.fs.PathJoin(path, name)))
+	}
+	return strings.Join(lines, "")
+}
 
 func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	h := startHarness(t, nil)
@@ -80,7 +101,7 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	h.startClient().writeKey("key", nil)
 	h.stopOrigin()
 	h.fs = oldDisk
-	expectedFiles := formatFiles(h.fs)
+	expectedFiles := h.formatFiles("/")
 	h.log.setLeader(nil)
 	h.startOrigin()
 	if !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog {
@@ -96,7 +117,7 @@ func TestRefusedStartAndOfflineCommandsChangeNoFile(t *testing.T) {
 	}
 	requireNoError(t, Export(t.Context(), h.fs, testDirectory, host.ExportOptions{OutputDirectory: "/export", PartitionCount: 16, Preload: 1}))
 	requireNoError(t, errors.Join(h.fs.RemoveAll("/export"), h.fs.Remove(testDirectory+"/pending-settings-v1")))
-	if files := formatFiles(h.fs); files != expectedFiles {
+	if files := h.formatFiles("/"); files != expectedFiles {
 		t.Errorf("the files are\n%sexpected\n%s", files, expectedFiles)
 	}
 }
@@ -123,12 +144,17 @@ func TestCopyFromBeforeALoweredBudgetIsBehindTheLog(t *testing.T) {
 			h.log.setLeader(nil)
 			h.startOrigin()
 		}
-		h.process.Do(func() { h.origin.SetBudget(100, func(err error) { requireNoError(t, err) }) })
-		h.world.Run(3 * time.Second)
+		isSaved := h.lowerBudget()
+		if h.world.Run(3 * time.Second); !*isSaved {
+			t.Fatalf("with isLogDown = %v, the budget is unsaved after 3 s", isLogDown)
+		}
 		if isLogDown {
 			h.crashOrigin()
 			h.log.setLeader(h.replicas[0])
 			h.startOrigin()
+			if committed := h.origin.database.GetCommitted(); committed != 0 {
+				t.Fatalf("the committed index is %d, expected a crash before the lowering's record", committed)
+			}
 			h.world.Run(time.Second)
 		}
 		h.stopOrigin()
