@@ -179,4 +179,8 @@ func TestNoConnectionOfASessionStaysIdle(t *testing.T) {
 	query := "SELECT bool_and(state_change > '" + f.execute("SELECT now()") + `') FROM pg_stat_activity
 		WHERE backend_type = 'client backend' AND application_name LIKE 'lodestar% lodestar'`
 	f.waitUntil("each connection has run a statement", func() bool { return f.execute(query) == "t" })
+	// The replacement of the write connection also meets that condition, but stops while logins are rejected.
+	f.waitUntil("the write connection has run a keepalive", func() bool {
+		return f.execute("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name LIKE 'lodestar-writer%' AND query LIKE '%keepalive%'") == "t"
+	})
 }
