@@ -17,3 +17,16 @@ go run ./bench reads --repeats 3 --items 1000000 --no-reads-peers --reads-write-
 | The same, uniform | 1.66, 1.58, 1.78 | 1.75, 1.84, 1.73 |
 
 Writes to PostgreSQL lost 55% of their rate. Each write group now checks its table's definition and its own effect; no run separated those costs. Reads are within the spread of the runs.
+
+## With the later fixes
+
+The same commands, with fdb933c. The host delayed the starred runs: their cores waited for 1,400 to 2,100 s in all, and those of the others for at most 72 s.
+
+| Figure | 1b1f8b8 | fdb933c |
+| --- | --- | --- |
+| `region-wipe`; no run violated a promise | Passes, fails\*, fails\* | Passes, fails\*, passes |
+| Writes to PostgreSQL per second | 12,493, 3,892\*, 9,832\* | 3,884, 1,088\*, 3,609 |
+| Pipelined `GET` on one core, Zipf, M keys/s | 1.92, 0.97\*, 1.28\* | 2.08, 1.28\*, 1.85 |
+| The same, uniform | 1.78, 1.01\*, 1.31\* | 1.84, 1.10\*, 1.75 |
+
+In the undisturbed runs, writes to PostgreSQL have lost about 70% of their rate. The failed `region-wipe` of fdb933c, which was delayed most, had a window with 18% fresh reads.

@@ -19,4 +19,6 @@ Each further address of the primary now costs it an open connection and up to 10
 **A fault of the first fix,** found by an independent model tester of the PostgreSQL origin: it listed the errors that are rejections, and missed a TLS alert and `ssl = off`. A host now counts as down only if it sent no byte,
 or said that it is starting or stopping: `TestHostThatRepliesWithoutALoginIsUnidentified`. A pooler that answers for a stopped standby therefore stops the fleet.
 A first form also excused a timeout after a reply, which another independent model tester reached with `auth_delay`. A second form counted such a host only after two login timeouts, and lost a write meanwhile.
-Requests now wait from the first byte of a host that no open connection identifies (`TestHostWhoseLoginHangsStopsProgressAtOnce`). That delays them by one login when a distant standby returns.
+Requests now wait from the first byte of a host that no open connection identifies (`TestHostWhoseLoginHangsStopsProgressAtOnce`). A third independent model tester measured the cost.
+A standby that went silent during that login, which looks the same, stopped all requests for up to 16 s. One that was 250 ms away and still starting failed 15 of 40 and 8 of 55 writes, and none at 150 ms.
+Not waiting after a "starting up" error would remove the second cost, but that error also precedes the hanging login.
