@@ -58,6 +58,7 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 		message.Text += ", ' ', pg_catalog.pg_current_snapshot()"
 	}
 	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode, mapping.BuildDeadlineCheck(message.AddText()))
+	built.Check.Text = fmt.Sprintf(commitLockFormat, built.Check.Text)
 	w.templates[key] = &writeTemplate{
 		message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check},
 		undeleted: writeStatement{Statement: built.Undeleted}, probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},

@@ -9,10 +9,21 @@ import (
 // wait for nor end them. The condition names no column, so it runs before the scan, and resets the role for the transaction.
 const activityView = `(SELECT * FROM pg_catalog.pg_stat_activity WHERE (SELECT pg_catalog.set_config('role', 'none', true)) IS NOT NULL) activity`
 
-// terminateWritersQuery ends the other backends with the caller's application_name, and counts those that had not yet
-// exited. It spares one that waits for a synchronous standby, because ending it would make its commit visible.
+// commitLockKeyPrefix, followed by a backend's process ID, is the key of its commit lock. The high 32 bits are "Lode" in ASCII.
+const commitLockKeyPrefix = `x'4c6f646500000000'::bigint OPERATOR(pg_catalog.+) `
+
+// commitLockFormat is a write's last statement, and takes a check that returns no row. If the commit can wait
+// for a synchronous standby, it takes the backend's commit lock, which the server releases only after that wait.
+const commitLockFormat = `SELECT CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.<>) 'off'
+	THEN pg_catalog.pg_advisory_xact_lock(` + commitLockKeyPrefix + `pg_catalog.pg_backend_pid()) END WHERE NOT EXISTS (%s)`
+
+// terminateWritersQuery ends the other backends with the caller's application_name, and counts those that had not yet exited.
+// A backend that is signalled during its commit skips the wait for a synchronous standby, so the query signals
+// only while it holds that backend's commit lock. The writers of earlier releases take none, and show only SyncRep.
 const terminateWritersQuery = `
-SELECT pg_catalog.count(CASE WHEN wait_event = 'SyncRep' THEN true ELSE pg_catalog.pg_terminate_backend(pid) END) FROM ` + activityView + `
+SELECT pg_catalog.count(CASE WHEN wait_event = 'SyncRep' THEN true
+	WHEN pg_catalog.pg_try_advisory_xact_lock(` + commitLockKeyPrefix + `pid) THEN pg_catalog.pg_terminate_backend(pid) ELSE true END)
+FROM ` + activityView + `
 WHERE application_name = pg_catalog.current_setting('application_name') AND usename = session_user
 	AND datname = pg_catalog.current_database() AND pid <> pg_catalog.pg_backend_pid()`
 
