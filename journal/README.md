@@ -171,6 +171,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-altered-type-text.md](postgres-altered-type-text.md) | An altered type kept its old text |
 | [postgres-bulk-changes-delay-markers.md](postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
 | [postgres-cancelled-standby-wait.md](postgres-cancelled-standby-wait.md) | The origin cancelled its write's wait for a standby |
+| [postgres-commit-lock.md](postgres-commit-lock.md) | Terminating an earlier writer skipped its wait for a standby |
 | [postgres-changing-toast-row.md](postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
 | [postgres-config-panics.md](postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |

@@ -10,4 +10,4 @@
 
 **Test.** Both cases of `TestEndOfASessionCancelsNoWaitForAStandby` failed before.
 
-**Cost.** None. **Remaining,** by reading: the next session terminates an earlier writer that is not yet waiting. If that one is flushing its commit at that moment, it skips the wait.
+**Cost.** None. [A later fix](postgres-commit-lock.md) covers an earlier writer that is not yet waiting.

@@ -10,4 +10,16 @@
 
 **Test.** `TestWriteDoesNotDeadlockWithAMigrationThatUpgradesItsLock` failed before.
 
-**Cost.** One more parse for each write, and no round trip. **Remaining,** by reading: a write still upgrades its lock on a partition, which matters to a migration that names only that partition.
+**Cost.** One more parse for each write, and no round trip.
+
+## The migration of one partition
+
+**Found by** an independent model tester of that fix: 7 of 20 migrations that named only a partition were still aborted.
+
+**Cause.** Parsing locks only the root, so a write still upgraded its lock on the partition.
+
+**Fix.** A write to a partitioned table begins with `EXPLAIN` of its change, whose planning takes `ROW EXCLUSIVE` on the key's partition too.
+
+**Test.** All three cases of `TestWriteDoesNotDeadlockWithAMigrationOfItsPartition` failed before.
+
+**Cost.** Such a write sends its value and plans its change twice. The loss of throughput was not measured.

@@ -144,7 +144,12 @@ func (w *pendingWrite) getKeyArguments() [][]byte {
 
 // sendTableLock begins the write's transaction with its strongest lock on the table, because an upgrade could deadlock with a migration.
 // Parsing this statement takes that lock. LOCK TABLE would need a transaction block, and a privilege on the whole table.
+// A partition is locked only when a statement is planned for its key. Either request has one result.
 func (w *pendingWrite) sendTableLock(pipeline *pgconn.Pipeline) {
+	if len(w.family.Table.Members) > 1 {
+		pipeline.SendQueryParams("EXPLAIN "+w.template.change.Text, w.row.Arguments, w.template.change.Types, nil, nil)
+		return
+	}
 	pipeline.SendPrepare("", "EXPLAIN DELETE FROM "+w.family.TableName, nil)
 }
 
@@ -156,7 +161,10 @@ func (w *pendingWrite) probeRow(pipeline *pgconn.Pipeline) error {
 		return err
 	}
 	result, err := pipeline.GetResults()
-	if err == nil {
+	if plan, isPlan := result.(*pgconn.ResultReader); isPlan {
+		_, err = plan.Close()
+	}
+	if result = nil; err == nil {
 		result, err = pipeline.GetResults()
 	}
 	if rows, isRows := result.(*pgconn.ResultReader); isRows {
@@ -199,7 +207,11 @@ func (w *pendingWrite) refuseIfInserted(ctx context.Context, conn *pgconn.PgConn
 // readResults reads through the end of the write's transaction. Reading raises warningCount.
 func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int) error {
 	const changeIndex, undeletedIndex = 1, 2
-	for index := 0; ; index++ {
+	index := 0
+	if w.template.probe.Text == "" {
+		index-- // The result of sendTableLock is still unread.
+	}
+	for ; ; index++ {
 		earlierWarningCount := *warningCount
 		result, err := pipeline.GetResults()
 		switch result := result.(type) {
@@ -207,7 +219,6 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 			w.isDurable = *warningCount == earlierWarningCount
 			return nil
 		case *pgconn.StatementDescription:
-			index-- // That of sendTableLock is unread unless there was a probe.
 		case *pgconn.ResultReader:
 			var tag pgconn.CommandTag
 			tag, err = result.Close()

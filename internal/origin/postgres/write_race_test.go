@@ -102,3 +102,36 @@ func TestTimeoutOfAWritesTableLockRefusesOnlyThatWrite(t *testing.T) {
 		})
 	}
 }
+
+// The first write delays the second until the migration has its first lock.
+func TestWriteDoesNotDeadlockWithAMigrationOfItsPartition(t *testing.T) {
+	for name, write := range map[string]origin.Write{
+		"update": {Key: []byte("item:1"), Value: []byte("x")},
+		"insert": {Key: []byte("item:2"), Value: []byte("x")},
+		"delete": {Key: []byte("item:1"), IsDelete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema+";"+twoPartitionsSchema+"; DELETE FROM items WHERE id = 2", priceTable, writableItemTable)
+			f.write("price:{1}", "2", frontend.StatusOK)
+			migration := f.connect()
+			f.executeOn(migration, "BEGIN; DELETE FROM products")
+			result := migration.Exec(t.Context(), buildWaitForLockRequest("true")+"LOCK low IN SHARE MODE; "+
+				buildWaitForLockRequest("locktype = 'relation'")+"ALTER TABLE low ADD CHECK (id >= 0); COMMIT")
+			f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{1}"), Value: []byte("3")}, write})()
+			f.requireNoError(result.Close())
+		})
+	}
+}
+
+func TestWritesToAPartitionedTableWithARuleWhileAPartitionIsLocked(t *testing.T) {
+	f := startFleet(t, twoPartitionsSchema+"; CREATE RULE announce AS ON UPDATE TO items DO NOTIFY changes", writableItemTable)
+	f.write("item:1", absent, frontend.StatusOK)
+	f.executeOn(f.connect(), "BEGIN; LOCK high IN SHARE MODE")
+	if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("item:1000"), Value: []byte("x")}})()[0]; outcome.Status != wire.WriteRefused {
+		t.Fatalf("outcome is %+v, expected a refusal", outcome)
+	}
+	for _, value := range []string{"inserted", "updated"} {
+		f.write("item:1", value, frontend.StatusOK)
+		f.expectValue("item:1", value)
+	}
+}
