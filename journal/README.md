@@ -251,6 +251,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [truncate-fails-export.md](truncate-fails-export.md) | A periodic TRUNCATE failed every export |
 | [unready-gateway-keeps-client.md](unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 | [upgrade-kept-wrong-values.md](upgrade-kept-wrong-values.md) | An upgrade kept an earlier release's wrong values |
+| [versions-after-a-fast-clock.md](versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [versions-fell-under-a-moved-name.md](versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |

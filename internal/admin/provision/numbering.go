@@ -70,7 +70,7 @@ func findLastReservation(rows [][][]byte) (last reservation) {
 
 // reserveVersions returns an index above every version that an earlier log of this database has assigned.
 func reserveVersions(ctx context.Context, database *config.Postgres, now time.Time) (keyspace.Index, error) {
-	ctx, cancel := context.WithTimeout(ctx, reserveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reserveTimeout+maxClockDisagreement)
 	defer cancel()
 	conn, err := postgres.Connect(ctx, database)
 	if err != nil {
@@ -86,9 +86,16 @@ func reserveVersions(ctx context.Context, database *config.Postgres, now time.Ti
 		return 0, err
 	}
 	next, databaseTime := reservation{unixMicro: max(now.UnixMicro(), databaseUnixMicro)}, time.UnixMicro(databaseUnixMicro)
-	if now.Sub(databaseTime).Abs() > maxClockDisagreement || clockOffset+next.unixMicro > maxClockStart {
+	disagreement := now.Sub(databaseTime).Abs()
+	if disagreement > maxClockDisagreement || clockOffset+next.unixMicro > maxClockStart {
 		return 0, fmt.Errorf("the time is %v here and %v in PostgreSQL, expected both within %v of each other and before %v: correct the clock",
 			now.UTC(), databaseTime.UTC(), maxClockDisagreement, time.UnixMicro(maxClockStart-clockOffset).UTC())
+	}
+	// Either clock may be the correct one. A log that began before both reached next.unixMicro could overlap its successor.
+	select {
+	case <-time.After(disagreement):
+	case <-ctx.Done():
+		return 0, ctx.Err()
 	}
 	next.start = computeStart(findLastReservation(results[0].Rows), next.unixMicro)
 	records := [][]byte{fmt.Append(nil, recordPrefix, next.start), fmt.Appendf(nil, timedRecordFormat, next.start, next.unixMicro)}

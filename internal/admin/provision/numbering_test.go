@@ -56,11 +56,40 @@ func TestWrongClockReservesNoVersions(t *testing.T) {
 }
 
 func TestVersionsRiseAfterAnAcceptedSkew(t *testing.T) {
+	t.Parallel()
 	database, skew := startDatabase(t), maxClockDisagreement*2/3
 	firstReleaseStart := keyspace.Index(time.Now().UnixMicro()) // That release left no record.
 	ahead := reserveAt(t, database, time.Now().Add(skew))
 	start := reserveAt(t, database, time.Now())
 	if limit := clockOffset + time.Now().Add(3*maxClockDisagreement).UnixMicro(); ahead < firstReleaseStart+maxVersionsPerLog || start <= ahead || int64(start) > limit {
 		t.Errorf("the logs start after %d and %d, expected them to rise from %d to at most %d", ahead, start, firstReleaseStart+maxVersionsPerLog, limit)
+	}
+}
+
+// A log may assign up to one version per microsecond, from the time at which its start was returned.
+func TestVersionsRiseAboveALogFromAFastClock(t *testing.T) {
+	const skew = time.Second
+	for name, statement := range map[string]string{"with records": "SELECT 1", "without records": eraseRecordsStatement} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := startDatabase(t)
+			firstStart := reserveAt(t, database, time.Now().Add(skew))
+			time.Sleep(skew)
+			runSQL(t, database, statement)
+			highestVersion := firstStart + keyspace.Index(skew.Microseconds())
+			if start := reserveAt(t, database, time.Now()); start < highestVersion {
+				t.Errorf("the second log starts after %d, expected at least %d", start, highestVersion)
+			}
+		})
+	}
+}
+
+func TestStartRisesAfterBothClocksWereAhead(t *testing.T) {
+	now := time.Now()
+	for _, skew := range []time.Duration{time.Second, time.Hour} {
+		last := reservation{start: clockOffset + now.Add(skew).UnixMicro(), unixMicro: now.Add(skew).UnixMicro()}
+		if start, minimum := computeStart(last, now.UnixMicro()), last.start+maxClockDisagreement.Microseconds(); start < minimum {
+			t.Errorf("after a skew of %v, computeStart = %d, expected at least %d", skew, start, minimum)
+		}
 	}
 }
