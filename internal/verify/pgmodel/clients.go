@@ -32,6 +32,8 @@ type client struct {
 	oracle            *oracle
 	tokens            *tokenSource
 	acknowledgedCount atomic.Int64
+	// onStrictRead, unless nil, gets each fresh reply to a STRICT read.
+	onStrictRead func(read)
 }
 
 func newClient(f *fleet, o *oracle, tokens *tokenSource) *client {
@@ -79,6 +81,9 @@ func (c *client) fetchReads(ctx context.Context, server keyServer, keys []string
 			continue
 		}
 		c.oracle.recordRead(r)
+		if isStrict && c.onStrictRead != nil {
+			c.onStrictRead(r)
+		}
 		reads = append(reads, r)
 	}
 	return reads, firstErr

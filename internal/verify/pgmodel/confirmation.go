@@ -4,38 +4,61 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 )
 
 // confirmationTimeout is how long a restore waits for the origins' requests before its nested steps run.
 const confirmationTimeout = 5 * time.Second
 
-var confirmationPattern = regexp.MustCompile(`COMMENT ON PUBLICATION \S+ IS 'restored \w+'`)
+// primaryRunQuery returns the fields of a primaryRun, with the time in Unix microseconds.
+const primaryRunQuery = timelineQuery + " || ' ' || coalesce((extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8, 0)"
 
-// historyEvents records what the current top-level step has done to the database's history.
-type historyEvents struct {
-	hasRestored, hasRestarted, hasPromoted, hasDroppedSlot, hasReplacedLog bool
-	// hasLostSlot is true after the promotion of a standby that may be unable to continue the stream.
-	hasLostSlot bool
-	// confirmations holds the statements that have run.
-	confirmations []string
+// recordPrimary adds the primary's run to each shard's evidence.
+func (s *schedule) recordPrimary() error {
+	s.confirmations = nil // The new primary may lack them.
+	text, err := runQuery(s.ctx, s.cluster.primary.Load(), primaryRunQuery)
+	if err != nil {
+		return err
+	}
+	var run primaryRun
+	var replayedUnixMicro int64
+	if _, err := fmt.Sscanf(text, "%x %d", &run.timeline, &replayedUnixMicro); err != nil {
+		return fmt.Errorf("parse the primary's timeline and replay time %q: %w", text, err)
+	}
+	if replayedUnixMicro != 0 {
+		run.replayedAt = time.UnixMicro(replayedUnixMicro)
+	}
+	s.logger.Info("new run of the primary", "timeline", run.timeline, "replayed_at", run.replayedAt)
+	for _, current := range s.fleet.shards {
+		current.evidence.recordPrimary(run)
+	}
+	return nil
 }
 
-// mayNeedConfirmation reports whether docs/postgres.md allows an origin to ask for one. After any other step, that request fails the recovery.
-func (e *historyEvents) mayNeedConfirmation() bool {
-	return e.hasRestored || e.hasRestarted && (e.hasLostSlot || e.hasDroppedSlot || e.hasReplacedLog) || e.hasPromoted && e.hasReplacedLog
+func (s *schedule) recordLostPositions() {
+	for _, current := range s.fleet.shards {
+		current.evidence.recordLostPosition()
+	}
 }
 
-// confirmHistory runs the new statements that the status asks for, and counts those that succeeded. The caller retries.
+// confirmHistory runs the new statements that the status asks for, where the documentation allows that request.
+// It counts those that succeeded. The caller retries.
 func (s *schedule) confirmHistory() (confirmedCount int) {
 	// Without --wait, the command succeeds for an unready fleet, and runCommand drops its output.
-	for _, statement := range confirmationPattern.FindAllString(fmt.Sprint(s.fleet.runCommand(s.ctx, "status", "--wait", "1ms")), -1) {
-		if slices.Contains(s.history.confirmations, statement) {
+	getStatus := sync.OnceValue(func() string { return fmt.Sprint(s.fleet.runCommand(s.ctx, "status", "--wait", "1ms")) })
+	for _, current := range s.fleet.shards {
+		if !current.evidence.mayNeedConfirmation() {
+			continue
+		}
+		statement := regexp.MustCompile(`COMMENT ON PUBLICATION "?` + current.slot + `"? IS 'restored \w+'`).FindString(getStatus())
+		if statement == "" || slices.Contains(s.confirmations, statement) {
 			continue
 		}
 		_, err := runQuery(s.ctx, s.cluster.primary.Load(), statement)
-		if s.logger.Info("confirmed the history", "error", err); err == nil {
-			s.history.confirmations = append(s.history.confirmations, statement)
+		if s.logger.Info("confirmed the history", "slot", current.slot, "error", err); err == nil {
+			current.evidence.recordConfirmation()
+			s.confirmations = append(s.confirmations, statement)
 			confirmedCount++
 		}
 	}

@@ -113,8 +113,10 @@ func (r *stepRun) promoteStandby(hasAllWAL bool) error {
 	c := r.cluster
 	keepsSlot := c.copiesSlot && (hasAllWAL || c.decodesAfterStandby) && checkTrue(r.ctx, c.standby, r.buildSlotCopyQuery()) == nil
 	r.logger.Info("promoting the standby", "keeps_slot", keepsSlot)
-	r.history.hasLostSlot = r.history.hasLostSlot || !keepsSlot
-	r.history.hasPromoted, r.history.hasRestarted = true, r.history.hasRestarted || c.standbyState == standbyStopped
+	if !keepsSlot {
+		r.hasLostSlot = true
+		defer r.recordLostPositions()
+	}
 	return c.promoteStandby(r.ctx)
 }
 
@@ -210,7 +212,9 @@ const unloggedQuery = `SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence 
 
 // sampleNewPrimary runs while the application is paused. Neither a crash nor a standby keeps an unlogged table's rows.
 func (r *stepRun) sampleNewPrimary(mayLoseCommits bool) error {
-	r.history.confirmations = nil // The new primary may lack them.
+	if err := r.recordPrimary(); err != nil {
+		return err
+	}
 	for _, t := range r.tables {
 		isUnlogged, err := runQuery(r.ctx, r.cluster.primary.Load(), fmt.Sprintf(unloggedQuery, t.name))
 		if err != nil {
@@ -231,11 +235,11 @@ func restartDatabase(r *stepRun) error {
 	if r.random.IntN(3) == 0 {
 		r.runAdminSQL("CHECKPOINT") // This saves the slot's position.
 	}
-	r.history.hasRestarted = true
 	return r.replacePrimary(false, primary.Resume)
 }
 
-// restoreBackup takes a backup, calls diverge, and replaces the primary by the backup on the same timeline. The standby keeps the lost history.
+// restoreBackup takes a backup, calls diverge, and replaces the primary by the backup on the backup's timeline, which is
+// an earlier one after a promotion in diverge. A top-level step then restores it on a new timeline first. The standby keeps the lost history.
 func (r *stepRun) restoreBackup(diverge func() error) error {
 	c := r.cluster
 	source := c.primary.Load()
@@ -252,22 +256,43 @@ func (r *stepRun) restoreBackup(diverge func() error) error {
 	if err := diverge(); err != nil {
 		return err
 	}
-	lastTimeline, err := runQuery(r.ctx, c.primary.Load(), timelineQuery)
+	if c.primary.Load() != source && r.isTopLevel() {
+		if err := r.recoverFromArchive(backup); err != nil {
+			return err
+		}
+	}
+	return r.replacePrimaryByBackup(backup, "")
+}
+
+// recoverFromArchive restores backup on a new timeline, and requires the fleet to recover.
+func (r *stepRun) recoverFromArchive(backup *postgrestest.Server) error {
+	lastTimeline, err := runQuery(r.ctx, r.cluster.primary.Load(), timelineQuery)
 	if err != nil {
 		return err
 	}
+	if err := r.replacePrimaryByBackup(backup, lastTimeline); err != nil {
+		return err
+	}
+	if err := r.repairFaults(); err != nil {
+		return err
+	}
+	return r.checkRecovery()
+}
+
+// replacePrimaryByBackup starts a copy of backup on a timeline after lastTimeline, or on its own if that is empty.
+func (r *stepRun) replacePrimaryByBackup(backup *postgrestest.Server, lastTimeline string) error {
+	c := r.cluster
 	return r.replacePrimary(true, func() error {
 		restored, err := backup.StartCopy()
 		if err != nil {
 			return err
 		}
 		c.servers = append(c.servers, restored)
-		if c.primary.Load() != source {
-			if err := advanceTimeline(r.ctx, restored, lastTimeline); err != nil {
-				return err
-			}
+		if err := advanceTimeline(r.ctx, restored, lastTimeline); err != nil {
+			return err
 		}
-		c.standbyState, r.history.hasRestored = standbyDiverged, true
+		c.standbyState = standbyDiverged
+		r.recordLostPositions()
 		c.setPrimary(restored)
 		return nil
 	})
@@ -447,7 +472,6 @@ func dropConnections(r *stepRun) error {
 
 // dropSlot drops the slot, replaces it, or moves it past a change that Lodestar has not received.
 func dropSlot(r *stepRun) error {
-	r.history.hasDroppedSlot = true
 	if err := killProcesses(r.ctx, r.shard.origin); err != nil {
 		return err
 	}
@@ -457,6 +481,7 @@ func dropSlot(r *stepRun) error {
 		"SELECT pg_drop_replication_slot('{slot}')",
 		"SELECT pg_drop_replication_slot('{slot}'); SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')",
 		"SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())"))
+	r.shard.evidence.recordLostPosition()
 	return r.fleet.startProcesses(r.shard.origin)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
 )
@@ -30,6 +31,10 @@ func (f *fleet) getConfigPath() string { return filepath.Join(f.directory, "lode
 
 func (f *fleet) listProcesses(role pki.Role) []*localcluster.Process {
 	return slices.DeleteFunc(slices.Clone(f.processes), func(process *localcluster.Process) bool { return process.Role != role })
+}
+
+func (f *fleet) locateKey(key string) *shard {
+	return f.shards[keyspace.ShardCount(f.shardCount).LocateKey([]byte(key))]
 }
 
 // listKeyServers returns the processes that take any key, gateways first.

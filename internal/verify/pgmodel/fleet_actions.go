@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
 )
@@ -133,9 +132,7 @@ func stopShard(r *stepRun) error {
 	if err := killProcesses(r.ctx, processes...); err != nil {
 		return err
 	}
-	otherKeys := slices.DeleteFunc(r.target.listKeys(0, firstColdRow), func(key string) bool {
-		return r.fleet.shards[keyspace.ShardCount(r.fleet.shardCount).LocateKey([]byte(key))] == r.shard
-	})
+	otherKeys := slices.DeleteFunc(r.target.listKeys(0, firstColdRow), func(key string) bool { return r.fleet.locateKey(key) == r.shard })
 	if r.isTopLevel() && len(otherKeys) > 0 {
 		if err := r.checkReadableAtGateways("another shard was down", otherKeys); err != nil {
 			return err
@@ -168,11 +165,11 @@ func replaceLog(r *stepRun) error {
 	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, r.shard.origin), r.wipeProcesses(lost...)); err != nil {
 		return err
 	}
-	r.history.hasReplacedLog = true
 	arguments := append([]string{"create-log", "--budget=40000"}, r.shard.flags...)
 	// An enclosing step may cancel the command's statement.
 	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.fleet.runCommand(r.ctx, arguments...) }); err != nil {
 		return err
 	}
+	r.shard.evidence.recordCreateLog(slices.Contains(lost, r.shard.origin))
 	return r.fleet.startProcesses(r.shard.log, r.shard.origin)
 }

@@ -41,6 +41,7 @@ type shard struct {
 	slot        string
 	origin, log *localcluster.Process
 	nodes       []*localcluster.Process
+	evidence    historyEvidence
 }
 
 // fleetBuilder adds processes and their settings to a fleet.

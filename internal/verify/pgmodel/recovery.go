@@ -11,7 +11,7 @@ import (
 
 // runAndCheck runs a top-level step, repairs what an operator would, and checks everything that clients have seen.
 func (s *schedule) runAndCheck(p plan) error {
-	s.repairs, s.isOnlyStep, s.history = nil, len(p[0].nested) == 0, historyEvents{}
+	s.repairs, s.isOnlyStep, s.hasLostSlot = nil, len(p[0].nested) == 0, false
 	earlierReads := s.oracle.listLastReads(s.expectImpacts(p))
 	if err := s.runSteps(p); err != nil {
 		return err
@@ -22,7 +22,7 @@ func (s *schedule) runAndCheck(p plan) error {
 	if err := s.checkRecovery(); err != nil {
 		return err
 	}
-	if !s.history.hasLostSlot {
+	if !s.hasLostSlot {
 		if err := s.oracle.checkVersionsKept(earlierReads); err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (s *schedule) checkRecovery() error {
 		for _, t := range s.tables {
 			err = cmp.Or(err, s.probeTable(t, random))
 		}
-		if err != nil && s.history.mayNeedConfirmation() {
+		if err != nil {
 			s.confirmHistory()
 		}
 		violation = cmp.Or(s.fleet.checkExits(), s.checkReads())

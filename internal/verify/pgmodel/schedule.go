@@ -85,7 +85,10 @@ type schedule struct {
 	stalls      stallMonitor
 
 	goroutines, pendingCommits sync.WaitGroup
-	history                    historyEvents
+	// hasLostSlot is true if the current top-level step has promoted a standby that may be unable to continue the stream.
+	hasLostSlot bool
+	// confirmations holds the statements that have run on the primary.
+	confirmations []string
 	// repairs revert the current top-level step's changes of the schema.
 	repairs []func()
 	// isOnlyStep is true if the current top-level step has no nested one.
@@ -145,6 +148,9 @@ func (s *schedule) start() error {
 	if err := s.createFleet(random); err != nil {
 		return err
 	}
+	if err := s.recordPrimary(); err != nil {
+		return err
+	}
 	for index := range tableCount {
 		if err := s.createTable(random, index); err != nil {
 			return err
@@ -179,6 +185,7 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	s.fleet.postgresSettings["url"] = s.cluster.getURL()
 	s.fleet.postgresSettings["standby_url"] = formatURL(s.cluster.standbyEndpoint.getAddress())
 	s.client = newClient(s.fleet, &s.oracle, &s.tokenSource)
+	s.client.onStrictRead = func(r read) { s.fleet.locateKey(r.key).evidence.recordStrictRead(r.sentAt) }
 	return nil
 }
 
