@@ -181,6 +181,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-other-partitions.md](postgres-other-partitions.md) | A lock on one partition refused the others |
 | [postgres-repeated-delete.md](postgres-repeated-delete.md) | A delete of an absent key was always unknown |
 | [postgres-replaced-row.md](postgres-replaced-row.md) | A SET denied a row that was being replaced |
+| [postgres-restore-tests.md](postgres-restore-tests.md) | Tests of restores and confirmations had become weaker |
 | [rejected-login-hid-promotion.md](rejected-login-hid-promotion.md) | A rejected login hid a standby's promotion |
 | [closed-idle-connection.md](closed-idle-connection.md) | After an idle connection was closed, a password change refused every read |
 | [postgres-former-primary.md](postgres-former-primary.md) | The origin followed a former primary |

@@ -172,6 +172,28 @@ func TestExportFromAStandbyOfAnotherHistoryHasThePrimaryRows(t *testing.T) {
 	}
 }
 
+// The origin has served the lost rows, so the restore is a gap. The standby has replayed markers of this process.
+func TestExportFromAStandbyAfterARestoreUnderARunningOrigin(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.createBackup()
+	standby := f.startStandby()
+	f.execute("UPDATE products SET price = 5")
+	f.waitUntil("the standby has the update", func() bool { return f.executeAt(standby, "SELECT max(price) FROM products") == "5.00" })
+	f.executeAt(standby, "SELECT pg_wal_replay_pause()")
+	f.expectValue("price:{1}", "5.00")
+	f.restoreBackup()
+	f.confirmHistory(f.server)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
+	f.backend.config.StandbyURL = standby.GetURL()
+	f.requireNoError(f.export("/export", host.ExportOptions{Server: host.ServerStandby}))
+	f.stopNode()
+	f.restartOriginAt(f.server) // This resets the count of queried keys.
+	f.restartNodeFrom("/export")
+	f.expectTableIsLocal()
+}
+
 // A digest that differed for equal rows would send each page to the primary.
 func TestDigestsMatchEqualRowsOfAnyType(t *testing.T) {
 	f := startFleet(t, `CREATE TYPE pair AS (first int, second text);

@@ -129,8 +129,7 @@ func TestPromotionWithoutAGapCommitsARecord(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	earlierIndex := f.getCommittedIndex()
-	f.requireNoError(errors.Join(f.server.Stop("fast"), f.server.Run("touch", "data/standby.signal"), f.server.Resume()))
-	f.execute("SELECT pg_promote()")
+	f.restartOnNextTimeline()
 	f.expectValue("price:{1}", "1.00")
 	f.expectGapCount(0)
 	if index := f.getCommittedIndex(); index <= earlierIndex {

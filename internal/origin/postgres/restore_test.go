@@ -46,6 +46,22 @@ func TestRestoredBackupIsAGap(t *testing.T) {
 	}
 }
 
+func TestRestoreToAnEarlierTimelineUnderARunningOrigin(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.createBackup()
+	f.restartOnNextTimeline()
+	f.execute("UPDATE products SET price = 5")
+	f.expectValue("price:{1}", "5.00")
+	f.restoreBackup()
+	f.confirmHistory(f.server)
+	f.expectValue("price:{1}", "1.00")
+	f.restartOnNextTimeline() // This reuses the lost timeline's number.
+	f.execute("UPDATE products SET price = 7")
+	f.expectValue("price:{1}", "7.00")
+	f.expectGapCount(1)
+}
+
 // The backup has the slot and the last transaction that was applied in full.
 func TestPartlyAppliedTransaction(t *testing.T) {
 	for name, isRestored := range map[string]bool{"is completed": false, "is lost in a restore": true} {

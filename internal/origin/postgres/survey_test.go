@@ -101,9 +101,7 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 			f.config.URL = surveyed.GetURL()
 			f.executeAt(surveyed, "UPDATE products SET price = 7")
 			for range 2 { // The second run finds no state.
-				survey, err := SurveyServers(t.Context(), f.config)
-				f.requireNoError(err)
-				f.requireNoError(errors.Join(survey.LoadAnchor(f.disk, "/origin", 0), rowstore.Renumber(f.disk, "/origin", 0, 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+				f.runCreateLog()
 			}
 			f.startOrigin()
 			var err error
