@@ -208,6 +208,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-queued-write.md](postgres-queued-write.md) | A write started in PostgreSQL long after its timeout |
 | [postgres-rejected-logins.md](postgres-rejected-logins.md) | Rejected logins stopped a healthy session |
 | [postgres-reload-search-path.md](postgres-reload-search-path.md) | Reload checked one table and served another |
+| [postgres-setup-with-another-role.md](postgres-setup-with-another-role.md) | The set-up granted to the login instead of its role |
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
 | [postgres-skipped-update-inserted.md](postgres-skipped-update-inserted.md) | A skipped UPDATE ran an INSERT |
 | [postgres-skipped-write-acknowledged.md](postgres-skipped-write-acknowledged.md) | A write that a trigger undid was acknowledged |

@@ -53,3 +53,16 @@ func TestReplicationThroughMembership(t *testing.T) {
 	}
 	f.expectServiceWithoutFurtherSetUp()
 }
+
+func TestSetupGrantsToTheRoleThatTheLoginSets(t *testing.T) {
+	f := newFleet(t, productsSchema+`; CREATE ROLE "Shop"; CREATE ROLE reader LOGIN NOINHERIT IN ROLE "Shop"; ALTER ROLE reader SET role = 'Shop';
+		REVOKE EXECUTE ON FUNCTION pg_control_system, pg_create_logical_replication_slot, pg_terminate_backend FROM PUBLIC`, "max_slot_wal_keep_size = 1GB")
+	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{priceTable}
+	problems, err := FindProblems(t.Context(), f.config)
+	f.requireNoError(err)
+	f.requireNoError(ApplyStatements(t.Context(), f.config, f.server.GetURL(), problems))
+	f.expectServiceWithoutFurtherSetUp()
+	f.stopOrigin()
+	f.waitUntil("the slot is inactive", func() bool { return f.execute("SELECT active FROM pg_replication_slots") == "f" })
+	f.requireNoError(DropSlot(t.Context(), f.config))
+}

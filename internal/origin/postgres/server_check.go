@@ -16,7 +16,8 @@ const minServerVersion = 14
 const walLimitStatement = "ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'"
 
 const serverQuery = `
-SELECT current_setting('wal_level') AS walLevel, current_setting('server_encoding') AS encoding, quote_ident(session_user) AS role,
+SELECT current_setting('wal_level') AS walLevel, current_setting('server_encoding') AS encoding,
+	quote_ident(current_user) AS role, quote_ident(session_user) AS loginRole,
 	current_setting('synchronous_standby_names') AS standbyNames, ` + anyStandbyCondition + ` AS acceptsAnyStandby,
 	current_setting('max_wal_senders') <> '0' AS hasWALSenders, current_setting('max_slot_wal_keep_size') <> '-1' AS hasWALLimit,
 	(SELECT source IN ('client', 'user', 'database user') FROM pg_settings WHERE name = 'default_transaction_read_only') AS overridesReadOnly,
@@ -29,7 +30,9 @@ SELECT current_setting('wal_level') AS walLevel, current_setting('server_encodin
 			OR proname IN ('pg_create_logical_replication_slot', 'pg_terminate_backend', 'pg_control_system', 'pg_control_checkpoint', 'pg_control_recovery'))) AS forbiddenFunctions`
 
 type serverFacts struct {
-	WALLevel, Encoding, Role, StandbyNames string
+	WALLevel, Encoding, StandbyNames string
+	// Role needs the privileges, and LoginRole has the settings and needs REPLICATION. They differ under ALTER ROLE ... SET role.
+	Role, LoginRole string
 	// ReplicationRole, unless empty, is the role through which a managed service allows replication.
 	ReplicationRole                                     string
 	AcceptsAnyStandby, OverridesReadOnly, IsSlotForeign bool
@@ -56,7 +59,7 @@ func checkServer(ctx context.Context, conn *pgconn.PgConn, slot string) (server 
 	problems.Require(!server.AcceptsAnyStandby, "",
 		"synchronous_standby_names is %q, expected names without *, which would count Lodestar as a standby", server.StandbyNames)
 	problems.Require(!server.OverridesReadOnly, "",
-		"the URL or role %s sets default_transaction_read_only, which would hide a switchover, expected the database's setting", server.Role)
+		"the URL or role %s sets default_transaction_read_only, which would hide a switchover, expected the database's setting", server.LoginRole)
 	problems.Require(server.OtherSlotCount < server.MaxSlotCount, "", "all max_replication_slots are in use, expected one to be free")
 	problems.Require(!server.IsSlotForeign, "", "slot %s belongs to another database or plugin: choose another origin.postgres.slot", slot)
 	for _, function := range server.ForbiddenFunctions {

@@ -74,9 +74,9 @@ func checkReplicationLogin(ctx context.Context, settings *config.Postgres, serve
 	case !hasCode(err, codeInsufficientPrivilege):
 		problems.Require(false, "", "a replication connection failed: %v", err)
 	case server.ReplicationRole != "":
-		problems.Require(false, "GRANT "+server.ReplicationRole+" TO "+server.Role, "role %s may not replicate", server.Role)
+		problems.Require(false, "GRANT "+server.ReplicationRole+" TO "+server.LoginRole, "role %s may not replicate", server.LoginRole)
 	default:
-		problems.Require(false, "ALTER ROLE "+server.Role+" REPLICATION", "role %s lacks the REPLICATION attribute", server.Role)
+		problems.Require(false, "ALTER ROLE "+server.LoginRole+" REPLICATION", "role %s lacks the REPLICATION attribute", server.LoginRole)
 	}
 }
 

@@ -39,7 +39,7 @@ func (f *slotFacts) findDiscontinuity(resumed *cursor) string {
 	}
 }
 
-// prepareSlot returns the LSN from which to decode.
+// prepareSlot returns the LSN from which to decode. It creates and drops the slot as the login, which alone needs REPLICATION.
 func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	a, slot := s.applier, s.config.GetSlot()
 	var facts slotFacts
@@ -60,7 +60,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 		return 0, err
 	}
 	if facts.ConfirmedLSN != nil && a.isSlotUnusable {
-		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1)", slot); err != nil {
+		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1) WHERE "+resetRoleCondition, slot); err != nil {
 			return 0, fmt.Errorf("drop the unusable replication slot: %w", err)
 		}
 		facts.ConfirmedLSN = nil
@@ -69,7 +69,7 @@ func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
 	if facts.ConfirmedLSN == nil {
 		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", slot)
 		s.failure.Store(&errRecovering)
-		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", encodeArguments(slot), nil, nil, nil).Close(); err != nil {
+		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput') WHERE "+resetRoleCondition, encodeArguments(slot), nil, nil, nil).Close(); err != nil {
 			return 0, fmt.Errorf("create the replication slot: %w", err)
 		}
 	}
@@ -112,7 +112,7 @@ func DropSlot(ctx context.Context, settings *config.Postgres) error {
 		return err
 	}
 	defer closeConnection(conn)
-	const dropQuery = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput'"
+	const dropQuery = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput' AND " + resetRoleCondition
 	if _, err = queryText(ctx, conn, dropQuery, settings.GetSlot()); hasCode(err, codeObjectInUse) {
 		return fmt.Errorf("%w: stop the origin first", err)
 	} else if err != nil {

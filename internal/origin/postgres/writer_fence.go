@@ -5,9 +5,11 @@ import (
 	"errors"
 )
 
-// activityView is pg_stat_activity as the login sees it. Under ALTER ROLE ... SET role, the origin could neither see what its backends
-// wait for nor end them. The condition names no column, so it runs before the scan, and resets the role for the transaction.
-const activityView = `(SELECT * FROM pg_catalog.pg_stat_activity WHERE (SELECT pg_catalog.set_config('role', 'none', true)) IS NOT NULL) activity`
+// resetRoleCondition undoes ALTER ROLE ... SET role for the transaction. It names no column, so it runs before the scan and the select list.
+const resetRoleCondition = "(SELECT pg_catalog.set_config('role', 'none', true)) IS NOT NULL"
+
+// activityView is pg_stat_activity as the login sees it. Another role could neither see what the origin's backends wait for nor end them.
+const activityView = "(SELECT * FROM pg_catalog.pg_stat_activity WHERE " + resetRoleCondition + ") activity"
 
 // commitLockKeyPrefix, followed by a backend's process ID, is the key of its commit lock. The high 32 bits are "Lode" in ASCII.
 const commitLockKeyPrefix = `x'4c6f646500000000'::bigint OPERATOR(pg_catalog.+) `
