@@ -21,9 +21,11 @@ const commitLockFormat = `SELECT CASE WHEN pg_catalog.current_setting('synchrono
 
 // terminateWritersQuery ends the other backends with the caller's application_name, and counts those that had not yet exited.
 // A backend that is signalled during its commit skips the wait for a synchronous standby, so the query signals
-// only while it holds that backend's commit lock. The writers of earlier releases take none, and show only SyncRep.
+// only while it holds that backend's commit lock. The writers of earlier releases take none, so
+// while there are synchronous standbys it also spares each backend that does not wait for its client.
 const terminateWritersQuery = `
 SELECT pg_catalog.count(CASE WHEN wait_event = 'SyncRep' THEN true
+	WHEN wait_event_type IS DISTINCT FROM 'Client' AND pg_catalog.current_setting('synchronous_standby_names') <> '' THEN true
 	WHEN pg_catalog.pg_try_advisory_xact_lock(` + commitLockKeyPrefix + `pid) THEN pg_catalog.pg_terminate_backend(pid) ELSE true END)
 FROM ` + activityView + `
 WHERE application_name = pg_catalog.current_setting('application_name') AND usename = session_user

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -35,8 +36,32 @@ func TestWriterFenceSparesABackendThatFlushesItsCommit(t *testing.T) {
 			FROM committing_backend`) == "t"
 	})
 	f.expectValue("price:{1}", "1.00")
+	if isFree := f.execute("SELECT pg_try_advisory_xact_lock(" + commitLockKeyPrefix + "last_value) FROM committing_backend"); isFree != "f" {
+		t.Errorf("pg_try_advisory_xact_lock = %s, expected the backend to hold its commit lock", isFree)
+	}
 	f.alterSystem("synchronous_standby_names = ''")
 	f.waitUntil("the write is visible", func() bool { return f.execute("SELECT price FROM products WHERE id = 1") == "7.00" })
 	writing.Wait()
 	f.expectValue("price:{1}", "7.00")
+}
+
+// A writer of an earlier release takes no commit lock, and can begin to commit at any time unless it waits for its client.
+func TestWriterFenceSignalsOnlyABackendThatCannotBeCommitting(t *testing.T) {
+	f := newFleet(t, "SELECT 1", "synchronous_standby_names = 'missing'")
+	const setName = "SET application_name = 'lodestar-writer test'; "
+	next, running, locking, idle := f.connect(), f.connect(), f.connect(), f.connect()
+	f.executeOn(next, setName+"SELECT pg_advisory_lock(1)")
+	f.executeOn(locking, setName+"BEGIN; SELECT pg_advisory_xact_lock("+commitLockKeyPrefix+"pg_backend_pid())")
+	f.executeOn(idle, setName+"BEGIN")
+	statement := running.Exec(t.Context(), setName+"SELECT pg_advisory_lock(1)")
+	f.waitUntil("each backend waits", func() bool {
+		return f.execute("SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'lodestar-writer%' AND wait_event IN ('ClientRead', 'advisory')") == "4"
+	})
+	f.requireNoError((&writer{writeConnection: &writeConnection{conn: next}}).terminateEarlierWriters(t.Context()))
+	f.waitUntil("the idle backend has exited", func() bool {
+		return f.execute(fmt.Sprint("SELECT count(*) FROM pg_stat_activity WHERE pid = ", idle.PID())) == "0"
+	})
+	f.executeOn(next, "SELECT pg_advisory_unlock(1)")
+	f.requireNoError(statement.Close())
+	f.executeOn(locking, "COMMIT")
 }
