@@ -212,6 +212,8 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [postgres-silent-host.md](postgres-silent-host.md) | A silent host delayed every request |
 | [postgres-skipped-update-inserted.md](postgres-skipped-update-inserted.md) | A skipped UPDATE ran an INSERT |
 | [postgres-skipped-write-acknowledged.md](postgres-skipped-write-acknowledged.md) | A write that a trigger undid was acknowledged |
+| [postgres-slow-host.md](postgres-slow-host.md) | A slow host, or a name's new address, hid a promotion |
+| [postgres-smart-shutdown.md](postgres-smart-shutdown.md) | A listed standby's smart shutdown did not end |
 | [postgres-statement-triggers.md](postgres-statement-triggers.md) | SET ran the statement triggers of both INSERT and UPDATE |
 | [postgres-store-growth.md](postgres-store-growth.md) | The PostgreSQL origin's disk grew with every deleted key |
 | [postgres-transaction-timeout.md](postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |

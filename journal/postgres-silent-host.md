@@ -11,3 +11,5 @@
 **Tests.** `TestSilentHostsDoNotStopRequests`, `TestRequestsWaitOnlyForAResponsiveEndpoint`.
 
 **Cost.** The requests in progress when a host falls silent wait up to 500 ms, once.
+
+A [later fix](postgres-slow-host.md) tells a slow host from a silent one.

@@ -9,16 +9,18 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/config"
 )
 
 const (
-	// otherHostTimeout bounds a request's wait for a query on the open connection to another endpoint.
+	// otherHostTimeout is half of a request's wait for the resolver, and for another endpoint that falls silent.
 	otherHostTimeout = 250 * time.Millisecond
 	// otherHostLoginTimeout bounds its wait for a new connection, which only shows in addition that the endpoint has not moved.
 	otherHostLoginTimeout = 100 * time.Millisecond
-	// resolveInterval is the period at which the other hosts' names are resolved.
+	// resolveInterval is the period of the checks without a request, and how long an endpoint is checked after its name has left it.
 	resolveInterval = 500 * time.Millisecond
 )
 
@@ -29,9 +31,15 @@ type endpointMonitor struct {
 	session  *session
 	endpoint endpoint
 	// ctx ends with the session, or when the URL no longer has the endpoint.
-	ctx             context.Context
-	cancel          context.CancelFunc
-	logins, queries timedCheck
+	ctx     context.Context
+	cancel  context.CancelFunc
+	logins  timedCheck
+	queries dialHistory
+	replies replyTracker
+	// resolvedAt is when the URL last had the endpoint. It belongs to updateMonitors.
+	resolvedAt time.Time
+	// isStopping is set if the server refused the last login because it is starting or stopping. A smart shutdown waits for idleConn.
+	isStopping atomic.Bool
 	// rejection, unless nil, is the error of the last login, and does not show that the server is down.
 	rejection atomic.Pointer[error]
 	// isIdentified is set if the last new connection, which after a rejection is a cancel request, reached a server that passed checkIdentity,
@@ -66,18 +74,20 @@ func (c *timedCheck) queueRun() *dial {
 
 // requestRun returns a function that waits for the result of queueRun.
 func (c *timedCheck) requestRun() (await func()) {
-	attempt := c.queueRun()
-	// The run may be queued behind another.
-	deadline := time.Now().Add(2 * c.timeout)
-	return func() {
-		if c.isSlow.Load() {
-			return
-		}
-		select {
-		case <-attempt.done:
-		case <-time.After(time.Until(deadline)):
-			c.isSlow.Store(true)
-		}
+	attempt, requestedAt := c.queueRun(), time.Now()
+	return func() { c.awaitRun(attempt, requestedAt) }
+}
+
+func (c *timedCheck) awaitRun(attempt *dial, requestedAt time.Time) {
+	if c.isSlow.Load() {
+		return
+	}
+	// The run may be queued behind another. If it has ended, the timer must not be ready too.
+	remaining := max(2*c.timeout-time.Since(requestedAt), pollInterval)
+	select {
+	case <-attempt.done:
+	case <-time.After(remaining):
+		c.isSlow.Store(true)
 	}
 }
 
@@ -85,9 +95,28 @@ func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {
 	m := &endpointMonitor{session: s, endpoint: target}
 	m.ctx, m.cancel = context.WithCancel(s.ctx)
 	m.logins.run, m.logins.timeout = m.checkNewConnection, otherHostLoginTimeout
-	m.queries.run, m.queries.timeout, m.queries.attempts.isSerial = m.checkOpenConnection, otherHostTimeout, true
+	m.queries.isSerial, m.replies.minSilence = true, 2*otherHostTimeout
 	context.AfterFunc(m.ctx, func() { m.releaseConnection(nil) })
 	return m
+}
+
+// queueQuery returns a run of checkOpenConnection that starts after the call.
+func (m *endpointMonitor) queueQuery() *dial {
+	return m.queries.shareDial(func() error {
+		m.checkOpenConnection()
+		return nil
+	})
+}
+
+// awaitCheck waits until the server has been checked after the call, unless it is silent or down.
+func (m *endpointMonitor) awaitCheck() error {
+	requestedAt := time.Now()
+	login, query := m.logins.queueRun(), m.queueQuery()
+	if err := m.replies.awaitIdentity(m.session.ctx, requestedAt, query, login); err != nil {
+		return fmt.Errorf("%v: %w", m.endpoint, err)
+	}
+	m.logins.awaitRun(login, requestedAt)
+	return nil
 }
 
 func (m *endpointMonitor) checkNewConnection() {
@@ -109,14 +138,16 @@ func (m *endpointMonitor) checkNewConnection() {
 	m.isIdentified.Store(conn != nil)
 	m.rejection.Store(nil)
 	if conn != nil {
-		m.releaseConnection(m.idleConn.Swap(conn))
+		conn = m.idleConn.Swap(conn)
 	}
+	m.releaseConnection(conn)
 }
 
 // attemptLogin returns a connection that has passed checkIdentity. If the server is down, both results are nil.
 func (m *endpointMonitor) attemptLogin(onReply func()) (_ *pgconn.PgConn, rejection error) {
-	detector := replyDetector{onReply: onReply}
+	detector := replyDetector{onReply: onReply, onRead: m.replies.recordReply}
 	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint, detector.wrapDialer)
+	m.isStopping.Store(hasCode(err, classServerStopped))
 	if err == nil {
 		if err = m.checkIdentity(conn); err == nil {
 			return conn, nil
@@ -143,12 +174,12 @@ func (m *endpointMonitor) checkOpenConnection() {
 	m.releaseConnection(conn)
 }
 
-// releaseConnection closes conn unless it is nil, and also idleConn once the monitor has ended.
+// releaseConnection closes conn unless it is nil, and also idleConn once the monitor has ended or while the server is stopping.
 func (m *endpointMonitor) releaseConnection(conn *pgconn.PgConn) {
 	if conn != nil {
 		closeConnection(conn)
 	}
-	if m.ctx.Err() != nil {
+	if m.ctx.Err() != nil || m.isStopping.Load() {
 		if idle := m.idleConn.Swap(nil); idle != nil {
 			closeConnection(idle)
 		}
@@ -157,6 +188,7 @@ func (m *endpointMonitor) releaseConnection(conn *pgconn.PgConn) {
 
 // checkIdentity ends the session if the server on conn displaces its own.
 func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) error {
+	startedAt := time.Now()
 	s, result := m.session, queryIdentity(m.ctx, conn, m.endpoint)
 	for hasCode(result.err, codeQueryCanceled) { // A surplus cancel request can interrupt it.
 		result = queryIdentity(m.ctx, conn, m.endpoint)
@@ -164,6 +196,7 @@ func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) error {
 	if result.err != nil {
 		return result.err
 	}
+	roundTrip := time.Since(startedAt)
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.isClosed {
@@ -179,24 +212,38 @@ func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) error {
 	})
 	if err != nil {
 		s.fail(err)
+		return err
 	}
-	return err
+	m.replies.recordIdentity(startedAt, roundTrip)
+	return nil
 }
 
-// checkOtherEndpoints waits until each responsive endpoint has been checked after the call.
-func (s *session) checkOtherEndpoints() error {
-	var waits []func()
-	for _, m := range *s.monitors.Load() {
-		waits = append(waits, m.logins.requestRun(), m.queries.requestRun())
+// checkOtherHosts is checkOtherEndpoints for the addresses that the URL's names have after the call.
+func (s *session) checkOtherHosts() error {
+	awaitResolution, checked := s.resolutions.requestRun(), *s.monitors.Load()
+	if err := s.checkOtherEndpoints(); err != nil {
+		return err
 	}
-	for _, wait := range waits {
-		wait()
+	if awaitResolution(); slices.Equal(checked, *s.monitors.Load()) {
+		return nil
+	}
+	return s.checkOtherEndpoints()
+}
+
+// checkOtherEndpoints waits until each endpoint that is not silent has been checked after the call.
+func (s *session) checkOtherEndpoints() error {
+	var waits errgroup.Group
+	for _, m := range *s.monitors.Load() {
+		waits.Go(m.awaitCheck)
+	}
+	if err := waits.Wait(); err != nil {
+		return err
 	}
 	// An endpoint that rejects logins, or has replied to its first one, is reachable, so its check is awaited however slow it is.
 	var checks []chan struct{}
 	for _, m := range *s.monitors.Load() {
 		if m.rejection.Load() != nil {
-			checks = append(checks, m.queries.queueRun().done)
+			checks = append(checks, m.queueQuery().done)
 		} else if done := m.identificationDone.Load(); done != nil && !m.isIdentified.Load() {
 			checks = append(checks, *done)
 		}
@@ -228,20 +275,47 @@ func (s *session) checkHostsIdentified() error {
 	return nil
 }
 
+// checkRoundTrips names the slow hosts for which requests wait.
+func (s *session) checkRoundTrips() (failures error) {
+	for _, m := range *s.monitors.Load() {
+		if err := m.replies.checkRoundTrip(); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%v: %w", m.endpoint, err))
+		}
+	}
+	return failures
+}
+
 // monitorEndpoints keeps the monitors current until the session ends.
 func (s *session) monitorEndpoints() {
 	for clock.Sleep(s.ctx, resolveInterval) == nil {
-		// requestDial reports an error.
-		if endpoints, err := resolveEndpoints(s.ctx, s.config); err == nil {
-			s.updateMonitors(endpoints)
+		s.resolutions.queueRun()
+		for _, m := range *s.monitors.Load() {
+			m.logins.queueRun()
 		}
 	}
 }
 
+// startMonitors monitors the other endpoints, and later those that resolve returns.
+func (s *session) startMonitors(endpoints []endpoint, resolve func(context.Context, *config.Postgres) ([]endpoint, error)) {
+	s.resolutions.timeout, s.resolutions.attempts.isSerial = otherHostTimeout, true
+	s.resolutions.run = func() {
+		// requestDial reports an error.
+		if endpoints, err := resolve(s.ctx, s.config); err == nil {
+			s.updateMonitors(endpoints)
+		}
+	}
+	s.updateMonitors(endpoints)
+}
+
 func (s *session) updateMonitors(endpoints []endpoint) {
 	var monitors []*endpointMonitor
+	now := time.Now()
 	for _, m := range *s.monitors.Load() {
 		if unresolved := (endpoint{host: m.endpoint.host, port: m.endpoint.port}); slices.Contains(endpoints, m.endpoint) || slices.Contains(endpoints, unresolved) {
+			m.resolvedAt = now
+		}
+		// A resolver can alternate between addresses faster than a login ends.
+		if now.Sub(m.resolvedAt) < resolveInterval {
 			monitors = append(monitors, m)
 		} else {
 			m.cancel()
@@ -249,11 +323,10 @@ func (s *session) updateMonitors(endpoints []endpoint) {
 	}
 	for _, target := range endpoints {
 		if target != s.server.endpoint && !slices.ContainsFunc(monitors, func(m *endpointMonitor) bool { return m.endpoint == target }) {
-			monitors = append(monitors, newEndpointMonitor(s, target))
+			m := newEndpointMonitor(s, target)
+			m.resolvedAt, monitors = now, append(monitors, m)
+			m.logins.queueRun()
 		}
 	}
 	s.monitors.Store(&monitors)
-	for _, m := range monitors {
-		m.logins.requestRun()
-	}
 }

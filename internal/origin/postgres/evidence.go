@@ -27,7 +27,7 @@ var (
 
 // awaitProgress returns a published index, once it is known that:
 //   - the session's server takes writes, and a new connection to its endpoint, begun after the call, reaches it;
-//   - no other responsive endpoint of the URL leads to a later timeline or a second primary;
+//   - no other endpoint of the URL, unless it is silent, leads to a later timeline or a second primary;
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
 //     Of the lagging families, that holds only for keys. Of the suspended ones, it holds once their generations continue.
 func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
@@ -47,7 +47,7 @@ func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
 // awaitMarker checks the endpoints, and returns the progress of a marker that the caller has just requested.
 func (s *session) awaitMarker(marker *marker) (markerProgress, error) {
 	dialed := s.requestDial()
-	if err := s.checkOtherEndpoints(); err != nil {
+	if err := s.checkOtherHosts(); err != nil {
 		return markerProgress{}, err
 	}
 	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -50,5 +51,21 @@ func TestUnfencedFormerPrimaryIsRefusedWhileItsSuccessorIsUnreachable(t *testing
 		}
 		return err == nil || findConfirmationStatement(f.backend.CheckAvailable()) != ""
 	})
+	knownissue.ExpectFailure(t, symptom)
+}
+
+// The open connection still leads to the primary, and only a login, for which requests no longer wait, reaches the successor.
+func TestMoveOfAnAddressWithSlowLoginsStopsProgress(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startPromotedStandby()
+	proxy := f.listBehindProxy(f.server)
+	s, m := f.startMonitoredSession()
+	m.logins.timeout = otherHostLoginTimeout
+	defer f.pausePostmaster(successor)()
+	proxy.target.Store(successor)
+	var symptom error
+	if s.checkOtherEndpoints() == nil {
+		symptom = errors.New("checkOtherEndpoints = nil, expected an error after the second address has moved")
+	}
 	knownissue.ExpectFailure(t, symptom)
 }

@@ -290,19 +290,28 @@ func TestConcurrentRequestsWaitForADistantEndpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = otherHostTimeout * 9 / 10
 		connection := make(chan struct{}, 1)
-		check := &newEndpointMonitor(&session{ctx: t.Context()}, endpoint{}).queries
-		check.run = func() {
+		m := newEndpointMonitor(&session{ctx: t.Context()}, endpoint{})
+		runQuery := func() error {
+			startedAt := time.Now()
 			connection <- struct{}{}
 			time.Sleep(roundTrip)
 			<-connection
+			if m.replies.recordIdentity(startedAt, roundTrip); time.Since(startedAt) != roundTrip {
+				return fmt.Errorf("a query took %v, expected %v", time.Since(startedAt), roundTrip)
+			}
+			return nil
 		}
 		var requests sync.WaitGroup
 		var skippedCount atomic.Int64
 		for range 200 {
 			requests.Go(func() {
 				startedAt := time.Now()
-				if check.requestRun()(); time.Since(startedAt) < roundTrip {
+				query := m.queries.shareDial(runQuery)
+				if err := m.replies.awaitIdentity(t.Context(), startedAt, query); err != nil || time.Since(startedAt) < roundTrip {
 					skippedCount.Add(1)
+				}
+				if <-query.done; query.err != nil {
+					t.Error(query.err)
 				}
 			})
 			time.Sleep(dialInterval)

@@ -209,9 +209,9 @@ func (b *backend) CheckAvailable() error {
 	case failure != nil:
 		return fmt.Errorf("%w: %w", errDisconnected, *failure)
 	case b.metrics.getProgressAge() > evidenceTimeout:
-		return errBehind
+		return errors.Join(s.checkRoundTrips(), errBehind)
 	default:
-		return errors.Join(s.dials.getFailure(), s.checkHostsIdentified(), b.getViews().checkReadable(), *b.lag.Load(),
+		return errors.Join(s.dials.getFailure(), s.checkHostsIdentified(), s.checkRoundTrips(), b.getViews().checkReadable(), *b.lag.Load(),
 			b.readFailures.joinRecent(), b.writeFailures.joinRecent(), b.decodeFailures.joinRecent())
 	}
 }

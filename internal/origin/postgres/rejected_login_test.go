@@ -84,7 +84,7 @@ func TestStalledConnectionToAStandbyDelaysNoLogin(t *testing.T) {
 	processID := int(m.idleConn.Load().PID())
 	f.requireNoError(syscall.Kill(processID, syscall.SIGSTOP))
 	defer func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }()
-	query := m.queries.queueRun()
+	query := m.queueQuery()
 	f.waitUntil("the query has started", func() bool { return m.idleConn.Load() == nil })
 	select {
 	case <-m.logins.queueRun().done:
@@ -109,7 +109,7 @@ func (f *testFleet) startMonitoredSession() (*session, *endpointMonitor) {
 	s.server = probeEndpoint(s.ctx, f.config, endpoints[0])
 	f.requireNoError(s.server.err)
 	m := newEndpointMonitor(s, endpoints[1])
-	m.logins.timeout, m.queries.timeout = testTimeout, testTimeout
+	m.logins.timeout, m.replies.minSilence = testTimeout, testTimeout
 	s.monitors.Store(&[]*endpointMonitor{m})
 	m.checkNewConnection()
 	return s, m

@@ -14,8 +14,8 @@ const classServerStopped = "57P0"
 // replyDetector tells a server that is down from one that does not admit the origin.
 type replyDetector struct {
 	hasReply atomic.Bool
-	// onReply, unless nil, is called at the first byte.
-	onReply func()
+	// onReply, unless nil, is called at the first byte. onRead is called at each read that returns any.
+	onReply, onRead func()
 }
 
 // wrapDialer is an adjustment for connect.
@@ -45,6 +45,9 @@ func (c *detectingConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 && !c.detector.hasReply.Swap(true) && c.detector.onReply != nil {
 		c.detector.onReply()
+	}
+	if size > 0 {
+		c.detector.onRead()
 	}
 	return size, err
 }

@@ -45,6 +45,8 @@ type session struct {
 	server  probeResult
 	// monitors has one element for each other endpoint of the URL.
 	monitors atomic.Pointer[[]*endpointMonitor]
+	// resolutions update monitors.
+	resolutions timedCheck
 	// lastRejection is nil unless the last login of a dial was rejected.
 	lastRejection atomic.Pointer[loginRejection]
 	cancelProbe   cancelProbe
@@ -125,7 +127,7 @@ func (s *session) selectServer() error {
 	})
 	if err == nil {
 		s.applier.server = s.server
-		s.updateMonitors(endpoints)
+		s.startMonitors(endpoints, resolveEndpoints)
 	}
 	return err
 }

@@ -79,3 +79,16 @@ func TestMajorUpgradeAfterDroppingTheSlot(t *testing.T) {
 	f.expectValue("price:{1}", "3.00")
 	f.expectGapCount(1)
 }
+
+// A smart shutdown waits for every connection, so Stop fails after pg_ctl's timeout unless the origin closes its idle one.
+func TestListedStandbyStopsInSmartMode(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	f.waitUntil("the origin has a connection to the standby", func() bool {
+		s := f.backend.session.Load()
+		return s != nil && (*s.monitors.Load())[0].isIdentified.Load()
+	})
+	f.requireNoError(standby.Stop("smart"))
+	f.expectValue("price:{1}", "1.00")
+	f.requireNoError(standby.Resume())
+}

@@ -1,0 +1,115 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+)
+
+// listBehindProxy stops the origin, and makes url list the primary and then the returned proxy of server.
+func (f *testFleet) listBehindProxy(server *postgrestest.Server) *testProxy {
+	f.stopOrigin()
+	proxy := f.startProxy()
+	proxy.target.Store(server)
+	proxyURL, err := url.Parse(f.config.URL)
+	f.requireNoError(err)
+	f.startProxy()
+	f.config.URL = strings.Replace(f.config.URL, "/postgres?", ","+proxyURL.Host+"/postgres?", 1)
+	return proxy
+}
+
+// pausePostmaster delays the logins to server until the returned function is called.
+func (f *testFleet) pausePostmaster(server *postgrestest.Server) func() {
+	var processID int
+	_, err := fmt.Sscan(f.executeAt(server, "SELECT pg_read_file('postmaster.pid')"), &processID)
+	f.requireNoError(err)
+	f.requireNoError(syscall.Kill(processID, syscall.SIGSTOP))
+	return func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }
+}
+
+func TestPromotionOfASlowStandbyStopsProgressAtOnce(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startStandby()
+	proxy := f.listBehindProxy(standby)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	proxy.delay.Store(int64(3 * otherHostTimeout))
+	f.waitForStatus("replies slowly")
+	f.executeAt(standby, "SELECT pg_promote()")
+	if _, err := f.backend.AwaitProgress(); err == nil {
+		t.Fatal("AwaitProgress = nil, expected an error after the promotion")
+	}
+}
+
+func TestNewAddressOfANameStopsProgressAtOnce(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	proxy := f.listBehindProxy(f.startPromotedStandby())
+	successor := proxy.target.Swap(f.server)
+	s, m := f.startMonitoredSession()
+	proxy.target.Store(successor)
+	s.monitors.Store(new([]*endpointMonitor))
+	s.startMonitors([]endpoint{s.server.endpoint}, func(context.Context, *config.Postgres) ([]endpoint, error) {
+		return []endpoint{s.server.endpoint, m.endpoint}, nil
+	})
+	// On a busy machine, neither the resolver nor the new endpoint may count as slow or silent.
+	resolveNames := s.resolutions.run
+	s.resolutions.timeout, s.resolutions.run = testTimeout, func() {
+		resolveNames()
+		added := &(*s.monitors.Load())[0].replies
+		added.mutex.Lock()
+		added.minSilence = testTimeout
+		added.mutex.Unlock()
+		added.recordReply()
+	}
+	if s.checkOtherHosts() == nil || !errors.Is(context.Cause(s.ctx), errSuperseded) {
+		t.Fatalf("the session's failure is %v, expected errSuperseded before checkOtherHosts returns", context.Cause(s.ctx))
+	}
+}
+
+func TestRequestsWaitForASlowServerAndOnceForASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fast, minSilence, silent = time.Millisecond, 500 * time.Millisecond, time.Duration(0)
+		tracker := &replyTracker{minSilence: minSilence}
+		for index, step := range []struct {
+			roundTrip, expectedWait time.Duration
+			expectedErr             error
+		}{
+			{fast, fast, nil}, {silent, minSilence + 2*fast, nil}, {silent, 0, nil}, {time.Second, 0, nil}, {time.Second, time.Second, nil},
+			{3 * time.Second, evidenceTimeout, errSlowHost}, {3 * time.Second, evidenceTimeout, errSlowHost},
+			{silent, evidenceTimeout, errSlowHost}, {silent, 0, nil}, {fast, 0, nil}, {silent, minSilence + 2*fast, nil},
+		} {
+			startedAt := time.Now()
+			if step.roundTrip != silent {
+				time.AfterFunc(step.roundTrip, func() { tracker.recordIdentity(startedAt, step.roundTrip) })
+			}
+			if err := tracker.awaitIdentity(t.Context(), startedAt, new(dial)); !errors.Is(err, step.expectedErr) || time.Since(startedAt) != step.expectedWait {
+				t.Errorf("request %d returned %v after %v, expected %v after %v", index, err, time.Since(startedAt), step.expectedErr, step.expectedWait)
+			}
+			time.Sleep(2 * roundTripRetention)
+		}
+	})
+}
+
+func TestServerThatIsCutOffAgainDelaysRequestsBelowEvidenceTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := &newEndpointMonitor(&session{ctx: t.Context()}, endpoint{}).replies
+		for _, roundTrip := range []time.Duration{8 * time.Second, time.Millisecond} {
+			time.Sleep(roundTrip)
+			tracker.recordIdentity(time.Now().Add(-roundTrip), roundTrip)
+		}
+		const expectedWait = 1500 * time.Millisecond
+		startedAt := time.Now()
+		if err := tracker.awaitIdentity(t.Context(), startedAt, new(dial)); err != nil || time.Since(startedAt) != expectedWait {
+			t.Errorf("awaitIdentity = %v after %v, expected nil after %v", err, time.Since(startedAt), expectedWait)
+		}
+	})
+}

@@ -1,0 +1,36 @@
+# A slow host, or a name's new address, hid a promotion
+
+**Found by** the model lead, by reading the guarantees.
+
+**Symptom.** A listed standby was promoted beside a running primary, under three clients that wrote and three that read with `STRICT`. One run each, on real processes:
+
+| The standby | Old `STRICT` reads | Lost writes | After the fix |
+| --- | --- | --- | --- |
+| Has a round trip of 0.4, 0.8 or 1.5 s | 9, 24, 162 | 8, 30, 183 | None |
+| Its name moves from a silent address | 32 | 36 | None |
+| Its name gains an address | 26 | 29 | None |
+
+**Cause.** A host whose replies took over 250 ms was treated as a silent one, for which no request waits. A name's new addresses were found by a poll.
+
+**Fix.** A request waits for an identity query that was sent after it, on the open connection or a new one. Only silence ends that wait: no byte for 500 ms plus twice
+the host's recent round trip, 4.5 s at most. Any byte ends the silence. A request also waits for a resolution of the names that starts after it, and for the new addresses.
+
+**Tests.** `TestPromotionOfASlowStandbyStopsProgressAtOnce` and `TestNewAddressOfANameStopsProgressAtOnce` fail if those waits are removed.
+`TestRequestsWaitForASlowServerAndOnceForASilentOne` and `TestServerThatIsCutOffAgainDelaysRequestsBelowEvidenceTimeout` bound the waits.
+
+**Cost.** Before, none of these failed a request. The status names a host whose last query took over 500 ms.
+
+| A listed standby | Effect |
+| --- | --- |
+| Is 0 or 70 ms away, and is cut off | One wait of 550 or 740 ms instead of 510 or 520; no failure |
+| Is cut off for 3 s of every 5 | Each later cut stalls requests for 1.5 s. 10% of writes failed, and no hit. |
+| Has a round trip of 0.4 s | Writes and `STRICT` reads take 0.8 s. |
+| Of 0.8 s | Most of them time out, and hits continue. |
+| Of 1.5 s | 70% of hits are refused too. |
+
+**Rejected.** Waiting for `connect_timeout` before any host counts as silent would refuse cached keys whenever a standby's machine fails; it was not built.
+Waiting for every login was built. Without TLS or a password, writes took 480 ms instead of 120 beside a healthy standby 70 ms away, and 4 of 11 failed at 150 ms. That breaks ordinary deployments.
+
+**Remaining.** Requests therefore still skip a login that takes over 100 ms. If a proxy moves such an address to a promoted server, and keeps the open connection to the earlier one, only the end of the next login shows that.
+`TestMoveOfAnAddressWithSlowLoginsStopsProgress` is the expected failure. They likewise skip a resolver that takes over 250 ms, as it can for the name of a host that is gone.
+A host that turns slow at once looks like one that was cut off, until its first late byte.
