@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/placement"
 )
 
 // addressFaultKinds are the faults of an orchestrator, which gives a stopped process's address to another.
@@ -28,6 +30,7 @@ func (i *faultInjector) exchangeAddresses(target *machine, isSpare bool) *machin
 	target.address, other.address = other.address, target.address
 	for _, m := range []*machine{target, other} {
 		i.fleet.stopMachine(m)
+		m.movedAt = i.world.GetElapsed()
 		i.fleet.machinesByAddress[m.address.HostPort] = m
 	}
 	return other
@@ -57,6 +60,7 @@ func (i *faultInjector) injectReplacementAtAddress(f fault) string {
 
 // isDisplacedAfterReturn reports an exit that is correct: a node that returns to an address can get the maps in
 // which its name left that address, and cannot tell itself from the process that lost the name then.
-func (m *machine) isDisplacedAfterReturn(cause error) bool {
-	return errors.Is(cause, cache.ErrNameTaken) && slices.Contains(m.formerAddresses, m.address)
+// Those maps are excused for one NameLease from the move, which also outlasts the phase with faults.
+func (m *machine) isDisplacedAfterReturn(elapsed time.Duration, cause error) bool {
+	return errors.Is(cause, cache.ErrNameTaken) && slices.Contains(m.formerAddresses, m.address) && elapsed-m.movedAt <= placement.AddClockDrift(placement.NameLease)
 }

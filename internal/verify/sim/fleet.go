@@ -60,6 +60,8 @@ type machine struct {
 	address rpc.Address
 	// formerAddresses lists those that the machine has given up.
 	formerAddresses []rpc.Address
+	// movedAt is the elapsed time of the last change of address.
+	movedAt time.Duration
 	// shard is nil for a gateway and a client.
 	shard *shard
 	// rank is the machine's index among those of its role and shard.
