@@ -3,12 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
@@ -106,6 +109,41 @@ func TestLoweredBudgetIsConfirmedOnlyOnceItIsInTheLog(t *testing.T) {
 	}
 	signalReplicas(syscall.SIGCONT)
 	lowering.expectExit("")
+}
+
+func TestStartingOriginDoesNotConfirmABudget(t *testing.T) {
+	acquireFleetSlot(t)
+	f := &operatedFleet{T: t, directory: t.TempDir()}
+	_, f.processes = startUp(t, f.directory, "--regions=1", "--nodes-per-region=1", "--partitions=8", "--items=10")
+	signalReplicas := func(signal syscall.Signal) {
+		for _, name := range []string{"log-0", "log-1", "log-2"} {
+			f.signalProcess(name, signal)
+		}
+	}
+	signalReplicas(syscall.SIGSTOP)
+	defer signalReplicas(syscall.SIGCONT)
+	f.signalProcess("origin", syscall.SIGKILL)
+	f.waitForExit("origin")
+	f.startProcess("origin")
+	f.waitForOutput(`^budget `, "budget")
+
+	flags := fleetFlags{ReplyTimeout: 20 * time.Second}
+	flags.Dir = f.directory
+	operator, err := flags.connect()
+	requireSuccess(t, err)
+	putBudget := func() error {
+		return operator.Client.Call(t.Context(), http.MethodPut, f.processes["origin"].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: 100}, new(struct{}))
+	}
+	if err := putBudget(); err == nil || !strings.Contains(err.Error(), "a rollback would undo it") {
+		t.Errorf("PUT at a starting origin returned %v, expected an error that names the rollback", err)
+	}
+	lowering := startLodestar(t, "budget", "--dir", f.directory, "--reply-timeout=20s", "100")
+	waitUntil(t, "the command waits for the log", func() bool {
+		return lowering.hasExited() || strings.Contains(lowering.stderr.String(), "the budget is saved")
+	})
+	signalReplicas(syscall.SIGCONT)
+	lowering.expectExit("")
+	requireSuccess(t, putBudget())
 }
 
 func TestInterruptedPreloadIsRepeated(t *testing.T) {

@@ -63,7 +63,12 @@ func (c *originCommand) Run(ctx context.Context) error {
 	process.Handle(auth.AccessAdmin, "/v1/", routes)
 	process.HandleLogReplicas(server.SetLogReplicas)
 	daemon.HandleOperation(process, auth.AccessAdmin, "PUT "+status.BudgetPath, func(request *status.BudgetRequest, reply func(any, error)) {
-		server.SetBudget(request.Budget, func(err error) { reply(request, err) })
+		server.SetBudget(request.Budget, func(err error) {
+			if err == nil && server.CheckReady() != nil {
+				err = status.ErrBudgetUnconfirmed
+			}
+			reply(request, err)
+		})
 	})
 	handleOriginScans(process, server.GetScanner())
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }

@@ -56,7 +56,10 @@ func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget 
 	client := *o.Client
 	client.Timeout = saveTimeout
 	err := client.CallMember(ctx, http.MethodPut, member, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
-	if _, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
+	if refusal, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
+		if refusal.Message == status.ErrBudgetUnconfirmed.Error() {
+			return nil // waitForBudget waits for the log.
+		}
 		return fmt.Errorf("%s: %w", member.Name, err)
 	} else if err != nil {
 		return fmt.Errorf("%s may or may not have saved the budget; check with lodestar budget: %w", member.Name, err)

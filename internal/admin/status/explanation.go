@@ -1,6 +1,8 @@
 package status
 
 import (
+	"errors"
+
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
@@ -18,6 +20,9 @@ const (
 	// on POST. It returns the RPC addresses in use.
 	LogReplicasPath = "/v1/log-replicas"
 )
+
+// ErrBudgetUnconfirmed answers a BudgetRequest while the origin's database is read-only. The budget is then in a file that earlier releases ignore.
+var ErrBudgetUnconfirmed = errors.New("the budget is saved, but a rollback would undo it until the origin has reached the log; repeat the request to confirm it")
 
 // BudgetRequest sets the fleet's budget, in key reads per second. An origin takes its shard's part.
 type BudgetRequest struct {
