@@ -132,6 +132,8 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.borrower = borrower{server: s}
 	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.borrower, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
 	s.publisher = newPublisher(s, outbox)
+	s.budget.startOffset = keyspace.Offset{LogID: s.publisher.logID, Index: s.publisher.committed}
+	s.shares.checkpoint.Committed = s.budget.startOffset
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
@@ -194,7 +196,7 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 		s.peers.handleState(message)
 		conn.Send(s.peers.buildState())
 	case *wire.ShareQuery:
-		if s.CheckReady() == nil && !s.peers.isBudgetUnknown() {
+		if s.CheckReady() == nil && !s.recoverLowering(&message.Checkpoint) && !s.peers.isBudgetUnknown() {
 			s.shares.handleQuery(conn, message)
 		}
 	default:

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
@@ -48,6 +49,15 @@ func (s *settings) Code(c *wire.Codec) {
 		wire.Int(c, &s.revision)
 		wire.Int(c, &s.configuredRevision)
 	}
+}
+
+// getFleetState returns the budget of all shards together, whether it was configured or set at run time.
+func (s *settings) getFleetState(shard keyspace.Shard) wire.BudgetState {
+	state := wire.BudgetState{Revision: s.revision, FleetBudget: s.budget, ConfiguredBudget: s.configuredBudget}
+	if shard.GetCount() > 1 {
+		state.FleetBudget = cmp.Or(s.fleetBudget, s.configuredBudget)
+	}
+	return state
 }
 
 // budgetHistory relates the budget to those of other shards. It is zero in a fleet of one shard.

@@ -64,6 +64,8 @@ type shareTable struct {
 	resumableRunID, suspendedRunID uint64
 	// resumeTicksLeft is positive while more holders are expected to resume.
 	resumeTicksLeft int
+	// checkpoint is sent with each state.
+	checkpoint wire.BudgetCheckpoint
 }
 
 // resizeShares divides budget among the shares, and tells every session.
@@ -91,6 +93,10 @@ func (t *shareTable) isResizeConfirmed() bool {
 // suspendSessions stops all reads, and fixes the holders for the rest of the run.
 func (t *shareTable) suspendSessions(runID uint64) {
 	t.suspendedRunID = runID
+	t.sendStates()
+}
+
+func (t *shareTable) sendStates() {
 	for _, s := range t.sessions {
 		t.sendState(s)
 	}
@@ -229,7 +235,7 @@ func (t *shareTable) sendState(receiver *session) {
 	receiver.sentEpoch++
 	receiver.needsState = false
 	receiver.loan.revokePermits()
-	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID}
+	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID, Checkpoint: t.checkpoint}
 	for index := range t.shares {
 		current := &t.shares[index]
 		isHeld := current.holder == receiver && current.recallEpoch == 0

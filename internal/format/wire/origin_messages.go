@@ -173,6 +173,8 @@ type ShareQuery struct {
 	// SuspendedRunID, unless 0, is that of the ShareState that suspended the
 	// sender's previous session. SuspendedShares has a bit for each share of it.
 	SuspendedRunID, SuspendedShares uint64
+	// Checkpoint, from Version3, is that of the last ShareState of any session.
+	Checkpoint BudgetCheckpoint
 }
 
 // Type implements Message.
@@ -185,6 +187,7 @@ func (m *ShareQuery) Code(c *Codec) {
 	Int(c, &m.Epoch)
 	Int(c, &m.SuspendedRunID)
 	Int(c, &m.SuspendedShares)
+	m.Checkpoint.Code(c)
 }
 
 // Share describes one share to one session.
@@ -200,7 +203,7 @@ type Share struct {
 }
 
 // ShareState answers a session's first ShareQuery, and is sent again whenever
-// the session's shares change. When a share becomes held, the receiver waits one
+// its shares or Checkpoint change. When a share becomes held, the receiver waits one
 // window from receiving this message before it uses any permit of that share.
 // When the connection ends, it holds no share until another session grants or
 // resumes one.
@@ -216,6 +219,8 @@ type ShareState struct {
 	// SuspendedRunID, unless 0, identifies an origin that is about to exit. The
 	// receiver sends no further read on this connection.
 	SuspendedRunID uint64
+	// Checkpoint is sent from Version3.
+	Checkpoint BudgetCheckpoint
 }
 
 // Type implements Message.
@@ -231,6 +236,7 @@ func (m *ShareState) Code(c *Codec) {
 	})
 	Bool(c, &m.HasActivePeer)
 	Int(c, &m.SuspendedRunID)
+	m.Checkpoint.Code(c)
 }
 
 // OriginRead reads one key with one permit of a share that the session holds.

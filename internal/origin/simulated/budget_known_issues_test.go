@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
+// No admission server has run since the lowering.
 func TestRestoreOfOriginAndLogKeepsALoweredBudget(t *testing.T) {
 	h := startHarness(t, nil)
 	oldDisk, oldHead := h.fs.CrashClone(vfs.CrashCloneCfg{}), h.log.head

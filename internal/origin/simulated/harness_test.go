@@ -192,6 +192,9 @@ func (c *client) applyShareState(state *wire.ShareState) {
 	if c.query != nil {
 		previous := c.shares
 		c.shares, c.query.Epoch = state.Shares, state.Epoch
+		if state.Epoch != 0 {
+			c.query.Checkpoint = state.Checkpoint
+		}
 		c.onShareState(previous)
 		c.sendQuery()
 	}
