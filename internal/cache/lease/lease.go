@@ -98,7 +98,7 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 		return
 	}
 	epoch := next.FindHandover(own)
-	isQualified := epoch != 0 || next.HasUnknownHolders()
+	isQualified := next.IsNameQualified(own)
 	switch {
 	case epoch > max(l.handoverEpoch, next.ShortLeaseExpiredEpoch):
 		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended")

@@ -85,6 +85,9 @@ func (t *topology) addShard(placementMap *placement.Map, self wire.Member, isRea
 		} else if !node.IsAlive && !isReady {
 			continue
 		}
+		if placementMap.IsNameQualified(node.Member) && candidate != ownNode {
+			candidate.id = getNodeID(node.GetQualifiedName())
+		}
 		live, liveByIndex[placement.NodeIndex(index)] = append(live, candidate), candidate
 	}
 	if len(live) == 0 {
@@ -131,14 +134,16 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 			epoch, endpoints := getEndpoints()
 			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.stream.GetConn())
 		}
-		return newTopology(c.server.listPlacements(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
+		t := newTopology(c.server.listPlacements(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
+		t.nodes[0].id = getNodeID(node.GetIdentity())
+		return t
 	}
 	switch {
 	case isKeyword(subcommand, "KEYSLOT") && len(arguments) == 2:
 		return appendInteger(nil, int(keyspace.GetSlot(arguments[1])))
 	case len(arguments) > 1:
 	case isKeyword(subcommand, "MYID"):
-		return appendBulk(nil, getNodeID(node.GetMember().Name))
+		return appendBulk(nil, getNodeID(node.GetIdentity()))
 	case isKeyword(subcommand, "SLOTS"):
 		return getTopology().encodeSlots()
 	case isKeyword(subcommand, "SHARDS"):

@@ -87,6 +87,20 @@ func TestClusterReplies(t *testing.T) {
 	)
 }
 
+func TestMovedNodeDoesNotShareItsFormerHoldersID(t *testing.T) {
+	fixtures := startRegion(t)
+	moved, next := fixtures[0].node.GetMember(), *fixtures[0].node.GetPlacement()
+	next.FormerHolders = []placement.FormerHolder{{Name: moved.Name, RPCAddr: "former:1", Epoch: next.Epoch}}
+	fixtures[0].node.SetIdentity(moved.GetQualifiedName())
+	ids := [2]string{getNodeID(moved.GetQualifiedName()), getNodeID(fixtures[1].node.GetMember().Name)}
+	for index, f := range fixtures {
+		f.node.SetPlacement(&next)
+		client := f.connect()
+		client.send("CLUSTER MYID", "CLUSTER SLOTS")
+		client.expect(ids[index], fmt.Sprintf("[[:0 :8191 [... %s]] [:8192 :16383 [... %s]]]", ids[0], ids[1]))
+	}
+}
+
 func TestClientsFollowEndpointWeights(t *testing.T) {
 	var weight atomic.Int64
 	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
