@@ -7,3 +7,6 @@
 - **Also found.** A moved node exited if a lagging replica first sent it a map without its name. Now only a node that has had the name exits.
 - **Tests.** `TestExpiryOfTheLaterOfTwoFormerHoldersStartsNoWait`, `TestNodeThatNeverHadItsNameWaitsForIt`. A fifth of the simulation's seeds now exchange and reuse addresses.
 - **Cost.** None.
+- **Without the fix.** The mutant `nameSecondMove/expiryStartsNoWait` restores the earlier rule, and the first test fails.
+- **The simulation's exemption.** A node that returns to an earlier address can see the map in which its name left it, and exit. That was excused for the rest of the run, and now is for one lease from the move.
+  In 600 seeds that all reused addresses it happened once, after 0.55 s.

@@ -17,3 +17,4 @@
 - **Cost.** A start replays the WALs twice, and each WAL takes one more sync.
   A directory of an earlier release with two markers is refused until that release opens it: that takes a copy over an earlier copy, or a crash within one directory sync of its last start.
 - **Limits.** An earlier copy plus files that it does not use is a complete, outdated directory. Only the log exposes it, so `create-log` accepts it. If the copy is finished after that, it is complete or refused.
+  That breaks no promise, so it is no known issue: 1b1f8b8 already lists "The origin's disk is not lost or rolled back" as an assumption of all of them, and its deployment guide says never to put back a copy of `init`'s `data/`.
