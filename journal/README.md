@@ -91,6 +91,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [cut-off-owner-blocks-region.md](cut-off-owner-blocks-region.md) | An owner without the log or admission blocked its keys |
 | [dead-owner-blocks-transfers.md](dead-owner-blocks-transfers.md) | Refilled nodes never donated while a third owner was down |
 | [default-settings-resend.md](default-settings-resend.md) | Libraries resend writes by default |
+| [delete-raced-an-insert.md](delete-raced-an-insert.md) | DEL returned 0 for a row that it deleted |
 | [dependent-pipeline-overload.md](dependent-pipeline-overload.md) | SET, GET pipelines were refused as overload |
 | [discarded-rows-return-after-restart.md](discarded-rows-return-after-restart.md) | Truncated rows returned after a restart |
 | [drain-beside-a-dead-node.md](drain-beside-a-dead-node.md) | drain stalled beside a dead node, and succeeded for a crashed one |

@@ -155,7 +155,7 @@ func (d *decoder) commitTransaction(ctx context.Context) error {
 	}
 }
 
-// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot.
+// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot and hasNoEffect.
 func (d *decoder) handleOwnMessage(fields []string) error {
 	id, err := strconv.ParseUint(fields[1], 10, 64)
 	if fields[0] == "marker" {
@@ -167,6 +167,7 @@ func (d *decoder) handleOwnMessage(fields []string) error {
 		if write.IsDelete {
 			snapshot, err := parseSnapshot(fields[3])
 			write.snapshot.Store(&snapshot)
+			write.hasNoEffect.Store(fields[4] == "t")
 			return err
 		}
 	}

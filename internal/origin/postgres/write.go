@@ -17,6 +17,7 @@ import (
 
 const (
 	reasonNoChange    = "PostgreSQL committed the write's transaction, but a trigger skipped or undid the write, or a gap followed it"
+	reasonOvertaken   = "the delete found no value, but another transaction may have set one"
 	reasonUnconfirmed = "PostgreSQL did not confirm the write, or warned at its commit"
 )
 
@@ -49,6 +50,8 @@ type pendingWrite struct {
 	// A delete has the snapshot of existed, and a watch that began before it was sent.
 	snapshot atomic.Pointer[transactionSnapshot]
 	watch    *keyWatch
+	// hasNoEffect is set if a delete found no row, and ran no trigger or rule.
+	hasNoEffect atomic.Bool
 	// hasDecodedValue is set if a change of the transaction gave the key a value, which its invalidation does not show.
 	hasDecodedValue atomic.Bool
 	outcome         atomic.Pointer[origin.Outcome]
@@ -101,6 +104,8 @@ func (w *pendingWrite) getOutcome(hasEvidence bool) origin.Outcome {
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonUnconfirmed}
 	case applied != nil && !w.isSkipped:
 		return *applied
+	case w.hasNoEffect.Load():
+		return origin.Outcome{Status: wire.WriteRefused, Reason: reasonOvertaken}
 	default:
 		return origin.Outcome{Status: wire.WriteUnknown, Reason: reasonNoChange}
 	}

@@ -49,8 +49,8 @@ func TestDeleteUnderSwappedSchemasIsNoTombstone(t *testing.T) {
 	awaitOutcomes := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{1}"), IsDelete: true}})
 	resume()
 	resumeStream()
-	if outcome := awaitOutcomes()[0]; outcome.Status != wire.WriteUnknown {
-		t.Errorf("outcome is %+v, expected an unknown one", outcome)
+	if outcome := awaitOutcomes()[0]; outcome.Status != wire.WriteRefused {
+		t.Errorf("outcome is %+v, expected a refusal", outcome)
 	}
 	f.expectValue("price:{1}", "1.00")
 }

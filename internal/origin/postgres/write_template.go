@@ -55,7 +55,7 @@ func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
 	if write.IsDelete {
-		message.Text += ", ' ', pg_catalog.pg_current_snapshot()"
+		message.Text += ", ' ', pg_catalog.pg_current_snapshot(), ' ', " + built.NoEffect
 	}
 	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode, mapping.BuildDeadlineCheck(message.AddText()))
 	built.Check.Text = fmt.Sprintf(commitLockFormat, built.Check.Text)

@@ -71,6 +71,10 @@ SELECT EXISTS (SELECT FROM (
 const hasStatementActions = `(EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) root.id) OR EXISTS (SELECT FROM pg_catalog.pg_trigger
 	WHERE tgrelid OPERATOR(pg_catalog.=) root.id AND (tgtype::integer OPERATOR(pg_catalog.&) 21) OPERATOR(pg_catalog.=) ANY ('{4,16,20}')))`
 
+// hasDeleteStatementTrigger is true if a trigger runs once for each DELETE, whose flag in tgtype is 8.
+const hasDeleteStatementTrigger = `EXISTS (SELECT FROM pg_catalog.pg_trigger
+	WHERE tgrelid OPERATOR(pg_catalog.=) root.id AND (tgtype::integer OPERATOR(pg_catalog.&) 9) OPERATOR(pg_catalog.=) 8)`
+
 // stampQuery hashes the version of each catalog row that a Definition depends on.
 const stampQuery = `
 SELECT encode(sha256(convert_to(ROW(

@@ -34,8 +34,10 @@ func (w *RowWrite) GetShape() string {
 // triggers may need, so they qualify each function and operator.
 type WriteStatements struct {
 	// Existence is an expression that is true if the key has a value. It takes the arguments of the key columns.
-	// For a SET it locks the row, and fails if there is none and Change cannot insert one.
+	// It locks the row. Without one, a SET fails unless Change can insert one, and a delete's Change affects no row.
 	Existence Statement
+	// NoEffect is an expression for a delete, to be evaluated after Existence. It is true if Change will affect no row, and run no trigger or rule.
+	NoEffect string
 	// Change takes all arguments, and returns or affects a row only if it wrote one.
 	Change Statement
 	// Undeleted has a Text only for a delete. It takes the arguments of the key columns, and returns a row if the key still has a value.
@@ -79,9 +81,7 @@ func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
 	f.addKey(&s.Change, keyTexts)
 	f.addKey(&s.Check, keyTexts)
 	if write.isDelete {
-		s.Existence.Text = fmt.Sprintf("EXISTS (SELECT FROM %s AS target WHERE %s)", f.TableName, f.buildValueCondition(key))
-		s.Change.Text = f.buildDelete(key)
-		s.Undeleted = Statement{Text: "SELECT WHERE " + s.Existence.Text, Types: s.Check.Types}
+		f.addDeleteStatements(s, key)
 	} else {
 		withoutRow := "false"
 		if !f.canInsert() {
@@ -118,12 +118,23 @@ func (f *Family) buildValueCondition(key []string) string {
 	return f.buildKeyCondition(key) + " AND " + QuoteIdentifier(f.Settings.ValueColumn) + " IS DISTINCT FROM NULL"
 }
 
-// buildDelete keeps the row if the key can be absent without destroying its other columns.
-func (f *Family) buildDelete(key []string) string {
+// Each statement can have its own snapshot, so a delete keeps the result of its first one in a setting of its transaction.
+const (
+	recordMissingRow = "pg_catalog.set_config('lodestar.is_row_missing', 'on', true) IS NULL"
+	isRowMissing     = "(pg_catalog.current_setting('lodestar.is_row_missing', true) OPERATOR(pg_catalog.=) 'on') IS TRUE"
+)
+
+// addDeleteStatements keeps the row if the key can be absent without destroying its other columns.
+func (f *Family) addDeleteStatements(s *WriteStatements, key []string) {
+	target, hasValue := f.TableName+" AS target", f.buildValueCondition(key)
+	change, condition, lockMode := "UPDATE "+target+" SET "+QuoteIdentifier(f.Settings.ValueColumn)+" = NULL", hasValue, "NO KEY UPDATE"
 	if f.coversRow || f.isJSON() {
-		return fmt.Sprintf("DELETE FROM %s AS target WHERE %s", f.TableName, f.buildKeyCondition(key))
+		change, condition, lockMode = "DELETE FROM "+target, f.buildKeyCondition(key), "UPDATE"
 	}
-	return fmt.Sprintf("UPDATE %s AS target SET %s = NULL WHERE %s", f.TableName, QuoteIdentifier(f.Settings.ValueColumn), f.buildValueCondition(key))
+	s.Existence.Text = fmt.Sprintf("COALESCE((SELECT %s FROM %s WHERE %s FOR %s), %s)", hasValue, target, condition, lockMode, recordMissingRow)
+	s.NoEffect = isRowMissing + strings.ReplaceAll(" AND NOT "+hasStatementActions+" AND NOT "+hasDeleteStatementTrigger, "root.id", fmt.Sprintf("'%d'", f.Table.ID))
+	s.Change.Text = fmt.Sprintf("%s WHERE %s AND NOT %s", change, condition, isRowMissing)
+	s.Undeleted = Statement{Text: fmt.Sprintf("SELECT FROM %s WHERE %s", target, hasValue), Types: s.Check.Types}
 }
 
 // addSetStatements inserts only if there is no row: an insert runs defaults and triggers, and checks NOT NULL, even if it then
