@@ -168,6 +168,28 @@ func TestPageDoesNotWaitLongForAShardThatIsStarting(t *testing.T) {
 	})
 }
 
+// After a RefusalTimeout, a gateway reads the key again for the later reads that shared the request.
+func TestTimeoutAtTheDeadlineOfAnUnreadyShardIsReportedAsNoRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startShardedFleet(t)
+		client := fleet.connectClient(Options{})
+		for shardIndex, expectedCode := range []RefusalCode{RefusalTimeout, RefusalNoRoute} {
+			for _, node := range fleet.listNodes(shardIndex) {
+				node.SetReady(shardIndex == 0)
+				node.Evict(fleet.keys[shardIndex])
+				node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
+					return frontend.Result{Status: frontend.StatusRefused, Code: RefusalTimeout}, true
+				})
+			}
+			time.Sleep(settleTime)
+			_, err := client.Get(t.Context(), fleet.keys[shardIndex])
+			if refusal := requireErrorType[*RefusedError](t, err); refusal.Code != expectedCode {
+				t.Errorf("shard %d: Code = %v, expected %v", shardIndex, refusal.Code, expectedCode)
+			}
+		}
+	})
+}
+
 func TestReadInFlightEndsSoonAfterItsShardGoesSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startShardedFleet(t)

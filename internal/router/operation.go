@@ -103,6 +103,9 @@ func (o *Operation) isRead() bool { return o.Kind == frontend.OperationRead }
 
 // finish passes outcome to the operation's handler, after which the router must not touch it.
 func (r *Router) finish(operation *Operation, outcome *Outcome) {
+	if operation.hasShortDeadline {
+		outcome = translateShortTimeout(outcome)
+	}
 	operation.primary.detach()
 	operation.secondary.detach()
 	if operation.timerIndex != 0 {

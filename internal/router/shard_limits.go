@@ -11,6 +11,8 @@ import (
 // unreadyShardTimeout bounds a read of a shard without a ready node. It counts from the start of the read.
 const unreadyShardTimeout = 200 * time.Millisecond
 
+const reasonUnreadyShard = "no cache node of the key's shard is ready"
+
 // pendingCounts describes the operations that have not ended.
 type pendingCounts struct{ keyCount, writeBytes int }
 
@@ -56,9 +58,20 @@ func (r *Router) limitSentWaits(l *link) {
 	}
 }
 
+// translateShortTimeout turns a node's timeout at the deadline of limitWaitForShard into the refusal of expireOperation.
+// RefusalTimeout would mean the caller's own deadline, after which a gateway repeats the read for callers with later ones.
+func translateShortTimeout(outcome *Outcome) *Outcome {
+	if outcome.Code != frontend.RefusalTimeout || outcome.Cause != nil {
+		return outcome
+	}
+	translated := *outcome
+	translated.Code, translated.Reason = frontend.RefusalNoRoute, reasonUnreadyShard
+	return &translated
+}
+
 func (r *Router) expireOperation(operation *Operation) {
 	if operation.hasShortDeadline {
-		r.fail(operation, frontend.RefusalNoRoute, "no cache node of the key's shard is ready", nil)
+		r.fail(operation, frontend.RefusalNoRoute, reasonUnreadyShard, nil)
 	} else {
 		r.Cancel(operation, ErrTimeout)
 	}
