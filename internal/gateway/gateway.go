@@ -102,6 +102,9 @@ func (g *Gateway) handleTick() {
 	isServing := false
 	g.options.RunRouterTurn(func(now clock.Instant) {
 		g.history.copies.sweepCopies(now)
+		for _, s := range g.shards {
+			s.writer.relay.expireIdleSessions(now)
+		}
 		servedShare, err := g.checkServing()
 		g.balancer.handleTick(now, servedShare, err)
 		isServing = err == nil

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ type relay struct {
 	guard    *writelink.Guard
 	// sessions maps each *frontend.Session with pending writes to its *relaySession.
 	sessions sync.Map
+	// idleSessions holds those whose last write was acknowledged within the request timeout.
+	idleSessions map[*frontend.Session]*relaySession
 }
 
 // relaySession holds one connection's pending writes.
@@ -42,6 +45,8 @@ type relaySession struct {
 	hasUnknown bool
 	// roundTrip is the duration of the latest acknowledged write.
 	roundTrip time.Duration
+	// idleSince is when writes last became empty.
+	idleSince clock.Instant
 }
 
 type relayedWrite struct {
@@ -59,9 +64,31 @@ func (r *relay) hasPendingWrite(session *frontend.Session) bool {
 	return isPending
 }
 
+// openSession resumes an idle session for a write that was received before it became idle. A RESP
+// server withholds such writes behind a read, and selecting a connection again would cost them a round trip.
+func (r *relay) openSession(request *frontend.Request) *relaySession {
+	session := r.idleSessions[request.Session]
+	delete(r.idleSessions, request.Session)
+	if session == nil || request.ReceivedAt >= session.idleSince {
+		session = new(relaySession)
+	}
+	stored, _ := r.sessions.LoadOrStore(request.Session, session)
+	return stored.(*relaySession)
+}
+
+func (r *relay) closeSession(now clock.Instant, key *frontend.Session, session *relaySession) {
+	r.sessions.Delete(key)
+	if session.connection != nil && !session.hasUnknown {
+		session.idleSince, r.idleSessions[key] = now, session
+	}
+}
+
+func (r *relay) expireIdleSessions(now clock.Instant) {
+	maps.DeleteFunc(r.idleSessions, func(_ *frontend.Session, s *relaySession) bool { return now.Sub(s.idleSince) >= r.outcomes.timeout })
+}
+
 func (r *relay) startWrite(now clock.Instant, request *frontend.Request) {
-	stored, _ := r.sessions.LoadOrStore(request.Session, new(relaySession))
-	session := stored.(*relaySession)
+	session := r.openSession(request)
 	w := &relayedWrite{relay: r, session: session, request: request}
 	index := len(session.writes)
 	for index > 0 && r.outcomes.getDeadline(session.writes[index-1].request) > r.outcomes.getDeadline(request) {
@@ -148,7 +175,7 @@ func (r *relay) completeWrites(now clock.Instant, session *relaySession) {
 	for len(session.writes) > 0 && session.writes[0].result.Status != frontend.StatusPending {
 		w := session.writes[0]
 		if session.writes[0], session.writes = nil, session.writes[1:]; len(session.writes) == 0 {
-			r.sessions.Delete(w.request.Session)
+			r.closeSession(now, w.request.Session, session)
 		}
 		switch {
 		case w.result.Status != frontend.StatusOK:

@@ -200,3 +200,41 @@ func TestRelayedWritesInFlightShareOneConnection(t *testing.T) {
 	f.answerOperation(makeAnswer(startHead+2, 0))
 	f.acknowledgeFirstWrite(connection)
 }
+
+// A RESP server withholds the writes behind SET k, GET k until that SET is acknowledged.
+func TestWithheldWritesUseTheConnectionOfTheirPredecessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		// arrivalDelay counts from the first write, which is acknowledged after 300 ms.
+		arrivalDelay  time.Duration
+		expectedCount int
+	}{
+		"received before the acknowledgement": {0, 3},
+		"received after it":                   {350 * time.Millisecond, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, session, connection := startFixture(t), new(frontend.Session), new(router.Connection)
+			f.backend.Pause()
+			f.world.Run(600 * time.Millisecond)
+			receivedAt := f.GetNow().Add(test.arrivalDelay)
+			f.startSet(session, "a")
+			f.world.Run(300 * time.Millisecond)
+			f.acknowledgeFirstWrite(connection)
+			f.world.Run(100 * time.Millisecond)
+			for _, key := range []string{"a", "b", "b"} {
+				f.gateway.Submit(&frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Session: session, ReceivedAt: receivedAt, Done: func(frontend.Result) {}})
+			}
+			f.world.Run(time.Millisecond)
+			f.expectRelayedCount(test.expectedCount)
+			for range test.expectedCount {
+				if usesConnection, expected := f.operations[0].Connection == connection, test.expectedCount > 1; usesConnection != expected {
+					t.Errorf("usesConnection = %t, expected %t", usesConnection, expected)
+				}
+				f.answerOperation(makeAnswer(startHead+1, 0))
+			}
+			f.world.Run(time.Second + tickInterval)
+			if count := len(f.gateway.shards[0].writer.relay.idleSessions); count != 0 {
+				t.Errorf("%d idle sessions remain after the request timeout, expected 0", count)
+			}
+		})
+	}
+}

@@ -36,7 +36,8 @@ type writer struct {
 }
 
 func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
-	w := &writer{env: env, options: options, outcomes: o, relay: &relay{router: options.Router, history: h, outcomes: o}}
+	w := &writer{env: env, options: options, outcomes: o}
+	w.relay = &relay{router: options.Router, history: h, outcomes: o, idleSessions: map[*frontend.Session]*relaySession{}}
 	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, options.RequestTimeout, writelink.Callbacks{
 		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
