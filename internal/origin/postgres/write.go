@@ -260,7 +260,7 @@ func (w *pendingWrite) recordError(err error) error {
 	switch rollback {
 	case mapping.RollbackMissingRow:
 		w.reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
-	case mapping.RollbackEquatedKey:
+	case mapping.RollbackEquatedKey, mapping.RollbackChangedIdentity:
 		w.reject(wire.WriteInvalid, fmt.Errorf("%s: %s", w.family.TableName, rollback))
 	case mapping.RollbackChangedDefinition, mapping.RollbackExpired, mapping.RollbackConcurrentInsert, mapping.RollbackConcurrentDelete:
 		w.reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, rollback))

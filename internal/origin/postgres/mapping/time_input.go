@@ -13,10 +13,12 @@ var utcTimePattern = regexp.MustCompile(`^(?i:-?infinity|(\d{4,}-\d\d-\d\d)(?:[ 
 
 func (t *Type) isTimestamp() bool { return t.ID == typeTimestamp || t.ID == typeTimestampTZ }
 
-// convertTimesToUTC returns text in a form whose times PostgreSQL reads as time_format = "rfc3339" defines. The server
+// convertTimesToUTC returns text in a form whose times PostgreSQL reads as time_format defines. The server
 // would ignore the offset of a timestamp, and read a timestamptz without one in the session's time zone.
 func (f *Family) convertTimesToUTC(valueType *Type, text string) (string, error) {
 	switch {
+	case !f.Settings.HasRFC3339Times():
+		return text, nil
 	case valueType.isTimestamp():
 		return convertTimeToUTC(valueType, strings.TrimSpace(text))
 	case !slices.ContainsFunc(f.Table.appendTypes(nil, valueType.ID), (*Type).isTimestamp):

@@ -103,7 +103,11 @@ func (f *Family) parseValue(keyTexts []string, value []byte) (fields []Field, te
 		if f.GetValueFields()[0].baseType.isBytes() {
 			value = hex.AppendEncode([]byte(`\x`), value)
 		}
-		texts = [][]byte{append([]byte{}, value...)}
+		text, err := f.convertTimesToUTC(f.GetValueFields()[0].baseType, string(value))
+		if err != nil {
+			return nil, nil, err
+		}
+		texts = [][]byte{append([]byte{}, text...)}
 		if f.hasLossyOutput(&f.GetValueFields()[0]) {
 			texts = append(texts, texts[0])
 		}
@@ -180,7 +184,7 @@ func (f *Family) parseJSON(valueType *Type, encoded json.RawMessage) ([]byte, er
 	if encoded[0] == '"' && strings.ContainsRune(text, utf8.RuneError) && !pairedSurrogatesPattern.Match(encoded) {
 		return nil, fmt.Errorf("the string %.100s has an unpaired surrogate, expected Unicode text", encoded)
 	}
-	if err == nil && f.Settings.HasRFC3339Times() {
+	if err == nil {
 		text, err = f.convertTimesToUTC(valueType, text)
 	}
 	return append([]byte{}, text...), err

@@ -13,6 +13,7 @@ type Rollback string
 // The reasons for a Rollback.
 const (
 	RollbackChangedDefinition Rollback = "the definition of the table has changed"
+	RollbackChangedIdentity   Rollback = "the value would change a column that is GENERATED ALWAYS AS IDENTITY"
 	RollbackConcurrentDelete  Rollback = "another transaction has deleted or replaced the row"
 	RollbackConcurrentInsert  Rollback = "another transaction has inserted the key"
 	RollbackEquatedKey        Rollback = "a unique index equates the key with that of another row"
@@ -40,7 +41,9 @@ func BuildDeadlineCheck(deadline string) string {
 
 // FindRollback returns the Rollback that caused the server's error with the SQLSTATE code and message, or an empty one.
 func FindRollback(code, message string) Rollback {
-	for _, rollback := range []Rollback{RollbackChangedDefinition, RollbackConcurrentDelete, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow} {
+	for _, rollback := range []Rollback{
+		RollbackChangedDefinition, RollbackChangedIdentity, RollbackConcurrentDelete, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow,
+	} {
 		if code == codeUndefinedObject && strings.Contains(message, rollbackPrefix+string(rollback)) {
 			return rollback
 		}
@@ -73,7 +76,7 @@ func (f *Family) buildDefinitionCondition(write *RowWrite) string {
 	if write.isDelete && !f.isJSON() {
 		format += coverageFormat
 	}
-	if !write.isDelete && f.canInsert() && !f.Table.HasStatementActions {
+	if !write.isDelete && f.canInsert(write.fields) && !f.Table.HasStatementActions {
 		format += "\nAND NOT " + strings.ReplaceAll(hasStatementActions, "root.id", "'%[1]d'")
 	}
 	numbers, columns := make([]uint32, len(f.Fields)), make([]string, len(f.Fields))

@@ -84,7 +84,7 @@ func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
 		f.addDeleteStatements(s, key)
 	} else {
 		withoutRow := "false"
-		if !f.canInsert() {
+		if !f.canInsert(write.fields) {
 			withoutRow = RollbackMissingRow.buildExpression()
 		}
 		// The lock skips a row that was deleted after the snapshot, which does not show any row that has replaced it.
@@ -97,8 +97,8 @@ func (f *Family) BuildWriteStatements(write *RowWrite) *WriteStatements {
 	return s
 }
 
-func (f *Family) canInsert() bool {
-	return f.Settings.GetWrites() == config.WritesAll && !slices.ContainsFunc(f.GetKeyFields(), func(field Field) bool { return field.IsAlwaysIdentity })
+func (f *Family) canInsert(fields []Field) bool {
+	return f.Settings.GetWrites() == config.WritesAll && !slices.ContainsFunc(slices.Concat(f.GetKeyFields(), fields), func(field Field) bool { return field.IsAlwaysIdentity })
 }
 
 // ExplainUnwrittenKey says why a SET ended in RollbackMissingRow.
@@ -106,7 +106,7 @@ func (f *Family) ExplainUnwrittenKey() string {
 	if f.Settings.GetWrites() != config.WritesAll {
 		return fmt.Sprintf(`%s has no row with this key, and an insert needs the line writes = "all" in its [[origin.postgres.tables]]`, f.TableName)
 	}
-	return f.TableName + " has no row with this key, and an insert cannot set a key column that is GENERATED ALWAYS AS IDENTITY"
+	return f.TableName + " has no row with this key, and an insert cannot set a column that is GENERATED ALWAYS AS IDENTITY"
 }
 
 // buildValueCondition selects the row of the key, if the key has a value.
@@ -140,8 +140,11 @@ func (f *Family) addDeleteStatements(s *WriteStatements, key []string) {
 // addSetStatements inserts only if there is no row: an insert runs defaults and triggers, and checks NOT NULL, even if it then
 // conflicts. A conflict therefore rolls the write back. It matches by an index's collation, and so may be with another key's row.
 func (f *Family) addSetStatements(s *WriteStatements, key []string, fields []Field) {
-	values := make([]string, len(fields))
-	assignments := joinFormatted(fields, ", ", func(index int, field Field) string {
+	values, condition := make([]string, len(fields)), f.buildKeyCondition(key)
+	hasAssignableField := slices.ContainsFunc(fields, func(field Field) bool { return !field.IsAlwaysIdentity })
+	var clauses []string
+	updateConditions := []string{condition}
+	for index, field := range fields {
 		name := QuoteIdentifier(field.Name)
 		if field.baseType.Output == "interval_out" {
 			// A parameter has no modifier, and that of an interval is the unit of a bare number.
@@ -149,18 +152,23 @@ func (f *Family) addSetStatements(s *WriteStatements, key []string, fields []Fie
 		} else {
 			values[index] = s.Change.addArgument(nil, field.baseType.ID)
 		}
-		if !f.hasLossyOutput(&field) {
-			return name + " = " + values[index]
+		switch {
+		case field.IsAlwaysIdentity && hasAssignableField: // PostgreSQL rejects even the assignment of its current value.
+			updateConditions = append(updateConditions, fmt.Sprintf("CASE WHEN %s AND (target.%s OPERATOR(pg_catalog.=) %s) IS NOT TRUE THEN (SELECT %s) ELSE true END",
+				condition, name, values[index], RollbackChangedIdentity.buildExpression()))
+		case !f.hasLossyOutput(&field):
+			clauses = append(clauses, name+" = "+values[index])
+		default:
+			clauses = append(clauses, fmt.Sprintf("%[1]s = CASE WHEN %[2]s IS NOT NULL AND target.%[1]s IS DISTINCT FROM NULL AND %[3]s OPERATOR(pg_catalog.=) %[2]s THEN target.%[1]s ELSE %[4]s END",
+				name, s.Change.AddText(), field.buildOutput(), values[index]))
 		}
-		return fmt.Sprintf("%[1]s = CASE WHEN %[2]s IS NOT NULL AND target.%[1]s IS DISTINCT FROM NULL AND %[3]s OPERATOR(pg_catalog.=) %[2]s THEN target.%[1]s ELSE %[4]s END",
-			name, s.Change.AddText(), field.buildOutput(), values[index])
-	})
-	condition, keyNames := f.buildKeyCondition(key), QuoteIdentifiers(f.template.Columns)
-	update := fmt.Sprintf("UPDATE %s AS target SET %s WHERE %s", f.TableName, assignments, condition)
+	}
+	assignments, keyNames := strings.Join(clauses, ", "), QuoteIdentifiers(f.template.Columns)
+	update := fmt.Sprintf("UPDATE %s AS target SET %s WHERE %s", f.TableName, assignments, strings.Join(updateConditions, " AND "))
 	insert := fmt.Sprintf("INSERT INTO %s AS target (%s, %s) SELECT %s", f.TableName, keyNames, QuoteIdentifiers(ListNames(fields)), strings.Join(slices.Concat(key, values), ", "))
 	row := fmt.Sprintf("SELECT FROM %s AS target WHERE %s", f.TableName, condition)
 	switch {
-	case !f.canInsert():
+	case !f.canInsert(fields):
 		s.Change.Text = update
 	case f.Table.HasStatementActions:
 		s.Change.Text = update
