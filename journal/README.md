@@ -115,12 +115,14 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [gateway-threads-exceed-memory.md](gateway-threads-exceed-memory.md) | A small gateway exceeded its memory on a machine with many cores |
 | [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [identity-column-in-a-written-value.md](identity-column-in-a-written-value.md) | A value with an identity column could not be written back |
+| [phpredis-error-is-false.md](phpredis-error-is-false.md) | phpredis returns false for a refusal, as for an absent key |
 | [receive-buffers-of-many-peers.md](receive-buffers-of-many-peers.md) | The buffers of many peers took a node past `cache.memory` |
 | [heap-above-its-share.md](heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
+| [time-keys-outside-four-digits.md](time-keys-outside-four-digits.md) | A date key after 9999, or BC, was an error unless it was cached |
 | [value-column-dropped-an-offset.md](value-column-dropped-an-offset.md) | A value column dropped a timestamp's offset |
 | [verify-fleet-after-a-lowered-budget.md](verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counted a no-op as a write |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -32,6 +33,8 @@ const (
 	keyTypeNames = "an integer, text, varchar, char, uuid, date or timestamp type, a domain over one, or an enum"
 	// lengthModifierOffset is what a type modifier adds to the declared length.
 	lengthModifierOffset = 4
+	// These are the limits in PostgreSQL's manual.
+	maxYearBC, maxTimestampYear, maxDateYear = 4713, 294276, 5874897
 )
 
 // ErrImpossibleKey means that no row can have a key.
@@ -41,6 +44,8 @@ var (
 	bitsByType = map[uint32]int{typeSmallint: 16, typeInteger: 32, typeBigint: 64}
 	// timeLayouts are PostgreSQL's, with the origin's DateStyle and TimeZone.
 	timeLayouts = map[uint32]string{typeDate: time.DateOnly, typeTimestamp: "2006-01-02 15:04:05.999999", typeTimestampTZ: "2006-01-02 15:04:05.999999-07"}
+	// yearPattern has groups for a printed time's year, its remainder, and its era.
+	yearPattern = regexp.MustCompile(`^([0-9]{4}|[1-9][0-9]{4,6})(-.*?)( BC)?$`)
 
 	integerPartPattern = regexp.MustCompile(`^[0-9]+$`)
 	uuidPartPattern    = regexp.MustCompile(`^[0-9a-f]*-?[0-9a-f]*$`)
@@ -101,7 +106,8 @@ func (f *Field) normalizeText(text string) (string, bool) {
 	case id == typeUUID:
 		return keytemplate.NormalizeUUID(text)
 	case timeLayouts[id] != "":
-		return normalizeTime(text, f.getTimeLayout())
+		spelling, isValue := normalizeTime(text, f.getTimeLayout())
+		return spelling, isValue || f.isPrintedTime(text)
 	case f.baseType.isEnum():
 		_, isLabel := f.baseType.Labels[text]
 		return text, isLabel
@@ -132,6 +138,25 @@ func normalizeTime(text, layout string) (string, bool) {
 		}
 	}
 	return text, text == "infinity" || text == "-infinity"
+}
+
+// isPrintedTime reports whether PostgreSQL prints a value of the field as text. Go's layouts
+// have only the years up to 9999, so it substitutes one from the calendar's cycle of 400 years.
+func (f *Field) isPrintedTime(text string) bool {
+	groups := yearPattern.FindStringSubmatch(text)
+	if groups == nil {
+		return false
+	}
+	year, _ := strconv.Atoi(groups[1]) // It has at most seven digits.
+	signedYear, maxYear := year, maxTimestampYear
+	if groups[3] != "" {
+		signedYear, maxYear = 1-year, maxYearBC
+	} else if f.baseType.ID == typeDate {
+		maxYear = maxDateYear
+	}
+	substitute := strconv.Itoa(2000+signedYear%400) + groups[2]
+	spelling, isValue := normalizeTime(substitute, f.getTimeLayout())
+	return isValue && spelling == substitute && year >= 1 && year <= maxYear
 }
 
 // BuildKey returns the key of the row whose fields have texts, or nil if no client can name the row.

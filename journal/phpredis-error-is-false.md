@@ -1,0 +1,7 @@
+# phpredis returns false for a refusal, as for an absent key
+
+**Found by** an independent model tester of the clients, with PostgreSQL stopped.
+
+**Cause.** `RedisCluster` returns `false` for an error reply, and leaves its text in `getLastError()`. The tester confirmed that the server's reply is the documented `RETRYAFTER`.
+
+**Result.** This is the library's way to report errors, so the server is unchanged. The clients' page now gives the check that the compatibility tests' PHP driver uses.
