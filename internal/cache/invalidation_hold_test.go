@@ -121,3 +121,16 @@ func TestExtendedHoldKeepsOtherKeysFresh(t *testing.T) {
 		f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceLocal)
 	}
 }
+
+func TestCopyOfAnEarlierInvalidationDoesNotExtendAHold(t *testing.T) {
+	f := startFleet(t, 1)
+	read := startHold(f, priceKey, 400*time.Millisecond)
+	node := f.nodes["r0-0"]
+	// A transfer's chunk does this if its donor has the key as invalidated.
+	node.fills.Find(pricePartition, []byte(priceKey)).Fence.Raise(1, 1)
+	f.run(270 * time.Millisecond)
+	if heldFrom := node.partitions[pricePartition].HeldFrom; heldFrom != 0 {
+		t.Fatalf("record %d is held after 270 ms, expected none", heldFrom)
+	}
+	read.expectFresh(2, frontend.SourceOrigin)
+}

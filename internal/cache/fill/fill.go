@@ -29,6 +29,8 @@ type Fill struct {
 	demand  demand
 	// missCount is how often the key has missed recently, or 0 if that was not counted.
 	missCount uint16
+	// invalidationCount counts the log's plain invalidations of the key during the fill.
+	invalidationCount uint32
 
 	route   route
 	fetches []*fetch
@@ -114,6 +116,7 @@ func (m *Manager) finishFill(f *Fill) {
 func (m *Manager) Join(w *Waiter, key []byte) {
 	p, hash := m.locateKey(key), keyspace.HashKey(key)
 	f, missCount := m.Find(p.ID, key), m.countMiss(w, key, hash)
+	canWait := m.waiterCount < m.options.MaxWaiterCount
 	if f == nil {
 		limit := m.overload.selectLimit(m.env.Now(), key, w.IsLowPriority)
 		isLimited := limit.isInForce(m.env.Now()) && m.isMissingEverywhere(p, hash, key)
@@ -121,11 +124,14 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 			m.host.RefuseWaiter(w, m.issueLimitRefusal(limit), nil)
 			return
 		}
-		if f = m.startFill(p, key); f != nil {
+		if canWait {
+			f = m.startFill(p, key)
+		}
+		if f != nil {
 			f.route.isAdmitted = isLimited
 		}
 	}
-	if f == nil || m.waiterCount >= m.options.MaxWaiterCount {
+	if f == nil || !canWait {
 		m.host.RefuseWaiter(w, m.host.MakeRefusal(ReasonOverloaded, 0), nil)
 		return
 	}

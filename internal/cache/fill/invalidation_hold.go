@@ -34,7 +34,11 @@ func (m *Manager) HoldInvalidation(id keyspace.Partition, record *keyspace.Recor
 		return false
 	}
 	f := m.Find(p.ID, record.Key)
-	if f == nil || !slices.ContainsFunc(f.fetches, (*fetch).isInFlight) || record.Version <= f.Fence.GetVersion() {
+	if f == nil {
+		return false
+	}
+	f.invalidationCount++
+	if !slices.ContainsFunc(f.fetches, (*fetch).isInFlight) || record.Version <= f.Fence.GetVersion() {
 		return false
 	}
 	if f.held == nil {
@@ -58,7 +62,7 @@ func (m *Manager) HoldInvalidation(id keyspace.Partition, record *keyspace.Recor
 // extendOrReleaseHold runs at the releaseAt of the invalidation that f holds. If the key was written
 // repeatedly during f, another fetch would be overtaken too, so the hold awaits the one in flight.
 func (m *Manager) extendOrReleaseHold(f *Fill) {
-	isWrittenRepeatedly := f.held.lastIndex > f.held.firstIndex || f.Fence.GetVersion() > 0
+	isWrittenRepeatedly := f.invalidationCount > 1
 	if isWrittenRepeatedly && m.env.Now() < f.held.proofDeadline && slices.ContainsFunc(f.fetches, (*fetch).isInFlight) {
 		f.held.releaseAt = f.held.proofDeadline
 		return
