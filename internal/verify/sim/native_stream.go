@@ -20,6 +20,7 @@ const nativeBudgetBytes = 64 << 20
 
 // serve makes node the server's, and runs the production native server on it.
 func (n *server) serve(node frontend.Node, shedder *flow.Shedder) *native.Server {
+	node = observedNode{Node: node, fills: n.fills}
 	n.Node, n.reader = node, node.NewLocalReader()
 	protocol := native.NewServer(node, frontend.NewBufferBudget(nativeBudgetBytes), n.newLogger(n.process.machine))
 	protocol.Shedder, protocol.ReadClock = shedder, n.process.Now

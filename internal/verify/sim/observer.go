@@ -14,15 +14,6 @@ import (
 	"example.com/lodestar/internal/verify/history"
 )
 
-const (
-	// holdDuration is how long a plain invalidation may wait for its key's fill. If the key
-	// is being fetched at its end, the invalidation may wait until extendedHoldDuration.
-	holdDuration         = 250 * time.Millisecond
-	extendedHoldDuration = 1300 * time.Millisecond
-	// holdMargin is two of the node's ticks.
-	holdMargin = 20 * time.Millisecond
-)
-
 // cacheNode is a running cache node.
 type cacheNode struct {
 	*cache.Node
@@ -90,6 +81,7 @@ func (c *observedConn) Send(message wire.Message) {
 		n.observeSubscribe(message)
 	case *wire.Fetch:
 		n.fetches[message.ID] = observedFetch{conn: c, key: parseKey(message.Key), sentAt: n.world.GetElapsed()}
+		n.fills.addReference(n.fetches[message.ID].key)
 	}
 	c.Conn.Send(message)
 }
@@ -128,6 +120,7 @@ func (n *cacheNode) endFetch(id uint64) observedFetch {
 	fetch := n.fetches[id]
 	delete(n.fetches, id)
 	n.fetchEndCounts[fetch.key]++
+	n.fills.removeReference(fetch.key)
 	return fetch
 }
 
@@ -195,12 +188,16 @@ func (n *cacheNode) observeRecord(record *keyspace.Record) {
 		return
 	}
 	key := parseKey(record.Key)
+	fill := n.fills[key]
+	if fill != nil && record.Kind == keyspace.KindInvalidated {
+		fill.invalidationCount++
+	}
 	switch applied := (appliedRecord{version: record.Version, deliveredAt: n.world.GetElapsed()}); {
 	case record.Index <= n.subscribedAt[n.Partitions.GetPartition(record.Slot)]:
 		n.count("record: replayed")
 	case record.Kind == keyspace.KindInvalidated && n.isFetching(key):
 		n.count("record: plain invalidation during a fetch of its key")
-		n.applyAfterHold(key, applied)
+		n.applyAfterHold(key, applied, fill)
 	default:
 		n.markApplied(key, applied)
 	}
@@ -216,28 +213,6 @@ func (n *cacheNode) isFetching(key history.Key) bool {
 		}
 	}
 	return false
-}
-
-// applyAfterHold marks record as applied once its hold has ended. That may have been extended if the
-// key was being fetched within holdMargin of holdDuration, or if the node has paused.
-func (n *cacheNode) applyAfterHold(key history.Key, record appliedRecord) {
-	faultCount := n.process.faultCount
-	var checkHold func(elapsed time.Duration)
-	checkHold = func(elapsed time.Duration) {
-		endCount := n.fetchEndCounts[key]
-		n.process.After(2*holdMargin, func() {
-			switch elapsed += 2 * holdMargin; {
-			case n.process.faultCount != faultCount:
-				n.applyAfterHold(key, record)
-			case elapsed >= extendedHoldDuration+holdMargin || n.fetchEndCounts[key] == endCount && !n.isFetching(key):
-				n.markApplied(key, record)
-			default:
-				n.count("record: its hold may be extended")
-				checkHold(elapsed)
-			}
-		})
-	}
-	n.process.After(holdDuration-holdMargin, func() { checkHold(holdDuration - holdMargin) })
 }
 
 func (n *cacheNode) markApplied(key history.Key, record appliedRecord) {

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/network/rpc/rpctest"
+	"example.com/lodestar/internal/verify/history"
 )
 
 const (
 	// phaseKeyCost is so high that a few hundred reads per second saturate the core.
 	phaseKeyCost     = 2 * time.Millisecond
 	phaseUtilization = 0.8
+	// singleKeyUtilization is low enough for the reads of one key to fit the smallest MaxWaiterCount.
+	singleKeyUtilization = 0.6
 	// maxLargeKeyCount large values fit in the smallest store, with room for one that is being replaced.
 	maxLargeKeyCount = 2
 )
@@ -30,12 +33,26 @@ func (s *simulation) checkOverloadRecovery() {
 			m.isSpare = m.isSpare && m.isRunning()
 		}
 	}
-	// A late write may have invalidated a key that the first check had read.
+	hotKeys := s.keys.listServedKeys(s.fleet.shards[0].caches[0])
+	if s.Memory.MaxFillCount >= len(hotKeys) {
+		s.checkOverloadAtLoad(hotKeys, phaseUtilization, nil)
+		return
+	}
+	// The second load avoids a node at its limits, which can hide a backlog. The first does not depend on the nodes' state.
+	s.checkOverloadAtLoad(hotKeys[:1], singleKeyUtilization, nil)
+	s.checkOverloadAtLoad(hotKeys, phaseUtilization, func(server *pageServer, reads []*call) bool {
+		return s.isInjectingFaults() || server.reserveFills(reads)
+	})
+}
+
+// checkOverloadAtLoad checks a load of startSteadyLoad before and after a trigger.
+func (s *simulation) checkOverloadAtLoad(hotKeys []history.Key, targetUtilization float64, acceptsPage func(*pageServer, []*call) bool) {
+	// A late write or a gap in the log may have invalidated a key that the previous check had read.
 	s.recovery.checkRecovery()
 	if len(s.result.Violations) > 0 {
 		return
 	}
-	load := s.startSteadyLoad()
+	load := s.startSteadyLoad(hotKeys, targetUtilization, acceptsPage)
 	load.checkNextSecond("before the trigger")
 	s.runOverloadTrigger(load)
 	if s.recovery.awaitStage("roles are not ready under load", 0, s.recovery.listUnreadyRoles) {
@@ -48,10 +65,11 @@ func (s *simulation) checkOverloadRecovery() {
 	for _, m := range filter(s.fleet.caches, (*machine).isRunning) {
 		m.process.CPU = nil
 	}
+	s.recovery.awaitStage("requests are unanswered after the overload", 0, s.recovery.listUnansweredCalls)
 }
 
-// startSteadyLoad puts the first shard's cache nodes on one slow core, and loads it to phaseUtilization.
-func (s *simulation) startSteadyLoad() *pageLoad {
+// startSteadyLoad puts the first shard's cache nodes on one slow core, and loads it to targetUtilization.
+func (s *simulation) startSteadyLoad(hotKeys []history.Key, targetUtilization float64, acceptsPage func(*pageServer, []*call) bool) *pageLoad {
 	costs := systemCosts
 	if s.LargeValueShare > 0 {
 		costs.Kibibyte = 0 // A pageServer has no buffer limit, so large values would make one task last for seconds.
@@ -60,11 +78,7 @@ func (s *simulation) startSteadyLoad() *pageLoad {
 	for _, m := range nodes {
 		m.process.CPU = cpu
 	}
-	// Only the trigger exceeds the configured sizes of a node's store and fill table.
-	hotKeys := s.keys.listServedKeys(nodes[0])
-	acceptsPage := func(server *pageServer, reads []*call) bool {
-		return s.isInjectingFaults() || server.reserveFills(reads)
-	}
+	// Only the trigger exceeds the configured size of a node's store.
 	drawPage := func() []*call {
 		keys := hotKeys
 		if s.LargeValueShare > 0 && !s.isInjectingFaults() {
@@ -76,7 +90,7 @@ func (s *simulation) startSteadyLoad() *pageLoad {
 	for range 2 {
 		load.pageCount = 0
 		utilization := measureUtilization(s.world, []*rpctest.CPU{cpu}, time.Second)
-		load.pageRates[0] = float64(load.pageCount) * phaseUtilization / utilization
+		load.pageRates[0] = float64(load.pageCount) * targetUtilization / utilization
 	}
 	return load
 }

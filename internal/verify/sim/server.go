@@ -19,12 +19,13 @@ type server struct {
 	keys    *keyChooser
 	reader  frontend.LocalReader
 	session frontend.Session
+	fills   observedFills
 	// connection is nil until the first pipeline.
 	connection *respConnection
 }
 
 func (f *fleet) newServer(p *process) *server {
-	p.server = &server{caller: f.newCaller(p), keys: f.keys}
+	p.server = &server{caller: f.newCaller(p), keys: f.keys, fills: observedFills{}}
 	return p.server
 }
 

@@ -20,6 +20,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/history"
 )
 
 // maxViolationCount bounds the violations that a Result describes.
@@ -68,6 +69,8 @@ type simulation struct {
 	faults   *faultInjector
 	scans    []*scanOperator
 	recovery *recoveryChecker
+	// forwardedKeys holds the keys of the unanswered fetches that owners have received.
+	forwardedKeys map[forwardID]history.Key
 }
 
 // Run simulates one seed. If trace is not nil, it receives every log line,
@@ -94,7 +97,7 @@ func newSimulation(seed uint64, c config, trace io.Writer) *simulation {
 		config: c, world: world, random: world.Random(), trace: trace,
 		result: &Result{Seed: seed, Configuration: fmt.Sprintf("%+v", c), Counters: Counters{}},
 	}
-	s := &simulation{environment: e, recorder: newRecorder(e), keys: newKeyChooser(e)}
+	s := &simulation{environment: e, recorder: newRecorder(e), keys: newKeyChooser(e), forwardedKeys: map[forwardID]history.Key{}}
 	s.fleet = &fleet{environment: e, keys: s.keys, recorder: s.recorder}
 	s.network = &network{environment: e, fleet: s.fleet}
 	s.clients = &clients{environment: e, fleet: s.fleet, keys: s.keys, recorder: s.recorder}
@@ -114,6 +117,7 @@ func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message
 	if owner := cmp.Or(s.fleet.machinesByAddress[from.HostPort].shard, s.fleet.machinesByAddress[to.HostPort].shard); owner != nil {
 		s.recorder.logs[owner.GetIndex()].observeMessage(s.world.GetElapsed(), message)
 	}
+	s.observeForward(from, to, message)
 	s.faults.fireTrigger(message, from, to)
 }
 
