@@ -3,9 +3,12 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"example.com/lodestar/internal/admin/status"
 )
 
 // countEntriesByRegion sums the entries of the cache nodes.
@@ -39,6 +42,7 @@ func TestWarmCommand(t *testing.T) {
 			f.checkScanWithinBudget()
 			f.checkInterruptedScan()
 			f.checkScanIsInSnapshots()
+			f.checkScanStartsDuringOriginRestart()
 		})
 	}
 }
@@ -86,6 +90,21 @@ func (f *operatedFleet) checkInterruptedScan() {
 	f.startProcess("cache-r1-0")
 	f.expectResult(true, `Scanned 3,000 rows into 4 cache nodes\.\n$`, "warm", "--rows-per-second", "100000")
 	f.expectEntriesPerRegion(3000)
+}
+
+func (f *operatedFleet) checkScanStartsDuringOriginRestart() {
+	processes := f.waitUntilReady().Processes
+	name := processes[slices.IndexFunc(processes, func(process status.Process) bool { return process.Origin != nil })].Name
+	f.signalProcess(name, syscall.SIGKILL)
+	f.waitForExit(name)
+	f.expectResult(false, name+": .*connection refused", "warm", "--timeout", "1ms")
+	command := startChild(f.T, executable, "warm", "price", "--dir", f.directory, "--reply-timeout", "20s")
+	waitUntil(f.T, "warm has tried to reach the origin", func() bool { return strings.Contains(command.stderr.String(), name+": ") })
+	f.startProcess(name)
+	waitUntil(f.T, "warm exits", command.hasExited)
+	if !command.command.ProcessState.Success() || !strings.Contains(command.stdout.String(), "Scanned 1,000 rows into 4 cache nodes.") {
+		f.Fatalf("warm printed %q and %q, expected a scan of 1,000 rows", command.stdout.String(), command.stderr.String())
+	}
 }
 
 func (f *operatedFleet) checkScanIsInSnapshots() {

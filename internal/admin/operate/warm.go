@@ -1,11 +1,13 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/lodestar/internal/admin/status"
@@ -17,6 +19,8 @@ import (
 const (
 	// renewalInterval is the pause between the rounds that renew a scan at each process.
 	renewalInterval = 250 * time.Millisecond
+	// originRestartTimeout is how long the start of a scan waits for an origin, before that counts as down.
+	originRestartTimeout = time.Minute
 	// maxRescanRestartCount is the number of restarts at which a family counts as discarded faster than it can be scanned.
 	maxRescanRestartCount = 3
 )
@@ -63,7 +67,7 @@ func (o *Operator) runScans(ctx context.Context, options WarmOptions, maxRestart
 	}
 	// If this fails, the lease ends the scan.
 	defer func() { _ = runOnShards(context.WithoutCancel(ctx), scans, (*shardScan).pauseScan) }()
-	if err := runOnShards(ctx, scans, (*shardScan).startScan); err != nil {
+	if err := o.startScans(ctx, scans, min(cmp.Or(options.Timeout, originRestartTimeout), originRestartTimeout)); err != nil {
 		return nil, err
 	}
 	progress, timer := summarizeScans(scans), newProgressTimer(time.Now())
@@ -88,6 +92,29 @@ func (o *Operator) runScans(ctx context.Context, options WarmOptions, maxRestart
 		}
 		progress.report(o.Progress)
 		_ = clock.Sleep(ctx, renewalInterval) // The next round reports its error.
+	}
+}
+
+// startScans waits up to timeout for the origins that do not answer.
+func (o *Operator) startScans(ctx context.Context, scans []*shardScan, timeout time.Duration) error {
+	if err := runOnShards(ctx, scans, (*shardScan).selectScan); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(timeout); ; {
+		if err := runOnShards(ctx, scans, (*shardScan).renewAtOrigin); err != nil {
+			return err
+		}
+		var err error
+		for _, scan := range scans {
+			err = errors.Join(err, scan.originErr)
+		}
+		if err == nil || errors.Is(err, errEarlierRelease) || time.Now().After(deadline) {
+			return err
+		}
+		o.Progress.ReportText("Waiting for " + strings.ReplaceAll(err.Error(), "\n", "; "))
+		if clock.Sleep(ctx, renewalInterval) != nil {
+			return fmt.Errorf("%w, while waiting for %w", context.Cause(ctx), err)
+		}
 	}
 }
 

@@ -43,15 +43,15 @@ func (o *Operator) newShardScan(origin status.Member, request status.WarmRequest
 	return &shardScan{Operator: Operator{Client: &client}, origin: origin, request: request}
 }
 
-// startScan resumes the unfinished scan of the family that has come furthest, or else starts one.
-func (s *shardScan) startScan(ctx context.Context) (err error) {
+// selectScan makes renewAtOrigin resume the unfinished scan of the family that has come furthest, or else start one.
+func (s *shardScan) selectScan(ctx context.Context) (err error) {
 	if s.placement, err = s.fetchPlacement(ctx, s.origin.Shard); err != nil {
 		return err
 	}
 	s.callNodes(ctx, http.MethodGet, nil)
 	s.request.ScanID = findResumableScan(s.nodes, s.request.Family)
 	s.isResumed, s.nodes = s.request.ScanID != 0, nil
-	return s.renewAtOrigin(ctx)
+	return nil
 }
 
 // findResumableScan returns the scan of family that has come furthest, or 0. It omits one that any node has
@@ -72,9 +72,8 @@ func findResumableScan(nodes []nodeScan, family string) wire.ScanID {
 
 // renewScan returns an error only if repeating it cannot help.
 func (s *shardScan) renewScan(ctx context.Context) error {
-	s.originErr = s.renewAtOrigin(ctx)
-	if reply, isReply := errors.AsType[*status.ReplyError](s.originErr); isReply && reply.StatusCode < http.StatusInternalServerError {
-		return s.originErr
+	if err := s.renewAtOrigin(ctx); err != nil {
+		return err
 	}
 	if placement, err := s.fetchPlacement(ctx, s.origin.Shard); err == nil {
 		s.placement = placement
@@ -83,12 +82,17 @@ func (s *shardScan) renewScan(ctx context.Context) error {
 	return nil
 }
 
+// renewAtOrigin sets originErr, and returns it only if repeating the call cannot help.
 func (s *shardScan) renewAtOrigin(ctx context.Context) error {
 	var progress status.OriginScan
 	if err := s.callProcess(ctx, s.origin, http.MethodPost, s.request, &progress); err != nil {
-		return fmt.Errorf("%s: %w", s.origin.Name, err)
+		s.originErr = fmt.Errorf("%s: %w", s.origin.Name, err)
+		if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode < http.StatusInternalServerError {
+			return s.originErr
+		}
+		return nil
 	}
-	s.progress, s.request.ScanID = progress, progress.ScanID
+	s.progress, s.request.ScanID, s.originErr = progress, progress.ScanID, nil
 	return nil
 }
 

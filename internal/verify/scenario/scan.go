@@ -33,40 +33,17 @@ func (i *invocation) startScan(ctx context.Context) error {
 	if i.step.Count > 0 {
 		arguments = append(arguments, fmt.Sprint("--rows-per-second=", i.getScaledCount()))
 	}
-	commandContext, kill := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, kill := context.WithCancel(context.WithoutCancel(ctx))
 	scan := &scanCommand{kill: kill, exited: make(chan struct{})}
 	i.scan = scan
-	output := &scanOutput{written: make(chan struct{})}
-	command := exec.CommandContext(commandContext, i.executable, arguments...)
-	command.Stdout, command.Stderr = output, output
 	go func() {
-		scan.err = command.Run()
-		lines := strings.Split(strings.TrimSpace(output.text.String()), "\n")
+		output, err := exec.CommandContext(ctx, i.executable, arguments...).CombinedOutput()
+		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 		i.printer.printLine("lodestar warm: %s", lines[len(lines)-1])
+		scan.err = err
 		close(scan.exited)
 	}()
-	// The command reports progress once it has reached every origin. Before that, the next step's fault would end it.
-	select {
-	case <-output.written:
-		return nil
-	case <-scan.exited:
-		return scan.err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// scanOutput collects the command's output, and closes written at the first byte.
-type scanOutput struct {
-	text    strings.Builder
-	written chan struct{}
-}
-
-func (o *scanOutput) Write(data []byte) (int, error) {
-	if o.text.Len() == 0 && len(data) > 0 {
-		close(o.written)
-	}
-	return o.text.Write(data)
+	return nil
 }
 
 // stopScan kills the command, if one runs.
