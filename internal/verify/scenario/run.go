@@ -30,9 +30,10 @@ const (
 	// stepTimeout bounds each action, so that a fleet that never recovers fails the run.
 	// Only a data set whose transfer takes over half of it gets more.
 	stepTimeout = 3 * time.Minute
-	// finalCheckTimeout bounds each final check, once more for each writesPerFinalCheckTimeout writes that are read back.
+	// finalCheckTimeout bounds each final check. The read-back gets it once more for each writesPerFinalCheckTimeout writes.
 	finalCheckTimeout          = time.Minute
 	writesPerFinalCheckTimeout = 2_000_000
+	readBackDescription        = "the written keys can be read back"
 	primeBatchItems            = 256
 )
 
@@ -352,6 +353,13 @@ type finalCheck struct {
 	perform     func(context.Context) error
 }
 
+func (c finalCheck) getTimeout(writeCount int64) time.Duration {
+	if c.description != readBackDescription {
+		return finalCheckTimeout
+	}
+	return finalCheckTimeout * time.Duration(1+writeCount/writesPerFinalCheckTimeout)
+}
+
 // listRecoveryCheck performs that check at once, because it needs the load. The full size has targets for recovery instead.
 func (r *run) listRecoveryCheck(ctx context.Context) []finalCheck {
 	if len(r.scenario.RecoveryChecks) == 0 || r.scenario.Size != SizeSmall {
@@ -382,7 +390,7 @@ func (r *run) listChecksAfterFailure(stepError error) []finalCheck {
 func (r *run) listClientChecks(nodes []*process, fetchAudit func(context.Context) error) []finalCheck {
 	return []finalCheck{
 		{"every running node serves a write and a strict read", func(ctx context.Context) error { return r.probeNodes(ctx, nodes) }},
-		{"the written keys can be read back", r.readKeysBack},
+		{readBackDescription, r.readKeysBack},
 		{"the origin's audit is complete", fetchAudit},
 	}
 }
@@ -395,9 +403,9 @@ func (r *run) finishRun(ctx context.Context, checks []finalCheck, closeClients f
 		Capacity: r.capacityNote, OriginBudget: r.scenario.Fleet.OriginBudget,
 	}
 	r.generator.Stop()
-	timeout := finalCheckTimeout * time.Duration(1+r.history.GetTotals()[history.Writes]/writesPerFinalCheckTimeout)
+	writeCount := r.history.GetTotals()[history.Writes]
 	for _, check := range checks {
-		ctx, cancel := withTimeout(ctx, timeout)
+		ctx, cancel := withTimeout(ctx, check.getTimeout(writeCount))
 		report.FinalChecks = append(report.FinalChecks, newCheckResult(check.description, check.perform(ctx)))
 		cancel()
 	}
