@@ -34,6 +34,7 @@ func (l *Listener) addHandshake(s *socket) bool {
 		}
 		return true
 	}
+	var lastClosedIndex uint64
 	for other, silence := range l.handshakes {
 		switch {
 		case !other.isAwaitingPeer.Load():
@@ -42,6 +43,13 @@ func (l *Listener) addHandshake(s *socket) bool {
 			l.handshakes[other] += handshakePollInterval
 		case !rawsocket.HasInput(other.TCPConn):
 			_ = other.TCPConn.Close() // Its handshake fails, and drops it.
+			lastClosedIndex = max(lastClosedIndex, other.acceptIndex)
+		}
+	}
+	// An earlier peer that has sent nothing has been silent for longer, whatever was counted for it.
+	for other := range l.handshakes {
+		if other.acceptIndex < lastClosedIndex && !rawsocket.HasInput(other.TCPConn) && !other.hasHandshakeInput.Load() {
+			_ = other.TCPConn.Close()
 		}
 	}
 	return false

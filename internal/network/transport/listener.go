@@ -76,7 +76,7 @@ func NewListener(tcp *net.TCPListener, options Options) *Listener {
 func (l *Listener) Close() error { return errors.Join(l.tcp.Close(), l.Queue.Close()) }
 
 func (l *Listener) acceptSockets() {
-	for {
+	for acceptIndex := uint64(0); ; acceptIndex++ {
 		tcp, err := l.tcp.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -86,7 +86,7 @@ func (l *Listener) acceptSockets() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		s := &socket{Conn: multiplex.NewConn(tcp), listener: l}
+		s := &socket{Conn: multiplex.NewConn(tcp), listener: l, acceptIndex: acceptIndex}
 		switch err := l.admitSocket(s); {
 		case err != nil:
 			l.dropSocket(s, DropLimit, err)

@@ -123,6 +123,44 @@ func TestOversizedHandshakeIsClosed(t *testing.T) {
 }
 
 func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 2 })
+	oldest := server.dialTCP()
+	server.dialTCP()
+	server.expectEcho(1)
+	server.expectDrop(oldest, DropHandshake, "")
+}
+
+func TestSilentHandshakeDoesNotOutlastALaterOne(t *testing.T) {
+	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount, options.HandshakeTimeout = 3, time.Hour })
+	oldest, expired, newest := server.dialTCP(), server.dialTCP(), server.dialTCP()
+	// Only the second reaches handshakeSilence, as after a long wait in the kernel's queue.
+	server.setSilence(oldest, -time.Hour)
+	server.setSilence(expired, handshakeSilence)
+	server.setSilence(newest, -time.Hour)
+	server.expectEcho(1)
+	server.expectDrop(expired, DropHandshake, "")
+	server.expectDrop(oldest, DropHandshake, "")
+	requireNoError(t, tls.Client(newest, server.identity.RPCClients[pki.RoleCache]).HandshakeContext(t.Context()))
+}
+
+// setSilence waits until conn has a handshake, and sets the silence that is counted for it.
+func (s *echoServer) setSilence(conn net.Conn, silence time.Duration) {
+	s.t.Helper()
+	for isSet, deadline := false, time.Now().Add(time.Minute); !isSet; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("%v has no handshake after a minute", conn.LocalAddr())
+		}
+		s.mutex.Lock()
+		for accepted := range s.handshakes {
+			if accepted.RemoteAddr().String() == conn.LocalAddr().String() {
+				s.handshakes[accepted], isSet = silence, true
+			}
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func TestEverySilentConnectionYieldsTheOnlySlot(t *testing.T) {
 	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 1 })
 	first, second := server.dialTCP(), server.dialTCP()
 	server.expectEcho(1)

@@ -15,6 +15,10 @@ type socket struct {
 	// isAwaitingPeer is true before the handshake, and during each Read of it.
 	isAwaitingPeer atomic.Bool
 	isInHandshake  bool
+	// hasHandshakeInput is false until the handshake has read a byte.
+	hasHandshakeInput atomic.Bool
+	// acceptIndex rises in the order in which the connections arrived.
+	acceptIndex uint64
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -23,6 +27,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 		defer s.isAwaitingPeer.Store(false)
 	}
 	size, err := s.Conn.Read(destination)
+	if size > 0 && s.isInHandshake {
+		s.hasHandshakeInput.Store(true)
+	}
 	if size > 0 && s.silentCheckCount.Load() != 0 {
 		s.silentCheckCount.Store(0)
 	}
