@@ -19,6 +19,7 @@ import (
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 )
@@ -26,11 +27,14 @@ import (
 const wideNodeCount = 256
 
 // wideFixture is a driver with TCP links to wideNodeCount nodes, all of which are one mock.
-// Only the test advances the router's clock, so the demand that the router sees does not depend on the machine's speed.
 type wideFixture struct {
 	*Driver
 	t                 *testing.T
 	now, pendingCount atomic.Int64
+	// Without hasRealClock, the router's clock is now, so the demand that it sees does not depend on the machine's speed.
+	hasRealClock bool
+	// addsDemand makes each outcome exceed the router's message budget.
+	addsDemand atomic.Bool
 }
 
 // undelayedStream keeps the mock from shedding on a loaded machine.
@@ -38,7 +42,7 @@ type undelayedStream struct{ multiplex.Stream }
 
 func (undelayedStream) GetQueueDelay() time.Duration { return 0 }
 
-func startWideFixture(t *testing.T) *wideFixture {
+func startWideFixture(t *testing.T, hasRealClock bool) *wideFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -58,9 +62,13 @@ func startWideFixture(t *testing.T) *wideFixture {
 		placementMap.Regions[0].Owners = append(placementMap.Regions[0].Owners, placement.NodeIndex(index))
 		node.Put(fmt.Sprint(index), fmt.Sprint(index))
 	}
-	f := &wideFixture{t: t}
+	f := &wideFixture{t: t, hasRealClock: hasRealClock}
 	f.now.Store(int64(clock.Now()))
-	f.Driver = NewDriver(Config{Region: "r0", Timeout: time.Minute}, DriverOptions{Now: func() clock.Instant { return clock.Instant(f.now.Load()) }})
+	var options DriverOptions
+	if !hasRealClock {
+		options.Now = func() clock.Instant { return clock.Instant(f.now.Load()) }
+	}
+	f.Driver = NewDriver(Config{Region: "r0", Timeout: time.Minute}, options)
 	t.Cleanup(f.Close)
 	f.Do(func(now clock.Instant) { f.Router.SetPlacement(now, placementMap) })
 	for readyCount := 0; readyCount < wideNodeCount; f.advanceTime(time.Millisecond) {
@@ -78,6 +86,9 @@ type checkedRead struct {
 func (r *checkedRead) HandleOutcome(outcome *Outcome) {
 	if isClosed := r.fixture.Router.isClosed && errors.Is(outcome.Cause, ErrClosed); !isClosed && string(outcome.Value) != string(r.Key) {
 		r.fixture.t.Errorf("outcome for %s = %+v, expected the key as its value", r.Key, outcome)
+	}
+	for router := r.fixture.Router; r.fixture.addsDemand.Load() && !router.batches.IsBudgetExceeded(router.now); {
+		router.batches.RecordDemand(router.now, new(routing.Batch))
 	}
 	r.fixture.pendingCount.Add(-1)
 }
@@ -111,8 +122,16 @@ func (f *wideFixture) repeatUntil(description string, isMet func() bool, step fu
 
 func (f *wideFixture) loadUntilPolled() {
 	const maxPendingCount = 16 * wideNodeCount
+	defer f.addsDemand.Store(false)
+	startedAt := time.Now()
 	f.repeatUntil("the input loop polls", f.isPolled.Load, func() {
 		f.postPage()
+		if f.hasRealClock {
+			// A slow machine cannot post pages at the rate from which the router polls.
+			f.addsDemand.Store(time.Since(startedAt) > 5*roundDetectionPeriod)
+			time.Sleep(5 * time.Millisecond)
+			return
+		}
 		f.advanceTime(5 * time.Millisecond)
 		f.repeatUntil("the nodes catch up", func() bool { return f.pendingCount.Load() < maxPendingCount }, func() { time.Sleep(time.Millisecond) })
 	})
@@ -127,7 +146,12 @@ func (f *wideFixture) waitForOutcomes() {
 }
 
 func TestNoTaskIsLostWhenPollingStartsOrEnds(t *testing.T) {
-	f := startWideFixture(t)
+	for name, hasRealClock := range map[string]bool{"real clock and unbounded backlog": true, "manual clock": false} {
+		t.Run(name, func(t *testing.T) { startWideFixture(t, hasRealClock).checkPollingTransitions() })
+	}
+}
+
+func (f *wideFixture) checkPollingTransitions() {
 	for range 3 {
 		f.loadUntilPolled()
 		f.postPage()

@@ -163,20 +163,28 @@ func TestMalformedInputClosesOnlyItsConnection(t *testing.T) {
 	bystander.expect("nil")
 }
 
-// echoHandler returns its input until the client closes.
-type echoHandler struct{ stream multiplex.Stream }
+// closingLine makes an echoHandler close its stream.
+const closingLine = "+closing"
 
-func (h echoHandler) ServeStream() {
+// echoHandler returns its input, until it has returned closingLine or the client closes.
+type echoHandler struct {
+	stream    multiplex.Stream
+	isClosing bool
+}
+
+func (h *echoHandler) ServeStream() {
 	buffer := make([]byte, 64)
 	size, err := h.stream.Read(buffer)
-	if _ = h.stream.Write(buffer[:size]); err != nil {
+	h.isClosing = h.isClosing || string(buffer[:size]) == closingLine+"\r\n"
+	// Close discards unsent output.
+	if _ = h.stream.Write(buffer[:size]); err != nil || h.isClosing && h.stream.GetUnsentBytes() == 0 {
 		h.stream.Close()
 	}
 }
 
 func adoptWithEcho(_ context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
 	_ = stream.Write(fmt.Appendf(nil, "+%v %d\r\n", grant.GetAccess(), version))
-	return echoHandler{stream}
+	return &echoHandler{stream: stream}
 }
 
 func TestNativeHandOver(t *testing.T) {
@@ -192,5 +200,14 @@ func TestNativeHandOver(t *testing.T) {
 	client.expect("nil", "+OK", "+write 2")
 	client.sendRaw("+echoed\r\n")
 	client.expect("+echoed")
+	client.sendRaw(closingLine + "\r\n")
+	client.expect(closingLine)
+	waitUntil(t, "the handler's close releases the connection's memory", func() bool { return f.getClientBytes() == 0 })
+	client.expectEOF()
+
+	client = f.connect()
+	client.send("LS.NATIVE 3")
+	client.expect("+OK", "+write 3")
 	_ = client.socket.Close()
+	waitUntil(t, "the client's close releases the connection's memory", func() bool { return f.getClientBytes() == 0 })
 }
