@@ -121,8 +121,12 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [hot-copy-refresh-with-recycled-key.md](hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
+| [refused-read-kept-a-fill.md](refused-read-kept-a-fill.md) | A refused read kept a fill |
+| [restored-fault-checks.md](restored-fault-checks.md) | Seven fault tests had become weaker |
+| [silent-handshake-order.md](silent-handshake-order.md) | A silent handshake outlasted a younger one |
 | [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [time-keys-outside-four-digits.md](time-keys-outside-four-digits.md) | A date key after 9999, or BC, was an error unless it was cached |
+| [transfer-extended-a-hold.md](transfer-extended-a-hold.md) | A transfer extended the hold of a single invalidation |
 | [value-column-dropped-an-offset.md](value-column-dropped-an-offset.md) | A value column dropped a timestamp's offset |
 | [verify-fleet-after-a-lowered-budget.md](verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counted a no-op as a write |
 | [incomplete-origin-directory.md](incomplete-origin-directory.md) | A refused start deleted the rows |
@@ -264,6 +268,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [versions-after-hidden-records.md](versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
 | [versions-fell-under-a-moved-name.md](versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
 | [warm-reports-unloaded-rows.md](warm-reports-unloaded-rows.md) | Warming reported success for rows that it had not loaded |
+| [warm-starts-during-origin-restart.md](warm-starts-during-origin-restart.md) | `warm` failed if it started while the origin restarted |
 | [warm-without-nodes.md](warm-without-nodes.md) | `warm` succeeded without any cache node |
 | [weakened-scenarios.md](weakened-scenarios.md) | Scenarios and simulated checks had been loosened |
 | [write-behind-reads-after-pause.md](write-behind-reads-after-pause.md) | A write behind reads outlasted the refusals after a pause |

@@ -13,4 +13,4 @@
 **Cost.** The limit on plain RESP connections is lower: 5,175 against 5,683 in one reproduction. At the limit, a RESP connection that was idle for 30 s can be closed. New connections can take the budget past its limit while requests hold it. TLS buffers use heap that the memory plan does not set aside for them: the budget's size, or up to 64 KiB per connection of a pool that is admitted first and sends large records later. The effect on speed was not measured. [A later fix](tls-buffers-locked-out-clients.md) reserves the largest buffer at admission.
 
 **A flaky test.** `TestSilentConnectionsDoNotKeepAClientOut` failed once under load, because the older of two silent handshakes stayed open. The client had got in. By reading, each handshake's count starts at its wait in the kernel's queue,
-so the younger can reach 2 s first, and one free slot is enough. No order is promised, so the test was wrong. It now has one slot, and requires that both are closed.
+so the younger can reach 2 s first, and one free slot is enough. No order is promised, so the test was wrong. It now has one slot, and requires that both are closed. The first form [was restored later](silent-handshake-order.md), with a fix.

@@ -26,6 +26,7 @@
   The gateway's test found [too many threads](gateway-threads-exceed-memory.md), and `all-wipe-warm` found [reads that kept writes out](read-backlog-refuses-writes.md).
 - **Cost:** two more scenarios in CI.
 
+A [second review](restored-fault-checks.md) undid the wait in `start_scan`, and confined the load within a node's limits to the seeds that need it.
 The [PostgreSQL model](postgres-model-strictness.md) and the [transfer rate](transfer-latency-test.md) have files of their own.
 
 ## Tests that were wrong
