@@ -52,7 +52,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	})()
 	driver := router.NewDriver(
 		router.Config{
-			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true,
+			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true, MaxIncompleteReplyBytes: plan.ReplyBytes,
 			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount, MaxPendingWriteBytes: plan.WriteBytes,
 		},
 		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})

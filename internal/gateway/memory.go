@@ -5,6 +5,8 @@ const (
 	executableBytes = 40 << 20
 	// baseHeapBytes is for the runtime, the fixed tables and the large frames in transit, which a small limit does not reduce.
 	baseHeapBytes = 24 << 20
+	// baseReplyBytes is the part of baseHeapBytes for those frames.
+	baseReplyBytes = baseHeapBytes / 2
 	// pendingBytes is an upper estimate of the heap that one fill or write holds, in the gateway and the router.
 	pendingBytes = 512
 )
@@ -22,6 +24,8 @@ type MemoryPlan struct {
 	CopyBytes, WriteBytes int
 	// MaxPendingCount bounds the fills, and the pending writes. The shards divide the limits on unsent and pending writes equally.
 	MaxPendingCount int
+	// ReplyBytes bounds the nodes' large replies that have arrived in part.
+	ReplyBytes int
 }
 
 // PlanMemory divides limitBytes, which is at least config.MinGatewayMemory.
@@ -30,7 +34,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 	dividedBytes := heapBytes - baseHeapBytes
 	return MemoryPlan{
 		HeapBytes: heapBytes, ClientBytes: dividedBytes / 2, CopyBytes: int(dividedBytes / 32), WriteBytes: int(min(dividedBytes/32, 32<<20)),
-		TLSBytes: dividedBytes / 8, MaxPendingCount: int(dividedBytes / 8 / pendingBytes),
+		TLSBytes: dividedBytes / 8, MaxPendingCount: int(dividedBytes / 8 / pendingBytes), ReplyBytes: int(baseReplyBytes + dividedBytes/32),
 	}
 }
 

@@ -23,6 +23,8 @@ type Connection struct {
 	serverClock clockSample
 	// partial is the start of a line of the handshake, or of a frame.
 	partial []byte
+	// reservedBytes is that frame's part of Router.incompleteReplyBytes. discardedBytes counts its bytes that partial lacks.
+	reservedBytes, discardedBytes int
 	// prefetched is the scratch memory of prefetchOperations.
 	prefetched [32]*Operation
 }
@@ -86,13 +88,18 @@ func (c *Connection) consumeFrame(data []byte) (rest []byte, err error) {
 		}
 	}
 	frame, _, _ := native.SplitFrame(c.partial, wire.MaxFrameBytes)
-	size := min(frame.MissingBytes, len(data))
-	c.partial = append(c.partial, data[:size]...)
+	size := min(frame.MissingBytes-c.discardedBytes, len(data))
+	keptBytes := size
+	if frame.Type == native.TypeResults && len(c.partial)+size > native.ResultsPrefixBytes && !c.reserveFrame(len(c.partial)+frame.MissingBytes) {
+		keptBytes = native.ResultsPrefixBytes - len(c.partial)
+	}
+	c.partial = append(c.partial, data[:keptBytes]...)
+	c.discardedBytes += size - keptBytes
 	frame, _, err = native.SplitFrame(c.partial, wire.MaxFrameBytes)
-	if err != nil || frame.MissingBytes > 0 {
+	if err != nil || frame.MissingBytes > c.discardedBytes {
 		return data[size:], err
 	}
-	c.partial = emptyBuffer(c.partial)
+	c.releaseFrame()
 	return data[size:], c.handleFrame(frame)
 }
 
@@ -117,13 +124,15 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 	switch frame.Type {
 	case native.TypeResults:
 		decoder := native.NewResultsDecoder(frame.Body)
+		decoder.DiscardedBytes = frame.MissingBytes
+		l.window.replyBytes += float64(frame.MissingBytes)
 		prefetchedCount := 0
 		for id, isDecoded := decoder.DecodeResult(&r.reply.Result); isDecoded; id, isDecoded = decoder.DecodeResult(&r.reply.Result) {
 			if prefetchedCount <= 0 {
 				prefetchedCount = c.prefetchOperations(l, id)
 			}
 			prefetchedCount--
-			r.deliverReply(l, id)
+			r.deliverReply(l, id, decoder.IsValueDiscarded)
 		}
 		return decoder.GetError()
 	case native.TypeReply:
@@ -131,7 +140,7 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 		err := native.DecodeReply(frame.Body, &r.version1Reply)
 		if err == nil {
 			r.reply.Result = r.version1Reply.Result
-			r.deliverReply(l, r.version1Reply.ID)
+			r.deliverReply(l, r.version1Reply.ID, false)
 		}
 		return err
 	case native.TypePong:

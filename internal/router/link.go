@@ -184,6 +184,7 @@ func (r *Router) disconnect(l *link, cause error) {
 		return
 	}
 	l.connection.socket.Close()
+	l.connection.releaseFrame()
 	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.GetState() == routing.StateConnecting && !isRejected {
 		l.duty = dutyActive
 	}

@@ -35,7 +35,7 @@ func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
 }
 
 // deliverReply applies r.reply to the attempt with this id, and to its duplicates.
-func (r *Router) deliverReply(l *link, id uint64) {
+func (r *Router) deliverReply(l *link, id uint64, isValueDiscarded bool) {
 	reply := &r.reply
 	reply.Node, reply.Connection, reply.ReceivedAt = l.peer, l.connection, r.now
 	l.window.recordReply(r.now, id, len(reply.Value))
@@ -55,6 +55,10 @@ func (r *Router) deliverReply(l *link, id uint64) {
 		}
 		switch operation, isPrimary := l.endAttempt(id); {
 		case operation == nil:
+		case isValueDiscarded && operation.isRead():
+			if isPrimary {
+				r.queueDiscardedRead(operation)
+			}
 		case reply.Status == frontend.StatusOK && !reply.IsStale:
 			r.finish(operation, reply)
 		case isResidentOnly && isPrimary:

@@ -45,6 +45,9 @@ type Config struct {
 	// Timeout bounds each operation, to within TickInterval.
 	Timeout                              time.Duration
 	MaxPendingKeys, MaxPendingWriteBytes int
+	// MaxIncompleteReplyBytes bounds the replies over 64 KiB that have arrived in part. A value
+	// that does not fit is discarded, and read again. The default is no limit.
+	MaxIncompleteReplyBytes int
 	// StartupTimeout is how long the caller waits for CheckStartup. The default is DefaultTimeout.
 	StartupTimeout time.Duration
 	// NeedsEvidence asks for each answer's evidence. Nodes of native.Version1 are then unusable.
@@ -86,10 +89,13 @@ type Router struct {
 	rounds       roundDetector
 	hotKeys      hotKeyDetector
 	timers       timerHeap
+	// discarded never connects. It holds the reads whose values exceeded MaxIncompleteReplyBytes.
+	discarded link
 
 	tickAt                     clock.Instant
 	pending                    pendingCounts
 	pendingPageCount           int
+	incompleteReplyBytes       int
 	pageCount, tickedPageCount uint32
 	freePages                  []*page
 	reply                      Outcome
@@ -205,6 +211,7 @@ func (r *Router) Close(now clock.Instant) {
 		r.disconnect(l, ErrClosed)
 	}
 	r.releaseParked()
+	r.rerouteUnsent(&r.discarded)
 }
 
 // SetCredentials replaces Config.Credentials. The router then replaces its

@@ -50,6 +50,7 @@ func (r *Router) tick() {
 	r.invalidateOutages()
 	r.updateGateways()
 	r.releaseParked()
+	r.resendDiscardedReads()
 	r.discover()
 	r.updatePace()
 	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())

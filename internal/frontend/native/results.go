@@ -19,6 +19,9 @@ import (
 // what a client copies when a socket read ends within a frame.
 const maxResultsBytes = 4 << 10
 
+// ResultsPrefixBytes is a size beyond which a frame of TypeResults has only the rest of its last value or reason.
+const ResultsPrefixBytes = 2 * maxResultsBytes
+
 // The flags of a reply. The low two bits are the status less StatusOK, and the next two the source.
 const (
 	resultSourceShift = 2
@@ -105,6 +108,10 @@ type ResultsDecoder struct {
 	previousID uint64
 	evidence   frontend.Evidence
 	reason     string
+	// DiscardedBytes is the size of the frame's end that the body lacks.
+	DiscardedBytes int
+	// IsValueDiscarded is true if the latest result lacks its value for that reason.
+	IsValueDiscarded bool
 }
 
 // NewResultsDecoder returns a decoder of body.
@@ -144,14 +151,29 @@ func (d *ResultsDecoder) decodeAnswer(result *frontend.Result, flags byte) {
 		d.evidence.Age = time.Duration(d.takeVarint())
 	}
 	result.Evidence = d.evidence
-	result.Value = d.takeBytes()
+	if result.Value, d.IsValueDiscarded = d.takeLastField(); d.IsValueDiscarded {
+		result.Value, result.WrittenKind = nil, keyspace.KindInvalidated
+	}
+}
+
+// takeLastField is takeBytes for a field that may end with the DiscardedBytes.
+func (d *ResultsDecoder) takeLastField() (field []byte, isIncomplete bool) {
+	if d.DiscardedBytes > 0 {
+		rest := d.cursor
+		if size := rest.takeUvarint(); size == uint64(len(rest.data)+d.DiscardedBytes) {
+			d.data = nil
+			return rest.data, true
+		}
+	}
+	return d.takeBytes(), false
 }
 
 func (d *ResultsDecoder) decodeFailure(result *frontend.Result, flags byte) {
 	result.Code = frontend.RefusalCode(d.takeByte())
 	result.RetryAfter = time.Duration(d.takeUvarint())
 	if flags&resultHasReason != 0 {
-		d.reason = string(d.takeBytes())
+		reason, _ := d.takeLastField()
+		d.reason = string(reason)
 	}
 	result.Reason = d.reason
 }
