@@ -163,6 +163,10 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [log-replay-livelock.md](log-replay-livelock.md) | A node on a slow link never caught up with the log |
 | [log-restart-with-one-replica-down.md](log-restart-with-one-replica-down.md) | With one log replica down, restarting another stopped the log |
 | [longest-timeout-overflows.md](longest-timeout-overflows.md) | The longest timeout expired after 160 ms |
+| [shared-read-outlasts-unready-shard.md](shared-read-outlasts-unready-shard.md) | A shared read outlasted the bound of a restarting shard |
+| [relay-forgot-its-connection.md](relay-forgot-its-connection.md) | A relay forgot its connection within a pipeline |
+| [gateway-incomplete-replies.md](gateway-incomplete-replies.md) | Incomplete replies took a gateway past its memory limit |
+| [collections-under-a-cpu-quota.md](collections-under-a-cpu-quota.md) | Refusals long after a spike coincide with garbage collections |
 | [marked-stale-lost-at-deadline.md](marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [miss-limit-ignores-family-weight.md](miss-limit-ignores-family-weight.md) | The miss limit ignored family weights |
 | [native-input-overwritten.md](native-input-overwritten.md) | A native read returned another key's value |

@@ -33,13 +33,13 @@ These ran once each on three cores, while a full test run loaded the machine. Th
 | --- | --- | --- | --- |
 | Cold fleet at 0.15 core per node, at 18,000 keys/s, then six times that, then 18,000 | A warm fleet: 100% in time throughout | 97.7%, 28.4% and 99.1% in time. At the peak, 0.03% took over 1.25 s. | It ends with the load, so it looks like a shortage of capacity for misses. |
 | 18 nodes at 0.08 core: eightfold load on a quarter of the CPU time, for 15 s | Before it, 100% fresh | Direct Go clients: 0.8% during it. From 3 s later, 100%, like RESP clients. | No lasting state at this size. |
-| `shard-death` at a tenth of its load | No fault: 99.998% fresh | The live shard: 100% while the other is paused or dead, but 94.1% with its restart included. With that shard on a core of its own, 97.9%, 98.7% and 98.6%. | **Open, without a test.** The late reads that were examined were RESP clients', probably behind replies of the restarting shard. The cause was not isolated. |
+| `shard-death` at a tenth of its load | No fault: 99.998% fresh | The live shard: 100% while the other is paused or dead, but 94.1% with its restart included. With that shard on a core of its own, 97.9%, 98.7% and 98.6%. | The late reads were RESP clients', behind replies of the restarting shard. [The cause was found later](shared-read-outlasts-unready-shard.md). |
 
 ## Result
 
 - **Writes after `all-wipe-warm`** had [a cause of their own](read-backlog-refuses-writes.md).
 - **Not repeated:** fleets of 136 nodes or more, and `churn` at its full size.
-- **Open:** `gateway-overload-quota`. With one region on two cores, it was 100% fresh in the third second after the spike, but 84% to 97% in three of the next twelve. The generator shared those cores, and the cause was not isolated.
+- **Open:** `gateway-overload-quota`. With one region on two cores, it was 100% fresh in the third second after the spike, but 84% to 97% in three of the next twelve. The generator shared those cores. [Later runs](collections-under-a-cpu-quota.md) point to garbage collections.
 - **Fix and cost:** none.
 
 ## One gateway under a quota

@@ -13,4 +13,4 @@
 - **Tests:** `receive_budget_test.go`, `TestUnsentChunksOfAllRecipientsShareOneLimit`, and `TestLimitStopsAtItsCap`. No limit can both stay within the share and follow any live heap, and the cap does neither fully: `TestLimitHasUpperBound` and `TestLiveHeapAboveTheCapHasHeadroom` keep those two demands as expected failures.
 - **Cost:** eight such connections to a node of 256 MiB completed 21,553 requests in 30 s instead of 22,979, in one run each. The overloaded node of 60 MiB refused most requests either way, and answered 79 to 322 in four runs of both versions, instead of 475.
   Small replies wait behind a large one of their connection. A live heap that reaches the cap is collected continuously, on up to half of the processor time.
-- **Not bounded in sum:** buffers of up to 64 KiB for each connection, for which `cache.initial_nodes` reserves an estimate, and a gateway's one incomplete frame for each node. Under the same load, a gateway of 96 MiB peaked at 82.6 MiB with 12 nodes, and 81.8 with 30.
+- **Not bounded in sum:** buffers of up to 64 KiB for each connection, for which `cache.initial_nodes` reserves an estimate, and a gateway's one incomplete frame for each node, which was [bounded later](gateway-incomplete-replies.md). Under the same load, a gateway of 96 MiB peaked at 82.6 MiB with 12 nodes, and 81.8 with 30.
