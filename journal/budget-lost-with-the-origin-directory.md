@@ -40,6 +40,8 @@
 - **Rejected.** Taking any lower budget that a server remembers: one that missed a raise would undo it at an ordinary restart.
 - **Cost.** Five integers in version 3 of two messages, and one more share state for each lowering.
 - **Limits.** A restarted server can get shares of the higher budget until a surviving one connects. The restore goes unnoticed if the origin commits past the offset and restarts before then.
+- **Open.** An independent model tester got the higher budget back by restoring an older and then a newer backup, or one from before `create-log` (`TestRestoreOfAnEarlierLogKeepsALoweredBudget`, an expected failure).
+  An offset does not order budgets across histories. The shards' revision would, but a fleet of one shard does not store it. That change of format was not built.
 
 ## Open: a restore together with the log, and a restart of every admission server
 

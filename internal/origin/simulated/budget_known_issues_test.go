@@ -22,8 +22,19 @@ func TestRestoreOfOriginAndLogKeepsALoweredBudget(t *testing.T) {
 	h.stopOrigin()
 	h.fs, h.log.head = oldDisk, oldHead
 	h.startOrigin()
-	c := h.startClient().joinShares(0, 1)
-	h.world.Run(3 * time.Second)
+	h.startClient().joinShares(0, 1).expectRaisedBudget(t)
+}
+
+func TestRestoreOfAnEarlierLogKeepsALoweredBudget(t *testing.T) {
+	h := startHarness(t, nil)
+	c := h.restoreAfterLowering()
+	c.query.Checkpoint.Committed.LogID++
+	h.startOrigin()
+	c.expectRaisedBudget(t)
+}
+
+func (c *client) expectRaisedBudget(t *testing.T) {
+	c.h.world.Run(3 * time.Second)
 	var symptom error
 	if permitCount := c.countPermits(); permitCount > 100 {
 		symptom = fmt.Errorf("the restored origin granted %d permits, expected at most 100", permitCount)
