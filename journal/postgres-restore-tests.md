@@ -14,5 +14,6 @@
 
 - **Not restored.** Two deleted cases accepted a snapshot or base backup on the same timeline. Such a server cannot be told from a former primary, so `TestRestoredBackupIsAGap` and `TestServerWithoutASlotNeedsAConfirmation` require its refusal.
 - **What they showed.** A failover without the slot is refused if it precedes the first start after an upgrade. The earlier release stored no system or timeline, so the origin has nothing to compare. The changelog said so, and the manual now does too.
+- **A hang of the model.** Of 24 generated plans of nested restores, failovers, restarts and lost slots, 23 passed. In `pause-replay(restart-database drop-slot)`, the paused synchronous standby never reconnected, and the model waited for its own commit. A restart now resumes that standby's replay.
 - **Rejected.** Drawing either timeline at random would have halved the restores on an earlier one. A new action would have changed every seed's plan.
 - **Cost.** About 55 s of test time, in six fleets that run in parallel. CI's schedules have the same steps, and one more query for each new primary.

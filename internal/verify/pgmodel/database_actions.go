@@ -235,6 +235,12 @@ func restartDatabase(r *stepRun) error {
 	if r.random.IntN(3) == 0 {
 		r.runAdminSQL("CHECKPOINT") // This saves the slot's position.
 	}
+	// A standby with paused replay does not reconnect, so the next step's commit would wait without limit.
+	if c := r.cluster; c.isSynchronous && c.standbyState == standbyStreaming {
+		if _, err := runQuery(r.ctx, c.standby, "SELECT pg_wal_replay_resume()"); err != nil {
+			return err
+		}
+	}
 	return r.replacePrimary(false, primary.Resume)
 }
 
