@@ -9,3 +9,12 @@
 - **A secondary index.** The same tester showed 10,000 rows for each miss through an index on a skewed prefix of the key. The probe is now ordered by the key's first and last columns, which an index without both cannot serve without a sort. Ordering by the last alone made PostgreSQL 18 choose an index on that column.
 - **Test.** TestLookupAvoidsAnIndexOnAPartOfTheKey. TestOnlyACollationOfTheIndexNeedsItsSchema. TestStatementsUseTheKeyIndex counts the rows that the server reads for 11 kinds of index. TestRenamedCollationOfTheKeyIndexIsFollowed.
 - **Cost.** A page of an index with mixed operators merges up to one range for each column. A write keeps the planner settings of an ordinary session.
+
+A model developer later found two more cases, while comparing plans.
+
+| Symptom | Cause | Fix | Test, which failed before |
+| --- | --- | --- | --- |
+| An export of 50,000 rows with a `char(6)` key read 767,000. | The sort key's cast removed the column's modifier, so it matched no index. `timestamp(0)` had the same fault. | A sort key has no cast to the column's own type. | `TestKeyOfFixedLengthNeedsNoSort` |
+| 100 misses of a key of three columns read 5,050 rows. | An index on the first and last columns has the probe's order too. | From PostgreSQL 17, the probe is ordered by every column. | `TestLookupAvoidsAnIndexOnTheFirstAndLastKeyColumns` |
+
+The second test is an expected failure before PostgreSQL 17. There an inner column can be ordered only as a range, with which one absent key read 769 pages instead of 3. A row comparison did not end that scan.

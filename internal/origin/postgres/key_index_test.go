@@ -154,3 +154,38 @@ func TestOnlyACollationOfTheIndexNeedsItsSchema(t *testing.T) {
 	f.write("item:a", "second", frontend.StatusOK)
 	f.expectQueryResult("SELECT has_schema_privilege('lodestar', 'private', 'USAGE')", "f")
 }
+
+func TestKeyOfFixedLengthNeedsNoSort(t *testing.T) {
+	var schema string
+	var tables []config.PostgresTable
+	for index, test := range []struct{ columnType, indexed, keys string }{
+		{"char(4)", "code", "<code>"}, {"char(4)", `code COLLATE "POSIX" DESC`, "<code>"}, {"char(4)", "code bpchar_pattern_ops", "<code>"}, {"sku", "code", "<code>"},
+		{"char(4)", "site, code", "<site>:<code>"}, {"char(4)", "site, code, size", "<site>:<code>:<size>"}, {"timestamp(0)", "site, code, size", "<site>:<size>:<code>"},
+	} {
+		name, code := fmt.Sprint("t", index), "id"
+		if test.columnType == "timestamp(0)" {
+			code = "to_timestamp(id)"
+		}
+		schema += fmt.Sprintf(`CREATE TABLE %[1]s (site int NOT NULL, code %[2]s NOT NULL, size int NOT NULL, price int); CREATE UNIQUE INDEX ON %[1]s (%[3]s);
+			INSERT INTO %[1]s SELECT 1, %[4]s, 1, 7 FROM generate_series(1000, 1999) id;`, name, test.columnType, test.indexed, code)
+		tables = append(tables, config.PostgresTable{Keys: name + ":" + test.keys, Table: name, ValueColumn: "price"})
+	}
+	f := startFleet(t, "CREATE DOMAIN sku AS char(4);"+schema+"ANALYZE", tables...)
+	conn, err := connectToPrimary(t.Context(), f.config, "test", readSettings)
+	f.requireNoError(err)
+	defer closeConnection(conn)
+	f.waitUntil("the origin is available", func() bool { return f.backend.CheckAvailable() == nil })
+	for _, table := range tables {
+		family := f.backend.getViews()[table.GetFamily()].Family
+		page := family.BuildPage(nil, 10)
+		f.expectReadRowsAtMost(conn, page, 10)
+		key := family.BuildKey(f.runStatement(conn, "", page)[0])
+		f.expectValue(string(key), "7")
+		keyTexts, err := family.ParseKey(key)
+		f.requireNoError(err)
+		f.expectReadRowsAtMost(conn, family.BuildPage(keyTexts, 10), 15)
+		if plan := f.runStatement(conn, "EXPLAIN (FORMAT JSON) ", family.BuildLookup([][]string{keyTexts}))[0][0]; strings.Contains(string(plan), "Sort") {
+			t.Errorf("the lookup of %s sorts, expected the order of the key's index", key)
+		}
+	}
+}

@@ -101,6 +101,7 @@ const (
 
 const descriptionQuery = `
 SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
+	current_setting('server_version_num')::int >= 170000 AS hasOrderedArraySearch,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,

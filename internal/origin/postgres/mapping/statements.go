@@ -71,14 +71,15 @@ func (f *Family) buildProbe() string {
 	var sortKeys []string
 	condition := joinFormatted(index.Columns, " AND ", func(columnIndex int, name string) string {
 		ordering, column, value := index.Orderings[name], buildTargetColumn(name), "requested."+QuoteIdentifier(name)
-		if columnIndex > 0 && columnIndex < len(index.Columns)-1 {
+		isInnerColumn := columnIndex > 0 && columnIndex < len(index.Columns)-1
+		if isInnerColumn && !f.Table.HasOrderedArraySearch {
 			return ordering.buildExactEquality(column, value)
 		}
 		// An equality would make the column's order redundant. ANY selects a partition too.
-		sortKeys = append(sortKeys, ordering.buildSortKey(column))
+		sortKeys = append(sortKeys, f.buildSortKey(name, column))
 		array := "ARRAY[" + value + "]"
 		membership := column + " = ANY (" + array + ") AND "
-		if columnIndex == 0 {
+		if columnIndex == 0 || isInnerColumn {
 			return membership + ordering.buildMembership(column, array)
 		}
 		// Before PostgreSQL 17, an ordered scan can search for ANY only in the first column.
@@ -97,10 +98,19 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) Statement {
 	return s
 }
 
+// buildSortKey omits a cast to the column's own type, which would remove a modifier such as that of char(4), and so match no index's order.
+func (f *Family) buildSortKey(name, column string) string {
+	ordering, typeID := *f.findKeyIndex().Orderings[name], f.Table.findColumn(name).TypeID
+	if strings.ReplaceAll(ordering.Type, `"`, "") == "pg_catalog."+f.Table.Types[typeID].Name && f.Table.Types[typeID].BaseID == 0 {
+		ordering.Type = ""
+	}
+	return ordering.buildSortKey(column)
+}
+
 func (f *Family) buildKeyOrder(alias string) string {
 	index := f.findKeyIndex()
 	return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
-		return index.Orderings[name].buildSortKey(alias + "." + QuoteIdentifier(name))
+		return f.buildSortKey(name, alias + "." + QuoteIdentifier(name))
 	})
 }
 

@@ -26,6 +26,8 @@ type Table struct {
 	IsBeingAltered bool
 	// HasStatementActions is set if an INSERT or UPDATE that affects no row can still run a trigger or rule.
 	HasStatementActions bool
+	// HasOrderedArraySearch is set from PostgreSQL 17, whose ordered index scans can search for ANY in each column.
+	HasOrderedArraySearch bool
 	// Members holds the table and its descendants, in the order of their IDs.
 	Members []Member
 	Columns []Column
