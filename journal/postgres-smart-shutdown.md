@@ -6,6 +6,8 @@
 
 **Cause.** The [check of every host](postgres-former-primary.md) keeps a connection to each, and a smart shutdown waits for all connections.
 
-**Fix.** The origin closes that connection once the server refuses a login because it is stopping. The shutdown takes 0.1 s again.
+**A fix that was undone.** The origin closed that connection once the server refused a login because it was stopping. An independent model tester of the fix then promoted the standby
+while its shutdown waited for an application's session, which could write. 20 of 20 `STRICT` reads were old, and 20 of 20 acknowledged writes were lost. `TestPromotionDuringASmartShutdownStopsProgress` has that case.
 
-**Test.** `TestListedStandbyStopsInSmartMode` failed before. **Cost.** None. Such a server already counted as down.
+**Open.** `TestOriginDelaysNoSmartShutdownOfAListedStandby` is the expected failure. Closing the connection once only probes remain on the server was not built, for lack of time to test it.
+An origin that has no connection from before the shutdown cannot see such a promotion.

@@ -38,8 +38,6 @@ type endpointMonitor struct {
 	replies replyTracker
 	// resolvedAt is when the URL last had the endpoint. It belongs to updateMonitors.
 	resolvedAt time.Time
-	// isStopping is set if the server refused the last login because it is starting or stopping. A smart shutdown waits for idleConn.
-	isStopping atomic.Bool
 	// rejection, unless nil, is the error of the last login, and does not show that the server is down.
 	rejection atomic.Pointer[error]
 	// isIdentified is set if the last new connection, which after a rejection is a cancel request, reached a server that passed checkIdentity,
@@ -138,16 +136,14 @@ func (m *endpointMonitor) checkNewConnection() {
 	m.isIdentified.Store(conn != nil)
 	m.rejection.Store(nil)
 	if conn != nil {
-		conn = m.idleConn.Swap(conn)
+		m.releaseConnection(m.idleConn.Swap(conn))
 	}
-	m.releaseConnection(conn)
 }
 
 // attemptLogin returns a connection that has passed checkIdentity. If the server is down, both results are nil.
 func (m *endpointMonitor) attemptLogin(onReply func()) (_ *pgconn.PgConn, rejection error) {
 	detector := replyDetector{onReply: onReply, onRead: m.replies.recordReply}
 	conn, err := openProbeConnection(m.ctx, m.session.config, m.endpoint, detector.wrapDialer)
-	m.isStopping.Store(hasCode(err, classServerStopped))
 	if err == nil {
 		if err = m.checkIdentity(conn); err == nil {
 			return conn, nil
@@ -174,12 +170,12 @@ func (m *endpointMonitor) checkOpenConnection() {
 	m.releaseConnection(conn)
 }
 
-// releaseConnection closes conn unless it is nil, and also idleConn once the monitor has ended or while the server is stopping.
+// releaseConnection closes conn unless it is nil, and also idleConn once the monitor has ended.
 func (m *endpointMonitor) releaseConnection(conn *pgconn.PgConn) {
 	if conn != nil {
 		closeConnection(conn)
 	}
-	if m.ctx.Err() != nil || m.isStopping.Load() {
+	if m.ctx.Err() != nil {
 		if idle := m.idleConn.Swap(nil); idle != nil {
 			closeConnection(idle)
 		}

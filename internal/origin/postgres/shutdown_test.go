@@ -1,14 +1,17 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestShutdownDoesNotWaitForAMissingStandby(t *testing.T) {
@@ -80,15 +83,39 @@ func TestMajorUpgradeAfterDroppingTheSlot(t *testing.T) {
 	f.expectGapCount(1)
 }
 
-// A smart shutdown waits for every connection, so Stop fails after pg_ctl's timeout unless the origin closes its idle one.
-func TestListedStandbyStopsInSmartMode(t *testing.T) {
+// startSmartShutdown returns once the origin has checked a listed standby that refuses logins because of a smart shutdown.
+func (f *testFleet) startSmartShutdown(standby *postgrestest.Server) (*session, *endpointMonitor) {
+	f.stopOrigin()
+	s, m := f.startMonitoredSession()
+	var processID int
+	_, err := fmt.Sscan(f.executeAt(standby, "SELECT pg_read_file('postmaster.pid')"), &processID)
+	f.requireNoError(err)
+	f.requireNoError(syscall.Kill(processID, syscall.SIGTERM))
+	f.waitUntil("the standby refuses logins", func() bool { return probeEndpoint(f.Context(), f.config, m.endpoint).err != nil })
+	m.checkNewConnection()
+	return s, m
+}
+
+func TestPromotionDuringASmartShutdownStopsProgress(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	standby := f.startListedStandby()
-	f.waitUntil("the origin has a connection to the standby", func() bool {
-		s := f.backend.session.Load()
-		return s != nil && (*s.monitors.Load())[0].isIdentified.Load()
-	})
-	f.requireNoError(standby.Stop("smart"))
-	f.expectValue("price:{1}", "1.00")
-	f.requireNoError(standby.Resume())
+	application := (&testFleet{T: t, server: standby}).connect()
+	s, m := f.startSmartShutdown(standby)
+	defer func() { f.requireNoError(standby.Stop("immediate")) }()
+	f.executeOn(application, "SELECT pg_promote()")
+	if m.checkOpenConnection(); s.ctx.Err() == nil {
+		t.Fatal("the session continues, expected the promotion to end it")
+	}
+}
+
+func TestOriginDelaysNoSmartShutdownOfAListedStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	_, m := f.startSmartShutdown(standby)
+	var symptom error
+	if m.checkOpenConnection(); m.idleConn.Load() != nil {
+		symptom = errors.New("idleConn is open, expected the origin to close the server's last connection")
+		f.requireNoError(standby.Stop("immediate"))
+	}
+	knownissue.ExpectFailure(t, symptom)
 }
