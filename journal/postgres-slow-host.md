@@ -28,6 +28,9 @@ the host's recent round trip, 4.5 s at most. Any byte ends the silence. A reques
 | Of 0.8 s | Most of them time out, and hits continue. |
 | Of 1.5 s | 70% of hits are refused too. |
 
+**A paused origin,** found by an independent model tester of this fix, took its own pause for the host's silence: 4 of 18 trials had old `STRICT` reads. The last part of each wait now starts only when the
+end of the first is seen, and 0 of 30 trials had any. `TestPauseOfTheOriginEndsNoWait` failed before. The one wait for a host that is cut off grows by up to 100 ms.
+
 **Rejected.** Waiting for `connect_timeout` before any host counts as silent would refuse cached keys whenever a standby's machine fails; it was not built.
 Waiting for every login was built. Without TLS or a password, writes took 480 ms instead of 120 beside a healthy standby 70 ms away, and 4 of 11 failed at 150 ms. That breaks ordinary deployments.
 

@@ -80,13 +80,15 @@ func (c *timedCheck) awaitRun(attempt *dial, requestedAt time.Time) {
 	if c.isSlow.Load() {
 		return
 	}
-	// The run may be queued behind another. If it has ended, the timer must not be ready too.
-	remaining := max(2*c.timeout-time.Since(requestedAt), pollInterval)
-	select {
-	case <-attempt.done:
-	case <-time.After(remaining):
-		c.isSlow.Store(true)
+	// The run may be queued behind another. With two timers, one pause of this process cannot cover the whole wait.
+	for _, remaining := range []time.Duration{c.timeout - time.Since(requestedAt), c.timeout} {
+		select {
+		case <-attempt.done:
+			return
+		case <-time.After(remaining):
+		}
 	}
+	c.isSlow.Store(true)
 }
 
 func newEndpointMonitor(s *session, target endpoint) *endpointMonitor {

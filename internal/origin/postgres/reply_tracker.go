@@ -24,8 +24,10 @@ type replyTracker struct {
 	minSilence time.Duration
 
 	mutex sync.Mutex // guards the fields below
-	// silentAt is zero unless a request has waited since the last byte. From that time on, none waits.
+	// silentAt is zero unless a request has waited since the last byte. From that time on, none waits if isFinal is set.
+	// The final part of the wait starts when a request sees the end of the first, so that one pause of this process cannot cover both.
 	silentAt time.Time
+	isFinal  bool
 	// identifiedAt is the latest start of a query that passed checkIdentity.
 	identifiedAt time.Time
 	// peakRoundTrip is the duration of the slowest recent query, which ended at peakAt.
@@ -41,7 +43,7 @@ func (r *replyTracker) recordReply() {
 	if r.replied != nil {
 		close(r.replied)
 	}
-	r.silentAt, r.replied = time.Time{}, nil
+	r.silentAt, r.isFinal, r.replied = time.Time{}, false, nil
 }
 
 // recordIdentity is called once a query that was sent at startedAt has passed checkIdentity.
@@ -66,9 +68,13 @@ func (r *replyTracker) expectReply(requestedAt time.Time) (replied chan struct{}
 	}
 	if r.silentAt.IsZero() {
 		roundTrip := max(r.lastRoundTrip, min(r.peakRoundTrip, maxRetainedRoundTrip))
-		r.silentAt, r.replied = time.Now().Add(r.minSilence+min(2*roundTrip, defaultHostTimeout)), make(chan struct{})
+		r.silentAt, r.replied = time.Now().Add(r.minSilence/2+min(2*roundTrip, defaultHostTimeout)), make(chan struct{})
 	}
-	return r.replied, time.Until(r.silentAt)
+	now := time.Now()
+	if !r.isFinal && !now.Before(r.silentAt) {
+		r.silentAt, r.isFinal = now.Add(r.minSilence/2), true
+	}
+	return r.replied, r.silentAt.Sub(now)
 }
 
 // awaitIdentity waits until a query from after requestedAt has passed checkIdentity, or the server is silent, or attempts have all failed.

@@ -85,7 +85,9 @@ func TestRequestsWaitForASlowServerAndOnceForASilentOne(t *testing.T) {
 		}{
 			{fast, fast, nil}, {silent, minSilence + 2*fast, nil}, {silent, 0, nil}, {time.Second, 0, nil}, {time.Second, time.Second, nil},
 			{3 * time.Second, evidenceTimeout, errSlowHost}, {3 * time.Second, evidenceTimeout, errSlowHost},
-			{silent, evidenceTimeout, errSlowHost}, {silent, 0, nil}, {fast, 0, nil}, {silent, minSilence + 2*fast, nil},
+			{silent, evidenceTimeout, errSlowHost},
+			// No request has seen the end of that wait, as after a pause of the process.
+			{silent, minSilence / 2, nil}, {silent, 0, nil}, {fast, 0, nil}, {silent, minSilence + 2*fast, nil},
 		} {
 			startedAt := time.Now()
 			if step.roundTrip != silent {
@@ -111,5 +113,23 @@ func TestServerThatIsCutOffAgainDelaysRequestsBelowEvidenceTimeout(t *testing.T)
 		if err := tracker.awaitIdentity(t.Context(), startedAt, new(dial)); err != nil || time.Since(startedAt) != expectedWait {
 			t.Errorf("awaitIdentity = %v after %v, expected nil after %v", err, time.Since(startedAt), expectedWait)
 		}
+	})
+}
+
+// The first sleep stands for a pause of the process between the start of a wait and its timer.
+func TestPauseOfTheOriginEndsNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker, requestedAt := &replyTracker{minSilence: time.Second}, time.Now()
+		tracker.expectReply(requestedAt)
+		time.Sleep(time.Minute)
+		if _, remaining := tracker.expectReply(time.Now()); remaining <= 0 {
+			t.Errorf("remaining = %v, expected a further wait", remaining)
+		}
+		check := &timedCheck{timeout: time.Second, run: func() { time.Sleep(time.Second / 2) }}
+		attempt := check.queueRun()
+		if check.awaitRun(attempt, requestedAt); check.isSlow.Load() {
+			t.Error("isSlow is true, expected awaitRun to wait for the run")
+		}
+		<-attempt.done
 	})
 }

@@ -110,7 +110,7 @@ func (f *Family) buildSortKey(name, column string) string {
 func (f *Family) buildKeyOrder(alias string) string {
 	index := f.findKeyIndex()
 	return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
-		return f.buildSortKey(name, alias + "." + QuoteIdentifier(name))
+		return f.buildSortKey(name, alias+"."+QuoteIdentifier(name))
 	})
 }
 
