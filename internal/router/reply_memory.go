@@ -1,8 +1,12 @@
 package router
 
 import (
+	"slices"
+
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // reserveFrame reports whether partial may hold all of the current frame. To wait for
@@ -25,6 +29,17 @@ func (c *Connection) releaseFrame() {
 	c.partial, c.reservedBytes, c.discardedBytes = emptyBuffer(c.partial), 0, 0
 }
 
+// discardStalledFrames frees the memory that silent nodes would hold until DeadTimeout.
+func (r *Router) discardStalledFrames() {
+	for _, l := range r.links {
+		if c := l.connection; l.GetState() == routing.StateStalled && c.reservedBytes > 0 {
+			prefix, discardedBytes := slices.Clone(c.partial[:native.ResultsPrefixBytes]), len(c.partial)-native.ResultsPrefixBytes
+			c.releaseFrame()
+			c.partial, c.discardedBytes = prefix, discardedBytes
+		}
+	}
+}
+
 // queueDiscardedRead makes a read without a primary attempt wait for resendDiscardedReads.
 func (r *Router) queueDiscardedRead(operation *Operation) {
 	if !r.takeResend(operation) {
@@ -39,6 +54,9 @@ func (r *Router) queueDiscardedRead(operation *Operation) {
 // immediate resends would keep every connection within a frame, and so cause further discards (I9).
 func (r *Router) resendDiscardedReads() {
 	queue := &r.discarded.attempts
+	if queue.countUnsent() > 0 {
+		r.discardStalledFrames()
+	}
 	for freeBytes := r.config.MaxIncompleteReplyBytes/2 - r.incompleteReplyBytes; freeBytes > 0 && queue.countUnsent() > 0; {
 		queue.unsentID++
 		if operation, isPrimary := r.discarded.endAttempt(queue.unsentID - 1); isPrimary {

@@ -20,6 +20,9 @@ import (
 // oneReplyLimitBytes has room for one reply with largeValue, and not for two.
 const oneReplyLimitBytes = keyspace.MaxValueBytes * 3 / 2
 
+// missingReplyBytes lets a slow node send one byte in each tick of a request.
+const missingReplyBytes = int(2 * DefaultTimeout / TickInterval)
+
 var largeValue = bytes.Repeat([]byte("0123456"), keyspace.MaxValueBytes/7)
 
 // These are the fields of a result between its ID and its value or reason.
@@ -40,7 +43,7 @@ func encodeResults(firstID int, fields string, values ...[]byte) []byte {
 	return slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), []byte{byte(native.TypeResults)}, body)
 }
 
-// startSlowNodes returns a router whose node 0 owns all keys. The other nodes have sent all but the last byte of a large reply.
+// startSlowNodes returns a router whose node 0 owns all keys. The other nodes have sent all but missingReplyBytes of a large reply.
 func startSlowNodes(t *testing.T, slowCount int) *fixture {
 	f := new(fixture)
 	f.Router = New(0, Config{Region: "r0", NeedsEvidence: true, MaxIncompleteReplyBytes: oneReplyLimitBytes}, f)
@@ -54,7 +57,7 @@ func startSlowNodes(t *testing.T, slowCount int) *fixture {
 	}
 	frame := encodeResults(0, answerFields, largeValue)
 	for _, socket := range f.sockets[1:] {
-		socket.connection.HandleInput(f.now, frame[:len(frame)-1])
+		socket.connection.HandleInput(f.now, frame[:len(frame)-missingReplyBytes])
 	}
 	if count := f.GetStatistics().ReadyLinkCount; count != 1+slowCount {
 		t.Fatalf("ReadyLinkCount = %d, expected %d", count, 1+slowCount)
@@ -82,7 +85,7 @@ func TestIncompleteRepliesOfAllNodesShareOneLimit(t *testing.T) {
 
 func TestDiscardedValueIsReadAgain(t *testing.T) {
 	for name, releaseMemory := range map[string]func(*fixture){
-		"the slow reply ends":        func(f *fixture) { f.deliver(1, []byte{0}) },
+		"the slow reply ends":        func(f *fixture) { f.deliver(1, make([]byte, missingReplyBytes)) },
 		"the slow connection closes": func(f *fixture) { f.sockets[1].connection.HandleClose(f.now, io.EOF) },
 	} {
 		for _, chunkBytes := range []int{1021, native.ResultsPrefixBytes, turnInputBytes} {
@@ -109,8 +112,13 @@ func TestDiscardedValueIsReadAgain(t *testing.T) {
 
 func TestDiscardedReadIsNotResentWhileTheMemoryIsInUse(t *testing.T) {
 	for expectedCause, endRead := range map[error]func(*fixture){
-		ErrTimeout: func(f *fixture) { f.runFor(DefaultTimeout, 0) },
-		ErrClosed:  func(f *fixture) { f.Close(f.now) },
+		ErrTimeout: func(f *fixture) {
+			for range DefaultTimeout / TickInterval {
+				f.deliver(1, []byte{0})
+				f.runFor(TickInterval, 0)
+			}
+		},
+		ErrClosed: func(f *fixture) { f.Close(f.now) },
 	} {
 		f := startSlowNodes(t, 1)
 		f.start(Operation{Key: []byte("large")})
@@ -119,6 +127,23 @@ func TestDiscardedReadIsNotResentWhileTheMemoryIsInUse(t *testing.T) {
 		if sentCount := strings.Count(string(f.sockets[0].output), "large"); len(f.outcomes) != 1 || !errors.Is(f.outcomes[0].Cause, expectedCause) || sentCount != 1 {
 			t.Errorf("outcome count = %d and sentCount = %d, expected one request that ends with %q", len(f.outcomes), sentCount, expectedCause)
 		}
+	}
+}
+
+func TestStalledNodeReleasesItsReplyMemory(t *testing.T) {
+	f := startSlowNodes(t, 1)
+	f.start(Operation{Key: []byte("large")})
+	f.deliverChunks(encodeResults(0, answerFields, largeValue), turnInputBytes)
+	for len(f.outcomes) == 0 && strings.Count(string(f.sockets[0].output), "large") < 2 {
+		f.runFor(TickInterval, 0)
+	}
+	f.deliverChunks(encodeResults(1, answerFields, largeValue), turnInputBytes)
+	if len(f.outcomes) != 1 || !bytes.Equal(f.outcomes[0].Value, largeValue) {
+		t.Fatalf("outcome count = %d, expected one with the large value", len(f.outcomes))
+	}
+	f.deliver(1, native.AppendFrame(make([]byte, missingReplyBytes), native.TypePong, nil))
+	if count := f.GetStatistics().ReadyLinkCount; count != 2 || len(f.sockets[1].connection.partial) > 0 || f.incompleteReplyBytes != 0 {
+		t.Errorf("ReadyLinkCount = %d and incompleteReplyBytes = %d, expected 2 links between frames", count, f.incompleteReplyBytes)
 	}
 }
 
