@@ -17,6 +17,7 @@
 **Writers of the previous release** take no lock. A model developer killed such an origin during a pipeline of slow commits, and started the new one. In 4 of 4 runs the server logged that it had cancelled a wait for its standby.
 While there are synchronous standbys, a new session now signals only a backend that waits for its client, and 0 of 4 runs logged it. `TestWriterFenceSignalsOnlyABackendThatCannotBeCommitting` failed before.
 The cost: writes are refused until the earlier backend has run what it had received, which took 5 s for commits of 100 ms behind a proxy that kept the connection open, and 0.15 s without one.
+With triggers of 1.5 s, an independent model tester saw writes resume 5.8 s after an upgrade and 1.3 s after a restart, instead of 0.4 and 0.2 s.
 
 A delayed commit message of the previous release could still arrive between the query's reading of `wait_event` and its signal. That write was never acknowledged, and reads show what SQL shows.
 Never signalling such a writer would refuse writes until the server's TCP keepalive fails, if the earlier origin's machine has died.

@@ -31,9 +31,15 @@ the host's recent round trip, 4.5 s at most. Any byte ends the silence. A reques
 **A paused origin,** found by an independent model tester of this fix, took its own pause for the host's silence: 4 of 18 trials had old `STRICT` reads. The last part of each wait now starts only when the
 end of the first is seen, and 0 of 30 trials had any. `TestPauseOfTheOriginEndsNoWait` failed before. The one wait for a host that is cut off grows by up to 100 ms.
 
+**A slow sync,** found by the same tester, had that effect in 3 of 3 runs: the session ended only after the new timeline was saved. A reply whose check has not ended now keeps requests waiting, and 0 of 3 runs had an old read.
+`TestReplyThatWaitsForTheLineageIsNoSilence` failed before.
+
+**Consecutive stalls** of 3.5 s refused 43% to 77% of hits in 6 of that tester's 6 runs, against 3 of 5 runs before the fix. They look like a round trip of 3.5 s. Limiting the silence to 1.5 s was built and dropped:
+56 to 202 writes were lost again at round trips of 2 to 3 s, and 44% and 61% of hits were still refused, because a login that stalls after its first byte counts as rejected. `TestConsecutiveStallsOfAServerFailNoProof` is the expected failure.
+
 **Rejected.** Waiting for `connect_timeout` before any host counts as silent would refuse cached keys whenever a standby's machine fails; it was not built.
 Waiting for every login was built. Without TLS or a password, writes took 480 ms instead of 120 beside a healthy standby 70 ms away, and 4 of 11 failed at 150 ms. That breaks ordinary deployments.
 
 **Remaining.** Requests therefore still skip a login that takes over 100 ms. If a proxy moves such an address to a promoted server, and keeps the open connection to the earlier one, only the end of the next login shows that.
 `TestMoveOfAnAddressWithSlowLoginsStopsProgress` is the expected failure. They likewise skip a resolver that takes over 250 ms, as it can for the name of a host that is gone.
-A host that turns slow at once looks like one that was cut off, until its first late byte.
+A host that turns slow at once looks like one that was cut off, until its first late byte. A TCP handshake is no reply, because a proxy or a paused server's kernel completes it too.

@@ -195,6 +195,8 @@ func (m *endpointMonitor) checkIdentity(conn *pgconn.PgConn) error {
 		return result.err
 	}
 	roundTrip := time.Since(startedAt)
+	m.replies.addUnchecked(1)
+	defer m.replies.addUnchecked(-1)
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.isClosed {

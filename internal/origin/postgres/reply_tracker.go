@@ -33,6 +33,8 @@ type replyTracker struct {
 	// peakRoundTrip is the duration of the slowest recent query, which ended at peakAt.
 	lastRoundTrip, peakRoundTrip time.Duration
 	peakAt                       time.Time
+	// uncheckedCount counts the results that have arrived, and whose checks may wait for the origin's disk.
+	uncheckedCount int
 	// replied, unless nil, is closed at the next reply.
 	replied chan struct{}
 }
@@ -44,6 +46,12 @@ func (r *replyTracker) recordReply() {
 		close(r.replied)
 	}
 	r.silentAt, r.isFinal, r.replied = time.Time{}, false, nil
+}
+
+func (r *replyTracker) addUnchecked(delta int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.uncheckedCount += delta
 }
 
 // recordIdentity is called once a query that was sent at startedAt has passed checkIdentity.
@@ -69,6 +77,9 @@ func (r *replyTracker) expectReply(requestedAt time.Time) (replied chan struct{}
 	if r.silentAt.IsZero() {
 		roundTrip := max(r.lastRoundTrip, min(r.peakRoundTrip, maxRetainedRoundTrip))
 		r.silentAt, r.replied = time.Now().Add(r.minSilence/2+min(2*roundTrip, defaultHostTimeout)), make(chan struct{})
+	}
+	if r.uncheckedCount > 0 {
+		return r.replied, r.minSilence
 	}
 	now := time.Now()
 	if !r.isFinal && !now.Before(r.silentAt) {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // listBehindProxy stops the origin, and makes url list the primary and then the returned proxy of server.
@@ -132,4 +133,38 @@ func TestPauseOfTheOriginEndsNoWait(t *testing.T) {
 		}
 		<-attempt.done
 	})
+}
+
+// The lineage's mutex stands for a slow sync of the origin's disk.
+func TestReplyThatWaitsForTheLineageIsNoSilence(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	f.stopOrigin()
+	s, m := f.startMonitoredSession()
+	m.replies = replyTracker{minSilence: 10 * time.Millisecond}
+	f.executeAt(standby, "SELECT pg_promote()")
+	s.lineage.mutex.Lock()
+	defer s.lineage.mutex.Unlock()
+	query := m.queueQuery()
+	f.waitUntil("checkIdentity has the reply", func() bool {
+		isFree := s.closeMutex.TryLock()
+		if isFree {
+			s.closeMutex.Unlock()
+		}
+		return !isFree
+	})
+	if m.replies.awaitIdentity(s.ctx, time.Now(), query) == nil {
+		t.Fatal("awaitIdentity = nil, expected an error while the reply is unchecked")
+	}
+}
+
+func TestConsecutiveStallsOfAServerFailNoProof(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		const stallDuration = 3500 * time.Millisecond
+		tracker := &newEndpointMonitor(&session{ctx: t.Context()}, endpoint{}).replies
+		tracker.recordIdentity(time.Now().Add(-stallDuration), stallDuration)
+		symptom = tracker.awaitIdentity(t.Context(), time.Now(), new(dial))
+	})
+	knownissue.ExpectFailure(t, symptom)
 }
