@@ -17,3 +17,12 @@
 | 1 GiB, 12 Mbit/s, `GET` | 551 | 407 | 274 | 150 |
 
 Buffers of up to 64 KiB for each node, and those of TLS, are still not bounded in sum. The Go client has no such limit.
+
+## Regression: silent nodes kept their memory
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** After a region was cut off in mid-reply, large values from a healthy region were refused for 5 s.
+- **Cause.** Only a frame's end or a disconnect released its memory.
+- **Fix.** While a discarded read waits, the frames of stalled links are discarded too. In the tester's script the first read now succeeds, with either memory size.
+- **Tests.** `TestStalledNodeReleasesItsReplyMemory` failed without the fix. The slow node of `TestDiscardedReadIsNotResentWhileTheMemoryIsInUse` now keeps sending, since a silent one is this bug.
+- **Further cost.** New reads can take the memory ahead of discarded ones. With 96 MiB, 32 nodes and a link of 1 Gbit/s, 20 and 30 readers of large values had 3% and 8% timeouts, and none without the limit.
