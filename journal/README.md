@@ -122,8 +122,10 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [http-redirect-changes-key.md](http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
 | [refused-read-kept-a-fill.md](refused-read-kept-a-fill.md) | A refused read kept a fill |
+| [replaying-owner-blocked-other-regions.md](replaying-owner-blocked-other-regions.md) | A replaying node made healthy regions refuse keys |
 | [restored-fault-checks.md](restored-fault-checks.md) | Seven fault tests had become weaker |
 | [silent-handshake-order.md](silent-handshake-order.md) | A silent handshake outlasted a younger one |
+| [slow-fill-and-one-write.md](slow-fill-and-one-write.md) | One write during a slow origin read refuses the miss |
 | [start-on-an-unfinished-copy.md](start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [time-keys-outside-four-digits.md](time-keys-outside-four-digits.md) | A date key after 9999, or BC, was an error unless it was cached |
 | [transfer-extended-a-hold.md](transfer-extended-a-hold.md) | A transfer extended the hold of a single invalidation |
