@@ -21,3 +21,8 @@ The bound on holds found [an extension after one write](transfer-extended-a-hold
 - **Limit.** Neither the released nor the restored router test fails without the extra turn at the end of polling. By reading, the timer then runs the task.
 - **Failed attempt.** The first observer of fills missed the requests of native connections, and so reported a legitimate extension on seed 9100454.
 - **Cost.** A second overload check on a tenth of the seeds, and about 1 s in the router's tests.
+
+## Independent review
+
+An independent model reviewer accepted the router's and the RESP mock's replacements, and the PostgreSQL model's evidence. It found that the overload trigger ran with the origin's latency capped at 1 s; that cap now applies only after the trigger.
+Two checks remain weaker than at 1b1f8b8: a hold may last 1,320 ms after a second invalidation, and the read-back gets another minute per 2M writes.

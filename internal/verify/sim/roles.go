@@ -47,7 +47,7 @@ func (e originEnv) After(delay time.Duration, callback func()) {
 }
 
 func (e *environment) limitOriginLatency(latency time.Duration) time.Duration {
-	if e.capsOriginLatency {
+	if e.capsOriginLatency && !e.isInjectingFaults() {
 		return min(latency, maxLatencyAfterFaults)
 	}
 	return latency
