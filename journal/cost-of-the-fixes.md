@@ -30,3 +30,17 @@ The same commands, with fdb933c. The host delayed the starred runs: their cores 
 | The same, uniform | 1.78, 1.01\*, 1.31\* | 1.84, 1.10\*, 1.75 |
 
 In the undisturbed runs, writes to PostgreSQL have lost about 70% of their rate. The failed `region-wipe` of fdb933c, which was delayed most, had a window with 18% fresh reads.
+
+## With the last fixes
+
+The same commands, with 8017c86. No run's cores waited for over 3 s in all.
+
+| Figure | 1b1f8b8 | 8017c86 |
+| --- | --- | --- |
+| `region-wipe` | Passes three times | Passes three times |
+| Writes to PostgreSQL per second | 12,754, 11,362, 12,254 | 3,794, 3,488, 3,605 |
+| The origin's CPU time per write, µs | 70.3, 74.7, 70.5 | 139, 144, 137 |
+| Pipelined `GET` on one core, Zipf, M keys/s | 2.02, 1.96, 1.93 | 1.96, 1.93, 1.90 |
+| The same, uniform | 1.74, 1.74, 1.68 | 1.89, 1.73, 1.77 |
+
+Writes to PostgreSQL have lost 71% of their rate. The ranges of the reads overlap.

@@ -73,6 +73,7 @@ func (f *testFleet) failOver(isRestarted bool) {
 // The cases are those of the table under "Restores" in docs/postgres.md.
 // The origin is stopped during the events of a case, and follows the server before the next case.
 func TestDocumentedEvidenceNeedsNoConfirmation(t *testing.T) {
+	t.Parallel()
 	events := map[string]func(*testFleet){
 		"drop-slot": (*testFleet).dropSlot, "invalidate-slot": (*testFleet).invalidateSlot, "advance-slot": (*testFleet).advanceSlot,
 		"create-log": (*testFleet).runCreateLog, "upgrade": (*testFleet).stopOriginWithoutLineage, "move": (*testFleet).moveDataDirectory,

@@ -147,6 +147,7 @@ func TestExportFromALaggingStandby(t *testing.T) {
 }
 
 func TestExportFromAStandbyOfAnotherHistoryHasThePrimaryRows(t *testing.T) {
+	t.Parallel()
 	for name, lostStatement := range map[string]string{
 		"changed rows":      "UPDATE products SET price = 5 WHERE id % 30 = 0",
 		"missing row":       "DELETE FROM products WHERE id = 50",

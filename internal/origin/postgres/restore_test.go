@@ -64,6 +64,7 @@ func TestRestoreToAnEarlierTimelineUnderARunningOrigin(t *testing.T) {
 
 // The backup has the slot and the last transaction that was applied in full.
 func TestPartlyAppliedTransaction(t *testing.T) {
+	t.Parallel()
 	for name, isRestored := range map[string]bool{"is completed": false, "is lost in a restore": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, "CREATE TABLE pages (id int PRIMARY KEY, body text); INSERT INTO pages SELECT generate_series(1, 1000), 'old'")
