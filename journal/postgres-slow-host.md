@@ -43,3 +43,11 @@ Waiting for every login was built. Without TLS or a password, writes took 480 ms
 **Remaining.** Requests therefore still skip a login that takes over 100 ms. If a proxy moves such an address to a promoted server, and keeps the open connection to the earlier one, only the end of the next login shows that.
 `TestMoveOfAnAddressWithSlowLoginsStopsProgress` is the expected failure. They likewise skip a resolver that takes over 250 ms, as it can for the name of a host that is gone.
 A host that turns slow at once looks like one that was cut off, until its first late byte. A TCP handshake is no reply, because a proxy or a paused server's kernel completes it too.
+
+## A silence from before the origin's pause
+
+- **Found by** an independent model tester of these fixes: a silent standby returned and was promoted while the origin was paused, and the first `STRICT` reads after the pause were old.
+- **Cause.** Only a reply ended the verdict of silence.
+- **Fix.** The final part of the wait repeats if no request has seen the silence for 500 ms. The verdicts on a slow login or resolver do not expire; they are the open case above.
+- **Test.** `TestSilenceFromBeforeAPauseOfTheOriginExpires` failed without the fix. `TestRequestsWaitForASlowServerAndOnceForASilentOne` idled for 20 s between requests, which equals a pause; it now has requests meanwhile, and the same expected waits.
+- **Cost.** Beside a host that is cut off, the first requests after such a pause wait 250 ms.

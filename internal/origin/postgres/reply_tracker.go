@@ -28,6 +28,8 @@ type replyTracker struct {
 	// The final part of the wait starts when a request sees the end of the first, so that one pause of this process cannot cover both.
 	silentAt time.Time
 	isFinal  bool
+	// observedAt is when a request last saw the silence.
+	observedAt time.Time
 	// identifiedAt is the latest start of a query that passed checkIdentity.
 	identifiedAt time.Time
 	// peakRoundTrip is the duration of the slowest recent query, which ended at peakAt.
@@ -82,7 +84,10 @@ func (r *replyTracker) expectReply(requestedAt time.Time) (replied chan struct{}
 		return r.replied, r.minSilence
 	}
 	now := time.Now()
-	if !r.isFinal && !now.Before(r.silentAt) {
+	// The server may have returned during a pause of this process.
+	isOutdated := now.Sub(r.observedAt) > r.minSilence
+	r.observedAt = now
+	if (!r.isFinal || isOutdated) && !now.Before(r.silentAt) {
 		r.silentAt, r.isFinal = now.Add(r.minSilence/2), true
 	}
 	return r.replied, r.silentAt.Sub(now)

@@ -119,3 +119,19 @@ func TestOriginDelaysNoSmartShutdownOfAListedStandby(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, symptom)
 }
+
+func TestNewSessionSeesAPromotionDuringASmartShutdown(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	application := (&testFleet{T: t, server: standby}).connect()
+	s, earlier := f.startSmartShutdown(standby)
+	defer func() { f.requireNoError(standby.Stop("immediate")) }()
+	earlier.cancel()
+	s.monitors.Store(&[]*endpointMonitor{newEndpointMonitor(s, earlier.endpoint)})
+	f.executeOn(application, "SELECT pg_promote()")
+	var symptom error
+	if s.checkOtherEndpoints() == nil {
+		symptom = errors.New("checkOtherEndpoints passed, expected an error beside a promoted host")
+	}
+	knownissue.ExpectFailure(t, symptom)
+}

@@ -97,7 +97,11 @@ func TestRequestsWaitForASlowServerAndOnceForASilentOne(t *testing.T) {
 			if err := tracker.awaitIdentity(t.Context(), startedAt, new(dial)); !errors.Is(err, step.expectedErr) || time.Since(startedAt) != step.expectedWait {
 				t.Errorf("request %d returned %v after %v, expected %v after %v", index, err, time.Since(startedAt), step.expectedErr, step.expectedWait)
 			}
-			time.Sleep(2 * roundTripRetention)
+			for range 2 * roundTripRetention / minSilence {
+				if time.Sleep(minSilence); step.roundTrip == silent && step.expectedErr == nil {
+					tracker.expectReply(time.Now()) // Other requests keep observing the silence.
+				}
+			}
 		}
 	})
 }
@@ -167,4 +171,19 @@ func TestConsecutiveStallsOfAServerFailNoProof(t *testing.T) {
 		symptom = tracker.awaitIdentity(t.Context(), time.Now(), new(dial))
 	})
 	knownissue.ExpectFailure(t, symptom)
+}
+
+func TestSilenceFromBeforeAPauseOfTheOriginExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := &replyTracker{minSilence: time.Second}
+		for round := range 2 {
+			for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 100 * time.Millisecond {
+				if _, remaining := tracker.expectReply(time.Now()); elapsed == 0 && remaining <= 0 || elapsed >= time.Second && remaining > 0 {
+					t.Errorf("remaining = %v at %v of round %d, expected a wait only at the start", remaining, elapsed, round)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(2 * time.Second)
+		}
+	})
 }
