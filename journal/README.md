@@ -115,6 +115,7 @@ One file per design decision: the problem, what was tried, the numbers, and the 
 | [gateway-threads-exceed-memory.md](gateway-threads-exceed-memory.md) | A small gateway exceeded its memory on a machine with many cores |
 | [handover-with-slow-log-disks.md](handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [identity-column-in-a-written-value.md](identity-column-in-a-written-value.md) | A value with an identity column could not be written back |
+| [paused-backend-held-a-lock.md](paused-backend-held-a-lock.md) | A test hung after it paused a PostgreSQL backend |
 | [phpredis-error-is-false.md](phpredis-error-is-false.md) | phpredis returns false for a refusal, as for an absent key |
 | [receive-buffers-of-many-peers.md](receive-buffers-of-many-peers.md) | The buffers of many peers took a node past `cache.memory` |
 | [heap-above-its-share.md](heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |

@@ -48,6 +48,7 @@ A host that turns slow at once looks like one that was cut off, until its first 
 
 - **Found by** an independent model tester of these fixes: a silent standby returned and was promoted while the origin was paused, and the first `STRICT` reads after the pause were old.
 - **Cause.** Only a reply ended the verdict of silence.
-- **Fix.** The final part of the wait repeats if no request has seen the silence for 500 ms. The verdicts on a slow login or resolver do not expire; they are the open case above.
+- **Fix.** A wait of 250 ms and two round trips repeats if no request has seen the silence for 500 ms. The verdicts on a slow login or resolver do not expire; they are the open case above.
 - **Test.** `TestSilenceFromBeforeAPauseOfTheOriginExpires` failed without the fix. `TestRequestsWaitForASlowServerAndOnceForASilentOne` idled for 20 s between requests, which equals a pause; it now has requests meanwhile, and the same expected waits.
-- **Cost.** Beside a host that is cut off, the first requests after such a pause wait 250 ms.
+- **Failed.** The first form omitted the round trips, and an independent model tester got old reads beside a standby 150 ms away.
+- **Cost.** Beside a host that is cut off, the first requests after such a pause wait that long. An origin that runs for less than that between its pauses can refuse everything.

@@ -240,11 +240,26 @@ func (f *testFleet) executeOn(conn *pgconn.PgConn, statements string) string {
 }
 
 // pauseBackend stops the one backend of the test's server that condition selects, and returns a function that resumes it.
+// The backend must stop within a wait. Elsewhere it can hold an internal lock, and so block the whole server.
 func (f *testFleet) pauseBackend(condition string) func() {
+	conn := f.connect()
+	defer closeConnection(conn)
+	const query = "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND "
 	var pid int
 	f.waitUntil("a backend has "+condition, func() bool {
-		pid, _ = strconv.Atoi(f.execute("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND " + condition))
-		return pid > 0 && syscall.Kill(pid, syscall.SIGSTOP) == nil // The backend may have exited.
+		candidate, _ := strconv.Atoi(f.executeOn(conn, query+condition))
+		if candidate <= 0 || syscall.Kill(candidate, syscall.SIGSTOP) != nil {
+			return false // The backend may have exited.
+		}
+		resume := sync.OnceFunc(func() { _ = syscall.Kill(candidate, syscall.SIGCONT) })
+		timer := time.AfterFunc(time.Second, resume)
+		isWaiting := f.executeOn(conn, fmt.Sprint(query, "wait_event_type IN ('Activity', 'Client', 'IPC') AND pid = ", candidate)) != ""
+		if !timer.Stop() || !isWaiting {
+			resume()
+			return false
+		}
+		pid = candidate
+		return true
 	})
 	resume := sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
 	f.Cleanup(resume)

@@ -76,18 +76,21 @@ func (r *replyTracker) expectReply(requestedAt time.Time) (replied chan struct{}
 	if !r.identifiedAt.Before(requestedAt) {
 		return nil, 0
 	}
+	roundTrip := max(r.lastRoundTrip, min(r.peakRoundTrip, maxRetainedRoundTrip))
+	replyTimeout := r.minSilence/2 + min(2*roundTrip, defaultHostTimeout)
 	if r.silentAt.IsZero() {
-		roundTrip := max(r.lastRoundTrip, min(r.peakRoundTrip, maxRetainedRoundTrip))
-		r.silentAt, r.replied = time.Now().Add(r.minSilence/2+min(2*roundTrip, defaultHostTimeout)), make(chan struct{})
+		r.silentAt, r.replied = time.Now().Add(replyTimeout), make(chan struct{})
 	}
 	if r.uncheckedCount > 0 {
 		return r.replied, r.minSilence
 	}
 	now := time.Now()
 	// The server may have returned during a pause of this process.
-	isOutdated := now.Sub(r.observedAt) > r.minSilence
+	if r.isFinal && min(now.Sub(r.observedAt), now.Sub(r.silentAt)) > r.minSilence {
+		r.silentAt = now.Add(replyTimeout)
+	}
 	r.observedAt = now
-	if (!r.isFinal || isOutdated) && !now.Before(r.silentAt) {
+	if !r.isFinal && !now.Before(r.silentAt) {
 		r.silentAt, r.isFinal = now.Add(r.minSilence/2), true
 	}
 	return r.replied, r.silentAt.Sub(now)

@@ -175,11 +175,12 @@ func TestConsecutiveStallsOfAServerFailNoProof(t *testing.T) {
 
 func TestSilenceFromBeforeAPauseOfTheOriginExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tracker := &replyTracker{minSilence: time.Second}
+		const roundTrip = 400 * time.Millisecond
+		tracker := &replyTracker{minSilence: time.Second, lastRoundTrip: roundTrip}
 		for round := range 2 {
 			for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 100 * time.Millisecond {
-				if _, remaining := tracker.expectReply(time.Now()); elapsed == 0 && remaining <= 0 || elapsed >= time.Second && remaining > 0 {
-					t.Errorf("remaining = %v at %v of round %d, expected a wait only at the start", remaining, elapsed, round)
+				if _, remaining := tracker.expectReply(time.Now()); elapsed == 0 && remaining <= 2*roundTrip || elapsed >= 2*time.Second && remaining > 0 {
+					t.Errorf("remaining = %v at %v of round %d, expected a wait of two round trips, and only at the start", remaining, elapsed, round)
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
