@@ -52,4 +52,5 @@ A host that turns slow at once looks like one that was cut off, until its first 
 - **Test.** `TestSilenceFromBeforeAPauseOfTheOriginExpires` failed without the fix. `TestRequestsWaitForASlowServerAndOnceForASilentOne` idled for 20 s between requests, which equals a pause; it now has requests meanwhile, and the same expected waits.
 - **Failed.** The first form omitted the round trips, and an independent model tester got old reads beside a standby 150 ms away.
 - **Cost.** Beside a host that is cut off, the first requests after such a pause wait that long. An origin that runs for less than that between its pauses can refuse everything.
-- **Open.** With `connect_timeout=30`, the same tester got old reads for all 4 s that it observed: both connection attempts were in TCP's backoff, so the origin had not yet reached the host. No fix was tried.
+- **Open.** With `connect_timeout=30`, the same tester got old reads for all 4 s that it observed: both connection attempts were in TCP's backoff, so the origin had not yet reached the host. That needs no pause, and lost 4 of 4 writes.
+  `TestRequestChecksAHostWhileEarlierDialsHang` is the expected failure. No fix was built: a shorter dial would hide the distant hosts for which that timeout is raised.

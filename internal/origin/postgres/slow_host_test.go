@@ -99,7 +99,9 @@ func TestRequestsWaitForASlowServerAndOnceForASilentOne(t *testing.T) {
 			}
 			for range 2 * roundTripRetention / minSilence {
 				if time.Sleep(minSilence); step.roundTrip == silent && step.expectedErr == nil {
-					tracker.expectReply(time.Now()) // Other requests keep observing the silence.
+					if _, remaining := tracker.expectReply(time.Now()); remaining > 0 {
+						t.Errorf("remaining = %v after request %d, expected no further wait while requests continue", remaining, index)
+					}
 				}
 			}
 		}
@@ -186,5 +188,28 @@ func TestSilenceFromBeforeAPauseOfTheOriginExpires(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
+	})
+}
+
+func TestRequestChecksAHostWhileEarlierDialsHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectTimeout = 30 * time.Second
+		reachableAt := time.Now().Add(connectTimeout / 2)
+		check := &timedCheck{timeout: otherHostLoginTimeout, run: func() {
+			if time.Now().Before(reachableAt) {
+				time.Sleep(connectTimeout)
+			}
+		}}
+		for ; time.Now().Before(reachableAt); time.Sleep(resolveInterval) {
+			check.queueRun()
+		}
+		var symptom error
+		select {
+		case <-check.queueRun().done:
+		case <-time.After(evidenceTimeout):
+			symptom = errors.New("no dial started, expected one to the reachable host")
+		}
+		time.Sleep(connectTimeout)
+		knownissue.ExpectFailure(t, symptom)
 	})
 }
