@@ -54,3 +54,6 @@ A host that turns slow at once looks like one that was cut off, until its first 
 - **Cost.** Beside a host that is cut off, the first requests after such a pause wait that long. An origin that runs for less than that between its pauses can refuse everything.
 - **Open.** With `connect_timeout=30`, the same tester got old reads for all 4 s that it observed: both connection attempts were in TCP's backoff, so the origin had not yet reached the host. That needs no pause, and lost 4 of 4 writes.
   `TestRequestChecksAHostWhileEarlierDialsHang` is the expected failure. No fix was built: a shorter dial would hide the distant hosts for which that timeout is raised.
+- **Open.** A second pause of 650 ms can cover the repeated wait: old reads in 3 of 7 runs (`TestShortSecondPauseEndsNoWait`). With 200 ms between pauses of 600 ms, 86% of cached reads
+  were refused, and none before this fix (`TestRequestsProceedBetweenRepeatedPauses`). Both are expected failures. Measuring the wait in the process's own running time should fix both, and was not built.
+- **Review.** The tester found the changed test weaker, because it ignored the added requests' results. It now checks them.

@@ -13,5 +13,6 @@ while its shutdown waited for an application's session, which could write. 20 of
 An origin that has no connection from before the shutdown cannot see such a promotion.
 An independent model tester showed that with a restart of the origin: 4 of 4 `STRICT` reads were old, and 4 of 4 writes went to the former primary. `TestNewSessionSeesAPromotionDuringASmartShutdown` is the expected failure.
 
-**A fix for that which was dropped.** Counting SQLSTATE 57P03 as a rejected login passed the tester's script. But a standby that is starting, recovering or in a fast shutdown sends the same code, and differs at most in a translated text.
+**A fix for that which was dropped.** Counting SQLSTATE 57P03 as a rejected login passed the tester's script. But a standby that is starting, recovering or in a fast shutdown sends the same code, and differs at most in a translated text and a source line.
 Beside one that was recovering, the fleet refused even cached keys, so each ordinary restart of a standby would be an outage.
+An independent model tester confirmed the equal errors. Refusing only at the English text for a shutdown would limit that outage to the shutdown, and was not built.
