@@ -6,4 +6,6 @@
 
 **Fix.** The helper checks after the signal that the backend is in a wait, and otherwise resumes it and tries again. No test's assertions, limits or timing changed.
 
+**Failed.** The first form selected the backend anew for each try. `TestBudgetHoldsInTheServersLog` selected by a statement that is rarely current, and timed out. Even one selection took up to 51 s on contended cores, so that test now takes the backend from the server's log.
+
 **Elsewhere.** Two tests stop a postmaster, and a backend whose query has ended. The PostgreSQL model stops WAL senders without this check; no hang has been seen there.

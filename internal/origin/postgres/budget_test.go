@@ -54,7 +54,11 @@ func TestBudgetHoldsInTheServersLog(t *testing.T) {
 	}
 	waitForReads()
 	// The query that waits in this backend's socket must not join those of a later second.
-	resume := f.pauseBackend(`application_name = 'lodestar lodestar' AND query LIKE 'SELECT "id"%'`)
+	resume := f.pauseProcess("the last logged read", func() int {
+		pid, err := f.server.FindReaderProcessID()
+		f.requireNoError(err)
+		return pid
+	})
 	time.Sleep(1500 * time.Millisecond)
 	f.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'walsender'")
 	time.Sleep(1500 * time.Millisecond)

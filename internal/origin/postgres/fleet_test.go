@@ -240,30 +240,42 @@ func (f *testFleet) executeOn(conn *pgconn.PgConn, statements string) string {
 }
 
 // pauseBackend stops the one backend of the test's server that condition selects, and returns a function that resumes it.
-// The backend must stop within a wait. Elsewhere it can hold an internal lock, and so block the whole server.
 func (f *testFleet) pauseBackend(condition string) func() {
+	return f.pauseProcess(condition, func() int {
+		pid, _ := strconv.Atoi(f.execute("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND " + condition))
+		return pid
+	})
+}
+
+// pauseProcess calls findProcessID until that returns a running backend.
+func (f *testFleet) pauseProcess(condition string, findProcessID func() int) func() {
 	conn := f.connect()
 	defer closeConnection(conn)
-	const query = "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND "
 	var pid int
 	f.waitUntil("a backend has "+condition, func() bool {
-		candidate, _ := strconv.Atoi(f.executeOn(conn, query+condition))
-		if candidate <= 0 || syscall.Kill(candidate, syscall.SIGSTOP) != nil {
-			return false // The backend may have exited.
-		}
-		resume := sync.OnceFunc(func() { _ = syscall.Kill(candidate, syscall.SIGCONT) })
-		timer := time.AfterFunc(time.Second, resume)
-		isWaiting := f.executeOn(conn, fmt.Sprint(query, "wait_event_type IN ('Activity', 'Client', 'IPC') AND pid = ", candidate)) != ""
-		if !timer.Stop() || !isWaiting {
-			resume()
-			return false
-		}
-		pid = candidate
-		return true
+		pid = findProcessID()
+		return pid > 0 && f.stopWaitingBackend(conn, pid)
 	})
 	resume := sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
 	f.Cleanup(resume)
 	return resume
+}
+
+// stopWaitingBackend returns false if the backend has exited. One that stopped outside a wait could hold an internal lock, and so block the whole server.
+func (f *testFleet) stopWaitingBackend(conn *pgconn.PgConn, pid int) (isStopped bool) {
+	resume := func() { _ = syscall.Kill(pid, syscall.SIGCONT) }
+	f.waitUntil("the backend has stopped in a wait", func() bool {
+		if syscall.Kill(pid, syscall.SIGSTOP) != nil {
+			return true
+		}
+		timer := time.AfterFunc(time.Second, resume)
+		isWaiting := f.executeOn(conn, fmt.Sprint("SELECT wait_event_type IN ('Activity', 'Client', 'IPC') FROM pg_stat_activity WHERE pid = ", pid)) == "t"
+		if isStopped = timer.Stop() && isWaiting; !isStopped {
+			resume()
+		}
+		return isStopped
+	})
+	return isStopped
 }
 
 func (f *testFleet) submit(request frontend.Request) frontend.Result {

@@ -1,6 +1,7 @@
 package postgrestest
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"strconv"
@@ -8,10 +9,23 @@ import (
 )
 
 // StatementLogSettings are what CountLoggedReads needs.
-var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%n '"}
+var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%p %n '"}
 
-// loggedQueryPattern matches the time and the keys of a read in the server's log.
-var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
+// loggedQueryPattern matches the process ID, the time and the keys of a read in the server's log.
+var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+) (\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
+
+// FindReaderProcessID returns the process ID of the backend of the last read that CountLoggedReads counts.
+func (s *Server) FindReaderProcessID() (int, error) {
+	content, err := os.ReadFile(s.GetLogPath())
+	if err != nil {
+		return 0, err
+	}
+	matches := loggedQueryPattern.FindAllStringSubmatch(string(content), -1)
+	if len(matches) == 0 {
+		return 0, errors.New("the server's log has no read, expected at least one")
+	}
+	return strconv.Atoi(matches[len(matches)-1][1])
+}
 
 // CountLoggedReads returns the keys that an origin read by a column id, and the most in any 1,000 consecutive milliseconds.
 func (s *Server) CountLoggedReads() (total, peak int, err error) {
@@ -21,11 +35,11 @@ func (s *Server) CountLoggedReads() (total, peak int, err error) {
 	}
 	countsByMillisecond := map[int]int{}
 	for _, match := range loggedQueryPattern.FindAllStringSubmatch(string(content), -1) {
-		millisecond, err := strconv.Atoi(match[1] + match[2])
+		millisecond, err := strconv.Atoi(match[2] + match[3])
 		if err != nil {
 			return 0, 0, err
 		}
-		countsByMillisecond[millisecond] += strings.Count(match[3], ",") + 1
+		countsByMillisecond[millisecond] += strings.Count(match[4], ",") + 1
 	}
 	for start, count := range countsByMillisecond {
 		sum := 0
