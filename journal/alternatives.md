@@ -1,7 +1,7 @@
 # What a team would build instead
 
 The question was whether Lodestar earns its complexity on the main job. `bench/alternatives` gives two Valkey designs the baseline's load, faults and
-checker. The figures are in `docs/performance.md`.
+checker. The figures are in `docs/reference/performance.md`.
 
 ## Making it fair
 

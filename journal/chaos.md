@@ -44,7 +44,7 @@ No run had a panic, a race report or an unexpected exit.
 
 Each run had `--duration 3m`, with `GOMAXPROCS=2` at nice 19, five to eight at a time, on a shared 32-core machine whose load average was
 50 to 360. Most runs from b4d8de7 on used `--load-scale 0.4`, and the race builds 0.2 or 0.4. Seeds 3xx had `--log-retention 2s`, 5xx
-the eviction flags of `docs/verification.md` (with 48 MiB and doubled values below 530), and 8xx `--log-inline-limit 0 --log-retention 1s`.
+the eviction flags of `docs/develop/verification.md` (with 48 MiB and doubled values below 530), and 8xx `--log-inline-limit 0 --log-retention 1s`.
 Seeds 420, 44x and 9xx had small values. 0645bdb was 208f4e9 with the fix for finding 3. Surges start at b4d8de7.
 
 | Commit | Passed | Failed |

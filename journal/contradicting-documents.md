@@ -7,5 +7,5 @@
 - **Slips, corrected from the code.** A RESP reply waits up to 125 ms, not 20. `status` needs `monitor`, and `reload` `admin`. A loopback node needs credentials by default. A node answers only its shard's keys.
   A never-written key has a version above 0 after a gap. `Result.Node` can name a gateway. A corrupt log disk needs no emptying. A write waits for a restarting origin only until its timeout. Certificates depend on the wall clock.
 - **Fixed in the code.** The budget covers scans and exports, and `replace-log` needs no leader; see their own files.
-- **Unchanged.** Marked-stale replies appear only in families that opt in. The overload targets that are missed are in docs/performance.md and the README's known issues.
+- **Unchanged.** Marked-stale replies appear only in families that opt in. The overload targets that are missed are in docs/reference/performance.md and the README's known issues.
 - **Tests and cost.** None: no code changed.

@@ -1,12 +1,12 @@
 # Figures of the first release
 
-These were measured up to 17bbe9b. [Performance](../docs/performance.md) has the current ones.
+These were measured up to 17bbe9b. [Performance](../docs/reference/performance.md) has the current ones.
 
 ## Method
 
 Each row that names a scenario is one run of `lodestar verify --scenario NAME` at full size: 3 regions x 4 nodes, 60 ms apart, 1M items, 180,000
 key reads/s in pages of 24 at Zipf 0.99, 4,500 writes/s, and an origin budget of 1,200/s. The fleet and the load generator
-share one 32-core AMD EPYC virtual machine. [Verification](../docs/verification.md#the-report) defines the figures; *fresh* means
+share one 32-core AMD EPYC virtual machine. [Verification](../docs/develop/verification.md#the-report) defines the figures; *fresh* means
 answered fresh within 250 ms of the scheduled send time.
 
 Rows marked § ran at commit de8022a, on 8 cores. Rows marked † ran alone at 70beecf, and the others two at a time at 7e1fa09; those two commits
@@ -69,7 +69,7 @@ whole data set in memory, and neither design keeps the 2 s bound.
 
 ## Separate machines
 
-The reference fleet in the [scale test](../docs/scale-test.md), with TLS on every port and the default `cache.transfer_rate`: 400 nodes in regions of 135, 130 and 135 that are 30, 60 and 80 ms apart,
+The reference fleet in the [scale test](../docs/develop/scale-test.md), with TLS on every port and the default `cache.transfer_rate`: 400 nodes in regions of 135, 130 and 135 that are 30, 60 and 80 ms apart,
 2 billion keys in each region, 6M key reads/s, 150,000 writes/s and an origin budget of 40,000/s. No run violated a promise or returned a wrong byte, and each offered its planned load within 0.1%.
 
 | Role | Machines | Cores | CPU, steady | CPU, while r1 warms |
@@ -134,7 +134,7 @@ This is **a projection**, for 60M reads/s and 1.5M writes/s with the same origin
 | Origin | 600,000 writes/s on 6 cores, none refused, p99 76 to 92 ms; saturated near 800,000 | Three origins of 500,000 writes/s each |
 | Log | 1.1 to 1.2 cores at the leader for 600,000 records/s. One group reaches 1.1M/s, the limit of the emulated link. | A group per origin, whose leader receives 65 MB/s and sends 195 MB/s |
 | Admission | At most 8,000 batches/s per server, at any fleet size | Unchanged. The hit ratio must reach 99.93%. |
-| Control traffic | [Simulated](../docs/simulation.md#growth-with-the-fleet) at 1,002 nodes | Only idle pings and the map grow. |
+| Control traffic | [Simulated](../docs/develop/simulation.md#growth-with-the-fleet) at 1,002 nodes | Only idle pings and the map grow. |
 
 A fleet has one origin and one log, so today this means three fleets with the keys divided among them. The origin's and the log's figures are three runs at 5570b77 on 32 idle cores, of
 `go run ./bench writes --writes-rates 600000,1500000 --writes-duration 10s --writes-cores 14 --writes-region-rtt 30ms` and `go test ./internal/changelog -run - -bench Publish -benchtime 1x`.

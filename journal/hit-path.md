@@ -8,7 +8,7 @@ and 0.83 times for unpipelined `GET`.
 
 The trials below ran on one core of a shared machine with a load average of 15 to 140, where the same binary varied by a factor of
 two within minutes. Pairs were therefore alternated every 200 to 300 ms, and user time was compared as a ratio to the same
-profile's kernel time, which a change to user code does not alter. [Performance](../docs/performance.md) has the final figures.
+profile's kernel time, which a change to user code does not alter. [Performance](../docs/reference/performance.md) has the final figures.
 
 ## Roofline
 

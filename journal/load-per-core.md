@@ -7,7 +7,7 @@ At the baseline's 180,000 key reads/s, the hit path was 8% of a cache node and t
 
 ## Method
 
-`go run ./bench coldrestart` bisects the load; `docs/performance.md` has its definition. Three ways to measure were considered.
+`go run ./bench coldrestart` bisects the load; `docs/reference/performance.md` has its definition. Three ways to measure were considered.
 
 | Option | Verdict |
 | --- | --- |

@@ -49,4 +49,4 @@ In the second, A's replacement has rejoined before B is rolled back, so the guar
 | B's stop first makes A the only voter | The loss of A's disk alone would need `create-log`, which empties every cache. |
 
 With three, the way out is to start C, or
-[replace it](../docs/operations.md#replace-a-log-replica), by which the operator declares C's disk the lost one.
+[replace it](../docs/operate/operations.md#replace-a-log-replica), by which the operator declares C's disk the lost one.

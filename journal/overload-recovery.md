@@ -68,7 +68,7 @@ reason why one region stayed at 66% to 77% for 4 s. A weight now falls only whil
 
 ## Results
 
-[Performance](../docs/performance.md#one-machine) has one run of each scenario on an idle machine. In its `overload-5x`, Go clients got 25.7% of their reads and RESP clients 26.1%.
+[Performance](../docs/reference/performance.md#one-machine) has one run of each scenario on an idle machine. In its `overload-5x`, Go clients got 25.7% of their reads and RESP clients 26.1%.
 
 | `region-wipe-at-capacity`, other regions, %; three runs each on 16 cores, beside `gateway-overload` | Measured capacity, keys/s | Result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Independent audit of the PostgreSQL origin
 
-A tester that wrote none of the origin listed the promises of `docs/postgres.md`, read the code, and checked each promise from outside.
+A tester that wrote none of the origin listed the promises of `docs/connectors/postgres.md`, read the code, and checked each promise from outside.
 
 ## Method
 

@@ -6,7 +6,7 @@ A third audit found eleven more wrong answers or lost writes. Each came from an 
 unlogged partition, a commit that waited for a standby, a cancelled wait, a restore, a crash during an export. The origin listed the dangerous
 cases and trusted the rest. Each became a test, which failed on the earlier code (PostgreSQL 16.1, and 15 for the collation).
 
-`docs/guarantees.md` has the facts that an answer now needs. Only the chosen options were built. The others were rejected on paper.
+`docs/concepts/guarantees.md` has the facts that an answer now needs. Only the chosen options were built. The others were rejected on paper.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |

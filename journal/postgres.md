@@ -23,7 +23,7 @@ The price of the third choice: without the database or the origin, even hits are
 
 ## Numbers
 
-On 10 busy cores, with the server beside the fleet (`docs/performance.md` has the table):
+On 10 busy cores, with the server beside the fleet (`docs/reference/performance.md` has the table):
 
 - The server's highest rate of one-row transactions was 11,000/s, with a median lag of 12 ms. At 100,000 rows/s in transactions of 100 it was 14 ms.
 - A transaction of 1M rows takes 8.4 s after its commit, at 10 µs of the origin's CPU per row. Its stages run in series: decode and spill, then scan and

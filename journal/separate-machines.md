@@ -10,7 +10,7 @@ each site has a log replica and three cache nodes. A sixteenth VM with four core
 delay, and stays connected to both sides of most partitions, so it would see a stale answer from either. Traffic goes through
 tunnels that use the VMs' cores, and processors may differ by a factor of 2, so the figures say nothing about capacity.
 
-Every run has a new fleet, set up as in `docs/deployment.md` with 300,000 items and an origin budget of 1,200/s:
+Every run has a new fleet, set up as in `docs/operate/deployment.md` with 300,000 items and an origin budget of 1,200/s:
 
 ```
 lodestar verify-fleet --nodes ... --origin-http-addr ... --items 300000 --duration ... --read-rate 45000 --write-rate 1125 \

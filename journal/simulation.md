@@ -131,7 +131,7 @@ more than 512 queries old, a fetch reply refused for a full buffer, and a partit
 
 ## 1,000 nodes
 
-The figures are in `docs/simulation.md`. Heartbeats and head queries grow linearly, and Raft traffic stays flat (5,954 to 6,932
+The figures are in `docs/develop/simulation.md`. Heartbeats and head queries grow linearly, and Raft traffic stays flat (5,954 to 6,932
 messages/s from 30 to 1,002 nodes) because queries share rounds. Two costs grow faster:
 
 - Every node pings every other: 218 pings and 218 pongs per node and second at 1,002 nodes, against 10 head queries.

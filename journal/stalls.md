@@ -109,5 +109,5 @@ two places, both when a connection is short of buffer memory:
 - A command that waits in the input until earlier replies are sent. On a 60 MiB node, a `GET` behind two or three such `SET`s started only after the first had ended as unknown, at 0.99 s.
 - A value that arrives while its write's buffer is still held is dropped and read again. On a 60 MiB node, one `GET` counted one more read than on a 256 MiB node.
 
-Either gives 1.9 s if the read then also times out; that combination was not reproduced. Both are the exception that `docs/protocols.md` states, and were kept: counting that wait would refuse the tail of any long pipeline of large values.
+Either gives 1.9 s if the read then also times out; that combination was not reproduced. Both are the exception that `docs/reference/protocols.md` states, and were kept: counting that wait would refuse the tail of any long pipeline of large values.
 On an idle fleet the read takes 0.3 s at most, write included.

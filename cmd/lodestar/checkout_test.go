@@ -13,14 +13,14 @@ import (
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
-// TestCheckoutRecipeSellsOnlyTheStock runs the statement of docs/migration.md for concurrent buyers.
+// TestCheckoutRecipeSellsOnlyTheStock runs the statement of docs/start/migration.md for concurrent buyers.
 func TestCheckoutRecipeSellsOnlyTheStock(t *testing.T) {
 	acquireFleetSlot(t)
 	const buyerCount, attemptCount, stock = 8, 20, 50
-	statement := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(readTextFile(t, "../../docs/migration.md"))[1]
+	statement := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(readTextFile(t, "../../docs/start/migration.md"))[1]
 	server := postgrestest.StartForTest(t)
 	executeSQL(t, server, "CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2), stock int); INSERT INTO products VALUES (42, 19.99, 50)")
-	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/postgres.md"))[1]
+	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/connectors/postgres.md"))[1]
 	path := filepath.Join(t.TempDir(), "shop.toml")
 	writeTextFile(t, path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteralString(example, server.GetURL()))
 	startLodestar(t, "postgres-setup", "--config", path, "--apply").expectExit("")

@@ -43,7 +43,7 @@ type machine struct {
 	child               *child
 }
 
-// deployment is a secured fleet that was set up as docs/deployment.md says.
+// deployment is a secured fleet that was set up as docs/operate/deployment.md says.
 type deployment struct {
 	t         *testing.T
 	directory string

@@ -93,12 +93,12 @@ func TestBudgetHoldsAtPostgres(t *testing.T) {
 	}
 }
 
-// TestPostgresQuickStart uses the config file of docs/postgres.md, and then loses the origin's disk.
+// TestPostgresQuickStart uses the config file of docs/connectors/postgres.md, and then loses the origin's disk.
 func TestPostgresQuickStart(t *testing.T) {
 	acquireFleetSlot(t)
 	server := postgrestest.StartForTest(t)
 	executeSQL(t, server, "CREATE ROLE lodestar LOGIN; CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
-	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/postgres.md"))[1]
+	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/connectors/postgres.md"))[1]
 	path, directory := filepath.Join(t.TempDir(), "shop.toml"), t.TempDir()
 	if err := os.WriteFile(path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteral([]byte(example), []byte(server.GetURLFor("lodestar"))), 0o600); err != nil {
 		t.Fatal(err)

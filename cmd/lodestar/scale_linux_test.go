@@ -31,7 +31,7 @@ to = "end"
 targets = ["count(fresh_at_any_latency) > 0", "origin_reads >= 1", "max_cpu > 0%"]
 `
 
-// TestScaleScripts follows docs/scale-test.md, with every process on one loopback address.
+// TestScaleScripts follows docs/develop/scale-test.md, with every process on one loopback address.
 func TestScaleScripts(t *testing.T) {
 	runScaleScripts(t, "origin r0 H\r\nlog r0 H\nadmission r0 H\n\ncache r0 H 2 # two nodes\ncache r1 H 2\nload r0 H\nload r1 H\n")
 }

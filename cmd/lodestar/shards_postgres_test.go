@@ -78,7 +78,7 @@ func TestShardsShareADatabase(t *testing.T) {
 	version = f.expectLaterVersion(secondShardKey, "fourth", version)
 	up.stopWithSignal(syscall.SIGTERM, "")
 
-	// docs/shards.md changes the shard count in this way.
+	// docs/operate/shards.md changes the shard count in this way.
 	f.editConfig(func(fleet *config.Fleet) { fleet.Shards = fleet.Shards[:1] })
 	runLodestar(t, "postgres-setup", "--config", filepath.Join(f.directory, config.FileName), "--apply", "--admin-url", server.GetURL())
 	runLodestar(t, "create-log", "--budget=40000", "--dir", f.directory, "--shard=0")

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestar/internal/verify/scoring"
 )
 
-// TestSeparateSetUpAndVerifyFleet follows docs/deployment.md. It takes only the
+// TestSeparateSetUpAndVerifyFleet follows docs/operate/deployment.md. It takes only the
 // ports and the command lines from up.
 func TestSeparateSetUpAndVerifyFleet(t *testing.T) {
 	acquireFleetSlot(t)

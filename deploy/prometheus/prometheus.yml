@@ -1,4 +1,4 @@
-# Scrapes a secured fleet. docs/monitoring.md says how to create the two files that it names.
+# Scrapes a secured fleet. docs/operate/monitoring.md says how to create the two files that it names.
 global:
   scrape_interval: 10s
   scrape_timeout: 5s

@@ -1,4 +1,4 @@
-# Each alert has an entry under its name in docs/runbook.md. The rules cover one fleet,
+# Each alert has an entry under its name in docs/operate/runbook.md. The rules cover one fleet,
 # whose targets have the job lodestar and the labels instance, role, region and, with several shards, shard.
 groups:
   - name: lodestar

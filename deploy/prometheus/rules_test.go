@@ -23,7 +23,7 @@ func findNames(t *testing.T, path, pattern string) (names []string) {
 
 func TestEveryAlertHasARunbookEntryAndATest(t *testing.T) {
 	alerts := findNames(t, "rules.yml", `- alert: (\w+)`)
-	for path, pattern := range map[string]string{"../../docs/runbook.md": `### (Lodestar\w+)`, "rules_test.yml": `- alertname: (\w+)`} {
+	for path, pattern := range map[string]string{"../../docs/operate/runbook.md": `### (Lodestar\w+)`, "rules_test.yml": `- alertname: (\w+)`} {
 		if names := findNames(t, path, pattern); len(names) == 0 || !slices.Equal(names, alerts) {
 			t.Errorf("%s covers %v, expected %v", path, names, alerts)
 		}

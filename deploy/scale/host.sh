@@ -1,6 +1,6 @@
 #!/bin/bash
 # Performs one step of a scale test for the processes of one host. It runs from the
-# directory that prepare.sh wrote. docs/scale-test.md describes the steps.
+# directory that prepare.sh wrote. docs/develop/scale-test.md describes the steps.
 set -euo pipefail
 if (($# < 4)); then
 	echo "usage: $0 HOST DATA_DIRECTORY OUTPUT_DIRECTORY install | start [UNIX_TIME [CONFIG]] | wait | run PLAN UNIX_TIME [FACTOR [CLIENTS]] | inject ACTION SELECTORS | fetch PATH | stop" >&2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Writes the directory that every host of a scale test needs. docs/scale-test.md describes it.
+# Writes the directory that every host of a scale test needs. docs/develop/scale-test.md describes it.
 set -euo pipefail
 if (($# < 4)); then
 	echo "usage: $0 EXECUTABLE INVENTORY FLEET_DIRECTORY ITEMS [CACHE_MEMORY [TRANSFER_RATE [PARTITIONS]]]" >&2

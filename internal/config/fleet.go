@@ -15,7 +15,7 @@ import (
 // FileName is the default name of the file.
 const FileName = "lodestar.toml"
 
-// Fleet is the content of the file. docs/configuration.md describes each setting.
+// Fleet is the content of the file. docs/reference/configuration.md describes each setting.
 type Fleet struct {
 	Regions          []string          `toml:"regions"`
 	Partitions       int               `toml:"partitions"`

@@ -48,7 +48,7 @@ func load(path string, findProblems func(*Fleet, lineIndex) []problem) (*Fleet, 
 		line, _ := malformed.Position()
 		text := strings.TrimPrefix(malformed.Error(), "toml: ")
 		if match := typeErrorPattern.FindStringSubmatch(text); match != nil {
-			text = fmt.Sprintf("the value is a TOML %s, expected %s", match[1], cmp.Or(descriptionsByGoType[match[2]], "the form in docs/configuration.md"))
+			text = fmt.Sprintf("the value is a TOML %s, expected %s", match[1], cmp.Or(descriptionsByGoType[match[2]], "the form in docs/reference/configuration.md"))
 		}
 		if name := lines.findName(line, malformed.Key()); name != "" {
 			text = name + ": " + text

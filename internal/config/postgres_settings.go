@@ -25,7 +25,7 @@ var slotPattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,39}$`)
 // ErrInvalidURL reports a PostgreSQL URL without quoting it, because it may hold a password.
 var ErrInvalidURL = errors.New("the PostgreSQL URL is malformed, expected postgres://USER@HOST:PORT/DATABASE")
 
-// Postgres is the table origin.postgres of the config file. docs/postgres.md describes each setting.
+// Postgres is the table origin.postgres of the config file. docs/connectors/postgres.md describes each setting.
 type Postgres struct {
 	URL             string          `toml:"url"`
 	StandbyURL      string          `toml:"standby_url,omitempty"`

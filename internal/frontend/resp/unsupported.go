@@ -9,7 +9,7 @@ import (
 const (
 	noExpiryRemedy = "keys do not expire, because every write updates all caches; send SET key value, and DEL to remove a key"
 	updateRemedy   = "writes are unconditional, and GET and then SET loses concurrent updates; " +
-		"change the value in the database with one conditional UPDATE, as under Checkout in docs/migration.md"
+		"change the value in the database with one conditional UPDATE, as under Checkout in docs/start/migration.md"
 	// maxUnsupportedNameBytes bounds the part of a name that is looked up.
 	maxUnsupportedNameBytes = 32
 )

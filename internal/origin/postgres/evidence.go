@@ -15,7 +15,7 @@ import (
 
 // This file holds the two gates through which results leave the origin. Each proof, fill,
 // acknowledgement and export passes awaitProgress, and each row of a query comes from
-// queryRows. docs/guarantees.md lists the facts that they establish.
+// queryRows. docs/concepts/guarantees.md lists the facts that they establish.
 
 // evidenceTimeout is the age from which evidence proves nothing.
 const evidenceTimeout = 2 * time.Second

@@ -26,7 +26,7 @@ const (
 type profile string
 
 const (
-	// profileDocumented is that of docs/clients.md, as the examples implement it.
+	// profileDocumented is that of docs/start/clients.md, as the examples implement it.
 	profileDocumented profile = "documented"
 	profileDefault    profile = "default"
 	// profileCaching enables the client-side cache.

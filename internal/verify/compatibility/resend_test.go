@@ -142,7 +142,7 @@ func TestDefaultSettingsResendAWrite(t *testing.T) {
 	runConcurrently(t, listVariants([]string{"go-redis", "redis-py", "ioredis"}, profileDefault), func(t *testing.T, v variant) {
 		writeCount, err := countWrites(t, v, false, false)
 		if writeCount != 2 {
-			t.Fatalf("write count = %d with error %v, expected 2; update docs/clients.md and the README's known issues", writeCount, err)
+			t.Fatalf("write count = %d with error %v, expected 2; update docs/start/clients.md and the README's known issues", writeCount, err)
 		}
 		knownissue.ExpectFailure(t, fmt.Errorf("one call was applied %d times", writeCount))
 	})

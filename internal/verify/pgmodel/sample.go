@@ -36,7 +36,7 @@ func getErrorCode(err error) string {
 }
 
 // sample is the content of a table as SQL shows it. It derives values from the rules
-// in docs/postgres.md, and shares no code with the origin.
+// in docs/connectors/postgres.md, and shares no code with the origin.
 type sample struct {
 	startedAt time.Time
 	table     *tableSchema

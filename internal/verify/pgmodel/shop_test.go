@@ -121,7 +121,7 @@ func (s *shop) promoteStandby() {
 	s.waitUntilReadable(productFamily)
 }
 
-// TestShop takes a marketplace through the operations of docs/postgres.md, while redis-py reads through gateways and sellers write in SQL.
+// TestShop takes a marketplace through the operations of docs/connectors/postgres.md, while redis-py reads through gateways and sellers write in SQL.
 func TestShop(t *testing.T) {
 	logging.Disable()
 	python := findPython(t)
