@@ -62,7 +62,7 @@ linters:
             - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
         shared:
-          files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/client/**", "!$test"]
+          files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/internal/status/**", "**/client/**", "!$test"]
           deny:
             - {pkg: example.com/lodestar/internal/admission, desc: shared code imports no role and no test code}
             - {pkg: example.com/lodestar/internal/cache, desc: shared code imports no role and no test code}
@@ -70,6 +70,10 @@ linters:
             - {pkg: example.com/lodestar/internal/gateway, desc: shared code imports no role and no test code}
             - {pkg: example.com/lodestar/internal/origin, desc: shared code imports no role and no test code}
             - {pkg: example.com/lodestar/internal/verify, desc: shared code imports no role and no test code}
+        admin:
+          files: ["$all", "!$test", "!**/internal/admin/**", "!**/internal/verify/**", "!**/cmd/**", "!**/bench/**", "!**/test/**"]
+          deny:
+            - {pkg: example.com/lodestar/internal/admin, desc: the operator's commands import the roles and not the reverse}
         dataset:
           files: ["$all", "!$test", "!**/internal/origin/**", "!**/internal/verify/**", "!**/bench/**"]
           deny:

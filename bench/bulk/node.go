@@ -14,11 +14,11 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 

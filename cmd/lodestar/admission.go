@@ -3,11 +3,11 @@ package main
 import (
 	"context"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 type admissionCommand struct {

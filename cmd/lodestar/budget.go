@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/status"
 )
 
 type budgetCommand struct {

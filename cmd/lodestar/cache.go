@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
@@ -24,6 +23,7 @@ import (
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
+	"example.com/lodestar/internal/status"
 )
 
 type cacheCommand struct {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/status"
 )
 
 // setUpPriceDatabase returns the flags of up for one node in front of a new table of 300 prices.

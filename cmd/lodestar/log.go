@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 type logCommand struct {

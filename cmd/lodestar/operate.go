@@ -9,9 +9,9 @@ import (
 
 	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // fleetFlags select a running fleet.

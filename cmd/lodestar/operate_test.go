@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // operatedFleet is a local fleet that a test reaches only through commands.

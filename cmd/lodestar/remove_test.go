@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 func TestRemoveDeadNodesAndRegion(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/status"
 )
 
 // trafficInterval is the time over which the headline counts reads and writes.

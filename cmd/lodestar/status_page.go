@@ -8,13 +8,13 @@ import (
 	"os"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/admin/statuspage"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/daemon/logging"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/verify/localcluster"
 )
 

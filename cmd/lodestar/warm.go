@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/scanclient"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/origin/scanner"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/status"
 )
 
 type warmCommand struct {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // countEntriesByRegion sums the entries of the cache nodes.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/status"
 )
 
 // explainTimeout is the timeout of the explained fetch: a node's default.

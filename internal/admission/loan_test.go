@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/scanner"
+	"example.com/lodestar/internal/status"
 )
 
 func (*readOnlyBackend) EstimateRows(string) (uint64, error) { return 0, nil }

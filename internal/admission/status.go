@@ -1,8 +1,8 @@
 package admission
 
 import (
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // GetStatus implements status.Reporter.

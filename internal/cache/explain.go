@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/clock"
@@ -12,6 +11,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/status"
 )
 
 // ExplainKey describes what a plain read would do now. It runs in a turn. It asks

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/status"
 )
 
 // expectSteps checks the actions and targets that node name explains for key.

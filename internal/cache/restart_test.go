@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/status"
 )
 
 // restartIntoSlowRestore restarts a node that has a snapshot, and keeps it restoring.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // buildScanChunk returns the last chunk of a scan, with the present rows of the requested partitions.

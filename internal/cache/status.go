@@ -4,12 +4,12 @@ import (
 	"math"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // warmUpRateWindow is the period over which the rate of a warm-up is measured.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/fill"
@@ -17,6 +16,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // transferHost is the node as package transfer sees it. It implements transfer.Host.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // burstKeyCount exceeds the keys of a fence.Set.

@@ -3,10 +3,10 @@ package changelog
 import (
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // maxListedGateways bounds a gatewayList that no operator reads.

@@ -3,7 +3,7 @@ package changelog
 import (
 	"errors"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // RemoveNodes applies removal to the next map, which a change of leader can lose.

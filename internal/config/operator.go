@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
+	"example.com/lodestar/internal/status"
 )
 
 // FileFlags select the config file.

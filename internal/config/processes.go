@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
+	"example.com/lodestar/internal/status"
 )
 
 // The default ports differ by role, so that roles can share a machine. A role's

@@ -23,7 +23,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon/logging"
 	"example.com/lodestar/internal/frontend"
@@ -32,6 +31,7 @@ import (
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // Options are the flags that every role takes. They describe this process; the config file describes the fleet.

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const (

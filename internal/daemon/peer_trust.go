@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const (

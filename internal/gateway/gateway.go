@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
@@ -24,6 +23,7 @@ import (
 	"example.com/lodestar/internal/prefetch"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const (

@@ -1,8 +1,8 @@
 package origin
 
 import (
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // GetStatus implements status.Reporter. It omits the counts of reads, which are the auditor's.

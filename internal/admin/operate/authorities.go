@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // WaitUntilTrusted returns once every process trusts the named certificate authority.

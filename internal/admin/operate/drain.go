@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // DrainNode makes a cache node hand its partitions to the other nodes of its

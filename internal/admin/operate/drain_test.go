@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 func TestDrainFailsIfTheNodeStopsBeforeItsHandover(t *testing.T) {

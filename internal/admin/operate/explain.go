@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // Explanation describes one key across the fleet.

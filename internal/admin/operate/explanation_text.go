@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 var actionVerbs = map[status.Action]string{

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // startFleetWithStoppedGateway returns an operator of a ready fleet that lists a stopped gateway while isListed.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // startMockProcess serves the result of getStatus, passes other requests to handle, and returns its address.

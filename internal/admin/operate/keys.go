@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/status"
 )
 
 const (

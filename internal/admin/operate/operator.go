@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const pollInterval = 100 * time.Millisecond

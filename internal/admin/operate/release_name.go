@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 var errHolderReachable = errors.New("expected a dead node: stop it first")

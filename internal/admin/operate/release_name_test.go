@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func TestReleaseNameAsksEveryNode(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // RemoveNode removes a dead cache node, or else a stopped gateway, from the fleet.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"sync"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // maxNamedProcesses bounds the processes that one message describes.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func TestReplacementWaitsForReadinessOnlyUnderLeader(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func (o *Operator) countShards() keyspace.ShardCount {

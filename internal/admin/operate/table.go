@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // maxUnreadyRows keeps the summary on one screen when a whole region is down.

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func TestWarmScansEachDiscardedFamilyAgain(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/lodestar/internal/admin/progress"
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 var nodeScanTexts = map[status.NodeScanState]string{

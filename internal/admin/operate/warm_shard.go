@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/status"
 )
 
 var errEarlierRelease = errors.New("it runs a release without lodestar warm")

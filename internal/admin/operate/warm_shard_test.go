@@ -3,8 +3,8 @@ package operate
 import (
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/status"
 )
 
 func TestScanThatANodeCompletedIsNotResumed(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "Directory in which to save the screenshots of the browser tests.")

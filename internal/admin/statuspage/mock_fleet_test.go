@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 // mockFleet is a fleet whose time advances by hand. As an http.RoundTripper it

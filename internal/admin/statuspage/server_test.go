@@ -13,9 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func fetchPath(s *server, path string) *httptest.ResponseRecorder {

@@ -1,6 +1,6 @@
 package statuspage
 
-import "example.com/lodestar/internal/admin/status"
+import "example.com/lodestar/internal/status"
 
 // shardView is a row of the table of shards.
 type shardView struct {

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 func TestShardStaysListedWhileItsLogIsDown(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/admin/statuspage/plot"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const (

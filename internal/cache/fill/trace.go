@@ -3,9 +3,9 @@ package fill
 import (
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/status"
 )
 
 // TraceRoute follows one round of a fill that is never registered, with the other processes' answers from request.

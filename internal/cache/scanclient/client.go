@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/status"
 )
 
 // Host is the node of a Client.

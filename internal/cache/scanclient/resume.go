@@ -3,7 +3,7 @@ package scanclient
 import (
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // maxPauseDuration bounds the time in which writes and evictions can remove the rows that a resumed scan skips.

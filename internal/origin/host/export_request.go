@@ -8,7 +8,7 @@ import (
 	"io"
 	"net/http"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // RequestExport asks the running origin at httpAddr, a host:port, to write an

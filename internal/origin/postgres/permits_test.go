@@ -8,11 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/status"
 )
 
 const toastPagesSchema = `CREATE TABLE pages (id int PRIMARY KEY, views int, body text);

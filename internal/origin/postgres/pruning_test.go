@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/status"
 )
 
 // churnStatements leave 3,000 tombstones, which is more than a page of the pruner and than the table's rows.

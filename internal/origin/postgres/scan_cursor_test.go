@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/status"
 )
 
 func TestScanPassesLockedTables(t *testing.T) {

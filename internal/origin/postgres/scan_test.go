@@ -8,12 +8,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/scanner"
+	"example.com/lodestar/internal/status"
 )
 
 // scanUntil renews the scan, as lodestar warm does, until isDone accepts the origin's and the node's progress.

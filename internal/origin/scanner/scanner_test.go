@@ -11,11 +11,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
+	"example.com/lodestar/internal/status"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 	"example.com/lodestar/internal/verify/history"
 )
 

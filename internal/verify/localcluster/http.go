@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 const probeTimeout = 2 * time.Second

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 // leaveRequestTimeout covers the start of a node that is not yet listening.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
+	"example.com/lodestar/internal/status"
 )
 
 const drainPollInterval = 5 * time.Millisecond

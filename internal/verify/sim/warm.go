@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/admin/status"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
+	"example.com/lodestar/internal/status"
 )
 
 const (
