@@ -92,7 +92,7 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	applyOverride(&seed, c.Seed)
 	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion, shardCount)
 	if err == nil && c.Postgres != "" {
-		generated.Load.WriteRate *= 4 // The SQL writes then outnumber those of the RESP pipelines.
+		generated.Load.WriteRate *= scenario.PostgresChaosWriteFactor
 	}
 	return generated, err
 }

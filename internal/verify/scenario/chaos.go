@@ -28,6 +28,10 @@ const missRecoveryChecks = `recovery_checks = ["fresh_at_any_latency >= 80%", "a
 //go:embed chaos.toml
 var chaosFile []byte
 
+// PostgresChaosWriteFactor multiplies the write rate of a chaos run on PostgreSQL, so that the SQL
+// writes outnumber those of the RESP pipelines.
+const PostgresChaosWriteFactor = 4
+
 // GenerateChaos returns a scenario whose fleet, load and faults depend only on its
 // arguments. duration is the sum of the steps' delays; waits for recovery add to it.
 // size decides only whether the bound on memory applies.

@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"encoding/json"
@@ -12,8 +12,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/status"
 )
 
@@ -67,6 +69,17 @@ func (f *operatedFleet) decodeOutput(result any, arguments ...string) {
 	if err := json.Unmarshal([]byte(f.waitForOutput("", arguments...)), result); err != nil {
 		f.Fatal(err)
 	}
+}
+
+func (f *operatedFleet) newStatusClient(replyTimeout time.Duration) *status.Client {
+	f.Helper()
+	var flags config.OperatorFlags
+	flags.Dir = f.directory
+	operator, err := flags.Load()
+	requireSuccess(f.T, err)
+	statusClient := operator.NewStatusClient()
+	statusClient.Timeout = replyTimeout
+	return statusClient
 }
 
 func (f *operatedFleet) waitUntilReady() (fleet *status.Fleet) {

@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"fmt"
@@ -41,19 +41,28 @@ func executeSQL(t *testing.T, server *postgrestest.Server, statements string) st
 // of up to 32 KB that do not fit in memory, needs about 8 cores without any fault, and other fleets run beside it.
 const postgresChaosCoreCount = 16
 
+func loadPostgresScenario(t *testing.T, name string) *scenario.Scenario {
+	t.Helper()
+	if name != "chaos" {
+		loaded, err := scenario.Load(name, scenario.SizeSmall)
+		requireSuccess(t, err)
+		return loaded
+	}
+	const seed, gatewaysPerRegion, shardCount = 1, 0, 1
+	generated, err := scenario.GenerateChaos(seed, 10*time.Second, scenario.SizeSmall, gatewaysPerRegion, shardCount)
+	requireSuccess(t, err)
+	generated.Load.WriteRate *= scenario.PostgresChaosWriteFactor
+	generated.LoadScale = min(float64(runtime.GOMAXPROCS(0))/postgresChaosCoreCount, 1)
+	return generated
+}
+
 func TestScenariosOnPostgres(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"region-wipe", "long-pause", "log-trim", "all-wipe-warm", "chaos"} {
 		t.Run(name, func(t *testing.T) {
 			acquireFleetSlot(t)
 			server := postgrestest.StartForTest(t)
-			loaded, err := (&verifyCommand{Scenario: name, Chaos: name == "chaos", Duration: 10 * time.Second, Size: scenario.SizeSmall, Postgres: server.GetURL()}).loadScenario()
-			if err != nil {
-				t.Fatal(err)
-			}
-			if name == "chaos" {
-				loaded.LoadScale = min(float64(runtime.GOMAXPROCS(0))/postgresChaosCoreCount, 1)
-			}
+			loaded := loadPostgresScenario(t, name)
 			var progress outputBuffer
 			report, err := scenario.Run(t.Context(), loaded, scenario.RunOptions{Executable: executable, Progress: &progress, PostgresURL: server.GetURL()})
 			if err != nil || !report.IsPassed {

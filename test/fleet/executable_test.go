@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ import (
 const waitTimeout = 2 * time.Minute
 
 var (
-	// executable is a build of this package, without the race detector.
+	// executable is a build of cmd/lodestar, without the race detector.
 	executable string
 	// fleetSlots bounds the fleets that run at once.
 	fleetSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 2))
@@ -41,7 +41,7 @@ func buildAndRunTests(m *testing.M) error {
 		return err
 	}
 	executable = filepath.Join(directory, "lodestar")
-	if output, err := exec.Command("go", "build", "-o", executable, ".").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", executable, "example.com/lodestar/cmd/lodestar").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	m.Run()

@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"net/http"
@@ -47,19 +47,14 @@ func TestReleaseNameRefusesAReachableFormerHolder(t *testing.T) {
 	f.waitForOutput(name+" is removed", "remove-node", name, "--reply-timeout", "2s")
 	f.expectResult(false, "still reaches "+name, "release-name", name)
 
-	flags := fleetFlags{ReplyTimeout: 20 * time.Second}
-	flags.Dir = f.directory
-	operator, err := flags.connect()
-	if err != nil {
-		t.Fatal(err)
-	}
+	statusClient := f.newStatusClient(20 * time.Second)
 	node := status.Member{HTTPAddr: f.processes["cache-r0-1"].HTTPAddr}
-	holders := operator.Client.FetchProcess(t.Context(), node, true).Placement.Holders
+	holders := statusClient.FetchProcess(t.Context(), node, true).Placement.Holders
 	holder := holders[slices.IndexFunc(holders, func(holder status.NameHolder) bool { return holder.Name == name })]
 	for holderName, isListed := range map[string]bool{name: true, "unlisted": false} {
 		var probe status.HolderProbe
 		holder.Name = holderName
-		err := operator.Client.Call(t.Context(), http.MethodPost, node.HTTPAddr, status.HolderProbePath, holder, &probe)
+		err := statusClient.Call(t.Context(), http.MethodPost, node.HTTPAddr, status.HolderProbePath, holder, &probe)
 		if probe.IsReachable != isListed || (err == nil) != isListed {
 			t.Errorf("a node's probe of %+v = %+v with error %v, expected a connection only to a holder in its map", holder, probe, err)
 		}

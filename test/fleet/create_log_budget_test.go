@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"errors"
@@ -127,12 +127,9 @@ func TestStartingOriginDoesNotConfirmABudget(t *testing.T) {
 	f.startProcess("origin")
 	f.waitForOutput(`^budget `, "budget")
 
-	flags := fleetFlags{ReplyTimeout: 20 * time.Second}
-	flags.Dir = f.directory
-	operator, err := flags.connect()
-	requireSuccess(t, err)
+	statusClient := f.newStatusClient(20 * time.Second)
 	putBudget := func() error {
-		return operator.Client.Call(t.Context(), http.MethodPut, f.processes["origin"].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: 100}, new(struct{}))
+		return statusClient.Call(t.Context(), http.MethodPut, f.processes["origin"].HTTPAddr, status.BudgetPath, status.BudgetRequest{Budget: 100}, new(struct{}))
 	}
 	if err := putBudget(); err == nil || !strings.Contains(err.Error(), "a rollback would undo it") {
 		t.Errorf("PUT at a starting origin returned %v, expected an error that names the rollback", err)
