@@ -12,7 +12,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// journal/log-catch-up.md has the measurements behind these values.
+// journal/decisions/log-catch-up.md has the measurements behind these values.
 const (
 	// backlogAge is the age of a reader's next entry from which it is paced, until it has caught up.
 	backlogAge = 500 * time.Millisecond

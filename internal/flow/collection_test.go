@@ -13,7 +13,7 @@ import (
 func TestGarbageCollectionUnderACPUQuotaShedsNothing(t *testing.T) {
 	const pageDuration, pageBytes = 400 * time.Microsecond, 600
 	const steadyGap = pageDuration * 5 / 4
-	// collectionDelay is the measured latency during a collection at 0.15 core. See journal/collections-under-a-cpu-quota.md.
+	// collectionDelay is the measured latency during a collection at 0.15 core. See journal/defects/overload/collections-under-a-cpu-quota.md.
 	const collectionDelay = 270 * time.Millisecond
 	var shedder Shedder
 	var now, arrivedAt clock.Instant

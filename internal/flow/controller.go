@@ -6,7 +6,7 @@ import (
 	"example.com/lodestar/internal/clock"
 )
 
-// journal/bulk-transfer.md has the measurements behind these values.
+// journal/decisions/bulk-transfer.md has the measurements behind these values.
 const (
 	// SampleInterval is the time between calls of RecordSample that the factors assume.
 	SampleInterval = 50 * time.Millisecond

@@ -8,7 +8,7 @@ import (
 	"example.com/lodestar/internal/clock"
 )
 
-// The delays follow from LatencyTarget. See journal/overload-control.md.
+// The delays follow from LatencyTarget. See journal/decisions/overload-control.md.
 const (
 	// LatencyTarget is the time within which a read should be answered or refused.
 	LatencyTarget = 250 * time.Millisecond

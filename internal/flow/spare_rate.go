@@ -7,7 +7,7 @@ import (
 	"example.com/lodestar/internal/clock"
 )
 
-// journal/spare-capacity.md has the measurements behind these values.
+// journal/decisions/spare-capacity.md has the measurements behind these values.
 const (
 	// SpareSampleInterval is the time between calls of SpareRate.RecordSample that the gains assume.
 	SpareSampleInterval = 25 * time.Millisecond

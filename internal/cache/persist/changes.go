@@ -22,7 +22,7 @@ const (
 // changeRecorder keeps a partition's snapshot current without rewriting it: it
 // records every install since the snapshot's offset, for the change file. The
 // zero value records nothing, and the next round then rewrites the snapshot.
-// See journal/snapshot-changes.md.
+// See journal/decisions/snapshot-changes.md.
 type changeRecorder struct {
 	isRecording bool
 	buffer      []byte

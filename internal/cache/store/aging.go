@@ -1,6 +1,6 @@
 package store
 
-// journal/store.md and journal/churn.md have the results of other values of these constants.
+// journal/decisions/store.md and journal/decisions/churn.md have the results of other values of these constants.
 const (
 	// Aging follows misses of lately evicted keys, which show that the working
 	// set has moved. Scans and bulk writes cause almost none.

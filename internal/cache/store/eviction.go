@@ -7,7 +7,7 @@ import (
 	"example.com/lodestar/internal/prefetch"
 )
 
-// journal/store.md has the hit ratios of other values of these constants.
+// journal/decisions/store.md has the hit ratios of other values of these constants.
 const (
 	// sampleSize is the number of entries of which the least valuable is evicted.
 	sampleSize = 32

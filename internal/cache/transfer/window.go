@@ -22,7 +22,7 @@ const (
 // window bounds the chunk bytes that a node has requested and not yet
 // received. Lookups share links and a processor with chunks, so they wait in any
 // queue that chunks form. The window therefore follows delay, not loss: it grows
-// until even the fastest chunk of a round has queued. See journal/bulk-transfer.md.
+// until even the fastest chunk of a round has queued. See journal/decisions/bulk-transfer.md.
 type window struct {
 	limitBytes, reservedBytes int
 	// foreignDelay is how long chunks are delayed whatever the window, as on a busy host or a longer route.

@@ -1,5 +1,5 @@
 // Package codepages keeps only the pages of the executable that a role uses in its resident memory.
 //
 // One executable holds every role, and package initialization maps nearly all of it.
-// See journal/executable-pages.md.
+// See journal/decisions/executable-pages.md.
 package codepages

@@ -23,7 +23,7 @@ const (
 // starts collections at the touched size, or at twice the live heap if that is more.
 //
 // A heap that stays at one size takes no page faults. In a virtual machine the first
-// touch of a page can take 16 µs. See journal/client.md.
+// touch of a page can take 16 µs. See journal/decisions/client.md.
 func KeepFloor(ctx context.Context, floorBytes int64, deadline time.Time) {
 	appliedPercent := computeGCPercent(floorBytes)
 	defer debug.SetGCPercent(debug.SetGCPercent(appliedPercent))

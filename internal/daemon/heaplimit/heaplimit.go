@@ -1,7 +1,7 @@
 // Package heaplimit sets the Go runtime's memory limit, and keeps it above the live heap up to a cap.
 //
 // The runtime collects continuously once the live heap reaches the limit. That
-// frees nothing and takes the processor from the process's work. See journal/stalls.md.
+// frees nothing and takes the processor from the process's work. See journal/decisions/stalls.md.
 package heaplimit
 
 import (

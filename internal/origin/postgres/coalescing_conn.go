@@ -18,7 +18,7 @@ const (
 )
 
 // coalescingConn makes the walsender's kernel merge rows. Each is otherwise a TCP segment of its own, which
-// is two thirds of the walsender's work, and leaves it slower than a bulk UPDATE. See journal/shop-trial.md.
+// is two thirds of the walsender's work, and leaves it slower than a bulk UPDATE. See journal/decisions/shop-trial.md.
 type coalescingConn struct {
 	net.Conn
 	// byteCount counts from countedSince.

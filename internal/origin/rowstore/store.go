@@ -200,9 +200,9 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The memtables take up to 256 MiB of the cache. The rest must hold the Bloom filters,
-		// 10 bits per row, or each read loads whole filters again; see journal/stalls.md.
+		// 10 bits per row, or each read loads whole filters again; see journal/decisions/stalls.md.
 		CacheSize: 512 << 20,
-		// These sizes absorb bursts without a write stall; see journal/origin.md.
+		// These sizes absorb bursts without a write stall; see journal/decisions/origin.md.
 		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 24, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },

@@ -60,7 +60,7 @@ func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*
 	}
 	identity := &Identity{
 		// A restarted process holds no session tickets, so they would only add work. Full-size
-		// records from the start save system calls. journal/transport-security.md has the figures.
+		// records from the start save system calls. journal/decisions/transport-security.md has the figures.
 		RPCServer: &tls.Config{
 			MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
 			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
