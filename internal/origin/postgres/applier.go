@@ -51,8 +51,6 @@ type applier struct {
 	tasks chan func() error
 	// isScanned is set unless a key was deleted since the last pass of pruning began.
 	isScanned bool
-	// startedAfterPartialDiscard describes the state that the process loaded.
-	startedAfterPartialDiscard bool
 
 	// isUpgrade is set if the current session found a position, but no server that the origin has followed.
 	isUpgrade bool
@@ -84,14 +82,13 @@ func newApplier(b *backend) (*applier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the position in PostgreSQL's WAL: %w", err)
 	}
-	a.savedCursor, a.startedAfterPartialDiscard = a.state.cursor, a.state.isLastDiscardPartial()
+	a.savedCursor = a.state.cursor
 	b.permits.usedCount, a.state.usedPermitCount = a.state.usedPermitCount, allPermits
 	a.restoreTrackers(a.state.families)
 	return a, nil
 }
 
 func (a *applier) restoreTrackers(families []savedFamily) {
-	a.trackers = nil
 	for _, saved := range families {
 		t := &tracker{name: saved.name, generation: saved.generation, horizon: saved.horizon, definition: saved.definition}
 		if saved.isReadable {
@@ -110,14 +107,6 @@ func (a *applier) restoreTrackers(families []savedFamily) {
 // beginSession checks the families against the catalogs before s serves any request.
 func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 	a.catalog = catalog
-	if a.state.legacy != nil {
-		families, err := a.state.legacy.convertFamilies(s, catalog)
-		if err != nil {
-			return err
-		}
-		a.state.legacy = nil
-		a.restoreTrackers(families)
-	}
 	for _, t := range a.trackers {
 		if t.phase == phaseAwaitingWriters || t.phase == phaseAwaitingStream {
 			t.phase = phaseRestarted // Its marker IDs are those of another session.
@@ -130,7 +119,7 @@ func (a *applier) beginSession(s *session, catalog *catalogReader) error {
 		return err
 	}
 	if a.isUpgrade {
-		if err := a.discardAfterUpgrade(s); err != nil {
+		if err := a.discardAfterUpgrade(); err != nil {
 			return err
 		}
 	}

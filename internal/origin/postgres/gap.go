@@ -107,7 +107,7 @@ func (a *applier) abandonHistory(cause string) error {
 	}); err != nil {
 		return err
 	}
-	a.state.cursor, a.savedCursor, a.state.legacy = cursor{}, cursor{}, nil
+	a.state.cursor, a.savedCursor = cursor{}, cursor{}
 	a.unprintable = nil
 	gaps := make([]gap, len(a.trackers))
 	for index, t := range a.trackers {

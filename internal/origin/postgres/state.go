@@ -85,8 +85,6 @@ type state struct {
 	hasBeenReadable bool
 	// usedPermitCount is the number of permits in use at a clean shutdown, and otherwise allPermits.
 	usedPermitCount int
-	// legacy is set if the state was read from an earlier format.
-	legacy *legacyGeneration
 }
 
 type savedFamily struct {
@@ -130,4 +128,21 @@ func (s *state) Code(c *wire.Codec) {
 			wire.Int(c, &family.horizon.commitLSN)
 		}
 	})
+}
+
+// decodeLegacy reads formats 1 and 2. It skips their one generation and schema fingerprint, so each family has a gap.
+func (s *state) decodeLegacy(c *wire.Codec, version int) {
+	var skipped generation
+	skipped.Code(c)
+	codePosition(c, &s.cursor.anchor)
+	wire.String(c, new(string))
+	wire.Bool(c, &s.hasBeenReadable)
+	isPartial := false
+	if version >= 2 {
+		wire.Bool(c, &isPartial)
+	}
+	if isPartial {
+		s.cursor.unapplied = []unappliedTransaction{{position: s.cursor.anchor}}
+	}
+	s.discardIndex, s.usedPermitCount = skipped.baseIndex, allPermits
 }

@@ -18,7 +18,7 @@ func (f *testFleet) stopOriginWithoutLineage() {
 	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error { return store.SaveLineage(wire.Append(nil, &lineage{})) }))
 }
 
-func TestUpgradeDiscardsOnlyFamiliesThatMayBeWrong(t *testing.T) {
+func TestUpgradeDiscardsEveryFamilyOnce(t *testing.T) {
 	const schema = `CREATE TYPE label AS ENUM ('b'); CREATE TABLE labelled (id int PRIMARY KEY, value label);
 		CREATE TABLE plain (id int PRIMARY KEY, value text); CREATE TABLE truncated (LIKE plain INCLUDING ALL);
 		CREATE TABLE defaulted (id int PRIMARY KEY); ALTER TABLE defaulted ADD value text DEFAULT 'a';
@@ -42,8 +42,8 @@ func TestUpgradeDiscardsOnlyFamiliesThatMayBeWrong(t *testing.T) {
 		f.startOrigin()
 		for name, previous := range versions {
 			versions[name] = f.expectValue(name+":{1}", "a").Version
-			if expectsGap := isUpgrade && name != "plain" && name != "unaltered"; (versions[name] > previous) != expectsGap {
-				t.Errorf("the version of %s went from %d to %d, expected a gap: %v", name, previous, versions[name], expectsGap)
+			if (versions[name] > previous) != isUpgrade {
+				t.Errorf("the version of %s went from %d to %d, expected a gap: %v", name, previous, versions[name], isUpgrade)
 			}
 		}
 		f.stopOrigin()
@@ -68,23 +68,38 @@ func TestUpgradedOriginDoesNotReturnToAFormerPrimary(t *testing.T) {
 	f.expectValue("price:{1}", "7.00")
 }
 
-func TestUpgradeAfterAGapOfAllFamiliesDiscardsOnlyWithAStandby(t *testing.T) {
-	for name, expectedGapCount := range map[string]float64{"no standby_url": 0, "standby_url": 1} {
+// The stored value stands for one that an earlier release got under a login trigger or from a standby_url, removed since.
+func TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved(t *testing.T) {
+	for name, stopOrigin := range map[string]func(*testFleet){"format 2": (*testFleet).stopOriginWithFormatVersion2, "format 3": (*testFleet).stopOriginWithoutLineage} {
 		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, productsSchema, priceTable, catalogTable)
+			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
-			f.execute("TRUNCATE products")
-			f.expectValue("price:{1}", absent)
-			f.expectValue("catalog:{1}", absent)
-			f.stopOriginWithoutLineage()
-			if expectedGapCount > 0 {
-				f.config.StandbyURL = f.config.URL
-			}
+			f.stopOrigin()
+			f.storeWrongValue("price:{1}")
 			f.startOrigin()
-			f.expectValue("price:{1}", absent)
-			f.expectGapCount(expectedGapCount)
+			f.expectValue("price:{1}", "wrong")
+			stopOrigin(f)
+			f.startOrigin()
+			var entry origin.Row
+			f.waitUntil("the origin serves the key", func() bool {
+				var err error
+				entry, err = f.readAtOrigin("price:{1}")
+				return err == nil
+			})
+			if string(entry.Value) != "1.00" {
+				t.Fatalf("price:{1} = %q, expected 1.00", entry.Value)
+			}
+			f.expectValue("price:{1}", "1.00")
+			f.expectGapCount(1)
 		})
 	}
+}
+
+func (f *testFleet) storeWrongValue(key string) {
+	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
+		_, err := store.Commit([]origin.Write{{Key: []byte(key), Value: []byte("wrong")}}, rowstore.CommitOptions{})
+		return err
+	}))
 }
 
 func TestUpgradeDiscardsAnAlteredCompositeTypeAfterAGapOfAllFamilies(t *testing.T) {
@@ -98,17 +113,6 @@ func TestUpgradeDiscardsAnAlteredCompositeTypeAfterAGapOfAllFamilies(t *testing.
 	f.expectGapCount(1)
 }
 
-func TestUpgradeDiscardsUnderALoginTrigger(t *testing.T) {
-	f := newFleetAtLeast(t, 17, productsSchema+`;
-		CREATE FUNCTION set_formats() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN SET datestyle = German; END$$;
-		CREATE EVENT TRIGGER set_formats ON login EXECUTE FUNCTION set_formats()`)
-	f.start(priceTable).expectValue("price:{1}", "1.00")
-	f.stopOriginWithoutLineage()
-	f.startOrigin()
-	f.expectValue("price:{1}", "1.00")
-	f.expectGapCount(1)
-}
-
 func TestUpgradeRemovesAWrongValueWithoutWaitingForWriters(t *testing.T) {
 	otherTable := priceTable
 	otherTable.Keys, otherTable.Table = "other:{*}", "others"
@@ -117,10 +121,7 @@ func TestUpgradeRemovesAWrongValueWithoutWaitingForWriters(t *testing.T) {
 	f.execute("TRUNCATE products")
 	f.expectValue("price:{1}", absent)
 	f.stopOrigin()
-	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
-		_, err := store.Commit([]origin.Write{{Key: []byte("price:{1}"), Value: []byte("wrong")}}, rowstore.CommitOptions{})
-		return err
-	}))
+	f.storeWrongValue("price:{1}")
 	f.startOrigin()
 	f.expectValue("price:{1}", "wrong")
 
