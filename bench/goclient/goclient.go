@@ -28,7 +28,7 @@ func init() {
 // workloads have key rates that both clients sustain on one core.
 var workloads = []workload{
 	{name: "single keys", keysPerCall: 1, keyRate: 50_000},
-	{name: "pages of 24 keys", keysPerCall: 24, keyRate: 240_000},
+	{name: "pages of 24 keys", keysPerCall: pageKeyCount, keyRate: 240_000},
 }
 
 func runBenchmark(ctx context.Context, env *harness.Env) error {
@@ -43,7 +43,7 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 func compareClients(ctx context.Context, env *harness.Env, nodeCount int) error {
 	config := env.NewFleetConfig()
 	config.NodesPerRegion = nodeCount
-	fleet, err := startFleet(ctx, env, config)
+	fleet, err := startFleet(ctx, env, config, flags.Cores)
 	if err != nil {
 		return err
 	}
@@ -97,9 +97,9 @@ func compareClients(ctx context.Context, env *harness.Env, nodeCount int) error 
 	return nil
 }
 
-// startFleet leaves this process on --goclient-cores cores that the fleet does not use.
-func startFleet(ctx context.Context, env *harness.Env, config localcluster.Config) (fleet *harness.Fleet, err error) {
-	serverCount := len(env.Cores) - flags.Cores
+// startFleet leaves this process on coreCount cores that the fleet does not use.
+func startFleet(ctx context.Context, env *harness.Env, config localcluster.Config, coreCount int) (fleet *harness.Fleet, err error) {
+	serverCount := len(env.Cores) - coreCount
 	_, err = env.GetLodestarPath(ctx) // The build uses every core.
 	if err != nil {
 		return nil, err
