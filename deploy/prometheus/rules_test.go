@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func findNames(t *testing.T, path, pattern string) (names []string) {
@@ -31,6 +33,7 @@ func TestEveryAlertHasARunbookEntryAndATest(t *testing.T) {
 }
 
 func TestRulesWithPromtool(t *testing.T) {
+	testsize.SkipIfShort(t)
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not on PATH")
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestPermitIsReusableOneWindowAfterResponse(t *testing.T) {
@@ -111,7 +112,7 @@ func (f *testFleet) applyRandomFault(blockedUntil map[[2]rpc.Address]time.Durati
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(25) {
+	for seed := range testsize.ChooseCount(25, 2) {
 		runWithEachOrigin(t, fmt.Sprint("seed=", seed), func(t *testing.T, kind originKind) {
 			f := newTestFleet(t, kind, seed, 100)
 			random, blockedUntil := f.world.Random(), map[[2]rpc.Address]time.Duration{}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func startProductionFleet(t *testing.T, seed uint64, budget int) *testFleet {
@@ -210,7 +211,7 @@ func TestDrainingAndJoiningServersDecline(t *testing.T) {
 }
 
 func TestBudgetChangesAndRestartsUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testsize.ChooseCount(20, 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := startProductionFleet(t, seed, 100)

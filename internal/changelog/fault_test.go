@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds that each random fault test runs")
@@ -32,7 +33,7 @@ func TestRandomFaults(t *testing.T) { runSeeds(t, false) }
 func TestRandomFaultsWithDuplicateMessages(t *testing.T) { runSeeds(t, true) }
 
 func runSeeds(t *testing.T, isDuplicating bool) {
-	for seed := range *seedCount {
+	for seed := range testsize.ChooseCount(*seedCount, 1) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			replicaCount := 3
@@ -45,7 +46,7 @@ func runSeeds(t *testing.T, isDuplicating bool) {
 }
 
 func TestRandomFaultsWithTwoReplicas(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range testsize.ChooseCount(*seedCount, 1) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed, 2, seed%4 >= 2)

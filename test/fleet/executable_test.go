@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -87,7 +88,15 @@ func checkResidentExecutable(t *testing.T, name string, pid int) {
 	t.Logf("%s: %d resident bytes of mapped files", name, status.RssFile)
 }
 
+// acquireFleetSlot skips the test with -short. Otherwise it waits until another fleet may run.
 func acquireFleetSlot(t *testing.T) {
+	t.Helper()
+	testsize.SkipIfShort(t)
+	acquireShortFleetSlot(t)
+}
+
+// acquireShortFleetSlot is acquireFleetSlot for the few tests that also run with -short.
+func acquireShortFleetSlot(t *testing.T) {
 	t.Helper()
 	t.Parallel()
 	fleetSlots <- struct{}{}

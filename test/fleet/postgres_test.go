@@ -104,8 +104,8 @@ func TestBudgetHoldsAtPostgres(t *testing.T) {
 
 // TestPostgresQuickStart uses the config file of docs/connectors/postgres.md, and then loses the origin's disk.
 func TestPostgresQuickStart(t *testing.T) {
-	acquireFleetSlot(t)
-	server := postgrestest.StartForTest(t)
+	acquireShortFleetSlot(t)
+	server := postgrestest.StartForShortTest(t)
 	executeSQL(t, server, "CREATE ROLE lodestar LOGIN; CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
 	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/connectors/postgres.md"))[1]
 	path, directory := filepath.Join(t.TempDir(), "shop.toml"), t.TempDir()

@@ -12,7 +12,11 @@ import (
 
 	"example.com/lodestar/internal/verify/scenario"
 	"example.com/lodestar/internal/verify/scoring"
+	"example.com/lodestar/internal/verify/testsize"
 )
+
+// mainScenario restarts a region empty under load. It also runs with -short.
+const mainScenario = "region-wipe"
 
 // TestScenarios checks the promises and progress of every built-in scenario. The
 // small size has no speed target.
@@ -20,7 +24,10 @@ func TestScenarios(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.ListNames() {
 		t.Run(name, func(t *testing.T) {
-			acquireFleetSlot(t)
+			if name != mainScenario {
+				testsize.SkipIfShort(t)
+			}
+			acquireShortFleetSlot(t)
 			loaded, err := scenario.Load(name, scenario.SizeSmall)
 			if err != nil {
 				t.Fatal(err)

@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "Directory in which to save the screenshots of the browser tests.")
@@ -28,6 +29,7 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) browser {
+	testsize.SkipIfShort(t)
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")

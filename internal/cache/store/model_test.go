@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // hashMasks force collisions: none, in tag and bucket, in position, in the
@@ -189,7 +190,7 @@ func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash) Stats {
 
 func FuzzStoreMatchesMap(f *testing.F) {
 	// Five seeds of 4,000 steps never chose the entry that Put is replacing as a victim.
-	for seed := range uint64(2 * len(hashMasks)) {
+	for seed := range testsize.ChooseCount(uint64(2*len(hashMasks)), 1) {
 		f.Add(seed, uint8(seed))
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, maskIndex uint8) {

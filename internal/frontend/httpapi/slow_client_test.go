@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestOnlyAClientThatStopsIsClosed(t *testing.T) {
@@ -71,6 +72,7 @@ func TestOnlyAClientThatStopsIsClosed(t *testing.T) {
 }
 
 func TestSlowReaderOfALargeBatchIsNotClosed(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	const valueCount, partBytes, stepCount = 12, 16 << 10, 60
 	f := startFixtureWithBudget(t, auth.NewAuthenticator(auth.AccessWrite), 64<<20)

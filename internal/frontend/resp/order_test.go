@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func makeResult(version keyspace.Version, value string) frontend.Result {
@@ -200,7 +201,8 @@ func TestDuplicateHitsInOneLookupNeverDescend(t *testing.T) {
 // writes in order and reads at any time, delivers results in any order, and takes
 // writes from another client. Large values force drops on the smallest budget.
 func TestRandomSchedules(t *testing.T) {
-	for seed := range uint64(24) {
+	const seedCount = 24
+	for seed := uint64(0); seed < seedCount; seed += seedCount / testsize.ChooseCount(seedCount, 2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -159,6 +161,7 @@ func startDriver(t *testing.T, v variant, target endpoint) driver {
 }
 
 func findProgram(t *testing.T, name string) string {
+	testsize.SkipIfShort(t)
 	path, err := exec.LookPath(name)
 	if err != nil {
 		t.Skipf("%s is not on PATH", name)

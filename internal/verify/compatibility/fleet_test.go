@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const readerPassword, writerPassword = "password-of-the-reader", "password-of-the-writer"
@@ -18,6 +20,10 @@ const readerPassword, writerPassword = "password-of-the-reader", "password-of-th
 var executable string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		m.Run() // No test starts a fleet.
+		return
+	}
 	directory, err := os.MkdirTemp("", "lodestar-compatibility-")
 	if err != nil {
 		panic(err)
@@ -39,6 +45,7 @@ type fleet struct {
 }
 
 func startFleet(t *testing.T, isSecured bool) *fleet {
+	testsize.SkipIfShort(t)
 	config := localcluster.NewConfig()
 	config.Regions, config.NodesPerRegion, config.Items, config.BasePort = 1, 3, 100, 0
 	config.SecureClients = isSecured

@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // writeAndReadPages writes one key of a page and reads all of them, until ctx ends. It
@@ -49,6 +50,7 @@ func writeAndReadPages(ctx context.Context, t *testing.T, v variant, client driv
 }
 
 func TestDefaultClientsLoseNothingThroughGatewayWhileRegionIsDown(t *testing.T) {
+	testsize.SkipIfShort(t)
 	config := localcluster.NewConfig()
 	config.Regions, config.NodesPerRegion, config.GatewaysPerRegion, config.Items, config.BasePort = 2, 2, 1, 100, 0
 	config.RegionRTT.Duration = 30 * time.Millisecond

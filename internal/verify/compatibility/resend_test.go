@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -113,6 +114,7 @@ func countWrites(t *testing.T, v variant, isHanging, isPipelined bool) (int64, e
 }
 
 func TestDocumentedSettingsNeverResendAWrite(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, isHanging := range map[string]bool{"disconnect": false, "hang": true} {
 		t.Run(name, func(t *testing.T) {
 			runConcurrently(t, listVariants(allClients, profileDocumented), func(t *testing.T, v variant) {
@@ -125,6 +127,7 @@ func TestDocumentedSettingsNeverResendAWrite(t *testing.T) {
 }
 
 func TestDocumentedSettingsNeverResendAPipeline(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, isHanging := range map[string]bool{"disconnect": false, "hang": true} {
 		t.Run(name, func(t *testing.T) {
 			runConcurrently(t, listVariants(libraries, profileDocumented), func(t *testing.T, v variant) {

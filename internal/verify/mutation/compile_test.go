@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // listedPackage is the output of go list for one package.
@@ -93,6 +95,7 @@ func (c *typeChecker) parseFile(path string, sources map[string]string) (_ *ast.
 
 // A rename can break a replacement and leave its pattern intact.
 func TestEveryMutantCompiles(t *testing.T) {
+	testsize.SkipIfShort(t)
 	checker := newTypeChecker(t)
 	for _, m := range loadMutants(t) {
 		if err := checker.checkMutant(m); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var (
@@ -65,6 +66,7 @@ func createTemplates(t *testing.T) (templates []*postgrestest.Server) {
 }
 
 func TestSchedules(t *testing.T) {
+	testsize.SkipIfShort(t)
 	logging.Disable()
 	templates, executable, statistics := createTemplates(t), findExecutable(t), &Statistics{}
 	t.Cleanup(func() { t.Log(statistics) })

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var isShopFullSize = flag.Bool("full-size", false, "run TestShop with 2M prices in three regions, and allow no lost read")
@@ -123,6 +125,7 @@ func (s *shop) promoteStandby() {
 
 // TestShop takes a marketplace through the operations of docs/connectors/postgres.md, while redis-py reads through gateways and sellers write in SQL.
 func TestShop(t *testing.T) {
+	testsize.SkipIfShort(t)
 	logging.Disable()
 	python := findPython(t)
 	for _, variant := range shopVariants {

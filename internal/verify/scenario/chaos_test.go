@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func generateChaos(t *testing.T, seed uint64, duration time.Duration, gatewaysPerRegion int) *Scenario {
@@ -107,6 +108,7 @@ func (m *planModel) checkRecovery(awaitedNames []string) {
 }
 
 func TestChaosStaysWithinThePromises(t *testing.T) {
+	testsize.SkipIfShort(t)
 	stepCounts := map[string]int{}
 	for seed := range uint64(400) {
 		duration := minChaosDuration + time.Duration(seed)*700*time.Millisecond

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/checker"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // runWithDefect runs load without faults on a fleet in which addDefect has broken something.
@@ -52,6 +53,7 @@ func addOldHeads(s *simulation) {
 }
 
 func TestChecksDetectDefects(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	if result := runWithDefect(func(*simulation) {}); len(result.Violations) > 0 {

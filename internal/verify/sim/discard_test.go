@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // Few of the ordinary seeds have a discard during a fill, or restart a node after one.
@@ -12,7 +14,7 @@ func TestDiscardSeeds(t *testing.T) {
 	t.Parallel()
 	faultNames := [][]string{{"kill", "clean restart"}, {"slow fetches", "slow log delivery"}, {"pause", "empty disk"}}
 	totals := Counters{}
-	for seed := uint64(1); seed <= 18; seed++ {
+	for seed := uint64(1); seed <= testsize.ChooseCount(18, shortSeedCount); seed++ {
 		c := drawConfig(seed)
 		c.HasDiscards, c.OriginLatency, c.Budget, c.WriteRate = true, 150*time.Millisecond, max(c.Budget, 1000), max(c.WriteRate, 10)
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) {
@@ -29,9 +31,5 @@ func TestDiscardSeeds(t *testing.T) {
 			totals[path] += count
 		}
 	}
-	for _, path := range []string{"discard: committed", "discard: during a fetch of one of its keys", "fault: kill"} {
-		if totals[path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	expectReachedPaths(t, totals, []string{"discard: committed", "discard: during a fetch of one of its keys", "fault: kill"})
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // Few of the ordinary seeds combine a gateway with the faults that are aimed at it.
@@ -11,7 +13,7 @@ func TestGatewaySeeds(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	aimedKinds := filter(faultKinds, func(kind faultKind) bool { return slices.Equal(kind.roles, gatewayRole) })
-	for seed := uint64(1); seed <= 60; seed++ {
+	for seed := uint64(1); seed <= testsize.ChooseCount(60, shortSeedCount); seed++ {
 		c := drawConfig(seed)
 		if c.LargeValueShare > 0 {
 			continue

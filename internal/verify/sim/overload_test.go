@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/meter"
 	"example.com/lodestar/internal/verify/overlay"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 16, "number of seeds of TestOverloadEndsWithItsTrigger")
@@ -205,6 +206,7 @@ func TestOverloadEndsWithItsTrigger(t *testing.T) {
 
 // buildMeteredRunner builds the tests with the meter, and with sources in place of the files at their paths.
 func buildMeteredRunner(t *testing.T, sources map[string]string) func(*testing.T, uint64) {
+	testsize.SkipIfShort(t)
 	overlay.AddMeter(t, "../..", sources)
 	executablePath, testName := overlay.BuildTests(t, ".", sources), t.Name()
 	return func(t *testing.T, seed uint64) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // restartCleanly restarts m as after SIGTERM, and waits until it is ready.
@@ -25,6 +26,7 @@ func (s *simulation) restartCleanly(m *machine, downtime time.Duration) {
 }
 
 func TestRollingRestartFailsNoReadAndLeavesNoWriteUnknown(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	const itemCount = 100_000

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestControlTrafficPerNodeIsBounded(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	// The larger fleet is past the size from which dials and idle pings are paced.

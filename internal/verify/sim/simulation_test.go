@@ -5,11 +5,14 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
 	quickSeedCount = 100
 	raceSeedCount  = 6
+	shortSeedCount = 2
 )
 
 // skipUnderRace skips a test that the race detector makes 20 times slower. A seed
@@ -21,8 +24,22 @@ func skipUnderRace(t *testing.T) {
 	}
 }
 
+// expectReachedPaths fails a test whose seeds no longer reach a path, because it would pass without
+// testing that path. The few seeds of -short cannot reach all.
+func expectReachedPaths(t *testing.T, totals Counters, paths []string) {
+	t.Helper()
+	if testing.Short() {
+		return
+	}
+	for _, path := range paths {
+		if totals[path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
 func TestQuickSeeds(t *testing.T) {
-	seedCount := uint64(quickSeedCount)
+	seedCount := testsize.ChooseCount(quickSeedCount, 2*shortSeedCount)
 	if isRaceEnabled {
 		seedCount = raceSeedCount
 	}
@@ -33,7 +50,6 @@ func TestQuickSeeds(t *testing.T) {
 	if isRaceEnabled {
 		return
 	}
-	// A schedule that stops reaching these paths would pass without testing them.
 	expectedPaths := []string{
 		"checked: budget", "checked: bounded staleness", "checked: monotonic per node", "checked: durability",
 		"checked: STRICT", "checked: MINVERSION", "checked: applied invalidation", "checked: evidence", "metric: lodestar_reads_total{stale}",
@@ -47,18 +63,14 @@ func TestQuickSeeds(t *testing.T) {
 	for _, kind := range slices.Concat(faultKinds, addressFaultKinds) {
 		expectedPaths = append(expectedPaths, "fault: "+kind.name)
 	}
-	for _, path := range expectedPaths {
-		if summary.Totals[path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	expectReachedPaths(t, summary.Totals, expectedPaths)
 }
 
 func TestSeedReplaysItsTrace(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	seedsByHash := map[uint64]uint64{}
-	for seed := uint64(1001); seed <= 1012; seed++ {
+	for seed := uint64(1001); seed <= 1000+testsize.ChooseCount(12, 1); seed++ {
 		first, second := Run(seed, 1, nil), Run(seed, 1, io.Discard)
 		if first.TraceHash != second.TraceHash {
 			t.Errorf("seed %d has the trace hashes %016x and %016x, expected equal ones", seed, first.TraceHash, second.TraceHash)

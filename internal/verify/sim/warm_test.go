@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // Few of the ordinary seeds scan a cold fleet, or write the keys of a chunk while it is in flight.
@@ -14,7 +16,7 @@ func TestScanSeeds(t *testing.T) {
 		{"kill", "empty disk"}, {"pause", "partition"}, {"delay", "slow disk"}, {"clean restart of the origin", "budget change", "clean restart"},
 	}
 	totals := Counters{}
-	for seed := uint64(1); seed <= 40; seed++ {
+	for seed := uint64(1); seed <= testsize.ChooseCount(40, shortSeedCount); seed++ {
 		c := drawConfig(seed)
 		c.HasScans, c.Preload, c.Gateways, c.RoutedClients = true, -1, 0, 0
 		c.FaultRate, c.FaultDuration, c.ReadRate, c.SweepRate = 1, 9*time.Second, 30, 0
@@ -32,9 +34,5 @@ func TestScanSeeds(t *testing.T) {
 			totals[path] += count
 		}
 	}
-	for _, path := range []string{"checked: complete scan", "scan: another pass", "scan: a node is copying", "scan: the command failed", "message: PermitLoan"} {
-		if totals[path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	expectReachedPaths(t, totals, []string{"checked: complete scan", "scan: another pass", "scan: a node is copying", "scan: the command failed", "message: PermitLoan"})
 }

@@ -30,7 +30,7 @@ type Server struct {
 	credential *syscall.Credential
 }
 
-// StartForTest starts a server that ends with the test, or skips the test if PostgreSQL is not installed.
+// StartForTest starts a server that ends with the test, or skips the test with -short or if PostgreSQL is not installed.
 func StartForTest(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	return StartAtLeastForTest(t, OldestVersion, settings...)
@@ -38,6 +38,20 @@ func StartForTest(t testing.TB, settings ...string) *Server {
 
 // StartAtLeastForTest is StartForTest for a case that needs minVersion. It uses the newest version if the default is too old.
 func StartAtLeastForTest(t testing.TB, minVersion int, settings ...string) *Server {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a PostgreSQL server is too slow for -short")
+	}
+	return startForTest(t, minVersion, settings)
+}
+
+// StartForShortTest is StartForTest for the few tests that also run with -short.
+func StartForShortTest(t testing.TB, settings ...string) *Server {
+	t.Helper()
+	return startForTest(t, OldestVersion, settings)
+}
+
+func startForTest(t testing.TB, minVersion int, settings []string) *Server {
 	t.Helper()
 	installation, err := findAtLeast(minVersion)
 	if errors.Is(err, ErrNotInstalled) {
