@@ -19,8 +19,8 @@ func TestCheckoutRecipeSellsOnlyTheStock(t *testing.T) {
 	const buyerCount, attemptCount, stock = 8, 20, 50
 	statement := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(readTextFile(t, "../../docs/start/migration.md"))[1]
 	server := postgrestest.StartForTest(t)
-	executeSQL(t, server, "CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2), stock int); INSERT INTO products VALUES (42, 19.99, 50)")
-	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/connectors/postgres.md"))[1]
+	executeSQL(t, server, readTutorialHeredoc(t, "SQL")+"ALTER TABLE products ADD stock int; UPDATE products SET stock = 50")
+	example := readTutorialHeredoc(t, "EOF")
 	path := filepath.Join(t.TempDir(), "shop.toml")
 	writeTextFile(t, path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteralString(example, server.GetURL()))
 	startLodestar(t, "postgres-setup", "--config", path, "--apply").expectExit("")

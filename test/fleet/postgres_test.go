@@ -102,12 +102,18 @@ func TestBudgetHoldsAtPostgres(t *testing.T) {
 	}
 }
 
-// TestPostgresQuickStart uses the config file of docs/connectors/postgres.md, and then loses the origin's disk.
+// readTutorialHeredoc returns the here-document of docs/start/postgres.md that ends with delimiter.
+func readTutorialHeredoc(t *testing.T, delimiter string) string {
+	t.Helper()
+	return regexp.MustCompile(`(?s)<<'` + delimiter + `'\n(.*?)\n` + delimiter).FindStringSubmatch(readTextFile(t, "../../docs/start/postgres.md"))[1]
+}
+
+// TestPostgresQuickStart uses the tables and the config file of docs/start/postgres.md, and then loses the origin's disk.
 func TestPostgresQuickStart(t *testing.T) {
 	acquireShortFleetSlot(t)
 	server := postgrestest.StartForShortTest(t)
-	executeSQL(t, server, "CREATE ROLE lodestar LOGIN; CREATE TABLE products (id bigint PRIMARY KEY, price numeric(10, 2)); INSERT INTO products VALUES (42, 19.99)")
-	example := regexp.MustCompile(`(?s)<<'EOF'\n(.*?)\nEOF`).FindStringSubmatch(readTextFile(t, "../../docs/connectors/postgres.md"))[1]
+	executeSQL(t, server, readTutorialHeredoc(t, "SQL"))
+	example := readTutorialHeredoc(t, "EOF")
 	path, directory := filepath.Join(t.TempDir(), "shop.toml"), t.TempDir()
 	if err := os.WriteFile(path, regexp.MustCompile(`postgres://[^"]*`).ReplaceAllLiteral([]byte(example), []byte(server.GetURLFor("lodestar"))), 0o600); err != nil {
 		t.Fatal(err)
@@ -139,6 +145,11 @@ func TestPostgresQuickStart(t *testing.T) {
 		return version
 	}
 	waitForPrice("19.99")
+	for key, expected := range map[string]string{"product:{42}": `{"title":"Kettle","price":19.99}`, "stock:{42}:berlin": "7"} {
+		if value := runLodestar(t, "get", key, "--dir", directory); value != expected {
+			t.Errorf("get %s = %q, expected %q", key, value, expected)
+		}
+	}
 	executeSQL(t, server, "UPDATE products SET price = 17.5")
 	version := waitForPrice("17.50")
 	fleetPath := filepath.Join(directory, "lodestar.toml")
@@ -146,7 +157,7 @@ func TestPostgresQuickStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	startLodestar(t, "get", "item:42", "--dir", directory).expectExit("lodestar reload")
-	if output := runLodestar(t, "reload", "--dir", directory); !strings.Contains(output, fleetPath) || !strings.Contains(output, "price, item") {
+	if output := runLodestar(t, "reload", "--dir", directory); !strings.Contains(output, fleetPath) || !strings.Contains(output, "price, product, stock, item") {
 		t.Errorf("reload printed %q, expected %s and its families", output, fleetPath)
 	}
 	mappedText := readTextFile(t, fleetPath)

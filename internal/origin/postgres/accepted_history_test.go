@@ -70,7 +70,7 @@ func (f *testFleet) failOver(isRestarted bool) {
 	}
 }
 
-// The cases are those of the table under "Restores" in docs/connectors/postgres.md.
+// The cases are those of the table under "Restores" in docs/connectors/postgres-failover.md.
 // The origin is stopped during the events of a case, and follows the server before the next case.
 func TestDocumentedEvidenceNeedsNoConfirmation(t *testing.T) {
 	t.Parallel()

@@ -1,4 +1,4 @@
-// Package knownissue marks tests of the README's known issues as expected to fail.
+// Package knownissue marks tests of known issues as expected to fail.
 //
 // Such a test reports set-up errors and unrelated failures through testing.TB as usual, and passes only the
 // issue's own symptom to this package. A fix replaces the call with a check that the symptom is nil.
@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Errorf("symptom = nil, expected a failure: remove the ExpectFailure call and the README's known issue")
+		t.Errorf("symptom = nil, expected a failure: remove the ExpectFailure call and its entry in README.md or docs/reference/known-issues.md")
 		return
 	}
 	ExpectIntermittentFailure(t, symptom)

@@ -70,7 +70,7 @@ func switchOver(r *stepRun) error {
 	return r.runSteps(r.step.nested)
 }
 
-// switchOverCleanly follows docs/connectors/postgres.md.
+// switchOverCleanly follows docs/connectors/postgres-failover.md.
 func switchOverCleanly(r *stepRun) error {
 	if !r.isOnlyStep {
 		return switchOver(r) // A fast shutdown would wait for a stalled stream.

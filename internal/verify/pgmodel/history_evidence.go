@@ -12,7 +12,7 @@ type primaryRun struct {
 	replayedAt time.Time
 }
 
-// historyEvidence applies the table under "Restores" in docs/connectors/postgres.md to one shard. It is safe for concurrent use.
+// historyEvidence applies the table under "Restores" in docs/connectors/postgres-failover.md to one shard. It is safe for concurrent use.
 //
 // An event is pending until a STRICT read that was sent after it succeeds, which shows that the origin has followed the primary since.
 // Each event must therefore be recorded after it has taken effect.
