@@ -1,6 +1,6 @@
 package cache
 
-// These tests reproduce the known failures of similar systems; see docs/concepts/guarantees.md.
+// These tests reproduce the known failures of similar systems; see docs/develop/testing.md.
 
 import (
 	"fmt"
