@@ -1,6 +1,6 @@
 // Package scenario runs a fault scenario on a local fleet under load, and judges
 // the result from the clients' history, the origin's audit and the metrics.
-// Scenarios are TOML files; docs/develop/verification.md describes the format.
+// Scenarios are TOML files; docs/develop/scenario-files.md describes the format.
 package scenario
 
 import (
