@@ -1,6 +1,6 @@
 package cache
 
-// These tests reproduce the known failures of similar systems; see docs/develop/testing.md.
+// These tests reproduce the known failures of similar systems; see journal/decisions/prior-art.md.
 
 import (
 	"fmt"

@@ -31,3 +31,19 @@ Coalescing over the duration of a fill lowers this for the hottest keys only. Bo
 in steady state, before any fault. With the value in the record, a write costs no origin read. The price is log
 bandwidth: about 130 bytes per record instead of about 25. Values above the inline limit still use plain
 invalidations, so both kinds are handled everywhere. `baseline.md` has both cases measured.
+
+## Known failures of similar systems
+
+Each test is in the named package of `internal/`. The `cache` and `changelog` tests run on virtual time.
+
+| Failure | Expected result here | Tests |
+| --- | --- | --- |
+| Lettuce: an invalidation overtook a read's reply, which stayed cached. | A fill is rejected if its key was overwritten, deleted or created meanwhile. | `cache.TestInvalidationThatOvertakesReplyRejectsIt`; scenario `late-fill` |
+| Otter: an invalidation during a shared load gave a waiter an empty value. | Each of 1,000 waiters gets a written value with its version, or `RETRYAFTER`. | `cache.TestWaitersOfOverwrittenFillNeverGetNil` |
+| groupcache: two peers forwarded a key to each other and waited forever. | Both reply within the timeout, and the key is readable once the maps agree. | `cache.TestNodesThatNameEachOtherAsOwnerBothReply` |
+| Redis: writes overran a replica's buffer, so its resync restarted forever. | A transfer in which each partition outlasts the log's retention finishes, with bounded requests and no entry sent twice. | `cache.TestTransferSlowerThanRetentionDoesNotRestart` |
+| Ristretto: keys with one hash returned each other's values. | Writing, invalidating or evicting a key leaves a colliding key's value and version. | `cache.TestCollidingKeysKeepTheirOwnEntries`, `cache.TestCollidingKeysKeepTheirOwnCopies`, `cache.TestCollidingKeysInChunkFence`, `store.FuzzStoreMatchesMap` |
+| etcd: watch progress overtook events, and the fix left idle watches without progress. | A subscription that is 5 s behind proves nothing, and an idle one is proved after a restart. | `cache.TestThrottledSubscriptionIsNotFreshAndIdleOneIsProved`, `changelog.TestLiveFramesArePacedAndPrecedeHeads`, `changelog.TestIdleSubscriptionReportsProgress` |
+| etcd: a watch at the compaction revision lost that revision's delete. | A consumer before, at or after the trim point gets every record or a gap error, also across a restart, and resumes unaided. | `changelog.TestGapBoundaryIsExact`, `cache.TestDeleteAtTrimPointIsNeverLost` |
+| etcd: delayed heartbeat replies let a deposed leader confirm a stale read. | No head is below an acknowledged write, also with duplicated messages and while a member is replaced. | `changelog.TestResumedLeaderReturnsNoStaleHeadWithDuplicateMessages`, `changelog.TestRandomFaultsWithDuplicateMessages`; scenario `log-leader-pause` |
+| etcd: a member that restarted from an old copy of its disk panicked. | It catches up unaided under the same leader, and until then votes for no log that lacks an entry it acknowledged. | `changelog.TestFollowerOnOldDiskCatchesUpUnderSameLeader`, `changelog.TestOldDiskDoesNotVoteForShortLog`; scenario `log-old-disk` |
