@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // startSocketFleet returns one region of nodes on loopback TCP, and its client.
@@ -113,6 +114,7 @@ func TestLimits(t *testing.T) {
 }
 
 func TestSimultaneousCallers(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, threadCount := range map[string]int{"all threads": runtime.GOMAXPROCS(0), "one thread": 1} {
 		t.Run(name, func(t *testing.T) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))

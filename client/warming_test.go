@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestWarmingNodeIsNoSubstitute(t *testing.T) {
@@ -73,6 +74,7 @@ func TestSlowWarmingOwnerIsSkipped(t *testing.T) {
 }
 
 func TestWarmingOwnerWithManySendersIsAvoidedUntilItIsWarm(t *testing.T) {
+	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startWarmingFleet(t)
 		keys := fleet.putKeys(1)

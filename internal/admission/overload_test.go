@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func checkRange(t *testing.T, name string, actual, least, most float64) {
@@ -56,6 +57,7 @@ func getP99Milliseconds(samples []time.Duration) float64 {
 }
 
 func TestOverloadUsesTheBudget(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, test := range []struct {
 		budget             int
 		load, slowFraction float64

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const largeFleetSize = 400
@@ -26,6 +27,7 @@ func startLargeFleet(t *testing.T, budget int) (*testFleet, []*testClient) {
 }
 
 func TestLargeFleetInOverloadGetsFewPackets(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const budget, seconds, fetchInterval, fetchesPerBatch = 40_000, 3, 100 * time.Millisecond, 30
 	f, clients := startLargeFleet(t, budget)
 	// The messages that arrive on one route at one instant were one write.

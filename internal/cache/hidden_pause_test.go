@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // suspendNodes replaces both keys while every node is suspended, and resumes the nodes without the log.
@@ -33,6 +34,7 @@ func (f *testFleet) suspendNodes(duration time.Duration, isCountedByClock bool) 
 }
 
 func TestPauseThatAnyClockCountsEndsAllEvidence(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, check := range map[string]func(owner, other *testNode, suspend func()){
 		"proof": func(owner, _ *testNode, suspend func()) {
 			suspend()

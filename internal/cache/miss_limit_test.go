@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // floodRate is the reads per second of floodMisses.
@@ -81,6 +82,7 @@ func (f *testFleet) cacheElsewhere(count int) (keys []string) {
 }
 
 func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const budget, seconds = 200, 5
 	f, node := startOverloadedFleet(t, budget)
 	readCount := f.backend.originReadCount
@@ -132,6 +134,7 @@ func TestRetryAfterCoversLocalRefusals(t *testing.T) {
 }
 
 func TestRepeatedMissPassesTheLimit(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, node := startOverloadedFleet(t, 1)
 	f.writeUnseen(priceKey)
 	var calls []*call
@@ -148,6 +151,7 @@ func TestRepeatedMissPassesTheLimit(t *testing.T) {
 }
 
 func TestMissLimitEndsWithTheOverload(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, node := startOverloadedFleet(t, 200)
 	f.backend.budget = 0
 	node.floodMisses(fill.MissLimitDuration, nil, nil)
@@ -178,6 +182,7 @@ func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 }
 
 func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, prepare := range map[string]func(*testFleet){
 		"the origin has caught up": func(f *testFleet) { f.run(fill.MaxRefillPause) },
 		"the peer returns with a snapshot": func(f *testFleet) {
@@ -208,6 +213,7 @@ func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 }
 
 func TestRefillingNodeAsksPeersThatHoldItsMisses(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 3)
 	keys, node := f.cacheElsewhere(3000), f.nodes["r0-0"]
 	f.backend.refusesFetches = true
@@ -249,6 +255,7 @@ func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
 
 // Admission can apply a family's weight only to the misses that it receives.
 func TestMissLimitPassesMissesOfSmallFamilyToAdmission(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 1)
 	f.backend.budget = 500
 	const priceReadCount = 200

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestReadRefusedAtTheWaiterLimitOccupiesNoFill(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 1)
 	f.backend.originLatency = 100 * time.Millisecond
 	f.writeUnseen(priceKey)

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // setTransferRate changes the node's limit as a donor, also for transfers in progress.
@@ -23,6 +24,7 @@ func (n *testNode) setTransferRate(rate int64) {
 }
 
 func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, test := range []struct {
 		name, delayedNode, observedNode string
 		hasReads, isExpectedAtMinimum   bool

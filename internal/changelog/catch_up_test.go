@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // recordsPerTick is 150,000 records or 19 MB per second with startLoad.
@@ -58,6 +59,7 @@ func startClusterWithBacklog(t *testing.T) (c *testCluster, stopLoad func()) {
 }
 
 func TestCatchUpKeepsTheLeadersQueueShort(t *testing.T) {
+	testsize.SkipIfShort(t)
 	c, _ := startClusterWithBacklog(t)
 	var consumers []*testConsumer
 	for range 4 {
@@ -125,6 +127,7 @@ func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 }
 
 func TestFollowerThatTheQuorumNeedsIsNotPaced(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		injectFault func(*testCluster)
 		timeout     time.Duration

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func (c *testCluster) setRoundTrip(duration time.Duration) {
@@ -18,6 +19,7 @@ func (c *testCluster) setRoundTrip(duration time.Duration) {
 
 // The proof age includes the 100 ms between queries and the 160 ms that a follower's query takes.
 func TestFailoverKeepsProofsAlive(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, test := range []struct {
 		name        string
 		injectFault func(*testCluster)

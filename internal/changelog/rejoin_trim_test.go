@@ -7,10 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // The leader's link carries 2.4 times the writes: one copy for each follower, and a little more.
 func TestRejoiningReplicaOvertakesTrimPoint(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const delay = 150 * time.Millisecond
 	c := startCluster(t, func(options *Options) {
 		disk := vfs.NewMem()

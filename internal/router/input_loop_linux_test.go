@@ -22,6 +22,7 @@ import (
 	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const wideNodeCount = 256
@@ -146,6 +147,7 @@ func (f *wideFixture) waitForOutcomes() {
 }
 
 func TestNoTaskIsLostWhenPollingStartsOrEnds(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, hasRealClock := range map[string]bool{"real clock and unbounded backlog": true, "manual clock": false} {
 		t.Run(name, func(t *testing.T) { startWideFixture(t, hasRealClock).checkPollingTransitions() })
 	}

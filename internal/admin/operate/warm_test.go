@@ -10,9 +10,11 @@ import (
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestWarmTimesOutWhileScanKeepsRestarting(t *testing.T) {
+	testsize.SkipIfShort(t)
 	node := newNodeStatus("node")
 	member := node.Member
 	member.HTTPAddr = startMockProcess(t, func() status.Process { return node }, func(writer http.ResponseWriter, _ *http.Request) {

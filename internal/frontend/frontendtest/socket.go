@@ -20,9 +20,9 @@ import (
 var usesBlockingSockets bool
 
 // RunWithEachSocketKind runs the tests on sockets that a multiplex.Loop polls, and then on
-// those for which it uses goroutines. It returns the exit code.
+// those for which it uses goroutines. It omits the second run with -short, and returns the exit code.
 func RunWithEachSocketKind(m *testing.M) int {
-	if code := m.Run(); code != 0 {
+	if code := m.Run(); code != 0 || testing.Short() {
 		return code
 	}
 	usesBlockingSockets = true

@@ -24,6 +24,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // budgetBytes is the buffer memory of the smallest node.
@@ -222,6 +223,7 @@ func TestBadRequests(t *testing.T) {
 }
 
 func TestLargestValueNeedsMemory(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t)
 	client, value := f.connect(), strings.Repeat("v", keyspace.MaxValueBytes)
 	client.run(
@@ -291,6 +293,7 @@ func TestHTTP10BodyNeedsContentLength(t *testing.T) {
 }
 
 func TestConnectionWithRequestInFlightIsNotEvicted(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	f := startFixture(t)
 	f.node.SetHolding(true)

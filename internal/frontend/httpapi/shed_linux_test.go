@@ -13,9 +13,11 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestRequestsThatWaitedInTheirSocketsGetOnlyCheapHits(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{})}
 	f.node.Put("hit", "1")
 	server := httptest.NewUnstartedServer(nil)
@@ -48,6 +50,7 @@ func TestRequestsThatWaitedInTheirSocketsGetOnlyCheapHits(t *testing.T) {
 }
 
 func TestWaitBehindEarlierRequestsIsNoOverload(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const writeCount = 8
 	f := startFixture(t)
 	f.node.SetHolding(true)

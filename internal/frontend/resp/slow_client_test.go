@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 )
 
 func TestSlowSenderIsNotClosed(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	client := startFixture(t, defaultBudgetBytes, func(options *Options) { options.StallTimeout = slowClientTimeout }).connect()
 	for part := range slices.Chunk([]byte(encodeCommand("SET", "k", largestValue[:slowStepCount*frontend.MinProgressBytes])), frontend.MinProgressBytes) {
@@ -27,6 +29,7 @@ func TestSlowSenderIsNotClosed(t *testing.T) {
 }
 
 func TestSlowReaderIsNotClosed(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	const readCount, partBytes = 20, 32 << 10
 	f := startFixture(t, defaultBudgetBytes, func(options *Options) { options.StallTimeout = slowClientTimeout })

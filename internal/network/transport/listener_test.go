@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // echoServer is a listener whose connections return what they receive.
@@ -123,6 +124,7 @@ func TestOversizedHandshakeIsClosed(t *testing.T) {
 }
 
 func TestSilentConnectionsDoNotKeepAClientOut(t *testing.T) {
+	testsize.SkipIfShort(t)
 	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 2 })
 	oldest := server.dialTCP()
 	server.dialTCP()
@@ -161,6 +163,7 @@ func (s *echoServer) setSilence(conn net.Conn, silence time.Duration) {
 }
 
 func TestEverySilentConnectionYieldsTheOnlySlot(t *testing.T) {
+	testsize.SkipIfShort(t)
 	server := startEchoServer(t, func(options *Options) { options.MaxHandshakeCount = 1 })
 	first, second := server.dialTCP(), server.dialTCP()
 	server.expectEcho(1)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const testChecksumPath = testDirectory + "/" + checksumFileName
@@ -146,6 +147,7 @@ func TestStoreOpensAfterARunOfAReleaseWithoutChecksums(t *testing.T) {
 
 // The flushes make Pebble reuse and remove WALs, and each start replaces the manifest.
 func TestPowerLossAtAnyWriteIsNotRefused(t *testing.T) {
+	testsize.SkipIfShort(t)
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	createTestStore(t, disk)
 	var mutex sync.Mutex // guards rowCounts, rowCount and random

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // fullTableFS fails the creation of table files, as a full disk does while Pebble reuses its WAL files.
@@ -46,6 +47,7 @@ func writeToFullDisk(t *testing.T, isFullAtOpen bool) {
 }
 
 func TestFullDiskEndsTheProcessInsteadOfBlocking(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const phaseVariable = "ROWSTORE_TEST_FULL_DISK_PHASE"
 	if phase := os.Getenv(phaseVariable); phase != "" {
 		writeToFullDisk(t, phase == "open")

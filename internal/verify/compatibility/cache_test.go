@@ -10,6 +10,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"example.com/lodestar/examples/go/connect"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const cachingError = "set DisableCache"
@@ -102,6 +103,7 @@ func TestRueidisCachesNothing(t *testing.T) {
 
 // rueidis gives the reply of one DoCache to each caller that arrives before that reply, however late it is.
 func TestRueidisLateCallerGetsNoReplacedValue(t *testing.T) {
+	testsize.SkipIfShort(t)
 	server, ctx := startFaultyServer(t, false), t.Context()
 	server.node.Put("key", delayedValue)
 	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: server.endpoint.Addresses})

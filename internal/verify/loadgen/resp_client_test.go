@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // fakeRESPNode answers pages with base values.
@@ -113,6 +114,7 @@ func TestRESPClientsResendReadsToAnotherNode(t *testing.T) {
 }
 
 func TestRESPClientLeavesASilentNodeAfterItsTimeout(t *testing.T) {
+	testsize.SkipIfShort(t)
 	nodes := startFakeRESPNodes(t, "r0", "r0")
 	g := connectRESPClients(t, "cluster=1", 2*time.Second, nodes)
 	nodes[0].isSilent.Store(true)
