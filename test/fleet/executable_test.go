@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -25,8 +27,8 @@ const waitTimeout = 2 * time.Minute
 var (
 	// executable is a build of cmd/lodestar, without the race detector.
 	executable string
-	// fleetSlots bounds the fleets that run at once.
-	fleetSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 2))
+	// fleetSlots bounds the fleets that run at once. A fleet under load uses about one core.
+	fleetSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)*2/3, 2), 10))
 )
 
 func TestMain(m *testing.M) {
@@ -48,6 +50,15 @@ func buildAndRunTests(m *testing.M) error {
 	m.Run()
 	return os.RemoveAll(directory)
 }
+
+// trackSources makes a change to the executable's sources invalidate this package's cached results.
+// go test records the directories that a test opens, but not those that TestMain or a child opens.
+var trackSources = sync.OnceValue(func() (err error) {
+	for _, path := range []string{"../../client", "../../cmd", "../../internal", "../../go.mod"} {
+		err = errors.Join(err, filepath.WalkDir(path, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
+})
 
 func TestExecutableFitsItsShareOfCacheMemory(t *testing.T) {
 	if runtime.GOOS != "linux" {
@@ -99,6 +110,7 @@ func acquireFleetSlot(t *testing.T) {
 func acquireShortFleetSlot(t *testing.T) {
 	t.Helper()
 	t.Parallel()
+	requireSuccess(t, trackSources())
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
 }
@@ -141,6 +153,7 @@ type child struct {
 
 func startChild(t *testing.T, argv ...string) *child {
 	t.Helper()
+	requireSuccess(t, trackSources())
 	c := &child{t: t, command: exec.Command(argv[0], argv[1:]...), temporaryDirectory: t.TempDir(), exited: make(chan struct{})}
 	c.command.Stdout, c.command.Stderr = &c.stdout, &c.stderr
 	c.command.Env = append(os.Environ(), "TMPDIR="+c.temporaryDirectory)
