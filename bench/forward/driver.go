@@ -25,7 +25,7 @@ const replyTimeout = 10 * time.Second
 // keys. It reads the keys in turn, so none is hot.
 type driver struct {
 	conn       net.Conn
-	frames     *native.FrameReader
+	frames     *native.ReplyReader
 	data       dataset.Dataset
 	selectsKey func(key []byte) bool
 	// nextKey is an index for dataset.AppendKeyAt, before it wraps around.
@@ -87,7 +87,7 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 			page = page[:0]
 			for range keysPerPage {
 				request.Key = d.appendKey(request.Key[:0], keys[request.ID])
-				page = native.AppendFrame(page, native.TypeRequest, &request)
+				page = native.AppendRequest(page, &request)
 				request.ID++
 			}
 			_, err = d.conn.Write(page)
@@ -100,7 +100,7 @@ func (d *driver) offerReads(rate int, keysPerPage uint64, duration time.Duration
 	var value []byte
 	for range keys {
 		reply = native.Reply{}
-		if err := d.frames.ReadMessage(native.TypeReply, &reply); err != nil {
+		if err := d.frames.ReadReply(&reply); err != nil {
 			return result, err
 		}
 		if reply.ID >= uint64(len(keys)) {

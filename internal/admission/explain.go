@@ -17,7 +17,7 @@ const explainTimeout = time.Second
 func (s *Server) ExplainKey(request *status.ExplainRequest) status.Step {
 	fetch := &wire.Fetch{Mode: wire.FetchOrigin, Key: request.Key, Region: request.Region, Timeout: explainTimeout}
 	fetch.Required.LogID = s.session.logID
-	if found := s.findKeptResult(fetch, wire.LatestVersion); found != nil {
+	if found := s.findKeptResult(fetch); found != nil {
 		return status.Step{Action: status.ActionServe, Reason: fmt.Sprintf("it has just read version %d, and keeps the result", found.reply.Version)}
 	}
 	demand := max(s.demand.AddReads(keyspace.HashKey(fetch.Key), 0)+1, 1)

@@ -35,7 +35,7 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 		s.sendRefusal(conn, fetch.ID, refusalWrongShard, "")
 		return
 	}
-	if found := s.findKeptResult(fetch, conn.GetVersion()); found != nil {
+	if found := s.findKeptResult(fetch); found != nil {
 		s.sendResult(conn, fetch.ID, found)
 		return
 	}
@@ -65,8 +65,8 @@ func (s *Server) handleFetch(conn rpc.Conn, fetch *wire.Fetch) {
 	s.dispatchReads()
 }
 
-func (s *Server) findKeptResult(fetch *wire.Fetch, version wire.Version) *result {
-	if found := s.results.findResult(s.env.Now(), fetch.Key); found != nil && found.satisfiesRequest(fetch.Required, s.env.Now(), version) {
+func (s *Server) findKeptResult(fetch *wire.Fetch) *result {
+	if found := s.results.findResult(s.env.Now(), fetch.Key); found != nil && found.reachesOffset(fetch.Required) {
 		return found
 	}
 	return nil

@@ -74,13 +74,10 @@ func (t *leaseTable) addWaiter(lease *fillLease, added *waiter) {
 	t.sizeBytes += waiterOverheadBytes
 }
 
-// extendWait lets w outlast its timeout, for a read that has been paid for (I9). A
-// node of wire.Version1 would discard the result.
+// extendWait lets w outlast its timeout, for a read that has been paid for (I9).
 func (t *leaseTable) extendWait(w *waiter) {
-	if w.conn.GetVersion() >= wire.Version2 {
-		w.expiresAt = w.arrivedAt.Add(wire.MaxOriginWait - maxReplyMargin)
-		heap.Fix(&t.waiters, w.heapIndex)
-	}
+	w.expiresAt = w.arrivedAt.Add(wire.MaxOriginWait - maxReplyMargin)
+	heap.Fix(&t.waiters, w.heapIndex)
 }
 
 // removeWaiter moves the lease's last waiter to the index of removed, so a loop

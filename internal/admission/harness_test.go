@@ -290,13 +290,8 @@ func (f *testFleet) startServer(index int) {
 
 // startClient returns a connected client.
 func (f *testFleet) startClient(region string) *testClient {
-	return f.startClientOfVersion(region, wire.LatestVersion)
-}
-
-func (f *testFleet) startClientOfVersion(region string, version wire.Version) *testClient {
 	f.clientCount++
 	process := f.world.Start(rpc.Address{Region: region, HostPort: fmt.Sprint("cache:", f.clientCount)})
-	process.IsVersion1 = version == wire.Version1
 	c := &testClient{fleet: f, region: region, process: process, pending: map[uint64]*request{}}
 	for index := range c.links {
 		c.links[index] = rpc.NewLink(process, getServerAddress(index), rpc.LinkCallbacks{OnMessage: c.handleReply})

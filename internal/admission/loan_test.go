@@ -144,18 +144,3 @@ func TestScanKeepsTheBudgetThroughFaultsAndReturnsItsPermits(t *testing.T) {
 		}
 	}
 }
-
-func TestServerOfVersion1GetsNoPermitQuery(t *testing.T) {
-	f := startProductionFleet(t, 1, 600)
-	f.processes[0].IsVersion1 = true
-	f.startOrigin()
-	f.world.OnDeliver = func(_, to rpc.Address, _ []byte, message wire.Message) {
-		if _, isQuery := message.(*wire.PermitQuery); isQuery && to == getServerAddress(0) {
-			t.Fatal("a server of Version1 received a PermitQuery")
-		}
-	}
-	f.startScan(0, time.Minute)
-	if f.world.Run(5 * time.Second); f.scannedRowCount == 0 {
-		t.Error("the scan read no row, expected it to use the other server's permits")
-	}
-}

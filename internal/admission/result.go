@@ -11,9 +11,6 @@ import (
 const (
 	// resultRetention covers the regions whose requests arrive after a read ends.
 	resultRetention = 500 * time.Millisecond
-	// maxResultAge is the oldest that a read may be when a request that shares
-	// it arrives. It leaves the requester half of the staleness bound.
-	maxResultAge = time.Second
 
 	maxResultBytes      = 64 << 20
 	resultOverheadBytes = 192
@@ -26,12 +23,7 @@ type result struct {
 	sentAt, receivedAt clock.Instant
 }
 
-// satisfiesRequest reports whether the result answers a request that arrived at arrivedAt.
-// From wire.Version2, a node installs an old result too, and its log then proves it fresh.
-func (r *result) satisfiesRequest(required keyspace.Offset, arrivedAt clock.Instant, version wire.Version) bool {
-	return r.reachesOffset(required) && (version >= wire.Version2 || r.reply.Evidence.Age+arrivedAt.Sub(r.sentAt) <= maxResultAge)
-}
-
+// reachesOffset ignores the age: a node installs an old result too, and its log then proves it fresh.
 func (r *result) reachesOffset(required keyspace.Offset) bool {
 	return r.reply.Evidence.LogID == required.LogID && r.reply.Evidence.AsOf >= required.Index
 }

@@ -126,20 +126,6 @@ func TestUnsatisfiableOffsetDoesNotLoop(t *testing.T) {
 	}
 }
 
-func TestSlowReadTimesOutAndIsNotSharedWhenOld(t *testing.T) {
-	f := startTestFleet(t, 1200)
-	f.setLatency(3 * time.Second)
-	client := f.startClientOfVersion("r1", wire.Version1)
-	first := client.fetchKey("a")
-	f.world.Run(2500 * time.Millisecond)
-	f.checkRefusal(first, refusalTimeout, testTimeout)
-	f.setLatency(time.Millisecond)
-	second := client.fetchKey("a")
-	f.world.Run(time.Second)
-	f.checkHit(second, testTimeout)
-	f.checkReadCount(2)
-}
-
 func TestSlowReadAnswersAllItsWaiters(t *testing.T) {
 	f := startTestFleet(t, 1200)
 	f.setLatency(3 * time.Second)

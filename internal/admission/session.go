@@ -188,7 +188,7 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 func (s *Server) answerWaiters(lease *fillLease, read *result) {
 	for _, w := range slices.Backward(lease.waiters) {
 		switch {
-		case read.satisfiesRequest(w.required, w.arrivedAt, w.conn.GetVersion()):
+		case read.reachesOffset(w.required):
 			s.leases.removeWaiter(w)
 			s.sendResult(w.conn, w.id, read)
 		case w.hasJoinedInFlight && w.required.LogID == read.reply.Evidence.LogID:

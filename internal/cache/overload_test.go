@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -99,8 +100,7 @@ func (c *unreadConn) Send(message wire.Message) {
 func (c *unreadConn) Close()                { c.bufferedBytes = 0 }
 func (c *unreadConn) GetBufferedBytes() int { return c.bufferedBytes }
 
-// GetVersion selects uncompressed chunks.
-func (*unreadConn) GetVersion() wire.Version { return wire.Version1 }
+func (*unreadConn) GetVersion() wire.Version { return wire.LatestVersion }
 
 func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 	const peerCount, valueBytes = 39, 512 << 10
@@ -127,7 +127,9 @@ func TestUnsentRepliesOfAllPeersShareOneLimit(t *testing.T) {
 func TestUnsentChunksOfAllRecipientsShareOneLimit(t *testing.T) {
 	const recipientCount, valueBytes = 39, 512 << 10
 	f := startFleet(t, 1)
-	f.backend.commit(priceKey, make([]byte, valueBytes))
+	incompressible := make([]byte, valueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+	f.backend.commit(priceKey, incompressible)
 	f.run(time.Second)
 	donor, conns := f.nodes["r0-0"], make([]unreadConn, recipientCount)
 	request := wire.TransferRequest{Partition: pricePartition, Required: f.backend.getHead(), Tier: wire.TierAll, MaxBytes: valueBytes}
@@ -145,7 +147,7 @@ func TestUnsentChunksOfAllRecipientsShareOneLimit(t *testing.T) {
 	for range 2 {
 		donor.process.Do(func() { donor.HandleMessage(next, &request) })
 	}
-	if next.bufferedBytes < valueBytes {
+	if f.run(40 * time.Millisecond); next.bufferedBytes < valueBytes {
 		t.Errorf("a later recipient got %d bytes, expected a chunk of %d", next.bufferedBytes, valueBytes)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
@@ -132,9 +130,8 @@ func TestNodeThatMissedRowsCopiesThemOnlyFromANodeThatHasAll(t *testing.T) {
 		prepareDonor      func(*testNode)
 		expectedOtherPass bool
 	}{
-		"complete donor":    {func(donor *testNode) { donor.completeScan() }, false},
-		"donor without it":  {func(*testNode) {}, true},
-		"donor of Version1": {func(donor *testNode) { donor.process.IsVersion1 = true }, true},
+		"complete donor":   {func(donor *testNode) { donor.completeScan() }, false},
+		"donor without it": {func(*testNode) {}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithUncachedPrice(t, 2)
@@ -165,16 +162,6 @@ func TestCompleteScanIsInTheSnapshot(t *testing.T) {
 	f.waitUntil(5*time.Second, "the node is warm", node.isWarm)
 	f.run(time.Second)
 	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
-}
-
-func TestOriginOfVersion1GetsNoScanRequest(t *testing.T) {
-	f := startFleet(t, 1)
-	f.backend.onScanRequest = func(rpc.Conn, *wire.ScanRequest) { t.Fatal("a connection of Version1 carried a ScanRequest") }
-	node := f.startNode("r0-0", vfs.NewMem())
-	f.waitUntil(5*time.Second, "the node is warm", node.isWarm)
-	node.process.IsVersion1 = true
-	node.renewScan()
-	f.run(time.Second)
 }
 
 func TestScanOfAllFamiliesContinuesAfterFamilyDiscard(t *testing.T) {

@@ -116,16 +116,11 @@ func (h transferHost) ListOwners(partition keyspace.Partition) iter.Seq[transfer
 		for offset := range regions {
 			region := &regions[(int(partition)+offset)%len(regions)]
 			owner := h.getOwner(region, partition)
-			if owner != nil && h.canDonate(owner.Link, partition) && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == h.membership.region}) {
+			if owner != nil && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == h.membership.region}) {
 				return
 			}
 		}
 	}
-}
-
-// canDonate reports false for a node of an earlier release, if the request must name a scan.
-func (h transferHost) canDonate(link *rpc.Link, partition keyspace.Partition) bool {
-	return h.GetRequiredScan(partition) == 0 || link.GetState() != rpc.LinkUp || link.GetVersion() >= wire.Version2
 }
 
 func (h transferHost) GetRequiredScan(partition keyspace.Partition) wire.ScanID {

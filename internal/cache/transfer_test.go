@@ -99,20 +99,6 @@ func TestTransferAndSnapshotKeepEveryFrequency(t *testing.T) {
 	}
 }
 
-func TestTransferOfVersion1KeepsWhichEntriesWereRead(t *testing.T) {
-	f := startFleetWithReads(t)
-	expected := listFrequencies(f.nodes["r1-0"].store)
-	for key := range expected {
-		expected[key] = 1
-	}
-	f.nodes["r1-0"].process.IsVersion1 = true
-	node := f.startNode("r0-0", vfs.NewMem())
-	f.waitUntil(2*time.Second, "warm", node.isWarm)
-	if frequencies := listFrequencies(node.store); !maps.Equal(frequencies, expected) {
-		t.Fatalf("the frequencies are %v, expected %v", frequencies, expected)
-	}
-}
-
 // listFrequencies returns the frequency of each key that has one.
 func listFrequencies(entries *store.Store) map[string]wire.Frequency {
 	var data []byte
@@ -133,21 +119,18 @@ func listFrequencies(entries *store.Store) map[string]wire.Frequency {
 	return frequencies
 }
 
-func TestChunksAreCompressedOnlyForARecipientThatKnowsHow(t *testing.T) {
+func TestChunksAreCompressed(t *testing.T) {
 	const itemCount, valueBytes = 200, 2000
-	for _, isVersion1 := range []bool{false, true} {
-		f := startFleet(t, 2)
-		for item := range itemCount {
-			f.backend.commit(makeKey(item), make([]byte, valueBytes))
-		}
-		f.run(time.Second)
-		f.nodes["r1-0"].process.IsVersion1 = isVersion1
-		node := f.startNode("r0-0", vfs.NewMem())
-		f.waitUntil(2*time.Second, "warm", node.isWarm)
-		liveBytes, receivedBytes := node.store.GetStats().LiveBytes, testutil.ToFloat64(node.metrics.transferReceivedBytes)
-		if liveBytes != f.nodes["r1-0"].store.GetStats().LiveBytes || (receivedBytes > itemCount*valueBytes/2) != isVersion1 {
-			t.Errorf("isVersion1 = %t: %.0f bytes on the wire gave %d bytes of entries", isVersion1, receivedBytes, liveBytes)
-		}
+	f := startFleet(t, 2)
+	for item := range itemCount {
+		f.backend.commit(makeKey(item), make([]byte, valueBytes))
+	}
+	f.run(time.Second)
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "warm", node.isWarm)
+	liveBytes, receivedBytes := node.store.GetStats().LiveBytes, testutil.ToFloat64(node.metrics.transferReceivedBytes)
+	if liveBytes != f.nodes["r1-0"].store.GetStats().LiveBytes || receivedBytes > itemCount*valueBytes/2 {
+		t.Errorf("%.0f bytes on the wire gave %d bytes of entries", receivedBytes, liveBytes)
 	}
 }
 

@@ -84,21 +84,19 @@ func TestReplicaWithEmptyDiskAnswersNoHeadWithoutProgress(t *testing.T) {
 	}
 }
 
-func TestHeadWithLaggingFamiliesNeedsVersion2(t *testing.T) {
-	for version, expected := range map[wire.Version]string{wire.Version1: "[]", wire.Version2: "[[price]]"} {
-		c := startProgressCluster(t, 1)
-		origin, process := c.startProgressClient(0), c.startClientProcess(c.addresses[0].Region)
-		process.IsVersion1 = version == wire.Version1
-		var replies []wire.LaggingFamilies
-		node := rpc.NewLink(process, c.addresses[0], rpc.LinkCallbacks{OnMessage: func(message wire.Message) {
-			replies = append(replies, message.(*wire.HeadReply).LaggingFamilies)
-		}})
-		c.waitUntil("the node is connected", time.Second, func() bool { return node.GetState() == rpc.LinkUp })
-		node.Send(&wire.HeadQuery{ID: 1})
-		c.Run(200 * time.Millisecond)
-		origin.link.Send(&wire.ProgressReply{ID: origin.lastQueryID, Committed: keyspace.Offset{LogID: progressLogID}, LaggingFamilies: []string{"price"}})
-		if c.Run(200 * time.Millisecond); fmt.Sprint(replies) != expected {
-			t.Errorf("a node of version %d got heads with the lagging families %v, expected %s", version, replies, expected)
-		}
+func TestHeadCarriesLaggingFamilies(t *testing.T) {
+	const expected = "[[price]]"
+	c := startProgressCluster(t, 1)
+	origin, process := c.startProgressClient(0), c.startClientProcess(c.addresses[0].Region)
+	var replies []wire.LaggingFamilies
+	node := rpc.NewLink(process, c.addresses[0], rpc.LinkCallbacks{OnMessage: func(message wire.Message) {
+		replies = append(replies, message.(*wire.HeadReply).LaggingFamilies)
+	}})
+	c.waitUntil("the node is connected", time.Second, func() bool { return node.GetState() == rpc.LinkUp })
+	node.Send(&wire.HeadQuery{ID: 1})
+	c.Run(200 * time.Millisecond)
+	origin.link.Send(&wire.ProgressReply{ID: origin.lastQueryID, Committed: keyspace.Offset{LogID: progressLogID}, LaggingFamilies: []string{"price"}})
+	if c.Run(200 * time.Millisecond); fmt.Sprint(replies) != expected {
+		t.Errorf("the node got heads with the lagging families %v, expected %s", replies, expected)
 	}
 }

@@ -175,7 +175,7 @@ func (r *Replica) handleBlockLoad() {
 func (r *Replica) sendHead(c *client, id uint64, lagging wire.LaggingFamilies) {
 	// A head renews the lease of the node's name, so the map must precede it (I5).
 	r.sendPlacement(c)
-	if r.lacksPlacement(c) || !lagging.FitsVersion(c.conn.GetVersion()) {
+	if r.lacksPlacement(c) {
 		return
 	}
 	r.delivery.deliverBeforeHead(c)

@@ -76,11 +76,11 @@ func TestRemovedAuthorityKeepsOnlyReauthenticatedConnections(t *testing.T) {
 				_, _ = conn.Write(wire.AppendFrame([]byte(preamble), &wire.Ping{}))
 				reply := []byte(preamble)
 				if preamble != "" {
-					for range wire.LatestVersion - wire.Version1 {
+					for range wire.LatestVersion - 1 {
 						reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
 					}
 				}
-				_, err := io.ReadFull(conn, wire.AppendFrameOfVersion(reply, &wire.Pong{}, wire.Version1))
+				_, err := io.ReadFull(conn, wire.AppendFrame(reply, &wire.Pong{}))
 				return err
 			}
 			requireNoError(t, exchangePing(wire.Preamble))

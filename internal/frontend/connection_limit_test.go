@@ -153,9 +153,9 @@ func (s *keyServer) connectNative() (expectWrite func(valueBytes int)) {
 	frames, _, err := native.Upgrade(s.t.Context(), client, native.Credentials{Password: "secret"})
 	requireNoError(s.t, err)
 	return func(valueBytes int) {
-		_, _ = client.Write(native.AppendFrame(nil, native.TypeRequest, &native.Request{Operation: frontend.OperationSet, Value: make([]byte, valueBytes)}))
+		_, _ = client.Write(native.AppendRequest(nil, &native.Request{Operation: frontend.OperationSet, Value: make([]byte, valueBytes)}))
 		var reply native.Reply
-		if err := frames.ReadMessage(native.TypeReply, &reply); reply.Status != frontend.StatusOK {
+		if err := frames.ReadReply(&reply); reply.Status != frontend.StatusOK {
 			s.t.Fatalf("native write of %d bytes: reason = %q, error = %v, expected success", valueBytes, reply.Reason, err)
 		}
 	}

@@ -53,7 +53,7 @@ func (b *borrower) BorrowPermits(count int) {
 }
 
 func (s *session) canLend() bool {
-	return s.silentTickCount < liveTickCount && s.conn.GetVersion() >= wire.Version2
+	return s.silentTickCount < liveTickCount
 }
 
 // HasLender reports whether any admission server can lend permits.

@@ -80,9 +80,9 @@ func (b *budgetPeers) isBudgetUnknown() bool {
 	if len(b.server.shares.sessions) > 0 {
 		return false
 	}
-	// The link's own timeouts end the wait for a silent peer. One of an earlier release never replies.
+	// The link's own timeouts end the wait for a silent peer.
 	isAwaited := func(peer *budgetPeer) bool {
-		return !peer.hasReplied && (peer.link.IsFirstAttempt() || peer.link.GetVersion() >= wire.Version3)
+		return !peer.hasReplied && (peer.link.IsFirstAttempt() || peer.link.IsConnected())
 	}
 	return b.hasMissedReduction() || slices.ContainsFunc(b.peers, isAwaited)
 }

@@ -122,7 +122,7 @@ func (p *publisher) handleProgressQuery(r *replica, id uint64) {
 		s.env.Go(func() { progress, err = s.external.AwaitProgress() }, func() {
 			reply.Committed.Index, reply.LaggingFamilies, reply.VersionFloors = progress.Index, progress.LaggingFamilies, progress.VersionFloors
 			// A restarted replica reuses the IDs.
-			if err == nil && r.connectionCount == connectionCount && reply.LaggingFamilies.FitsVersion(r.link.GetVersion()) {
+			if err == nil && r.connectionCount == connectionCount {
 				r.link.Send(&reply)
 			}
 		})

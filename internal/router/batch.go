@@ -133,7 +133,7 @@ func (r *Router) sendQueued(l *link) {
 
 func (r *Router) appendOperations(frames []byte, l *link) []byte {
 	attempts, isRemote := &l.attempts, l.member.Region != r.region
-	encoder := batchEncoder{version: l.connection.handshake.Version, frames: frames, reads: native.ReadsEncoder{IsPage: l.role == roleGateway}}
+	encoder := batchEncoder{frames: frames, reads: native.ReadsEncoder{IsPage: l.role == roleGateway}}
 	// The reads from sharedID onwards can share a reply.
 	sharedID, endID := attempts.unsentID, attempts.unsentID+uint64(min(l.countSendable(), maxBatchOperations))
 	r.hotKeys.batchCount += min(attempts.countUnsent(), 1)
@@ -181,33 +181,26 @@ func (r *Router) getServerTimeout(operation *Operation, l *link) time.Duration {
 	return max(timeout, 1)
 }
 
-// batchEncoder encodes requests for a connection's version.
+// batchEncoder encodes requests, with consecutive reads in one frame.
 type batchEncoder struct {
-	version native.Version
-	frames  []byte
-	reads   native.ReadsEncoder
+	frames []byte
+	reads  native.ReadsEncoder
 }
 
 func (e *batchEncoder) appendRequest(request *native.Request, operation *Operation) {
-	switch {
-	case !operation.isRead():
-		e.appendWrite(&native.Write{Request: *request}, operation)
-	case e.version == native.Version1:
-		e.frames = native.AppendRead(e.frames, request.ID, request.Key, &request.ReadOptions)
-	default:
+	if operation.isRead() {
 		e.frames = e.reads.AppendRead(e.frames, request)
+	} else {
+		e.appendWrite(&native.Write{Request: *request}, operation)
 	}
 }
 
 func (e *batchEncoder) appendWrite(write *native.Write, operation *Operation) {
 	write.Value, write.ReturnsState = operation.Value, operation.ReturnsState
 	e.reads.FinishFrame(e.frames)
-	switch {
-	case e.version == native.Version1:
-		e.frames = native.AppendFrame(e.frames, native.TypeRequest, &write.Request)
-	case write.Deadline != 0:
+	if write.Deadline != 0 {
 		e.frames = native.AppendFrame(e.frames, native.TypeBoundedWrite, &native.BoundedWrite{Write: *write})
-	default:
+	} else {
 		e.frames = native.AppendFrame(e.frames, native.TypeWrite, write)
 	}
 }

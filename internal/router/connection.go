@@ -70,12 +70,9 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 
 func (c *Connection) consumeLine(data []byte) (rest []byte, err error) {
 	c.partial = append(c.partial, data...)
-	size, output, err := c.handshake.HandleInput(c.partial)
+	size, err := c.handshake.HandleInput(c.partial)
 	if size > 0 {
 		rest, c.partial = c.partial[size:], nil
-	}
-	if output != nil {
-		c.socket.Write(output)
 	}
 	return rest, err
 }
@@ -135,14 +132,6 @@ func (c *Connection) handleFrame(frame native.Frame) error {
 			r.deliverReply(l, id, decoder.IsValueDiscarded)
 		}
 		return decoder.GetError()
-	case native.TypeReply:
-		r.version1Reply = native.Reply{}
-		err := native.DecodeReply(frame.Body, &r.version1Reply)
-		if err == nil {
-			r.reply.Result = r.version1Reply.Result
-			r.deliverReply(l, r.version1Reply.ID, false)
-		}
-		return err
 	case native.TypePong:
 		r.handlePong(l)
 		return nil

@@ -112,7 +112,7 @@ func (r *Router) addSeed(member wire.Member) {
 func (r *Router) querySeed(l *link) {
 	if l.status.MapEpoch > 0 {
 		r.sendControl(l, native.TypeMapQuery, nil)
-	} else if l.connection.handshake.Version >= native.Version2 {
+	} else {
 		r.sendControl(l, native.TypeShardMapQuery, &native.ShardMapQuery{}) // A gateway has no map of its own.
 	}
 	if l.connection.handshake.Version >= native.Version3 {

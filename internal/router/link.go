@@ -154,9 +154,6 @@ func (r *Router) requiresName(l *link) bool {
 }
 
 func (r *Router) handleHello(l *link, hello *native.Hello) error {
-	if r.config.NeedsEvidence && l.connection.handshake.Version < native.Version2 {
-		return errors.New("the node's native protocol version is 1, expected 2: upgrade the cache nodes first")
-	}
 	if r.requiresName(l) && hello.Member.Name != l.member.Name && hello.Member.Name != l.member.GetQualifiedName() {
 		return fmt.Errorf("the process at %s is %q, expected %q", l.member.RESPAddr, hello.Member.Name, l.member.Name)
 	}

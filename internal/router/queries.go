@@ -97,7 +97,7 @@ func (r *Router) selectMapSource() *link {
 		return q.mapSource
 	}
 	usable := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool {
-		return l.health == healthUnusable || l.connection.handshake.Version < native.Version2
+		return l.health == healthUnusable
 	})
 	if len(usable) == 0 {
 		return nil
@@ -124,11 +124,7 @@ func (r *Router) queryDirectory() {
 		return
 	}
 	hasChanged := nearest.status.DirectoryDigest != r.gateways.digest
-	switch isDue := hasChanged && r.takeQuery(queryInterval) || isGateway && r.takeQuery(weightQueryInterval); {
-	case !isDue:
-	case nearest.connection.handshake.Version == native.Version1:
-		r.setDirectory(nil)
-	default:
+	if hasChanged && r.takeQuery(queryInterval) || isGateway && r.takeQuery(weightQueryInterval) {
 		r.sendControl(nearest, native.TypeDirectoryQuery, nil)
 	}
 }

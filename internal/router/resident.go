@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/frontend/native"
 )
 
 // A warming node receives its hottest entries first. A resident read asks it only for what it
@@ -27,7 +26,7 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 	}
 	s := target.shard
 	owner := s.findLocalOwner(operation.slot, healthReady, nil)
-	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentPausedUntil || owner.connection.handshake.Version < native.Version2 {
+	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentPausedUntil {
 		return false
 	}
 	operation.primary = r.addAttempt(operation, owner)

@@ -50,7 +50,7 @@ type Config struct {
 	MaxIncompleteReplyBytes int
 	// StartupTimeout is how long the caller waits for CheckStartup. The default is DefaultTimeout.
 	StartupTimeout time.Duration
-	// NeedsEvidence asks for each answer's evidence. Nodes of native.Version1 are then unusable.
+	// NeedsEvidence asks for each answer's evidence.
 	NeedsEvidence bool
 	// UsesGateways sends pages to the region's gateways, if it has any.
 	UsesGateways bool
@@ -99,7 +99,6 @@ type Router struct {
 	pageCount, tickedPageCount uint32
 	freePages                  []*page
 	reply                      Outcome
-	version1Reply              native.Reply
 	refusals                   []*Outcome
 	refusalDepth               int
 	statistics                 Statistics

@@ -29,7 +29,7 @@ func (*mockSocket) GetUnsentBytes() int { return 0 }
 func (s *mockSocket) IsLagging() bool   { return s.isLagging }
 func (s *mockSocket) Close()            { s.isClosed = true }
 
-// fixture is a router in r0 with two nodes of the first release: one in r0 and one in r1.
+// fixture is a router in r0 with two nodes: one in r0 and one in r1.
 type fixture struct {
 	*Router
 	sockets  []*mockSocket
@@ -54,8 +54,7 @@ func newFixture(config Config) *fixture {
 	}
 	f.SetPlacement(f.now, placementMap)
 	for index, node := range placementMap.Nodes {
-		replies := []byte(strings.Repeat("-ERR native protocol version is \"2\", expected 1\r\n", int(f.getOfferedVersion(roleNode)-native.Version1)) + "+OK\r\n")
-		f.deliver(index, native.AppendFrame(replies, native.TypeHello, &native.Hello{Member: node.Member, Status: native.Status{IsReady: true}}))
+		f.deliver(index, native.AppendFrame([]byte(native.UpgradeReply), native.TypeHello, &native.Hello{Member: node.Member, Status: native.Status{IsReady: true}}))
 	}
 	return f
 }
@@ -69,7 +68,7 @@ func (f *fixture) deliver(socketIndex int, data []byte) {
 }
 
 func (f *fixture) deliverResult(socketIndex int, result frontend.Result) {
-	f.deliver(socketIndex, native.AppendFrame(nil, native.TypeReply, &native.Reply{Result: result}))
+	f.deliver(socketIndex, native.AppendReply(nil, &native.Reply{Result: result}))
 }
 
 // runFor advances the time, while the listed sockets answer pings.
@@ -86,21 +85,6 @@ func (f *fixture) start(operation Operation) {
 	operation.Handler = f
 	f.Submit(f.now, &operation)
 	f.Advance(f.now)
-}
-
-func TestRouterFallsBackToVersion1UnlessItNeedsEvidence(t *testing.T) {
-	f := newFixture(Config{})
-	if expected := native.FormatUpgradeCommand(2) + native.FormatUpgradeCommand(1); !strings.HasPrefix(string(f.sockets[0].output), expected) {
-		t.Errorf("output = %q, expected it to start with %q", f.sockets[0].output, expected)
-	}
-	f.start(Operation{Key: []byte("a")})
-	f.deliverResult(0, frontend.Result{Status: frontend.StatusRefused, Reason: frontend.ReasonNoHead})
-	if expected := "\x07\x00\x00\x00\x01\x00\x00\x01a\x00\x00\x00"; !strings.HasSuffix(string(f.sockets[1].output), expected) {
-		t.Errorf("output to the other region = %q, expected it to end with %q", f.sockets[1].output, expected)
-	}
-	if f = newFixture(Config{NeedsEvidence: true}); f.IsReady(0) || !f.sockets[0].isClosed {
-		t.Error("a router that needs evidence uses a node of version 1, expected a closed connection")
-	}
 }
 
 func TestWriteWithAConnectionTakesNoOtherRoute(t *testing.T) {
@@ -191,7 +175,6 @@ func TestSocketLagsOnlyByItsOwnDelay(t *testing.T) {
 func TestReadDoesNotAllocate(t *testing.T) {
 	f := newFixture(Config{})
 	socket, page := f.sockets[0], []*Operation{{Key: []byte("price:{1}"), Handler: f}}
-	socket.connection.handshake.Version = native.Version2
 	frame := []byte{4, 0, 0, 0, byte(native.TypeResults), 0, 0, 1, 0}
 	f.outcomes, socket.output = make([]Outcome, 0, 64), make([]byte, 0, 4096)
 	allocationCount := testing.AllocsPerRun(50, func() {

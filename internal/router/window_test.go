@@ -16,21 +16,26 @@ type slowLink struct {
 	value          []byte
 	repliesPerTick int
 	readCount      int
+	// frameReads holds the unanswered reads of the current frame.
+	frameReads []native.Request
 }
 
 func (s *slowLink) serveRequests(t *testing.T) {
 	socket := s.sockets[0]
-	for replyCount := 0; replyCount < s.repliesPerTick && len(socket.output) > 0; {
+	for replyCount := 0; replyCount < s.repliesPerTick && len(s.frameReads)+len(socket.output) > 0; {
+		if len(s.frameReads) > 0 {
+			reply := native.Reply{ID: s.frameReads[0].ID, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Value: s.value}}
+			s.frameReads, replyCount = s.frameReads[1:], replyCount+1
+			socket.connection.HandleInput(s.now, native.AppendReply(nil, &reply))
+			continue
+		}
 		frame, rest, err := native.SplitFrame(socket.output, wire.MaxFrameBytes)
 		socket.output = rest
-		var request native.Request
 		switch frame.Type {
 		case native.TypePing:
 			socket.connection.HandleInput(s.now, native.AppendFrame(nil, native.TypePong, nil))
-		case native.TypeRequest:
-			replyCount, err = replyCount+1, wire.Decode(frame.Body, &request)
-			reply := native.Reply{ID: request.ID, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Value: s.value}}
-			socket.connection.HandleInput(s.now, native.AppendFrame(nil, native.TypeReply, &reply))
+		case native.TypeReads:
+			s.frameReads, err = native.DecodeReads(frame.Body)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -25,7 +25,7 @@ func (r *Router) getOfferedVersion(linkRole role) native.Version {
 // getServerDeadline returns, for a gateway's write, a reading that the node's clock reaches no later than
 // the write's deadline, or else 0. An application's deadlines can be shorter than the allowance for drift.
 func (r *Router) getServerDeadline(operation *Operation, l *link) clock.Instant {
-	if operation.isRead() || !r.config.NeedsEvidence || l.connection.handshake.Version < native.Version3 {
+	if operation.isRead() || !r.config.NeedsEvidence {
 		return 0
 	}
 	sample := l.connection.serverClock

@@ -88,11 +88,11 @@ func (d *deployment) exchangePing(m *machine, conn net.Conn, preamble string, me
 	_, _ = conn.Write(request)
 	reply := []byte(preamble)
 	if preamble != "" {
-		for range wire.LatestVersion - wire.Version1 {
+		for range wire.LatestVersion - 1 {
 			reply = wire.AppendFrame(reply, &wire.Ping{}) // the server's offer of a later version
 		}
 	}
-	_, err := io.ReadFull(conn, wire.AppendFrameOfVersion(reply, &wire.Pong{}, wire.Version1))
+	_, err := io.ReadFull(conn, wire.AppendFrame(reply, &wire.Pong{}))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		d.t.Fatalf("%s neither answered nor closed the connection", m.Name)
 	}

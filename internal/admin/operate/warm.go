@@ -56,7 +56,7 @@ func (o *Operator) WarmFleet(ctx context.Context, options WarmOptions) (*WarmPro
 			progress.evictionCount += rescan.evictionCount
 		}
 	}
-	return progress, progress.checkUpgraded()
+	return progress, nil
 }
 
 // runScans runs one scan at each origin. It returns errRestartLimit once any has restarted maxRestartCount times.
@@ -108,7 +108,7 @@ func (o *Operator) startScans(ctx context.Context, scans []*shardScan, timeout t
 		for _, scan := range scans {
 			err = errors.Join(err, scan.originErr)
 		}
-		if err == nil || errors.Is(err, errEarlierRelease) || time.Now().After(deadline) {
+		if err == nil || time.Now().After(deadline) {
 			return err
 		}
 		o.Progress.ReportText("Waiting for " + strings.ReplaceAll(err.Error(), "\n", "; "))

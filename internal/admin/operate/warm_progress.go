@@ -2,10 +2,8 @@ package operate
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,8 +29,6 @@ type WarmProgress struct {
 	originFailure string
 	// unfinishedNodes describes each node that is still to finish, those that make no progress first.
 	unfinishedNodes []string
-	// outdatedNodes names those of an earlier release.
-	outdatedNodes []string
 	// discardedFamilies is sorted. coldFamilies are those of them whose own scan kept restarting.
 	discardedFamilies, coldFamilies []string
 }
@@ -78,8 +74,6 @@ func (p *WarmProgress) addNode(node nodeScan) {
 	p.evictionCount += node.EvictionCount
 	text := node.name + " " + nodeScanTexts[node.State]
 	switch {
-	case errors.Is(node.err, errEarlierRelease):
-		p.outdatedNodes = append(p.outdatedNodes, node.name)
 	case node.err != nil:
 		p.unfinishedNodes = slices.Insert(p.unfinishedNodes, 0, node.name+": "+node.err.Error())
 	case node.State == status.NodeScanWaiting:
@@ -126,13 +120,6 @@ func (p *WarmProgress) describeWait() string {
 
 func (p *WarmProgress) explainStop(cause error) error {
 	return fmt.Errorf("%w, after %s, while waiting for %s; the same command resumes the scan", cause, p.formatRows(), p.describeWait())
-}
-
-func (p *WarmProgress) checkUpgraded() error {
-	if len(p.outdatedNodes) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%d cache nodes were warmed, but not those that run an earlier release: %s", p.doneNodeCount, strings.Join(p.outdatedNodes, ", "))
 }
 
 // String describes a finished scan.

@@ -13,8 +13,6 @@ import (
 	"example.com/lodestar/internal/status"
 )
 
-var errEarlierRelease = errors.New("it runs a release without lodestar warm")
-
 // shardScan drives the scan of one origin.
 type shardScan struct {
 	Operator
@@ -113,9 +111,5 @@ func (s *shardScan) callNodes(ctx context.Context, method string, body any) {
 }
 
 func (s *shardScan) callProcess(ctx context.Context, member status.Member, method string, body, result any) error {
-	err := s.Client.CallMember(ctx, method, member, status.WarmPath, body, result)
-	if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode == http.StatusNotFound {
-		return errEarlierRelease
-	}
-	return err
+	return s.Client.CallMember(ctx, method, member, status.WarmPath, body, result)
 }

@@ -53,7 +53,7 @@ func (r *revocations) connectTarget(address rpc.Address) *revocationTarget {
 // SendRevocations sends one on each new connection to a former holder. Without a lease, the node's map may be outdated.
 func (l *Lease) SendRevocations() {
 	for _, target := range l.revocations.targets {
-		if link := target.link; !target.isSent && l.IsHeld() && link.GetState() == rpc.LinkUp && link.GetVersion() >= wire.Version3 {
+		if link := target.link; !target.isSent && l.IsHeld() && link.GetState() == rpc.LinkUp {
 			holder := wire.NameHolder{Name: l.options.Member.Name, RPCAddr: link.GetAddress().HostPort}
 			target.isSent = link.Send(&wire.NameRevocation{Holder: holder, LogID: l.mapLogID})
 		}

@@ -42,7 +42,7 @@ func (l *Lease) NeedsConfirmation() bool {
 
 // QueryWitness asks peer, through link, if that is a reachable witness, and reports whether it did.
 func (l *Lease) QueryWitness(peer wire.Member, link *rpc.Link) bool {
-	if link.GetState() != rpc.LinkUp || link.GetVersion() < wire.Version2 || !l.witnesses.aliveMap.IsAlive(peer) {
+	if link.GetState() != rpc.LinkUp || !l.witnesses.aliveMap.IsAlive(peer) {
 		return false
 	}
 	own := l.options.Member

@@ -67,8 +67,8 @@ func (c *Client) pollOrigin() {
 }
 
 func (c *Client) requestChunk(s *stream) {
-	if c.link.GetVersion() < wire.Version2 {
-		return // The link is down, or the origin is of an earlier release.
+	if !c.link.IsConnected() {
+		return
 	}
 	for _, id := range s.partitions {
 		fences, floor := c.Host.RegisterFences(id)

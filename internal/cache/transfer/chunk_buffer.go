@@ -46,9 +46,5 @@ func (b *chunkBuffer) decodeEntries(partition keyspace.Partition, partitionCount
 	if err := b.decompressEntries(); err != nil {
 		return err
 	}
-	if err := b.batch.Parse(b.Entries, partition, partitionCount); err != nil {
-		return err
-	}
-	b.batch.markRead(b.HotBytes)
-	return nil
+	return b.batch.Parse(b.Entries, partition, partitionCount)
 }

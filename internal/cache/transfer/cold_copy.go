@@ -3,7 +3,6 @@ package transfer
 import (
 	"slices"
 
-	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -26,7 +25,7 @@ func (t *Transfer) addColdCopy(link *rpc.Link) {
 
 // canContinueCopy requires a current report of the donor, which shows that it is still an owner.
 func (t *Transfer) canContinueCopy(c *coldCopy) bool {
-	return !c.isComplete && slices.Contains(t.coldDonors, c.link) && c.link.GetState() == rpc.LinkUp && c.link.GetVersion() >= wire.Version3
+	return !c.isComplete && slices.Contains(t.coldDonors, c.link) && c.link.GetState() == rpc.LinkUp
 }
 
 func (t *Transfer) needsColdCopy(link *rpc.Link) bool {

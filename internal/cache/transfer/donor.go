@@ -148,7 +148,7 @@ func (d *Donor) ServeRequests() {
 func (d *Donor) sendChunk(chunk *chunkBuffer, request *queuedRequest) {
 	d.fillChunk(chunk, request)
 	conn := request.conn
-	if conn.GetVersion() == wire.Version1 || !d.compression.shouldCompress(len(chunk.Entries)) {
+	if !d.compression.shouldCompress(len(chunk.Entries)) {
 		d.finishChunk(chunk, conn, 0)
 		return
 	}
@@ -179,12 +179,7 @@ func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest) {
 	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), max(pacedBytes, minPacedChunkBytes))
 	chunk.plain, chunk.NextCursor, chunk.IsLast = d.Store.Scan(request.Partition, request.Cursor, request.Tier, maxBytes, chunk.plain[:0])
 	chunk.Entries = chunk.plain
-	isVersion1 := request.conn.GetVersion() == wire.Version1
-	if isVersion1 {
-		chunk.compressed = convertToVersion1(&chunk.TransferChunk, chunk.compressed)
-	}
-	canParseScope := request.conn.GetVersion() >= wire.Version3
-	if filter := d.Filters.GetFilter(request.Partition); filter != nil && (!isVersion1 || !filter.HasGrown()) && (canParseScope || filter.Scope == nil) {
+	if filter := d.Filters.GetFilter(request.Partition); filter != nil {
 		chunk.FilterBytes = uint32(min(filter.GetBytes(), existence.MaxBytes))
 		if first := existence.Cursor(request.FilterCursor); chunk.FilterBytes <= request.MaxFilterBytes && first < existence.EndCursor {
 			chunk.Filter, _ = filter.AppendPart(nil, first, existence.MaxBytes)

@@ -87,9 +87,6 @@ func (f *Filter) AppendBinary(destination []byte) ([]byte, error) {
 	return destination, nil
 }
 
-// HasGrown reports whether the filter has several layers, so that format version 1 cannot hold it.
-func (f *Filter) HasGrown() bool { return len(*f.layers.Load()) > 1 }
-
 // ParsePart decodes the output of AppendPart. The part aliases data.
 func ParsePart(data []byte) (*Part, error) {
 	scope, data, err := cutScope(data)

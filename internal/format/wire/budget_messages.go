@@ -31,8 +31,6 @@ type BudgetCheckpoint struct {
 
 // Code implements Coder.
 func (b *BudgetCheckpoint) Code(c *Codec) {
-	if c.HasFieldsOf(Version3) {
-		b.State.Code(c)
-		Offset(c, &b.Committed)
-	}
+	b.State.Code(c)
+	Offset(c, &b.Committed)
 }

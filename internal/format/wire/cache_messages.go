@@ -97,7 +97,7 @@ const (
 	FetchRefillMiss
 )
 
-// MaxOriginWait replaces the Timeout of a FetchOrigin once its origin read has started, from Version2.
+// MaxOriginWait replaces the Timeout of a FetchOrigin once its origin read has started.
 const MaxOriginWait = 30 * time.Second
 
 // Fetch asks for one key on behalf of a fill. Each Fetch gets one FetchReply,
@@ -147,7 +147,7 @@ type FetchReply struct {
 	IsFromOrigin bool
 	RetryAfter   time.Duration
 	Reason       string
-	// RefusalCode is the frontend.RefusalCode for which the sender could not answer, from Version2.
+	// RefusalCode is the frontend.RefusalCode for which the sender could not answer.
 	RefusalCode uint8
 }
 
@@ -165,7 +165,5 @@ func (m *FetchReply) Code(c *Codec) {
 	Bool(c, &m.IsFromOrigin)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)
-	if c.HasFieldsOf(Version2) {
-		Int(c, &m.RefusalCode)
-	}
+	Int(c, &m.RefusalCode)
 }

@@ -3,7 +3,7 @@ package wire
 import "example.com/lodestar/internal/keyspace"
 
 // Frequency ranks an entry by how often a cache node has had it read, on a logarithmic scale
-// from 0, for not lately, to 15. Chunks of Version2 and snapshots of format 2 keep it in the
+// from 0, for not lately, to 15. Chunks and snapshots of format 2 keep it in the
 // high bits of the entry's kind, so it takes no space.
 type Frequency uint8
 
@@ -36,6 +36,6 @@ const (
 	TierHottest
 	// TierHot is the rest of the most read 1/32.
 	TierHot
-	// TierBothHot is TierHottest and TierHot, which Version1 does not tell apart.
+	// TierBothHot is TierHottest and TierHot.
 	TierBothHot
 )

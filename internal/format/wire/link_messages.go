@@ -30,7 +30,7 @@ func (*Ping) Code(*Codec) {}
 
 // Pong answers a Ping.
 type Pong struct {
-	// SentAt, from Version3, is a reading of the sender's clock.
+	// SentAt is a reading of the sender's clock. It is 0, and takes no bytes, until the sender has received a Hello.
 	SentAt int64
 }
 
@@ -39,7 +39,7 @@ func (*Pong) Type() Type { return typePong }
 
 // Code implements Coder.
 func (m *Pong) Code(c *Codec) {
-	if c.HasFieldsOf(Version3) {
+	if m.SentAt != 0 || c.HasUnreadBytes() {
 		Int(c, &m.SentAt)
 	}
 }

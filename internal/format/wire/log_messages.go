@@ -196,11 +196,9 @@ type Heartbeat struct {
 	IsLeaving bool
 	// IsStopping asks the controller to list the node as dead at once.
 	IsStopping bool
-	// Lock is sent from Version2.
-	Lock DirectoryLock
-	// AliveEpoch, also from Version2, is that of the node's last map that listed it as alive, or 0.
-	AliveEpoch uint64
-	// EarlierLeases is sent from Version3.
+	Lock       DirectoryLock
+	// AliveEpoch is that of the node's last map that listed it as alive, or 0.
+	AliveEpoch    uint64
 	EarlierLeases EarlierLeases
 }
 
@@ -214,14 +212,10 @@ func (m *Heartbeat) Code(c *Codec) {
 	Slice(c, &m.WarmPartitions, Int)
 	Bool(c, &m.IsLeaving)
 	Bool(c, &m.IsStopping)
-	if c.HasFieldsOf(Version2) {
-		Int(c, &m.Lock.ID)
-		Int(c, &m.Lock.AcquiredAt)
-		Int(c, &m.AliveEpoch)
-	}
-	if c.HasFieldsOf(Version3) {
-		m.EarlierLeases.Code(c)
-	}
+	Int(c, &m.Lock.ID)
+	Int(c, &m.Lock.AcquiredAt)
+	Int(c, &m.AliveEpoch)
+	m.EarlierLeases.Code(c)
 }
 
 // GatewayHeartbeat announces a gateway to one replica, which lists it to operators.

@@ -7,12 +7,12 @@ import (
 )
 
 // NameQuery asks another cache node whether its latest map gives Name to RPCAddr.
-// Only if so is there a reply. Both messages need Version2.
+// Only if so is there a reply.
 type NameQuery struct {
 	Name, RPCAddr string
 	// SentAt is a reading of the sender's clock.
 	SentAt int64
-	// WitnessName and the shard of LogID, from Version3, identify the only node that may confirm.
+	// WitnessName and the shard of LogID identify the only node that may confirm.
 	WitnessName string
 	LogID       keyspace.LogID
 }
@@ -25,10 +25,8 @@ func (m *NameQuery) Code(c *Codec) {
 	String(c, &m.Name)
 	String(c, &m.RPCAddr)
 	Int(c, &m.SentAt)
-	if c.HasFieldsOf(Version3) {
-		String(c, &m.WitnessName)
-		Int(c, &m.LogID)
-	}
+	String(c, &m.WitnessName)
+	Int(c, &m.LogID)
 }
 
 // NameConfirmation answers the NameQuery of SentAt.
@@ -49,7 +47,7 @@ func (h *NameHolder) Code(c *Codec) {
 	String(c, &h.RPCAddr)
 }
 
-// NameRevocation ends the lease of Holder, in the shard of LogID, whose name has moved to the sender. It needs Version3.
+// NameRevocation ends the lease of Holder, in the shard of LogID, whose name has moved to the sender.
 type NameRevocation struct {
 	Holder NameHolder
 	LogID  keyspace.LogID

@@ -75,9 +75,9 @@ type Write struct {
 	Key      []byte
 	Value    []byte
 	IsDelete bool
-	// Deadline, from Version3, is the reading of the origin's clock from which it refuses the write, or 0.
+	// Deadline is the reading of the origin's clock from which it refuses the write, or 0.
 	Deadline int64
-	// ReturnsState, from Version3, asks for the reply's RewrittenValue.
+	// ReturnsState asks for the reply's RewrittenValue.
 	ReturnsState bool
 }
 
@@ -90,13 +90,11 @@ func (m *Write) Code(c *Codec) {
 	Bytes(c, &m.Key)
 	Bytes(c, &m.Value)
 	Bool(c, &m.IsDelete)
-	if c.HasFieldsOf(Version3) {
-		Int(c, &m.Deadline)
-		Bool(c, &m.ReturnsState)
-	}
+	Int(c, &m.Deadline)
+	Bool(c, &m.ReturnsState)
 }
 
-// NoWriteID is the ID of a WriteReply that only announces IsClosing. Version1 ignores it.
+// NoWriteID is the ID of a WriteReply that only announces IsClosing.
 const NoWriteID = ^uint64(0)
 
 // WriteReply answers the Write with the same ID.
@@ -113,7 +111,7 @@ type WriteReply struct {
 	// IsRewritten means that the database stored something other than the written
 	// bytes, such as 19.90 for 19.9.
 	IsRewritten bool
-	// RewrittenKind and RewrittenValue, from Version3, are the record's if the write IsRewritten. The value also needs ReturnsState.
+	// RewrittenKind and RewrittenValue are the record's if the write IsRewritten. The value also needs ReturnsState.
 	RewrittenKind  keyspace.Kind
 	RewrittenValue []byte
 	// IsClosing means that the origin refuses every later write on this connection,
@@ -138,10 +136,8 @@ func (m *WriteReply) Code(c *Codec) {
 	Bool(c, &m.IsClosing)
 	Int(c, &m.RetryAfter)
 	String(c, &m.Reason)
-	if c.HasFieldsOf(Version3) {
-		Int(c, &m.RewrittenKind)
-		Bytes(c, &m.RewrittenValue)
-	}
+	Int(c, &m.RewrittenKind)
+	Bytes(c, &m.RewrittenValue)
 }
 
 // ShareQueryInterval is the longest time between the ShareQuery messages of a
@@ -173,7 +169,7 @@ type ShareQuery struct {
 	// SuspendedRunID, unless 0, is that of the ShareState that suspended the
 	// sender's previous session. SuspendedShares has a bit for each share of it.
 	SuspendedRunID, SuspendedShares uint64
-	// Checkpoint, from Version3, is that of the last ShareState of any session.
+	// Checkpoint is that of the last ShareState of any session.
 	Checkpoint BudgetCheckpoint
 }
 
@@ -219,8 +215,7 @@ type ShareState struct {
 	// SuspendedRunID, unless 0, identifies an origin that is about to exit. The
 	// receiver sends no further read on this connection.
 	SuspendedRunID uint64
-	// Checkpoint is sent from Version3.
-	Checkpoint BudgetCheckpoint
+	Checkpoint     BudgetCheckpoint
 }
 
 // Type implements Message.
@@ -272,7 +267,7 @@ type OriginReadReply struct {
 	Value    []byte
 	Evidence Evidence
 	Reason   string
-	// IsInvalidKey marks a refusal that no retry can end, from Version2.
+	// IsInvalidKey marks a refusal that no retry can end.
 	IsInvalidKey bool
 }
 
@@ -287,7 +282,5 @@ func (m *OriginReadReply) Code(c *Codec) {
 	Bytes(c, &m.Value)
 	m.Evidence.Code(c)
 	String(c, &m.Reason)
-	if c.HasFieldsOf(Version2) {
-		Bool(c, &m.IsInvalidKey)
-	}
+	Bool(c, &m.IsInvalidKey)
 }

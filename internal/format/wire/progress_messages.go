@@ -52,16 +52,9 @@ func (m *ProgressReply) Code(c *Codec) {
 // LaggingFamilies lists the families for which an offset may not cover the database's commits.
 type LaggingFamilies []string
 
-// FitsVersion reports whether a message with f may be sent at version. A receiver of Version1 would ignore f.
-func (f *LaggingFamilies) FitsVersion(version Version) bool {
-	return len(*f) == 0 || version >= Version2
-}
-
 // Code implements Coder.
 func (f *LaggingFamilies) Code(c *Codec) {
-	if c.HasFieldsOf(Version2) {
-		Slice(c, (*[]string)(f), String)
-	}
+	Slice(c, (*[]string)(f), String)
 }
 
 // VersionFloor says that the origin has discarded every entry of Family below Version (I7). An empty Family selects all.
@@ -75,10 +68,8 @@ type VersionFloors []VersionFloor
 
 // Code implements Coder. It must be the last field of its message.
 func (f *VersionFloors) Code(c *Codec) {
-	if c.HasFieldsOf(Version3) {
-		TrailingSlice(c, (*[]VersionFloor)(f), func(c *Codec, floor *VersionFloor) {
-			String(c, &floor.Family)
-			Int(c, &floor.Version)
-		})
-	}
+	TrailingSlice(c, (*[]VersionFloor)(f), func(c *Codec, floor *VersionFloor) {
+		String(c, &floor.Family)
+		Int(c, &floor.Version)
+	})
 }

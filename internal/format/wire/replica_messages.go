@@ -44,7 +44,7 @@ type ReplicaStatus struct {
 	IsLeader  bool
 	// HasOrigin means that the origin has steadily reached the sender.
 	HasOrigin bool
-	// HasSlowWrites, from Version3, means that the sender's disk would hold up an election.
+	// HasSlowWrites means that the sender's disk would hold up an election.
 	HasSlowWrites bool
 }
 
@@ -69,9 +69,7 @@ func (m *ReplicaStatus) Code(c *Codec) {
 	Bool(c, &m.IsVoter)
 	Bool(c, &m.IsLeader)
 	Bool(c, &m.HasOrigin)
-	if c.HasFieldsOf(Version3) {
-		Bool(c, &m.HasSlowWrites)
-	}
+	Bool(c, &m.HasSlowWrites)
 }
 
 // Confirmation tells an unverified replica that the sender was the leader, with

@@ -6,8 +6,6 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// The messages of this file exist from Version2.
-
 // ScanID identifies one scan of the origin, with all of its passes. It is random and never 0.
 type ScanID uint64
 

@@ -27,7 +27,7 @@ type TransferRequest struct {
 	Required keyspace.Offset
 	// Cursor is the least key hash to send. It is valid at any donor.
 	Cursor keyspace.Hash
-	// Tier selects the entries. A donor of Version1 takes each hot tier for TierBothHot.
+	// Tier selects the entries.
 	Tier Tier
 	// MaxBytes bounds the chunk's entries, unless those of its first hash are larger.
 	MaxBytes uint32
@@ -35,9 +35,9 @@ type TransferRequest struct {
 	MaxFilterBytes uint32
 	// FilterCursor is the start of the part of the filter to send.
 	FilterCursor uint32
-	// ScanID, unless 0, makes a donor report that it is cold unless it has received every row of that scan. It needs Version2.
+	// ScanID, unless 0, makes a donor report that it is cold unless it has received every row of that scan.
 	ScanID ScanID
-	// AcceptsCold, from Version3, makes a donor that is cold send the entries that it has.
+	// AcceptsCold makes a donor that is cold send the entries that it has.
 	AcceptsCold bool
 }
 
@@ -50,21 +50,13 @@ func (m *TransferRequest) Code(c *Codec) {
 	Int(c, &m.Partition)
 	Offset(c, &m.Required)
 	Int(c, &m.Cursor)
-	isHotOnly := m.Tier != TierAll
-	Bool(c, &isHotOnly)
-	if isHotOnly && m.Tier == TierAll {
-		m.Tier = TierBothHot
-	}
+	Bool(c, new(m.Tier != TierAll)) // unused
 	Int(c, &m.MaxBytes)
 	Int(c, &m.MaxFilterBytes)
-	if c.HasFieldsOf(Version2) {
-		Int(c, &m.Tier)
-		Int(c, &m.FilterCursor)
-		Int(c, &m.ScanID)
-	}
-	if c.HasFieldsOf(Version3) {
-		Bool(c, &m.AcceptsCold)
-	}
+	Int(c, &m.Tier)
+	Int(c, &m.FilterCursor)
+	Int(c, &m.ScanID)
+	Bool(c, &m.AcceptsCold)
 }
 
 // TransferChunk answers the TransferRequest with the same ID.
@@ -75,9 +67,6 @@ type TransferChunk struct {
 	Evidence Evidence
 	// Entries is a sequence for ParseRankedEntry.
 	Entries []byte
-	// HotBytes is the size of the prefix of Entries that holds recently read entries.
-	// From Version2 on it is 0, and each entry has a Frequency.
-	HotBytes uint32
 	// FilterBytes is the size of a part of the donor's existence filter, also if Filter omits it.
 	FilterBytes uint32
 	Filter      []byte
@@ -98,13 +87,11 @@ func (m *TransferChunk) Code(c *Codec) {
 	Int(c, &m.Status)
 	m.Evidence.Code(c)
 	Bytes(c, &m.Entries)
-	Int(c, &m.HotBytes)
+	Int(c, new(uint32)) // unused
 	Int(c, &m.FilterBytes)
 	Bytes(c, &m.Filter)
 	Int(c, &m.NextCursor)
 	Bool(c, &m.IsLast)
 	Int(c, &m.Wait)
-	if c.HasFieldsOf(Version2) {
-		Bool(c, &m.IsCompressed)
-	}
+	Bool(c, &m.IsCompressed)
 }

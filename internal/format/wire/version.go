@@ -6,19 +6,19 @@ type Version uint8
 
 // The versions.
 const (
-	// Version1 has no Hello. A connection uses it until both ends have shown a later one.
-	Version1 Version = iota + 1
-	Version2
-	Version3
-
-	LatestVersion = Version3
+	// OldestVersion is that of the oldest release that can share a fleet with this one.
+	OldestVersion Version = 3
+	LatestVersion Version = 3
 )
 
 // HasFieldsOf reports whether to code the fields that version appended to a message.
 // They are omitted for an earlier receiver, and keep their zero values after an earlier sender.
 func (c *Codec) HasFieldsOf(version Version) bool {
 	if c.isDecoding {
-		return len(c.data) > 0
+		return c.HasUnreadBytes()
 	}
 	return c.version == 0 || c.version >= version
 }
+
+// HasUnreadBytes reports whether c decodes a value that has further fields.
+func (c *Codec) HasUnreadBytes() bool { return c.isDecoding && len(c.data) > 0 }

@@ -18,7 +18,7 @@ func TestWriteBehindUnreadRepliesHasItsBacklogsStart(t *testing.T) {
 		node.SetHolding(true)
 		server, startedAt := newTestServer(node, defaultBudgetBytes), time.Now()
 		server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
-		client := connectVersion2(t, server)
+		client := connectPipe(t, server)
 		// The second round shows that the first backlog has ended.
 		for range 2 {
 			client.send(encodeRequests(newRead(1, "large")))

@@ -17,8 +17,8 @@ func TestCompletionsShareSocketWrites(t *testing.T) {
 		node.SetHolding(true)
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version1)
-		frames := NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)
+		go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version2)
+		frames := &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)}
 		requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
 		var requests []Request
 		for id := range requestCount {
@@ -36,7 +36,7 @@ func TestCompletionsShareSocketWrites(t *testing.T) {
 
 		arrivals := map[time.Duration]bool{}
 		for id := range requestCount {
-			requireNoError(t, frames.ReadMessage(TypeReply, new(Reply)))
+			requireNoError(t, frames.ReadReply(new(Reply)))
 			arrivals[time.Since(startedAt)] = true
 			delay := time.Since(startedAt) - time.Duration(id+1)*spacing
 			if delay > completionInterval || id == requestCount-1 && delay > 0 {
@@ -67,8 +67,8 @@ func TestReplyToSlowWriteWaitsForHits(t *testing.T) {
 				node.SetHolding(true)
 				clientEnd, serverEnd := net.Pipe()
 				defer clientEnd.Close()
-				go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version1)
-				frames := NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)
+				go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version2)
+				frames := &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)}
 				requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
 				startedAt := time.Now()
 				sendAt := func(offset time.Duration, request Request) {
@@ -78,10 +78,10 @@ func TestReplyToSlowWriteWaitsForHits(t *testing.T) {
 				}
 				sendAt(test.startAt, Request{ID: 1, Operation: test.operation, Key: []byte("held")})
 				sendAt(hitAt, newRead(2, "hit"))
-				requireNoError(t, frames.ReadMessage(TypeReply, new(Reply)))
+				requireNoError(t, frames.ReadReply(new(Reply)))
 				time.Sleep(test.completeAt - hitAt)
 				node.Complete(node.TakeHeld(t, 1)...)
-				requireNoError(t, frames.ReadMessage(TypeReply, new(Reply)))
+				requireNoError(t, frames.ReadReply(new(Reply)))
 				if elapsed := time.Since(startedAt); elapsed != test.expectedAt {
 					t.Errorf("reply arrived at %v, expected %v", elapsed, test.expectedAt)
 				}

@@ -212,12 +212,10 @@ func (c *connection) getStatus(now time.Time) Status {
 	if placementMap := node.GetPlacement(); placementMap != nil {
 		status.MapEpoch = placementMap.Epoch
 	}
-	if c.output.version >= Version2 {
-		status.Capacity = c.server.getListing(now).capacity
-		status.HasManySenders = status.Warming != "" && c.server.senders.hasManySenders.Load()
-		status.BatchSpacing = c.server.senders.getSpacing()
-		status.Load = c.server.Shedder.GetLoad(c.receivedAt)
-	}
+	status.Capacity = c.server.getListing(now).capacity
+	status.HasManySenders = status.Warming != "" && c.server.senders.hasManySenders.Load()
+	status.BatchSpacing = c.server.senders.getSpacing()
+	status.Load = c.server.Shedder.GetLoad(c.receivedAt)
 	return status
 }
 

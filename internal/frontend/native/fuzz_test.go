@@ -37,12 +37,20 @@ func (*scriptedConn) SetWriteDeadline(time.Time) error { return nil }
 func listRequestIDs(data []byte) (ids []uint64) {
 	defer func() { slices.Sort(ids) }()
 	for frames := NewFrameReader(bytes.NewReader(data), 64, maxRequestBytes); ; {
-		var request Request
+		var write Write
 		switch frame, err := frames.ReadFrame(); {
 		case err != nil:
 			return ids
-		case frame.Type == TypeRequest && wire.Decode(frame.Body, &request) == nil:
-			ids = append(ids, request.ID)
+		case frame.Type == TypeWrite && wire.Decode(frame.Body, &write) == nil:
+			ids = append(ids, write.ID)
+		case frame.Type == TypeReads:
+			reads, err := DecodeReads(frame.Body)
+			for _, read := range reads {
+				ids = append(ids, read.ID)
+			}
+			if err != nil {
+				return ids
+			}
 		case frame.Type != TypePing && frame.Type != TypeMapQuery || len(frame.Body) > 0:
 			return ids
 		}
@@ -66,13 +74,13 @@ func FuzzServer(f *testing.F) {
 		node.SetPlacement(&placement.Map{Epoch: 1, PartitionCount: 1})
 		server := newTestServer(node, defaultBudgetBytes)
 		conn := &scriptedConn{input: bytes.NewReader(data), segmentBytes: 1 + int(segmentBytes)}
-		server.serveConn(t.Context(), conn, Version1)
+		server.serveConn(t.Context(), conn, Version2)
 		requireEmptyBudget(t, server)
 
 		var repliedIDs []uint64
-		for frames := NewFrameReader(&conn.output, 64, wire.MaxFrameBytes); ; {
+		for frames := (&ReplyReader{FrameReader: NewFrameReader(&conn.output, 64, wire.MaxFrameBytes)}); ; {
 			var reply Reply
-			err := frames.ReadMessage(TypeReply, &reply)
+			err := frames.ReadReply(&reply)
 			if errors.Is(err, io.EOF) || errors.As(err, new(*FailureError)) {
 				break
 			}
@@ -88,15 +96,20 @@ func FuzzServer(f *testing.F) {
 
 // FuzzReply checks that each reply that a client accepts survives a round trip.
 func FuzzReply(f *testing.F) {
-	f.Add(wire.Append(nil, &Reply{ID: 1, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Version: 2, Value: []byte("v")}}))
-	f.Add(wire.Append(nil, &Reply{ID: 2, Result: quota.Refusal}))
+	f.Add(AppendReply(nil, &Reply{ID: 1, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Version: 2, Value: []byte("v")}}))
+	f.Add(AppendReply(nil, &Reply{ID: 2, Result: quota.Refusal}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Reply
-		if wire.Decode(data, &first) != nil {
+		if readFirstReply(data, &first) != nil {
 			return
 		}
-		if err := wire.Decode(wire.Append(nil, &first), &second); err != nil || !reflect.DeepEqual(first, second) {
+		first.Evidence = frontend.Evidence{} // AppendReply omits it.
+		if err := readFirstReply(AppendReply(nil, &first), &second); err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("second decoding = %+v, %v, expected %+v", second, err, first)
 		}
 	})
+}
+
+func readFirstReply(data []byte, reply *Reply) error {
+	return (&ReplyReader{FrameReader: NewFrameReader(bytes.NewReader(data), 64, wire.MaxFrameBytes)}).ReadReply(reply)
 }

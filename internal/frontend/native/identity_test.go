@@ -16,7 +16,7 @@ func TestNoResultIsAttributedToANameThatTheNodeHasGivenUp(t *testing.T) {
 
 	node.SetIdentity(node.GetMember().GetQualifiedName())
 	earlier.send(encodeRequests(newRead(2, "key")))
-	if err := earlier.frames.ReadMessage(TypeReply, new(Reply)); err == nil {
+	if err := earlier.frames.ReadReply(new(Reply)); err == nil {
 		t.Fatal("a connection that was greeted with the plain name got a reply")
 	}
 	later := connectClient(t, server)

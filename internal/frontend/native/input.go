@@ -210,7 +210,7 @@ func (in *input) handleNextFrame() (hasFrame bool, err error) {
 	case frame.MissingBytes == 0:
 		in.unread = rest
 		return true, in.handleFrame(frame)
-	case frame.Type != TypeRequest && frame.Type != TypeWrite && frame.Type != TypeBoundedWrite:
+	case frame.Type != TypeWrite && frame.Type != TypeBoundedWrite:
 		return false, newFrameError(frame)
 	}
 	in.unread, in.large = nil, Frame{Type: frame.Type, MissingBytes: frame.MissingBytes}
@@ -230,7 +230,7 @@ func newFrameError(frame Frame) error {
 
 func (in *input) handleFrame(frame Frame) (err error) {
 	in.progressAt = in.now
-	if frame.Type >= TypeReads && in.output.version < Version2 || frame.Type >= TypeBoundedWrite && in.output.version < Version3 {
+	if frame.Type >= TypeBoundedWrite && in.output.version < Version3 {
 		return newFrameError(frame)
 	}
 	switch frame.Type {
@@ -243,8 +243,6 @@ func (in *input) handleFrame(frame Frame) (err error) {
 			in.page = newPage(in.now, in.decoder.timeout)
 		}
 		return in.decoder.GetError()
-	case TypeRequest:
-		err = decodeRequest(frame.Body, &in.reads[in.readCount])
 	case TypeWrite:
 		var write Write
 		err = wire.Decode(frame.Body, &write)
@@ -276,7 +274,7 @@ func (in *input) handleAnnouncement(body []byte) error {
 }
 
 // handleQuery handles a frame without a body. Those that arrive together share one answer.
-func (in *input) handleQuery(frame Frame) (err error) {
+func (in *input) handleQuery(frame Frame) error {
 	switch {
 	case len(frame.Body) > 0:
 		return newFrameError(frame)
@@ -295,10 +293,10 @@ func (in *input) handleQuery(frame Frame) (err error) {
 	case frame.Type != TypeMapQuery:
 		return newFrameError(frame)
 	default:
-		err = in.sendPlacement(in.server.node.GetPlacement())
+		in.sendPlacement(in.server.node.GetPlacement())
 	}
 	in.answeredQueries |= 1 << frame.Type
-	return err
+	return nil
 }
 
 func (in *input) handleShardMapQuery(body []byte) error {
@@ -307,18 +305,14 @@ func (in *input) handleShardMapQuery(body []byte) error {
 		return err
 	}
 	in.answeredShards |= 1 << query.ShardIndex
-	return in.sendPlacement(in.server.GetShardPlacement(int(query.ShardIndex)))
+	in.sendPlacement(in.server.GetShardPlacement(int(query.ShardIndex)))
+	return nil
 }
 
 // sendPlacement does nothing if placementMap is nil.
-func (in *input) sendPlacement(placementMap *placement.Map) error {
-	switch {
-	case placementMap == nil:
-	case in.output.version < Version2 && !placementMap.Shard.IsWhole():
-		return fmt.Errorf("%w: the fleet has shards, which need protocol version 2: upgrade the client, or give it a gateway's address", wire.ErrMalformed)
-	default:
-		// Applications are upgraded after the fleet, and earlier clients reject FormerHolders.
+func (in *input) sendPlacement(placementMap *placement.Map) {
+	if placementMap != nil {
+		// Applications are upgraded after the fleet, so they get no field that a later release adds.
 		in.output.addFrame(TypeMap, placementMap.OmitTrailer(), in.now)
 	}
-	return nil
 }

@@ -21,9 +21,8 @@ type Version int
 
 // The versions.
 const (
-	Version1 Version = iota + 1
-	// Version2 has all frames of Version1 but TypeReply, and adds those marked below.
-	Version2
+	// Version2 is the oldest that a server accepts.
+	Version2 Version = iota + 2
 	// Version3 adds the frames that bound a write's time in transit.
 	Version3
 )
@@ -34,12 +33,8 @@ func FormatUpgradeCommand(version Version) string {
 	return fmt.Sprintf("*2\r\n$9\r\nLS.NATIVE\r\n$1\r\n%d\r\n", version)
 }
 
-const (
-	// UpgradeReply accepts LS.NATIVE.
-	UpgradeReply = "+OK\r\n"
-	// VersionErrorPrefix starts the reply that declines a version. The connection stays open.
-	VersionErrorPrefix = "-ERR native protocol version"
-)
+// UpgradeReply accepts LS.NATIVE.
+const UpgradeReply = "+OK\r\n"
 
 // ReasonReadOnly is the Reason of a write on a connection with read access. Its
 // Status is frontend.StatusInvalid.
@@ -50,24 +45,22 @@ type Type uint8
 
 // The frames that a client sends.
 const (
-	// TypeRequest carries a Request.
-	TypeRequest Type = iota + 1
 	// TypePing has no body. Pings that arrive together share one pong.
-	TypePing
+	TypePing Type = iota + 2
 	// TypeMapQuery has no body. It is ignored if the node has no map, or no memory to send it.
 	TypeMapQuery
-	// TypeReads (Version2) carries several reads.
+	// TypeReads carries several reads.
 	TypeReads
-	// TypeWrite (Version2) carries a Write.
+	// TypeWrite carries a Write.
 	TypeWrite
-	// TypeEvidenceRequest (Version2) has no body. Later answers carry their evidence, and
+	// TypeEvidenceRequest has no body. Later answers carry their evidence, and
 	// the connection no longer counts as one application's.
 	TypeEvidenceRequest
-	// TypeDirectoryQuery (Version2) has no body.
+	// TypeDirectoryQuery has no body.
 	TypeDirectoryQuery
-	// TypeAnnouncement (Version2) carries the sender's Gateway.
+	// TypeAnnouncement carries the sender's Gateway.
 	TypeAnnouncement
-	// TypeShardMapQuery (Version2) carries a ShardMapQuery. It is ignored until the node has read that map.
+	// TypeShardMapQuery carries a ShardMapQuery. It is ignored until the node has read that map.
 	TypeShardMapQuery
 	// TypeBoundedWrite (Version3) carries a BoundedWrite.
 	TypeBoundedWrite
@@ -79,8 +72,7 @@ const (
 const (
 	// TypeHello carries a Hello.
 	TypeHello Type = iota + 64
-	// TypeReply carries a Reply.
-	TypeReply
+	_
 	// TypePong has no body. It confirms that the latest Status is current.
 	TypePong
 	// TypeStatus carries a Status that has changed. It precedes the replies and
@@ -90,9 +82,9 @@ const (
 	TypeMap
 	// TypeFailure carries a FailureError. It is the last frame of a connection.
 	TypeFailure
-	// TypeResults (Version2) carries several replies.
+	// TypeResults carries several replies.
 	TypeResults
-	// TypeDirectory (Version2) carries a Directory.
+	// TypeDirectory carries a Directory.
 	TypeDirectory
 	// TypeClock (Version3) carries a ClockReading. It precedes the Hello, and each pong unless memory is short.
 	TypeClock
@@ -113,7 +105,7 @@ type Status struct {
 	Capacity
 }
 
-// Capacity is the part of a Status that Version2 adds. Its zero value takes no bytes.
+// Capacity is the part of a Status that describes the load. Its zero value takes no bytes.
 type Capacity struct {
 	Load flow.Load
 	// Weight is the server's Gateway.Weight, if it is a gateway.
@@ -193,7 +185,7 @@ type Request struct {
 	Value     []byte // for OperationSet
 	ReadOptions
 
-	// Only TypeReads and TypeWrite carry the fields below. Timeout is 0 if there is none.
+	// Timeout is 0 if there is none.
 	Timeout                   time.Duration
 	Floor                     keyspace.Offset
 	IsFailover, IsLowPriority bool
@@ -221,67 +213,27 @@ func (w *BoundedWrite) Code(c *wire.Codec) {
 	wire.Bool(c, &w.ReturnsState)
 }
 
-// Write is a set or a delete with the fields of Version2.
+// Write is a set or a delete.
 type Write struct{ Request }
 
 // Code implements wire.Coder.
 func (w *Write) Code(c *wire.Codec) {
-	w.Request.Code(c)
-	wire.Int(c, &w.Timeout)
-	wire.Bool(c, &w.IsFailover)
-}
-
-// Code implements wire.Coder.
-func (r *Request) Code(c *wire.Codec) {
-	wire.Int(c, &r.ID)
-	wire.Int(c, &r.Operation)
-	wire.Bytes(c, &r.Key)
-	switch r.Operation {
-	case frontend.OperationRead:
-		wire.Int(c, &r.MinVersion)
-		wire.Bool(c, &r.IsStrict)
-		wire.Bool(c, &r.AllowsStale)
+	wire.Int(c, &w.ID)
+	wire.Int(c, &w.Operation)
+	wire.Bytes(c, &w.Key)
+	switch w.Operation {
 	case frontend.OperationSet:
-		wire.Bytes(c, &r.Value)
+		wire.Bytes(c, &w.Value)
 	case frontend.OperationDelete:
 	default:
-		c.Fail("operation %d is unknown", r.Operation)
+		c.Fail("operation %d is unknown", w.Operation)
 	}
-}
-
-// version1Codes holds the refusals that a server of Version1 identifies by their text.
-var version1Codes = map[string]frontend.RefusalCode{
-	frontend.ReasonNoOrigin: frontend.RefusalNoOrigin, frontend.ReasonNoHead: frontend.RefusalNoHead,
-	frontend.ReasonNameInUse: frontend.RefusalNoLease, frontend.ReasonOverBudget: frontend.RefusalOverBudget,
+	wire.Int(c, &w.Timeout)
+	wire.Bool(c, &w.IsFailover)
 }
 
 // Reply answers the Request with the same ID.
 type Reply struct {
 	ID uint64
 	frontend.Result
-}
-
-// Code implements wire.Coder.
-func (r *Reply) Code(c *wire.Codec) {
-	wire.Int(c, &r.ID)
-	wire.Int(c, &r.Status)
-	switch r.Status {
-	case frontend.StatusOK:
-		wire.Int(c, &r.Source)
-		if r.Source > frontend.SourceOrigin {
-			c.Fail("source %d is unknown", uint8(r.Source))
-		}
-		wire.Bool(c, &r.Exists)
-		wire.Bool(c, &r.IsStale)
-		wire.Int(c, &r.Version)
-		wire.Bytes(c, &r.Value)
-	case frontend.StatusRefused, frontend.StatusUnknown, frontend.StatusInvalid:
-		wire.Int(c, &r.RetryAfter)
-		wire.String(c, &r.Reason)
-		if c.IsDecoding() {
-			r.Result.Code = version1Codes[r.Reason]
-		}
-	default:
-		c.Fail("status %d is unknown", r.Status)
-	}
 }

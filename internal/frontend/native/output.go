@@ -293,11 +293,8 @@ func (o *output) getBuffer() *[]byte {
 
 // appendReply requires o.mutex.
 func (o *output) appendReply(id uint64, result *frontend.Result) {
-	if buffer := o.getBuffer(); o.version == Version1 {
-		*buffer = appendReply(*buffer, id, result)
-	} else {
-		*buffer = o.results.appendResult(*buffer, id, result, o.hasEvidence)
-	}
+	buffer := o.getBuffer()
+	*buffer = o.results.appendResult(*buffer, id, result, o.hasEvidence)
 }
 
 // takeFrames returns the queued frames, or nil, with the memory that is reserved for them.

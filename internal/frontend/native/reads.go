@@ -184,3 +184,10 @@ func (c *cursor) takeBytes() []byte {
 	c.data = c.data[size:]
 	return value
 }
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}

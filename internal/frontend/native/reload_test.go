@@ -23,7 +23,7 @@ func startBulkRead(t *testing.T, keyCount int) (*Server, *testClient) {
 	})
 	server := newTestServer(node, smallestNodeBudgetBytes)
 	server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
-	client, reads := connectVersion2(t, server), make([]Request, keyCount)
+	client, reads := connectPipe(t, server), make([]Request, keyCount)
 	for index := range reads {
 		reads[index] = Request{ID: uint64(index), Key: []byte(strconv.Itoa(index)), Timeout: time.Second}
 	}
@@ -86,7 +86,7 @@ func TestSmallestNodeHoldsTheMissesOfOneCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.SetHolding(true)
-		client := connectVersion2(t, newTestServer(node, smallestNodeBudgetBytes))
+		client := connectPipe(t, newTestServer(node, smallestNodeBudgetBytes))
 		var symptom error
 		for index := 0; index < keyspace.MaxKeysPerCommand && symptom == nil; index++ {
 			client.send(encodeRequests(newRead(uint64(index), fmt.Sprintf("%0250d", index))))

@@ -48,7 +48,7 @@ func newFakeNode() *frontendtest.Node {
 type testClient struct {
 	t        testing.TB
 	conn     net.Conn
-	frames   *FrameReader
+	frames   *ReplyReader
 	shutDown context.CancelFunc
 	// served is closed when serveConn has returned.
 	served chan struct{}
@@ -64,11 +64,11 @@ func connectClient(t testing.TB, server *Server) *testClient {
 	serverConn, err := listener.Accept()
 	requireNoError(t, err)
 	ctx, shutDown := context.WithCancel(context.Background())
-	client := &testClient{t, conn, NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes), shutDown, make(chan struct{})}
+	client := &testClient{t, conn, &ReplyReader{FrameReader: NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes)}, shutDown, make(chan struct{})}
 	loop, err := multiplex.NewLoop()
 	requireNoError(t, err)
 	loop.Attach(frontendtest.WrapSocket(serverConn), func(stream multiplex.Stream) multiplex.Handler {
-		return server.Adopt(ctx, stream, writeGrant, int(Version1))
+		return server.Adopt(ctx, stream, writeGrant, int(Version2))
 	})
 	loop.Stop()
 	go func() {
@@ -87,7 +87,7 @@ func (c *testClient) close() {
 
 func encodeRequests(requests ...Request) (data []byte) {
 	for index := range requests {
-		data = AppendFrame(data, TypeRequest, &requests[index])
+		data = AppendRequest(data, &requests[index])
 	}
 	return data
 }
@@ -101,7 +101,7 @@ func (c *testClient) send(data []byte) {
 func (c *testClient) requireReply(expectedID uint64, expectedStatus frontend.Status) Reply {
 	c.t.Helper()
 	var reply Reply
-	requireNoError(c.t, c.frames.ReadMessage(TypeReply, &reply))
+	requireNoError(c.t, c.frames.ReadReply(&reply))
 	if reply.ID != expectedID || reply.Status != expectedStatus {
 		c.t.Fatalf("reply has ID %d and status %d (%s), expected ID %d and status %d", reply.ID, reply.Status, reply.Reason, expectedID, expectedStatus)
 	}
@@ -132,7 +132,6 @@ func requireEmptyBudget(t testing.TB, server *Server) {
 
 func newRead(id uint64, key string) Request { return Request{ID: id, Key: []byte(key)} }
 
-// A client that predates Map.FormerHolders rejects a map with that field.
 func TestMapForClientsOmitsFormerHolders(t *testing.T) {
 	node := newFakeNode()
 	node.SetPlacement(&placement.Map{Epoch: 7, PartitionCount: 1, LongestLease: time.Minute, FormerHolders: []placement.FormerHolder{{Name: "n1", RPCAddr: "host:1", Epoch: 7}}})
@@ -296,10 +295,10 @@ func TestIncompleteLargeRequestTimesOut(t *testing.T) {
 
 func TestMalformedInputNamesItsCause(t *testing.T) {
 	for expectedReason, data := range map[string][]byte{
-		"frame size is 4294967295": {255, 255, 255, 255, byte(TypeRequest)},
+		"frame size is 4294967295": {255, 255, 255, 255, byte(TypeWrite)},
 		"type 99":                  {0, 0, 0, 0, 99},
-		"operation 7 is unknown":   {3, 0, 0, 0, byte(TypeRequest), 1, 7, 0},
-		"length is 9":              {3, 0, 0, 0, byte(TypeRequest), 1, 0, 9},
+		"operation 7 is unknown":   {3, 0, 0, 0, byte(TypeWrite), 1, 7, 0},
+		"length is 9":              {3, 0, 0, 0, byte(TypeWrite), 1, 1, 9},
 	} {
 		client := connectClient(t, newTestServer(newFakeNode(), defaultBudgetBytes))
 		client.send(data)
@@ -342,7 +341,7 @@ func TestUpgradeReportsRESPError(t *testing.T) {
 	clientEnd, serverEnd := net.Pipe()
 	defer clientEnd.Close()
 	go func() {
-		_, _ = io.CopyN(io.Discard, serverEnd, int64(len(FormatUpgradeCommand(Version1))))
+		_, _ = io.CopyN(io.Discard, serverEnd, int64(len(FormatUpgradeCommand(Version2))))
 		_, _ = io.WriteString(serverEnd, "-ERR unknown command\r\n")
 	}()
 	if _, _, err := Upgrade(t.Context(), clientEnd, Credentials{}); err == nil || !strings.Contains(err.Error(), "ERR unknown command") {

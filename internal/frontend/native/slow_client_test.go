@@ -15,7 +15,7 @@ func TestSlowClientIsNotClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newTestServer(newFakeNode(), defaultBudgetBytes)
 		server.transferTimeout = transferTimeout
-		client := connectVersion2(t, server)
+		client := connectPipe(t, server)
 		write := Request{ID: 1, Operation: frontend.OperationSet, Key: []byte("k"), Value: make([]byte, keyspace.MaxValueBytes)}
 		for part := range slices.Chunk(encodeRequests(write), frontend.MinProgressBytes) {
 			time.Sleep(time.Second / 4)

@@ -50,7 +50,7 @@ func newSplitTest(t *testing.T, wrap func(multiplex.Stream) multiplex.Stream) fr
 		for index := range 700 {
 			read := newRead(uint64(len(expected)), makeKey(index))
 			if index < 100 {
-				input = AppendFrame(input, TypeRequest, &read)
+				input = AppendRequest(input, &read)
 			} else {
 				input = encoder.AppendRead(input, &read)
 			}

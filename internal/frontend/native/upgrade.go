@@ -35,9 +35,8 @@ const (
 )
 
 // Handshake is the client's side of the RESP commands that precede the frames.
-// It offers a version, and the next lower one each time that the server declines.
 type Handshake struct {
-	// Version is the latest offer, and the connection's version once IsDone.
+	// Version is the offer, and the connection's version once IsDone.
 	Version Version
 	phase   handshakePhase
 }
@@ -57,9 +56,8 @@ func StartHandshake(credentials Credentials, version Version) (Handshake, []byte
 // IsDone reports whether frames follow.
 func (h *Handshake) IsDone() bool { return h.phase == handshakeDone }
 
-// HandleInput consumes the first line of input, if it is complete. It returns the
-// line's size and any bytes to send.
-func (h *Handshake) HandleInput(input []byte) (size int, output []byte, err error) {
+// HandleInput consumes the first line of input, if it is complete. It returns the line's size.
+func (h *Handshake) HandleInput(input []byte) (size int, err error) {
 	size = bytes.IndexByte(input, '\n') + 1
 	if size == 0 && len(input) >= maxErrorLineBytes || size > maxErrorLineBytes {
 		size = maxErrorLineBytes
@@ -73,18 +71,15 @@ func (h *Handshake) HandleInput(input []byte) (size int, output []byte, err erro
 		err = &RejectionError{Line: strings.TrimSpace(line[1:])}
 	case h.phase == awaitingAuthentication:
 		err = fmt.Errorf("reply to AUTH is %q, expected +OK", line)
-	case h.Version > Version1 && strings.HasPrefix(line, VersionErrorPrefix):
-		h.Version--
-		output = []byte(FormatUpgradeCommand(h.Version))
 	default:
 		err = fmt.Errorf("reply to LS.NATIVE %d is %q, expected +OK", h.Version, line)
 	}
-	return size, output, err
+	return size, err
 }
 
-// Upgrade authenticates a new RESP connection, switches it to Version1, and returns
-// the reader of its frames with the node's Hello. It closes conn if ctx ends meanwhile.
-func Upgrade(ctx context.Context, conn net.Conn, credentials Credentials) (*FrameReader, Hello, error) {
+// Upgrade authenticates a new RESP connection, switches it to Version2, and returns
+// the reader of its replies with the node's Hello. It closes conn if ctx ends meanwhile.
+func Upgrade(ctx context.Context, conn net.Conn, credentials Credentials) (*ReplyReader, Hello, error) {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames := NewFrameReader(conn, clientBufferBytes, wire.MaxFrameBytes)
 	var hello Hello
@@ -95,15 +90,15 @@ func Upgrade(ctx context.Context, conn net.Conn, credentials Credentials) (*Fram
 	if !stop() {
 		err = ctx.Err()
 	}
-	return frames, hello, err
+	return &ReplyReader{FrameReader: frames}, hello, err
 }
 
 func runHandshake(conn net.Conn, frames *FrameReader, credentials Credentials) error {
-	handshake, commands := StartHandshake(credentials, Version1)
+	handshake, commands := StartHandshake(credentials, Version2)
 	_, err := conn.Write(commands)
 	for err == nil && !handshake.IsDone() {
 		var size int
-		size, _, err = handshake.HandleInput(frames.unread)
+		size, err = handshake.HandleInput(frames.unread)
 		frames.unread = frames.unread[size:]
 		if size == 0 {
 			err = frames.Fill()
@@ -115,15 +110,21 @@ func runHandshake(conn net.Conn, frames *FrameReader, credentials Credentials) e
 // ReadMessage skips to the next frame of frameType and decodes it into message.
 // A failure frame is returned as a *FailureError.
 func (r *FrameReader) ReadMessage(frameType Type, message wire.Coder) error {
+	frame, err := r.skipToFrame(frameType)
+	if err != nil {
+		return err
+	}
+	return wire.Decode(frame.Body, message)
+}
+
+func (r *FrameReader) skipToFrame(frameType Type) (Frame, error) {
 	for {
 		frame, err := r.ReadFrame()
 		switch {
-		case err != nil:
-			return err
-		case frame.Type == frameType:
-			return wire.Decode(frame.Body, message)
+		case err != nil || frame.Type == frameType:
+			return frame, err
 		case frame.Type == TypeFailure:
-			return DecodeFailure(frame)
+			return frame, DecodeFailure(frame)
 		}
 	}
 }

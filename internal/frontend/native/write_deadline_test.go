@@ -20,7 +20,7 @@ func TestDelayedWriteKeepsItsDeadline(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
 		go server.serveConn(t.Context(), serverEnd, Version3)
-		client := &testClient{t: t, conn: clientEnd, frames: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}
+		client := &testClient{t: t, conn: clientEnd, frames: &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}}
 		for _, valueBytes := range []int{1, 2 * inputBufferBytes} {
 			var reading ClockReading
 			requireNoError(t, client.frames.ReadMessage(TypeClock, &reading))
@@ -48,7 +48,7 @@ func TestRelayedWriteHasASession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.SetHolding(true)
-		client := connectVersion2(t, newTestServer(node, defaultBudgetBytes))
+		client := connectPipe(t, newTestServer(node, defaultBudgetBytes))
 		client.send(AppendFrame(AppendFrame(nil, TypeEvidenceRequest, nil), TypeWrite, &Write{Request{Operation: frontend.OperationSet}}))
 		held := node.TakeHeld(t, 1)[0]
 		if held.Session == nil {

@@ -81,8 +81,8 @@ func TestReadOnlyCredential(t *testing.T) {
 	client.send("AUTH secret-r", "SET k w", "DEL k", "LS.SET k w", "LS.DEL k", "GET k", "LS.GET k STRICT", "AUTH secret-x", "SET k w")
 	client.expect("+OK", "-NOPERM User 'reader' has no permissions to run the 'set' command...", "-NOPERM ...", "-NOPERM ...", "-NOPERM ...",
 		"v", "[v :1 fresh origin]", "-WRONGPASS ...", "-NOPERM ...")
-	client.send("AUTH secret-w", "SET k w", "AUTH secret-r", "SET k x", "GET k", "LS.NATIVE 1")
-	client.expect("+OK", "+OK", "+OK", "-NOPERM ...", "w", "+OK", "+read 1")
+	client.send("AUTH secret-w", "SET k w", "AUTH secret-r", "SET k x", "GET k", "LS.NATIVE 2")
+	client.expect("+OK", "+OK", "+OK", "-NOPERM ...", "w", "+OK", "+read 2")
 }
 
 func TestChangedCredentialAppliesToOpenConnection(t *testing.T) {
@@ -144,6 +144,6 @@ func TestMonitorCredentialReadsNoKey(t *testing.T) {
 	client := startSecuredFixture(t, func(options *Options) {
 		options.Authenticator = auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("prometheus", auth.AccessMonitor, "secret-m"))
 	}).connect()
-	client.send("AUTH secret-m", "HELLO 3 AUTH prometheus secret-m", "GET k", "LS.NATIVE 1")
+	client.send("AUTH secret-m", "HELLO 3 AUTH prometheus secret-m", "GET k", "LS.NATIVE 2")
 	client.expect("-NOPERM User 'prometheus' has monitor access...", "-NOPERM ...", "-NOAUTH ...", "-NOAUTH ...")
 }

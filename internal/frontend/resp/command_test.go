@@ -53,7 +53,7 @@ var commandScripts = map[string][]string{
 		"FLUSHALL", "-ERR unknown command 'FLUSHALL'...", "A\r\n+OK", `-ERR unknown command 'A\x0d\x0a+OK'...`, "", "-ERR unknown command ''...",
 		"setex k 10 v", "-ERR unknown command 'setex': keys do not expire...", "MSET k v", "-ERR unknown command 'MSET': ...one SET per key...",
 		"HGETALL k", "-ERR unknown command 'HGETALL': values are strings only...", "NOPE", "-ERR unknown command 'NOPE': COMMAND LIST ...",
-		"LS.NATIVE 1", "-ERR ...", "COMMAND DOCS", "-ERR unknown subcommand ...", "PING", "+PONG",
+		"LS.NATIVE 2", "-ERR ...", "COMMAND DOCS", "-ERR unknown subcommand ...", "PING", "+PONG",
 	},
 	"session": {
 		"HELLO", "[server lodestar version 7.2.4 proto :2 id :1 mode cluster role master modules []]", "GET none", "nil",
@@ -193,8 +193,8 @@ func TestNativeHandOver(t *testing.T) {
 	})
 	client := f.connect()
 	client.send("LS.NATIVE 4")
-	client.expect("-ERR native protocol version is '4', expected 1, 2 or 3")
-	client.send("LS.NATIVE 1", "PING")
+	client.expect("-ERR native protocol version is '4', expected 2 or 3")
+	client.send("LS.NATIVE 2", "PING")
 	client.expect("-ERR LS.NATIVE must be the last input...", "+PONG")
 	client.send("GET none", "LS.NATIVE 2")
 	client.expect("nil", "+OK", "+write 2")

@@ -144,8 +144,8 @@ func (c *connection) handleNative(arguments [][]byte) []byte {
 	switch {
 	case c.server.options.AdoptNative == nil:
 		return appendErrorf(nil, "ERR this server does not offer the native protocol")
-	case len(arguments[0]) != 1 || arguments[0][0] < '1' || arguments[0][0] > '3':
-		return appendErrorf(nil, "ERR native protocol version is %s, expected 1, 2 or 3", quoteText(arguments[0]))
+	case len(arguments[0]) != 1 || arguments[0][0] < '2' || arguments[0][0] > '3':
+		return appendErrorf(nil, "ERR native protocol version is %s, expected 2 or 3", quoteText(arguments[0]))
 	}
 	c.phase, c.nativeVersion = phaseNative, int(arguments[0][0]-'0')
 	return okReply

@@ -9,32 +9,34 @@ import (
 	"example.com/lodestar/internal/network/rpc/rpctest"
 )
 
-func TestConnectionUsesTheLowerVersionFromItsFirstMessage(t *testing.T) {
-	for _, test := range []struct {
-		isClientVersion1, isServerVersion1 bool
-		expectedVersion                    wire.Version
-		expectedCode                       uint8
-	}{{false, false, wire.LatestVersion, 7}, {true, false, wire.Version1, 0}, {false, true, wire.Version1, 0}} {
+func TestConnectionNeedsTheOldestVersionAtBothEnds(t *testing.T) {
+	const unsupported = wire.OldestVersion - 1
+	for _, test := range []struct{ client, server, expected wire.Version }{
+		{wire.LatestVersion, wire.LatestVersion, wire.LatestVersion},
+		{wire.LatestVersion + 1, wire.LatestVersion, wire.LatestVersion},
+		{wire.LatestVersion, wire.LatestVersion + 1, wire.LatestVersion},
+		{wire.OldestVersion, wire.LatestVersion, wire.OldestVersion},
+		{wire.LatestVersion, wire.OldestVersion, wire.OldestVersion},
+		{unsupported, wire.LatestVersion, 0},
+		{wire.LatestVersion, unsupported, 0},
+		{wire.LatestVersion, 1, 0},
+	} {
 		world, address := rpctest.NewWorld(1), rpc.Address{HostPort: "server"}
 		server, client := world.Start(address), world.Start(rpc.Address{HostPort: "client"})
-		server.IsVersion1, client.IsVersion1 = test.isServerVersion1, test.isClientVersion1
+		server.VersionLimit, client.VersionLimit = test.server, test.client
 		var serverVersion, clientVersion wire.Version
-		server.Listen(handlerFuncs{onMessage: func(conn rpc.Conn, message wire.Message) {
+		server.Listen(handlerFuncs{closes: make(chan error, 100), onMessage: func(conn rpc.Conn, _ wire.Message) {
 			serverVersion = conn.GetVersion()
-			conn.Send(&wire.FetchReply{ID: message.(*wire.Fetch).ID, RefusalCode: 7})
+			conn.Send(&wire.FetchReply{})
 		}})
 		var link *rpc.Link
-		var reply wire.FetchReply
 		link = rpc.NewLink(client, address, rpc.LinkCallbacks{
-			OnConnect: func() {
-				clientVersion = link.GetVersion()
-				link.Send(&wire.Fetch{ID: 1})
-			},
-			OnMessage: func(message wire.Message) { reply = *message.(*wire.FetchReply) },
+			OnConnect: func() { link.Send(&wire.Fetch{}) },
+			OnMessage: func(wire.Message) { clientVersion = link.GetVersion() },
 		})
 		world.Run(time.Second)
-		if serverVersion != test.expectedVersion || clientVersion != test.expectedVersion || reply.ID != 1 || reply.RefusalCode != test.expectedCode {
-			t.Errorf("versions = %d and %d, reply = %+v, expected %+v", clientVersion, serverVersion, reply, test)
+		if serverVersion != test.expected || clientVersion != test.expected {
+			t.Errorf("the client used version %d and the server %d, expected %+v", clientVersion, serverVersion, test)
 		}
 	}
 }

@@ -110,13 +110,16 @@ func (l *Link) DialNow() {
 // peer whose replies take time, because it leaves at once.
 func (l *Link) SetRequestInterval(interval time.Duration) { l.expectedSilence = 2 * interval }
 
-// GetVersion returns the version of the connection, or wire.Version1 without one.
+// GetVersion returns the version of the connection, or wire.OldestVersion without one.
 func (l *Link) GetVersion() wire.Version {
 	if !l.core.IsConnected() {
-		return wire.Version1
+		return wire.OldestVersion
 	}
 	return l.conn.GetVersion()
 }
+
+// IsConnected reports whether the state is LinkUp or LinkStalled.
+func (l *Link) IsConnected() bool { return l.core.IsConnected() }
 
 // IsFirstAttempt reports whether no dial has yet succeeded or failed.
 func (l *Link) IsFirstAttempt() bool { return l.phase <= phaseStarting }

@@ -27,9 +27,9 @@ func (l *Link) ProbeClock() {
 }
 
 // ConvertDeadline returns a reading that the peer's clock reaches no later than this process's reaches
-// deadline, or 0 for a peer before wire.Version3. It needs FollowClock.
+// deadline, or 0 without a connection. It needs FollowClock.
 func (l *Link) ConvertDeadline(deadline clock.Instant) clock.Instant {
-	if l.GetVersion() < wire.Version3 {
+	if !l.IsConnected() {
 		return 0
 	}
 	return l.clockSample.convertInstant(deadline)
@@ -37,7 +37,7 @@ func (l *Link) ConvertDeadline(deadline clock.Instant) clock.Instant {
 
 // recordClock keeps the connection's sample with the least error. It returns false if it had to ask for one.
 func (l *Link) recordClock(pong *wire.Pong) bool {
-	if !l.followsClock || l.conn.GetVersion() < wire.Version3 {
+	if !l.followsClock {
 		return true
 	}
 	now := l.env.Now()

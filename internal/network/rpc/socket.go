@@ -90,15 +90,20 @@ func (s *socket) signalWriter() {
 
 func (s *socket) reportFailure(cause error) {
 	s.cancel(cause)
-	s.loop.Do(func() {
-		if errors.Is(cause, wire.ErrMalformed) {
-			s.loop.logger.Warn("closed an RPC connection", "error", cause)
-		}
-		if !s.isClosed {
-			s.isClosed = true
-			s.handler.HandleClose(s, cause)
-		}
-	})
+	s.loop.Do(func() { s.closeWithError(cause) })
+}
+
+// closeWithError runs in a turn.
+func (s *socket) closeWithError(cause error) {
+	s.cancel(cause)
+	if s.isClosed {
+		return
+	}
+	if errors.Is(cause, wire.ErrMalformed) {
+		s.loop.logger.Warn("closed an RPC connection", "error", cause)
+	}
+	s.isClosed = true
+	s.handler.HandleClose(s, cause)
 }
 
 // run moves messages over stream until either direction fails, and returns the cause.

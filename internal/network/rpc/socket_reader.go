@@ -136,8 +136,11 @@ func (s *socket) deliverBatch(batch *inputBatch) {
 	messages := AnswerFetches(s.handler, clock.Now(), batch.messages, readerOutput{s})
 	deliverMessages := func() {
 		for _, message := range messages {
-			if !s.isClosed {
-				s.Deliver(s.loop.Now(), s, message, s.handler)
+			if s.isClosed {
+				return
+			}
+			if err := s.Deliver(s.loop.Now(), s, message, s.handler); err != nil {
+				s.closeWithError(err)
 			}
 		}
 	}

@@ -48,5 +48,5 @@ func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount int) (rowC
 			return 0, nil, err
 		}
 	}
-	return 0, nil, fmt.Errorf("%w: its rows need permits of the budget, and no admission server was connected for %v, other than those of the first release, which need an upgrade to lend permits", ErrUnavailable, exportLenderTimeout)
+	return 0, nil, fmt.Errorf("%w: its rows need permits of the budget, and no admission server was connected for %v", ErrUnavailable, exportLenderTimeout)
 }

@@ -35,7 +35,7 @@ func (d *storedDataset) Code(c *wire.Codec) {
 	wire.Int(c, &d.StockBytes)
 	wire.Int(c, &d.CatalogBytes)
 	// The default keeps the encoding of version 1.
-	if d.HasTextValues || c.IsDecoding() && c.HasFieldsOf(wire.Version2) {
+	if d.HasTextValues || c.HasUnreadBytes() {
 		wire.Bool(c, &d.HasTextValues)
 	}
 }

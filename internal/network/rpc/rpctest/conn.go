@@ -118,7 +118,10 @@ func (c *conn) deliverFrames() {
 			world.OnDeliver(c.peer.process.address, c.process.address, data, message)
 		}
 		if len(rpc.AnswerFetches(c.handler, c.process.Now(), []wire.Message{message}, c)) > 0 {
-			c.Deliver(c.process.Now(), c, message, c.handler)
+			if c.Deliver(c.process.Now(), c, message, c.handler) != nil {
+				c.fail()
+				return
+			}
 		}
 		clear(data) // exposes a handler that retains the message's bytes
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -24,8 +25,8 @@ type Process struct {
 	ClockDrift float64
 	// CPU, if set, runs the turns that timers and messages start. Otherwise they take no time.
 	CPU *CPU
-	// IsVersion1 keeps the later connections of the process at wire.Version1.
-	IsVersion1 bool
+	// VersionLimit is the rpc.Endpoint.VersionLimit of the process's later connections.
+	VersionLimit wire.Version
 
 	world        *World
 	address      rpc.Address
@@ -205,7 +206,7 @@ func (p *Process) connect(address rpc.Address, handler rpc.Handler, accept func(
 
 func (p *Process) addConn(handler rpc.Handler) *conn {
 	c := &conn{process: p, handler: handler}
-	c.IsVersion1 = p.IsVersion1
+	c.VersionLimit = p.VersionLimit
 	p.conns = append(p.conns, c)
 	return c
 }

@@ -1,8 +1,6 @@
 package native
 
 import (
-	"encoding/hex"
-	"io"
 	"net"
 	"reflect"
 	"testing"
@@ -16,35 +14,11 @@ import (
 	"example.com/lodestar/internal/security/auth"
 )
 
-// The first release encoded these frames: a ping, a read and a set; and a hello, a pong, a hit and a refusal.
-const (
-	version1Requests = "00000000020700000001010001610000000600000001020101620132"
-	version1Replies  = "0d00000040026e3002723000000001000000000000004208000000410101000100010131210000004102028094ebdc0319746865206f726967696e20697320756e726561636861626c65"
-)
-
-func TestVersion1FramesAreThoseOfTheFirstRelease(t *testing.T) {
-	node := newFakeNode()
-	node.Put("a", "1")
-	node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
-		return frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalNoOrigin, RetryAfter: time.Second, Reason: frontend.ReasonNoOrigin}, true
-	})
-	server := newTestServer(node, defaultBudgetBytes)
-	server.GetGateways = func() []Gateway { return []Gateway{{Member: node.GetMember(), Weight: 1}} }
-	client := connectClient(t, server)
-	requests, _ := hex.DecodeString(version1Requests)
-	client.send(requests)
-	expected, _ := hex.DecodeString(version1Replies)
-	replies := make([]byte, len(expected))
-	_, err := io.ReadFull(client.conn, replies)
-	requireNoError(t, err)
-	requireEqualFrames(t, replies, expected)
-}
-
-func connectVersion2(t *testing.T, server *Server) *testClient {
+func connectPipe(t *testing.T, server *Server) *testClient {
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { _ = clientEnd.Close() })
 	go server.serveConn(t.Context(), serverEnd, Version2)
-	client := &testClient{t: t, conn: clientEnd, frames: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}
+	client := &testClient{t: t, conn: clientEnd, frames: &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}}
 	requireNoError(t, client.frames.ReadMessage(TypeHello, new(Hello)))
 	return client
 }
@@ -90,7 +64,7 @@ func TestHitBelowTheFloorIsSubmittedAndItsEvidenceReturns(t *testing.T) {
 		node := newFakeNode()
 		node.Put("a", "old")
 		node.SetHolding(true)
-		client := connectVersion2(t, newTestServer(laggingNode{node, node.NewLocalReader()}, defaultBudgetBytes))
+		client := connectPipe(t, newTestServer(laggingNode{node, node.NewLocalReader()}, defaultBudgetBytes))
 		read := Request{ID: 7, Key: []byte("a"), Floor: keyspace.Offset{LogID: 9, Index: 500}, IsFailover: true, IsLowPriority: true, Timeout: time.Second}
 		client.send(append(AppendFrame(nil, TypeEvidenceRequest, nil), encodePage(read)...))
 		held := node.TakeHeld(t, 1)[0]
@@ -112,7 +86,7 @@ func TestPageIsAnsweredInOneFrameOrAtHalfItsTimeout(t *testing.T) {
 			node := newFakeNode()
 			node.Put("hit", "1")
 			node.SetHolding(true)
-			client := connectVersion2(t, newTestServer(node, defaultBudgetBytes))
+			client := connectPipe(t, newTestServer(node, defaultBudgetBytes))
 			startedAt := time.Now()
 			defer time.AfterFunc(missDelay, func() { node.Complete(node.TakeHeld(t, 1)...) }).Stop()
 			client.send(encodePage(Request{ID: 1, Key: []byte("hit"), Timeout: timeout}, newRead(2, "miss")))
@@ -132,7 +106,7 @@ func TestOverloadedServerShedsFailoverReads(t *testing.T) {
 			server.Shedder.ShouldShed(now, time.Second)
 		}
 		server.ReadClock = func() clock.Instant { return now }
-		client := connectVersion2(t, server)
+		client := connectPipe(t, server)
 		client.send(encodePage(Request{ID: 1, IsFailover: true}))
 		if result := client.readResults()[1]; result.Code != frontend.RefusalOverloaded || result.RetryAfter <= 0 {
 			t.Errorf("result = %+v, expected RefusalOverloaded with a retry-after", result)
@@ -145,7 +119,7 @@ func TestDirectoryListsOnlyLiveAuthorizedGateways(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			server := newTestServer(newFakeNode(), defaultBudgetBytes)
 			server.CanAnnounce = func(net.Conn, *auth.Grant) bool { return expectedCount == 1 }
-			client := connectVersion2(t, server)
+			client := connectPipe(t, server)
 			client.send(AppendFrame(nil, TypeAnnouncement, &Gateway{Member: wire.Member{Name: "g"}, Weight: 5}))
 			for _, expected := range []int{expectedCount, 0} {
 				time.Sleep(announcementLifetime * 2 / 3)
