@@ -39,6 +39,7 @@ paths:
           description: The value.
           headers: &readHeaders
             Lodestar-Version: &version { required: true, schema: { $ref: "#/components/schemas/Version" } }
+            Lodestar-Node: &node { description: "The identity, NAME@HOST:RPC_PORT, under which versions never fall.", schema: { type: string } }
             ETag: { required: true, description: An opaque tag of the version and the value., schema: { type: string, pattern: '^"[^"]+"$' } }
             Lodestar-State: { required: true, schema: { $ref: "#/components/schemas/State" } }
             Lodestar-Source: { required: true, schema: { $ref: "#/components/schemas/Source" } }
@@ -69,7 +70,7 @@ paths:
       responses:
         "200": &written
           description: The write is durable at this version.
-          headers: { Lodestar-Version: *version }
+          headers: { Lodestar-Version: *version, Lodestar-Node: *node }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -193,6 +194,7 @@ components:
   responses:
     Batch:
       description: One result per key, in request order. Keys are read independently, not from one snapshot.
+      headers: { Lodestar-Node: *node }
       content:
         application/json:
           schema:

@@ -29,8 +29,8 @@ type Result struct {
 	Value []byte
 	// Version rises with each write of the key. It is 0 for a key that was never written, until its family has a gap.
 	Version uint64
-	// Node is the name of the cache node or gateway that answered. It is NAME@HOST:RPC_PORT for a
-	// gateway, and for a node whose name a process at another address may still hold.
+	// Node is the identity of the cache node or gateway that answered: NAME@HOST:RPC_PORT.
+	// A key's version never falls under one identity.
 	Node   string
 	Exists bool
 	// IsStale marks a reply that may be older than the staleness bound. It
@@ -52,7 +52,7 @@ type KeyResult struct {
 // WriteResult is the acknowledgement of a Set or Delete.
 type WriteResult struct {
 	Version uint64
-	// Node is the name of the gateway or cache node that acknowledged the write.
+	// Node is the identity of the gateway or cache node that acknowledged the write.
 	Node string
 	// Existed is true if a Delete removed a value.
 	Existed bool

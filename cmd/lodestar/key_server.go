@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/config"
@@ -106,6 +108,10 @@ func (s *keyServer) openClientPort() {
 // attachNode creates the servers. tlsBytes is from the role's memory plan, and options has what else is particular to it.
 func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.Options) {
 	p, budget := s.process, s.flags.ClientBudget
+	promauto.With(p.Registry).NewGauge(prometheus.GaugeOpts{
+		Name: "lodestar_node_info", Help: "Always 1. The label is the identity in the replies of this cache node or gateway.",
+		ConstLabels: prometheus.Labels{"identity": node.GetIdentity()},
+	}).Set(1)
 	options.Connections = quota.NewConnectionTable(budget, p.Fleet.GetMaxConnections(p.Self.Role))
 	options.Connections.TLSBytes = tlsBytes
 	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{

@@ -67,18 +67,18 @@ func TestTwoProcessesNeverAnswerUnderOneName(t *testing.T) {
 			f.setRPCAddress("moved:1")
 			f.backend.placement.FormerHolders = nil
 		})
-		var formerCount, successorCount, plainNameCount, overlapCount int
+		var formerCount, successorCount, afterLeaseCount, overlapCount int
 		for end := f.world.GetElapsed() + timeout; f.world.GetElapsed() < end; f.run(200 * time.Millisecond) {
 			f.write(key)
 			if successor.get(key).wait().Status == frontend.StatusOK {
-				if successorCount++; successor.GetIdentity() == former.GetIdentity() {
-					plainNameCount++
+				if successorCount++; len(successor.GetPlacement().FormerHolders) == 0 {
+					afterLeaseCount++
 				}
 			}
 			if former.get(key).wait().Status != frontend.StatusOK {
 				continue
 			}
-			if formerCount++; plainNameCount > 0 || key == priceKey && successorCount > 0 {
+			if formerCount++; afterLeaseCount > 0 || key == priceKey && successorCount > 0 {
 				t.Fatalf("the former holder answered %q after its successor had", key)
 			}
 			overlapCount += min(successorCount, 1)
@@ -86,8 +86,8 @@ func TestTwoProcessesNeverAnswerUnderOneName(t *testing.T) {
 		if formerCount == 0 || successorCount == 0 || !successor.IsReady() {
 			t.Fatalf("%q has %d answers of the former holder and %d of the successor, expected both and a ready successor", key, formerCount, successorCount)
 		}
-		if key == catalogKey && (overlapCount == 0 || plainNameCount == 0) {
-			t.Fatalf("%d answers overlap and %d have the plain name, expected a qualified name during the former lease and the plain one after it", overlapCount, plainNameCount)
+		if key == catalogKey && (overlapCount == 0 || afterLeaseCount == 0) {
+			t.Fatalf("%d answers overlap and %d follow the former lease, expected some of each", overlapCount, afterLeaseCount)
 		}
 	}
 }
@@ -131,7 +131,7 @@ func TestLongLeaseEndsWithTheBoundInTheMap(t *testing.T) {
 	expectStaleAfterShortLease(f, false, func() {})
 }
 
-func TestNodeOfAReplacementLogReportsEarlierLeasesAndQualifiesItsName(t *testing.T) {
+func TestNodeOfAReplacementLogReportsEarlierLeasesAndKeepsItsIdentity(t *testing.T) {
 	f := startFleetWithProduct(t, 1)
 	f.backend.replaceLog()
 	f.setRPCAddress("r0-0")
@@ -149,8 +149,8 @@ func TestNodeOfAReplacementLogReportsEarlierLeasesAndQualifiesItsName(t *testing
 	}
 	f.setRPCAddress("r0-0")
 	f.backend.placement.FormerHolders = nil
-	if f.run(placement.NameLease); node.GetIdentity() != "r0-0" || countReportedHolders() != 0 {
-		t.Fatalf("identity is %q with %d reported holders, expected the plain name and none", node.GetIdentity(), countReportedHolders())
+	if f.run(placement.NameLease); node.GetIdentity() != "r0-0@r0-0" || countReportedHolders() != 0 {
+		t.Fatalf("identity is %q with %d reported holders, expected the same identity and none", node.GetIdentity(), countReportedHolders())
 	}
 }
 

@@ -141,7 +141,7 @@ func (n *Node) GetPlacement() *placement.Map { return n.placement.Load() }
 func (n *Node) GetMember() wire.Member { return n.options.Member }
 
 // GetIdentity implements frontend.Node.
-func (n *Node) GetIdentity() string { return n.lease.GetIdentity() }
+func (n *Node) GetIdentity() string { return n.options.Member.GetQualifiedName() }
 
 // IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return n.isReady.Load() }

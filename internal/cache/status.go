@@ -59,6 +59,7 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		section.WarmRemainingSeconds = new(n.env.Now().Sub(oldest.takenAt).Seconds() * remainingPartitions / (oldest.remainingPartitions - remainingPartitions))
 	}
 	process := status.NewProcess(pki.RoleCache, n.CheckReady(), n.isDraining || n.membership.onLeft != nil)
+	process.Identity = n.GetIdentity()
 	if process.Cache = section; process.State == status.StateReady && remainingPartitions > 0 {
 		process.State = status.StateWarming
 	}

@@ -232,6 +232,7 @@ func (g *Gateway) SetLogReplicas(shardIndex int, addresses []rpc.Address) {
 func (g *Gateway) GetStatus(bool) status.Process {
 	process := status.NewProcess(pki.RoleGateway, g.CheckReady(), g.phase == phaseStopping)
 	reads, writes := g.outcomes.getCounts()
+	process.Identity = g.GetIdentity()
 	process.Gateway = &status.Gateway{RESPAddr: g.options.Member.RESPAddr, Reads: reads, Writes: writes}
 	return process
 }

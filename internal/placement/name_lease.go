@@ -70,8 +70,8 @@ func (m *Map) FindHandover(own wire.Member) (epoch uint64) {
 	return epoch
 }
 
-// IsNameQualified reports whether a process at another address may hold a lease of member's name.
-func (m *Map) IsNameQualified(member wire.Member) bool {
+// HasFormerHolder reports whether a process at another address may hold a lease of member's name.
+func (m *Map) HasFormerHolder(member wire.Member) bool {
 	return m.FindHandover(member) != 0 || m.HasUnknownHolders()
 }
 

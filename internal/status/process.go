@@ -47,8 +47,10 @@ type Member struct {
 type Process struct {
 	FormatVersion int `json:"format_version"`
 	Member
-	State  State  `json:"state"`
-	Reason string `json:"reason,omitempty"`
+	// Identity is NAME@HOST:RPC_PORT, as in the replies of a cache node or gateway. Other roles have none.
+	Identity string `json:"identity,omitempty"`
+	State    State  `json:"state"`
+	Reason   string `json:"reason,omitempty"`
 	// StartedUnixMS changes when the process restarts.
 	StartedUnixMS int64        `json:"started_unix_ms,omitempty"`
 	UptimeSeconds float64      `json:"uptime_seconds,omitempty"`

@@ -1,4 +1,5 @@
-// Package lease enforces I5 across processes: no two answer under one node name at once.
+// Package lease extends I5, which holds for a node's identity, across a move of its name to another address.
+// Only the marked-stale replies of a former holder that nobody can reach may overlap its successor's replies.
 package lease
 
 import (
@@ -29,11 +30,10 @@ type Options struct {
 	Logger           *slog.Logger
 }
 
-// Lease keeps two processes from answering under one name (I5). A replica
+// Lease keeps two processes from giving fresh replies under one name. A replica
 // sends its map before a head, so a head shows that the node still had its name
 // when it sent the query. The node answers only for a lease from then, and a node
 // that takes over a name waits for NameLease, and revokes the former holder's lease.
-// For as long as the map lists that holder, the node answers under its qualified name.
 type Lease struct {
 	env        rpc.Env
 	options    Options
@@ -45,6 +45,7 @@ type Lease struct {
 	isListed, isAlive bool
 	handoverEpoch     uint64
 	hasBeenListed     bool
+	hasFormerHolder   bool
 
 	// listedAt and aliveAt are the latest instants as of which the map listed this node, and as alive.
 	listedAt, aliveAt clock.Instant
@@ -54,12 +55,10 @@ type Lease struct {
 	revocations  revocations
 	earlierLog   earlierLog
 
-	// isQualified is set while a process at another address may hold a lease of the name.
-	isQualified atomic.Bool
 	// The remaining fields are clock.Instant values that the hit path reads. hitsEndAt
 	// is the end of the lease, or clock.Never once the node has learned anything later.
 	hitsEndAt atomic.Int64
-	// No other process has answered under this one's identity since exclusiveAt.
+	// No other process has answered under this one's name since exclusiveAt, except as the package doc says.
 	exclusiveAt atomic.Int64
 }
 
@@ -98,34 +97,23 @@ func (l *Lease) ObserveMap(logID keyspace.LogID, next *placement.Map) {
 		return
 	}
 	epoch := next.FindHandover(own)
-	isQualified := next.IsNameQualified(own)
+	hasFormerHolder := next.HasFormerHolder(own)
 	switch {
 	case epoch > max(l.handoverEpoch, next.ShortLeaseExpiredEpoch):
 		l.options.Logger.Warn("this node's name was in use at another address; refusing requests until that lease has ended")
 		l.exclusiveAt.Store(int64(now.Add(placement.AddClockDrift(placement.NameLease))))
-	case epoch > l.handoverEpoch, epoch == 0 && (l.handoverEpoch != 0 || l.isQualified.Load() && !isQualified || !l.IsHeld() && !hasKeptName):
+	case epoch > l.handoverEpoch, epoch == 0 && (l.handoverEpoch != 0 || l.hasFormerHolder && !hasFormerHolder || !l.IsHeld() && !hasKeptName):
 		// Without a lease, the maps that the node has missed may hold a whole handover.
 		l.exclusiveAt.Store(int64(now.Add(-placement.FormerHolderMargin)))
 	}
 	if epoch != 0 && epoch <= next.ShortLeaseExpiredEpoch {
 		l.exclusiveAt.Store(int64(min(l.GetExclusiveAt(), now.Add(-placement.FormerHolderMargin))))
 	}
-	l.handoverEpoch, l.longestLease = epoch, next.LongestLease
-	if l.isQualified.Swap(isQualified) != isQualified {
-		l.options.Logger.Info("the node's identity in replies changed", "identity", l.GetIdentity())
-	}
+	l.handoverEpoch, l.longestLease, l.hasFormerHolder = epoch, next.LongestLease, hasFormerHolder
 }
 
 // HasBeenListed reports whether any map has given the name to this address.
 func (l *Lease) HasBeenListed() bool { return l.hasBeenListed }
-
-// GetIdentity returns the name under which the node's versions never fall. It may run outside the turns.
-func (l *Lease) GetIdentity() string {
-	if l.isQualified.Load() {
-		return l.options.Member.GetQualifiedName()
-	}
-	return l.options.Member.Name
-}
 
 // Renew extends the lease with the reply to a head query that was sent at sentAt, from
 // a replica that sends each map before a head.
@@ -179,7 +167,7 @@ func (l *Lease) CloseExpiredHits() {
 }
 
 // GetExclusiveAt returns the instant since which no other process has answered under
-// this one's identity. A version that was current since then is at or past all that it
+// this one's name. A version that was current since then is at or past all that it
 // returned. It may run outside the turns.
 func (l *Lease) GetExclusiveAt() clock.Instant { return clock.Instant(l.exclusiveAt.Load()) }
 

@@ -102,7 +102,7 @@ func (n *Node) GetPlacement() *placement.Map { return get(n, &n.placement) }
 // GetMember implements frontend.Node.
 func (n *Node) GetMember() wire.Member { return get(n, &n.member) }
 
-// SetIdentity sets the result of GetIdentity, which is otherwise the member's name.
+// SetIdentity sets the result of GetIdentity, which is otherwise the member's name, as in the hello of release 774188c.
 func (n *Node) SetIdentity(identity string) { set(n, &n.identity, identity) }
 
 // GetIdentity implements frontend.Node.

@@ -52,6 +52,7 @@ type batch struct {
 }
 
 func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()[identityHeader] = h.identity
 	b := &batch{account: quota.Account{Budget: h.budget}}
 	defer b.account.ReleaseAll()
 	form, err := b.readForm(writer, request)

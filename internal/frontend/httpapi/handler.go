@@ -20,6 +20,8 @@ import (
 
 const (
 	keysPath = "/v1/keys/"
+	// identityHeader lets a client behind a load balancer tell which replies are monotonic.
+	identityHeader = "Lodestar-Node"
 	// The readers serve hits outside the node's event loop.
 	readerCount = 2
 	readerBytes = 64 << 10
@@ -41,6 +43,8 @@ type handler struct {
 	budget                 *frontend.BufferBudget
 	readers                chan *localReader
 	readerQueue, turnQueue nodeQueue
+	// identity is the value of identityHeader.
+	identity []string
 }
 
 // Attach adds the key routes to mux, and makes it the handler of server. It returns
@@ -59,7 +63,7 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 	if !budget.ForConnections().Reserve(readerCount * readerBytes) {
 		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
 	}
-	h := &handler{node: node, budget: budget, shedder: options.Shedder, readers: make(chan *localReader, readerCount)}
+	h := &handler{node: node, budget: budget, shedder: options.Shedder, readers: make(chan *localReader, readerCount), identity: []string{node.GetIdentity()}}
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
@@ -101,6 +105,7 @@ func isCleanPath(requestPath string) bool {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()[identityHeader] = h.identity
 	operation, err := parseRequest(request)
 	account := &quota.Account{Budget: h.budget}
 	if err == nil && operation.Operation != frontend.OperationRead {

@@ -18,9 +18,8 @@ import (
 const connectionBytes = 6 << 10
 
 var (
-	errRevoked         = errors.New("the connection's credentials were revoked")
-	errIdentityChanged = errors.New("the node no longer answers under the name in its hello")
-	errNoMemory        = errors.New(quota.Refusal.Reason)
+	errRevoked  = errors.New("the connection's credentials were revoked")
+	errNoMemory = errors.New(quota.Refusal.Reason)
 )
 
 // phase is a stage in the life of a connection.
@@ -55,10 +54,9 @@ type connection struct {
 	// wasFailover describes the latest request, and predicts those of the next socket read.
 	wasFailover bool
 
-	phase        phase
-	sentStatus   Status
-	sentIdentity string
-	receivedAt   clock.Instant
+	phase      phase
+	sentStatus Status
+	receivedAt clock.Instant
 	// countedPeriod is the latest period in which Server.senders has counted the connection.
 	countedPeriod int64
 	// progressAt is the time of the latest complete frame or frontend.MinProgressBytes of one, or of the first bytes after a pause.
@@ -119,7 +117,7 @@ func (c *connection) advancePhase(now time.Time) error {
 		c.phase, c.receivedAt, c.writtenAt = phaseOpen, c.server.ReadClock(), now
 		member := c.server.node.GetMember()
 		member.Name = c.server.node.GetIdentity()
-		c.sentStatus, c.sentIdentity = c.getStatus(now), member.Name
+		c.sentStatus = c.getStatus(now)
 		var frames []byte
 		if c.output.version >= Version3 {
 			frames = AppendFrame(nil, TypeClock, &ClockReading{Now: c.receivedAt})
@@ -182,10 +180,6 @@ func (c *connection) flush(now time.Time) error {
 	defer c.releaseSentMemory()
 	if buffer != nil {
 		defer recycleBuffer(buffer)
-	}
-	// The client attributes every result to the identity in the Hello. A qualified name stays true.
-	if node := c.server.node; node.GetIdentity() != c.sentIdentity && c.sentIdentity == node.GetMember().Name {
-		return errIdentityChanged
 	}
 	if status := c.getStatus(now); status != c.sentStatus {
 		c.sentStatus = status

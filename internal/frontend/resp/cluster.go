@@ -33,19 +33,19 @@ type slotRange struct {
 	node        *clusterNode
 }
 
-func getNodeID(name string) string {
-	digest := sha256.Sum256([]byte(name))
+func getNodeID(identity string) string {
+	digest := sha256.Sum256([]byte(identity))
 	return hex.EncodeToString(digest[:20])
 }
 
 // newClusterNode returns nil if address is not one that a client can dial.
-func newClusterNode(name, address string) *clusterNode {
+func newClusterNode(identity, address string) *clusterNode {
 	host, portText, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(portText)
 	if port == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
 		return nil
 	}
-	return &clusterNode{id: getNodeID(name), host: host, port: port}
+	return &clusterNode{id: getNodeID(identity), host: host, port: port}
 }
 
 // newOwnNode uses localAddress if the address of self is a wildcard.
@@ -78,15 +78,12 @@ func (t *topology) addShard(placementMap *placement.Map, self wire.Member, isRea
 	for index, node := range placementMap.Nodes {
 		candidate := ownNode
 		if node.Name != self.Name {
-			if candidate = newClusterNode(node.Name, node.RESPAddr); candidate == nil || !node.IsAlive || node.Region != self.Region {
+			if candidate = newClusterNode(node.GetQualifiedName(), node.RESPAddr); candidate == nil || !node.IsAlive || node.Region != self.Region {
 				continue
 			}
 			t.nodes = append(t.nodes, candidate)
 		} else if !node.IsAlive && !isReady {
 			continue
-		}
-		if placementMap.IsNameQualified(node.Member) && candidate != ownNode {
-			candidate.id = getNodeID(node.GetQualifiedName())
 		}
 		live, liveByIndex[placement.NodeIndex(index)] = append(live, candidate), candidate
 	}

@@ -63,6 +63,9 @@ func startRegion(t *testing.T) [2]*fixture {
 	for _, f := range fixtures {
 		f.node.SetPlacement(placementMap)
 	}
+	for _, f := range fixtures {
+		f.node.SetIdentity(f.node.GetMember().GetQualifiedName())
+	}
 	return fixtures
 }
 
@@ -91,8 +94,7 @@ func TestMovedNodeDoesNotShareItsFormerHoldersID(t *testing.T) {
 	fixtures := startRegion(t)
 	moved, next := fixtures[0].node.GetMember(), *fixtures[0].node.GetPlacement()
 	next.FormerHolders = []placement.FormerHolder{{Name: moved.Name, RPCAddr: "former:1", Epoch: next.Epoch}}
-	fixtures[0].node.SetIdentity(moved.GetQualifiedName())
-	ids := [2]string{getNodeID(moved.GetQualifiedName()), getNodeID(fixtures[1].node.GetMember().Name)}
+	ids := [2]string{getNodeID(moved.GetQualifiedName()), getNodeID(fixtures[1].node.GetIdentity())}
 	for index, f := range fixtures {
 		f.node.SetPlacement(&next)
 		client := f.connect()
