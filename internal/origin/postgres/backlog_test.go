@@ -114,6 +114,7 @@ func TestFillDoesNotRepeatAChangeOfTheBacklog(t *testing.T) {
 }
 
 func TestLaterChangesOvertakeTheBacklog(t *testing.T) {
+	t.Parallel()
 	for name, isRestarted := range map[string]bool{"in one stream": false, "across a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleetWithPausedBacklog(t)

@@ -38,6 +38,7 @@ func (f *testFleet) expectSuspended(key string) {
 }
 
 func TestOlderTransactionDoesNotProlongALockOfACatalogRow(t *testing.T) {
+	t.Parallel()
 	for _, rows := range []string{"pg_class WHERE oid = 'prices'::regclass", "pg_attribute WHERE attrelid = 'prices'::regclass", "pg_constraint", "pg_enum", "pg_publication"} {
 		t.Run(strings.Fields(rows)[0], func(t *testing.T) {
 			f := startFleet(t, "ALTER DATABASE postgres SET default_transaction_isolation = serializable;"+currencySchema, currencyTable)
@@ -54,6 +55,7 @@ func TestOlderTransactionDoesNotProlongALockOfACatalogRow(t *testing.T) {
 }
 
 func TestUnfinishedCatalogChangeSuspendsItsFamilyWithoutAGap(t *testing.T) {
+	t.Parallel()
 	// The server streams these rows, and so decodes them under the uncommitted DDL.
 	const streamedInsert = "; INSERT INTO items SELECT generate_series(100, 60000), 'glad'"
 	for name, test := range map[string]struct{ statement, end string }{
@@ -100,6 +102,7 @@ func TestSuspendedFamilyDelaysNoOther(t *testing.T) {
 }
 
 func TestInvisibleDDLIsNotTakenForALock(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"subtransaction": "SAVEPOINT nested; " + omitUpdatesStatement,
 		"multixact":      "SELECT 1 FROM pg_publication FOR SHARE; SAVEPOINT nested; " + omitUpdatesStatement,
@@ -150,6 +153,7 @@ func TestFirstObservationFindsAnAlteredType(t *testing.T) {
 
 // The snapshot of a write precedes the DDL for whose lock it waits.
 func TestWriteCheckFindsDDLThatItsSnapshotHides(t *testing.T) {
+	t.Parallel()
 	for name, prefix := range map[string]string{
 		"transaction":    "",
 		"subtransaction": "SAVEPOINT nested; ",

@@ -52,6 +52,7 @@ func TestRowsOfABrieflyAttachedPartitionAreNotServed(t *testing.T) {
 }
 
 func TestSwappedNamesAfterADroppedColumn(t *testing.T) {
+	t.Parallel()
 	const drop = "ALTER TABLE products DROP unused;"
 	updateAs := func(column string) string {
 		swap := fmt.Sprintf("ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME %[1]s TO price; ALTER TABLE products RENAME kept TO %[1]s;", column)

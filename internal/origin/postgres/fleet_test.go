@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,8 +51,8 @@ var (
 	allColumns   = []string{"*"}
 
 	logAddress, originAddress, admissionAddress = newAddress("log"), newAddress("origin"), newAddress("admission")
-	// fleetSlots bounds the servers and fleets that run at once, whatever the core count.
-	fleetSlots = make(chan struct{}, 6)
+	// fleetSlots bounds the servers and fleets that run at once. On fewer than 6 cores, -parallel does.
+	fleetSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 6), 8))
 )
 
 func newAddress(name string) rpc.Address { return rpc.Address{Region: "r0", HostPort: name + ":1"} }

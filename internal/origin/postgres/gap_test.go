@@ -53,6 +53,7 @@ func TestRestartsLoseNothing(t *testing.T) {
 
 // Each fault changes the price of item 1 to 7.00 without a change that the origin can decode.
 func TestHiddenChangesAreGaps(t *testing.T) {
+	t.Parallel()
 	const update = "UPDATE products SET price = 7 WHERE id = 1"
 	whileStopped := func(inject func(*testFleet)) func(*testFleet) {
 		return func(f *testFleet) {

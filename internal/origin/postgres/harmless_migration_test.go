@@ -49,6 +49,7 @@ func TestNewEnumLabelIsNoGap(t *testing.T) {
 
 // The origin never observes the names with which the rows were written.
 func TestNewLabelThatWasRenamedIsAGap(t *testing.T) {
+	t.Parallel()
 	const rename = "ALTER TYPE currency RENAME VALUE 'EUR' TO 'GBP'"
 	const reuse = rename + "; ALTER TYPE currency ADD VALUE 'EUR'"
 	for name, test := range map[string]struct {

@@ -105,6 +105,7 @@ func TestNewPartitionsAndColumnsAreNoGaps(t *testing.T) {
 
 // Decoding follows the invisible DDL, which excludes no writer.
 func TestInvisibleDDLThatALaterCommitOvertakes(t *testing.T) {
+	t.Parallel()
 	for statement, final := range map[string]string{"ALTER PUBLICATION lodestar SET (publish = 'insert')": "", "ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'": "happy"} {
 		t.Run(statement, func(t *testing.T) {
 			f := startFleet(t, "CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE items (id int PRIMARY KEY, value mood); INSERT INTO items VALUES (1, 'sad')", itemTable)

@@ -9,6 +9,7 @@ import (
 
 // The start of a generation commits no record, so a copy from before it is not behind the log.
 func TestDiskCopyFromARecoveryKeepsNoReplacedValue(t *testing.T) {
+	t.Parallel()
 	for name, startRecovery := range map[string]func(*testFleet) (finishRecovery func()){
 		"blocked table": func(f *testFleet) func() {
 			f.execute("ALTER TABLE products DROP CONSTRAINT products_pkey")

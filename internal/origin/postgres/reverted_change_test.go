@@ -11,6 +11,7 @@ import (
 
 // Each transaction restores the names and types in the catalogs, so no marker sees its schema.
 func TestRevertedSchemaChangesAreGaps(t *testing.T) {
+	t.Parallel()
 	const schema = `CREATE TYPE mood AS ENUM ('sad', 'glad');
 		CREATE TABLE moods (earlier mood DEFAULT 'sad', id int PRIMARY KEY, value mood, later mood DEFAULT 'sad');
 		ALTER TABLE moods REPLICA IDENTITY FULL;
@@ -56,6 +57,7 @@ func TestMigrationBetweenMarkersIsNeverPublished(t *testing.T) {
 
 // Markers commit after the migration here, but their snapshots do not include it.
 func TestInvisibleSchemaChangeIsOneGap(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]struct{ statement, expected string }{
 		"migration":  {migration, "500.00"},
 		"truncation": {"TRUNCATE products", absent},
@@ -73,6 +75,7 @@ func TestInvisibleSchemaChangeIsOneGap(t *testing.T) {
 
 // The catalogs are the same before and after each transaction.
 func TestRevertedPartitionChangesAreGaps(t *testing.T) {
+	t.Parallel()
 	const schema = `
 		CREATE TABLE items (id int UNIQUE, value text, serial int) PARTITION BY RANGE (id);
 		CREATE TABLE low PARTITION OF items (PRIMARY KEY (serial)) FOR VALUES FROM (0) TO (10);

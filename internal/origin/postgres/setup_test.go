@@ -71,6 +71,7 @@ func TestSetUpNeverMakesATableRejectUpdates(t *testing.T) {
 }
 
 func TestSetUpNamesUnsafeServerSettings(t *testing.T) {
+	t.Parallel()
 	for expected, test := range map[string]struct{ setting, statement string }{
 		"ALTER SYSTEM SET max_slot_wal_keep_size": {"max_slot_wal_keep_size = -1", ""},
 		"also suits the other slots":              {"max_slot_wal_keep_size = -1", "SELECT pg_create_physical_replication_slot('standby')"},

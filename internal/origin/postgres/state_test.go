@@ -23,6 +23,7 @@ func TestStateOfFormatVersion1IsRead(t *testing.T) {
 
 // The schema at the upgrade says nothing of the names in the WAL that is still to be decoded.
 func TestNamesSwappedDuringAnUpgradeAreAGap(t *testing.T) {
+	t.Parallel()
 	const swap = "ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME cost TO price; ALTER TABLE products RENAME kept TO cost;"
 	for name, prefix := range map[string]string{
 		"swap": "", "drop and swap": "ALTER TABLE products DROP unused;", "grant and swap": "GRANT SELECT (ctid) ON products TO PUBLIC;",

@@ -16,6 +16,7 @@ const (
 )
 
 func TestSetRunsOnlyTheActionsOfItsOperation(t *testing.T) {
+	t.Parallel()
 	for name, actions := range map[string]string{
 		"trigger": statementTrigger,
 		"rules": `CREATE RULE inserted AS ON INSERT TO products DO ALSO INSERT INTO calls (operation) VALUES ('INSERT');

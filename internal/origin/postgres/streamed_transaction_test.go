@@ -55,6 +55,7 @@ func TestStreamsApplyOnlyAtTheirCommits(t *testing.T) {
 
 // After a reconnect, PostgreSQL streams the first subtransaction from its spill files, and then omits its Stream Abort.
 func TestRolledBackSubtransactionsOfAStreamAreOmitted(t *testing.T) {
+	t.Parallel()
 	for name, rowCount := range map[string]int{"in memory": streamedRowCount / 2, "spilled": spilledRowCount / 2} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)

@@ -78,6 +78,7 @@ func TestConfirmedRestoreAdmitsNoFormerPrimary(t *testing.T) {
 
 // Both servers have a slot below the LSN at which the origin left the former primary.
 func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
+	t.Parallel()
 	for name, isFormer := range map[string]bool{"restored primary": false, "former primary": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestTimeKeysCoverTheRangeOfTheirType(t *testing.T) {
+	t.Parallel()
 	for typeName, test := range map[string]struct{ valid, invalid []string }{
 		"date": {
 			[]string{"10000-02-29", "0001-02-29 BC", "4713-01-01 BC", "5874897-12-31"},

@@ -22,6 +22,7 @@ func createUnprintableType(sendFunction string) string {
 }
 
 func TestUnprintableRowDiscardsNothing(t *testing.T) {
+	t.Parallel()
 	const streamedPrefix = "UPDATE products SET name = repeat('x', 100000);"
 	for name, test := range map[string]struct{ prefix, end, price, item string }{
 		"committed":            {"", "COMMIT", "7.00", "second"},

@@ -36,6 +36,7 @@ func TestWritesAdoptAChangedSettingOfTheDatabase(t *testing.T) {
 }
 
 func TestEndOfASessionCancelsNoWaitForAStandby(t *testing.T) {
+	t.Parallel()
 	for name, endSession := range map[string]func(*testFleet){
 		"restart": func(f *testFleet) { f.stopOrigin(); f.startOrigin() },
 		"stream":  func(f *testFleet) { f.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots") },

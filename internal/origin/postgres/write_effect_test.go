@@ -27,6 +27,7 @@ func (f *testFleet) writeAfterMigration(migration string, write origin.Write) or
 }
 
 func TestWriteChecksTheDefinitionInItsTransaction(t *testing.T) {
+	t.Parallel()
 	deletion, update := origin.Write{Key: []byte("price:{1}"), IsDelete: true}, origin.Write{Key: []byte("price:{1}"), Value: []byte("007")}
 	for name, test := range map[string]struct {
 		migration      string

@@ -83,6 +83,7 @@ func TestWriteDoesNotDeadlockWithAMigrationThatUpgradesItsLock(t *testing.T) {
 }
 
 func TestTimeoutOfAWritesTableLockRefusesOnlyThatWrite(t *testing.T) {
+	t.Parallel()
 	for name, rule := range map[string]string{"plain": "", "probed": "; CREATE RULE announce AS ON UPDATE TO products DO NOTIFY changes"} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema+";"+addedValueSchema+rule+`;
@@ -105,6 +106,7 @@ func TestTimeoutOfAWritesTableLockRefusesOnlyThatWrite(t *testing.T) {
 
 // The first write delays the second until the migration has its first lock.
 func TestWriteDoesNotDeadlockWithAMigrationOfItsPartition(t *testing.T) {
+	t.Parallel()
 	for name, write := range map[string]origin.Write{
 		"update": {Key: []byte("item:1"), Value: []byte("x")},
 		"insert": {Key: []byte("item:2"), Value: []byte("x")},

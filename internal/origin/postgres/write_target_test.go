@@ -11,6 +11,7 @@ import (
 
 // No marker runs while the names are swapped, and a delete that finds no row leaves no evidence in the stream.
 func TestDeleteUnderSwappedNamesIsNoTombstone(t *testing.T) {
+	t.Parallel()
 	for name, swap := range map[string]string{
 		"tables":  "ALTER TABLE products RENAME TO kept; ALTER TABLE staged RENAME TO products; ALTER TABLE kept RENAME TO staged",
 		"columns": "ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME offer TO price; ALTER TABLE products RENAME kept TO offer",
