@@ -45,6 +45,7 @@ type commandLine struct {
 	RemoveRegion removeRegionCommand `cmd:"" group:"Operate" help:"Remove a region whose cache nodes are all dead."`
 	ReleaseName  releaseNameCommand  `cmd:"" hidden:"" help:"Fail if this command or a cache node still reaches the name's former holder. A node that has moved does not wait for this command."`
 	Reload       reloadCommand       `cmd:"" group:"Operate" help:"Make the origin read its PostgreSQL mappings from its config file again."`
+	Standby      standbyCommand      `cmd:"" group:"Operate" help:"List the promotable PostgreSQL standbys, or withdraw one."`
 	Budget       budgetCommand       `cmd:"" group:"Operate" help:"Show or change the origin's read budget."`
 	ReplaceLog   replaceLogCommand   `cmd:"" group:"Operate" help:"Replace a log replica, on the same or another host."`
 	Warm         warmCommand         `cmd:"" group:"Operate" help:"Scan the origin once into the running cache nodes of all regions."`

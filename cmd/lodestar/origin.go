@@ -99,6 +99,7 @@ func startOrigin(process *daemon.Process, files *config.FileFlags, options host.
 			var err error
 			process.Loop.Go(func() { mappings, err = reloadMappings(started, files, options.Shard.GetIndex()) }, func() { reply(mappings, err) })
 		})
+		handleStandbyOperations(process, started)
 		return started.Host, started.Close, nil
 	}
 	started, err := simulated.Start(process.Loop, options)

@@ -74,6 +74,13 @@ func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *conf
 	if err := postgres.CheckReady(ctx, database); err != nil {
 		return err
 	}
+	notes, err := postgres.ClassifyStandbys(ctx, database)
+	for _, note := range notes {
+		fmt.Printf("-- %s\n", note)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nif the platform stops a former primary before its successor takes writes, set failover = %q instead", err, config.FailoverFenced)
+	}
 	fmt.Println("-- The database is ready.")
 	return nil
 }

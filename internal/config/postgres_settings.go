@@ -17,6 +17,12 @@ const (
 	// DefaultReadConnections applies if Postgres.ReadConnections is 0.
 	DefaultReadConnections = 4
 	maxReadConnections     = 64
+
+	// FailoverStandbyAck, the default, makes every promotable standby acknowledge each marker.
+	FailoverStandbyAck = "standby_ack"
+	// FailoverFenced states that the platform stops a former primary before its successor takes a write. It saves the standbys' round trip and
+	// a login for each marker, and their outages. It is off because nothing can check that statement: see journal/decisions/postgres-standby-acknowledgement.md.
+	FailoverFenced = "fenced"
 )
 
 // slotPattern is within PostgreSQL's rule for slots, and leaves room for the prefix of application_name.
@@ -27,12 +33,15 @@ var ErrInvalidURL = errors.New("the PostgreSQL URL is malformed, expected postgr
 
 // Postgres is the table origin.postgres of the config file. docs/connectors/postgres.md describes each setting.
 type Postgres struct {
-	URL             string          `toml:"url"`
-	StandbyURL      string          `toml:"standby_url,omitempty"`
-	PasswordFile    string          `toml:"password_file,omitempty"`
-	Slot            string          `toml:"slot,omitempty"`
-	ReadConnections int             `toml:"read_connections,omitempty"`
-	Tables          []PostgresTable `toml:"tables"`
+	URL                  string          `toml:"url"`
+	StandbyURL           string          `toml:"standby_url,omitempty"`
+	PasswordFile         string          `toml:"password_file,omitempty"`
+	Slot                 string          `toml:"slot,omitempty"`
+	ReadConnections      int             `toml:"read_connections,omitempty"`
+	Failover             string          `toml:"failover,omitempty"`
+	PromotableStandbys   []string        `toml:"promotable_standbys,omitempty"`
+	UnpromotableStandbys []string        `toml:"unpromotable_standbys,omitempty"`
+	Tables               []PostgresTable `toml:"tables"`
 
 	// otherShardCount is the number of other shards that have the same URL.
 	otherShardCount int
@@ -59,6 +68,9 @@ func (c *Postgres) CountShards() int { return 1 + c.otherShardCount }
 // GetSlot returns the name of the replication slot and of the publication.
 func (c *Postgres) GetSlot() string { return cmp.Or(c.Slot, defaultSlot) }
 
+// IsFenced reports whether failover is FailoverFenced.
+func (c *Postgres) IsFenced() bool { return c.Failover == FailoverFenced }
+
 // CheckSettings reports each invalid setting by its name within the table.
 func (c *Postgres) CheckSettings(report func(setting, problem string)) {
 	require := func(isValid bool, setting string, value any, expected string) {
@@ -71,6 +83,11 @@ func (c *Postgres) CheckSettings(report func(setting, problem string)) {
 		checkURL("standby_url", c.StandbyURL, report)
 	}
 	require(slotPattern.MatchString(c.GetSlot()), "slot", c.Slot, "1 to 40 lower-case letters, digits or underscores, not starting with a digit")
+	require(c.Failover == "" || c.Failover == FailoverStandbyAck || c.IsFenced(), "failover", c.Failover, fmt.Sprintf("%q or %q", FailoverStandbyAck, FailoverFenced))
+	require(!c.IsFenced() || len(c.PromotableStandbys)+len(c.UnpromotableStandbys) == 0, "failover", c.Failover, fmt.Sprintf("%q beside a list of standbys", FailoverStandbyAck))
+	for _, name := range c.PromotableStandbys {
+		require(!slices.Contains(c.UnpromotableStandbys, name), "promotable_standbys", name, "no name of unpromotable_standbys")
+	}
 	require(c.ReadConnections >= 0 && c.ReadConnections <= maxReadConnections, "read_connections", c.ReadConnections, fmt.Sprint("1 to ", maxReadConnections))
 	if len(c.Tables) == 0 {
 		report("tables", "is empty, expected at least one [[origin.postgres.tables]]")

@@ -12,8 +12,7 @@ func TestProgressNeedsADecodedMarker(t *testing.T) {
 		dialed := &dial{done: make(chan struct{})}
 		close(dialed.done)
 		s := &session{ctx: t.Context(), markers: newMarkerQueue(), dials: dialHistory{queued: dialed, isPaused: true}}
-		s.monitors.Store(new([]*endpointMonitor))
-		s.resolutions.run = func() {}
+		s.standbys = new(standbyMonitor)
 		close(s.markers.requestMarker().committed)
 		if index, err := s.awaitEvidence(); !errors.Is(err, errBehind) {
 			t.Fatalf("awaitEvidence = %d, %v, expected errBehind for a marker that is only committed", index, err)

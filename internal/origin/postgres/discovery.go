@@ -60,8 +60,8 @@ func (r *probeResult) String() string {
 }
 
 // openProbeConnection connects to the server behind target, whether or not it takes writes.
-func openProbeConnection(ctx context.Context, c *config.Postgres, target endpoint, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
-	return connect(ctx, c, c.URL, probeApplicationName, querySettings, append(adjustments, target.restrictOptions, func(options *pgconn.Config) { options.ValidateConnect = nil })...)
+func openProbeConnection(ctx context.Context, c *config.Postgres, target endpoint) (*pgconn.PgConn, error) {
+	return connect(ctx, c, c.URL, probeApplicationName, querySettings, target.restrictOptions, func(options *pgconn.Config) { options.ValidateConnect = nil })
 }
 
 func queryIdentity(ctx context.Context, conn *pgconn.PgConn, target endpoint) probeResult {

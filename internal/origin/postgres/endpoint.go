@@ -24,6 +24,9 @@ func (e endpoint) String() string {
 	return text
 }
 
+// formatHost returns the host of url to which e belongs, as an operator names it.
+func (e endpoint) formatHost() string { return endpoint{host: e.host, port: e.port}.String() }
+
 // restrictOptions limits a connection attempt to e. If e.host no longer has e.address, the attempt goes to its current addresses.
 func (e endpoint) restrictOptions(options *pgconn.Config) {
 	// A host has one entry for each TLS configuration that its sslmode allows.

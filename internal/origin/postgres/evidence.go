@@ -26,8 +26,7 @@ var (
 )
 
 // awaitProgress returns a published index, once it is known that:
-//   - the session's server takes writes, and a new connection to its endpoint, begun after the call, reaches it;
-//   - no other endpoint of the URL, unless it is silent, leads to a later timeline or a second primary;
+//   - the session's server was the primary after the call, as beginPrimaryCheck shows;
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
 //     Of the lagging families, that holds only for keys. Of the suspended ones, it holds once their generations continue.
 func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
@@ -44,16 +43,19 @@ func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
 	return markerProgress{}, errLagging
 }
 
-// awaitMarker checks the endpoints, and returns the progress of a marker that the caller has just requested.
+// awaitMarker returns the progress of a marker that the caller has just requested.
 func (s *session) awaitMarker(marker *marker) (markerProgress, error) {
-	dialed := s.requestDial()
-	if err := s.checkOtherHosts(); err != nil {
+	deadline, awaitPrimary := time.Now().Add(evidenceTimeout), s.beginPrimaryCheck()
+	if err := awaitEvent(s.ctx, marker.committed, deadline); err != nil {
 		return markerProgress{}, err
 	}
-	if err := awaitEvents(s.ctx, marker.applied, dialed.done); err != nil {
+	if err := awaitPrimary(marker.lsn, deadline); err != nil {
 		return markerProgress{}, err
 	}
-	return marker.progress, dialed.err
+	if err := awaitEvent(s.ctx, marker.applied, deadline); err != nil {
+		return markerProgress{}, err
+	}
+	return marker.progress, nil
 }
 
 // awaitEvidence is awaitProgress that also waits until no family lags.
@@ -65,19 +67,17 @@ func (s *session) awaitEvidence() (keyspace.Index, error) {
 	}
 }
 
-func awaitEvents(ctx context.Context, events ...chan struct{}) error {
-	timeout := time.NewTimer(evidenceTimeout)
+func awaitEvent(ctx context.Context, event chan struct{}, deadline time.Time) error {
+	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
-	for _, event := range events {
-		select {
-		case <-event:
-		case <-timeout.C:
-			return errBehind
-		case <-ctx.Done():
-			return errDisconnected
-		}
+	select {
+	case <-event:
+		return nil
+	case <-timeout.C:
+		return errBehind
+	case <-ctx.Done():
+		return errDisconnected
 	}
-	return nil
 }
 
 // queryRows visits the rows of a query for the fields of f. They are valid only if it returns nil.

@@ -3,13 +3,12 @@ package postgres
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
-
-	"example.com/lodestar/internal/config"
 )
 
-func TestHostWhoseLoginHangsStopsProgressAtOnce(t *testing.T) {
-	f := &testFleet{T: t}
+func TestHostWhoseLoginHangsStopsProgress(t *testing.T) {
+	f := newFleet(t, productsSchema)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -20,14 +19,8 @@ func TestHostWhoseLoginHangsStopsProgressAtOnce(t *testing.T) {
 			_ = conn.Close()
 		}
 	}()
-	s := &session{ctx: t.Context(), backend: &backend{config: &config.Postgres{URL: "postgres://" + listener.Addr().String() + "/?sslmode=require&connect_timeout=10"}}}
-	endpoints, err := resolveEndpoints(s.ctx, s.config)
-	f.requireNoError(err)
-	s.monitors.Store(&[]*endpointMonitor{newEndpointMonitor(s, endpoints[0])})
-	m := (*s.monitors.Load())[0]
-	m.logins.queueRun()
-	f.waitUntil("the host has replied", func() bool { return m.identificationDone.Load() != nil })
-	if s.checkOtherEndpoints() == nil {
-		t.Fatal("checkOtherEndpoints = nil, expected an error while a host that has replied is unidentified")
-	}
+	f.startProxy()
+	f.config.URL = strings.NewReplacer("/postgres?", ","+listener.Addr().String()+"/postgres?", "disable", "prefer").Replace(f.config.URL)
+	f.start(priceTable).waitForStatus(listener.Addr().String())
+	f.expectNoProgress()
 }

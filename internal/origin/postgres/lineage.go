@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	lineageFormatVersion = 4
+	lineageFormatVersion = 5
 	// replacedSystemTimeline is the floor of a system that the origin has left for another.
 	replacedSystemTimeline = math.MaxUint32
 	// confirmationRestored starts the comment by which an operator confirms that a server has the current history.
@@ -44,6 +44,8 @@ type lineage struct {
 	// of the cursor that create-log deleted, because a former primary can have the anchor of an old copy of the origin's directory.
 	surveyed     serverIdentity
 	formerAnchor position
+	// standbys is empty in formats before 5, so the hosts of url must identify themselves after an upgrade.
+	standbys standbySet
 }
 
 // timelineFloor is the latest timeline that any server of a system has shown. Earlier ones are superseded.
@@ -61,7 +63,7 @@ func (l *lineage) Code(c *wire.Codec) {
 	codeServerIdentity(c, &l.followed)
 	wire.Slice(c, &l.floors, codeTimelineFloor)
 	wire.String(c, &l.token)
-	if version < lineageFormatVersion {
+	if version < 4 {
 		l.decodeLegacy(c, version)
 		return
 	}
@@ -70,6 +72,9 @@ func (l *lineage) Code(c *wire.Codec) {
 	wire.Int(c, &l.maxReplayedUnixMicro)
 	codeServerIdentity(c, &l.surveyed)
 	codePosition(c, &l.formerAnchor)
+	if version >= 5 {
+		codeStandbySet(c, &l.standbys)
+	}
 }
 
 // decodeLegacy skips the fields by which formats 1 to 3 recognized the slot of a former primary.
@@ -209,6 +214,15 @@ func (l *lineage) findPrimary(results []probeResult) (primary probeResult, _ err
 	return primary, nil
 }
 
+// checkUnrivaled records other, and returns an error if that shows a later timeline than that of followed, or a second primary.
+func (l *lineage) checkUnrivaled(followed, other *probeResult) error {
+	if l.recordTimelines(*other); l.isSuperseded(followed.serverIdentity) {
+		return fmt.Errorf("%v: %w by %v", followed, errSuperseded, other)
+	}
+	_, err := l.findPrimary([]probeResult{*followed, *other})
+	return err
+}
+
 func (l *lineage) describeSuccessor(systemID int64) string {
 	if timeline := l.getFloor(systemID); timeline != replacedSystemTimeline {
 		return fmt.Sprint("timeline ", timeline)
@@ -227,6 +241,7 @@ func (l *lineage) selectPrimary(results []probeResult, publication string) (prob
 			l.excludeEarlierPromotions(result.NowUnixMicro)
 			l.setFloor(result.SystemID, result.Timeline)
 			l.acceptServer(&result)
+			l.standbys.withdrawAll()
 		}
 	}
 	l.recordTimelines(results...)

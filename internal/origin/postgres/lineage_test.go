@@ -10,10 +10,7 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
@@ -250,7 +247,7 @@ func startFleetWithPassword(t *testing.T) (*testFleet, *testProxy) {
 }
 
 // A sequential attempt on the silent hosts would outlast evidenceTimeout.
-func TestSilentHostsDoNotStopRequests(t *testing.T) {
+func TestWithdrawnSilentHostsDoNotStopRequests(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.stopOrigin()
 	var directories []string
@@ -264,63 +261,12 @@ func TestSilentHostsDoNotStopRequests(t *testing.T) {
 	}
 	f.config.URL = formatMultiHostURL(append(directories, getSocketDirectory(f.server))...)
 	f.startOrigin()
+	for _, directory := range directories {
+		f.waitForStatus(directory)
+		f.withdrawStandby(formatSocketPath(directory))
+	}
 	f.expectValue("price:{1}", "1.00")
 	f.write("price:{1}", "7", frontend.StatusOK)
-}
-
-func TestRequestsWaitOnlyForAResponsiveEndpoint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		durations := make(chan time.Duration, 1)
-		check := &timedCheck{timeout: time.Second, run: func() { time.Sleep(<-durations) }}
-		for index, step := range []struct{ duration, expectedWait time.Duration }{
-			{time.Second, time.Second}, {time.Minute, 2 * time.Second}, {time.Minute, 0}, {time.Millisecond, 0}, {time.Millisecond, time.Millisecond},
-		} {
-			durations <- step.duration
-			startedAt := time.Now()
-			if check.requestRun()(); time.Since(startedAt) != step.expectedWait {
-				t.Errorf("request %d waited %v, expected %v", index, time.Since(startedAt), step.expectedWait)
-			}
-			time.Sleep(time.Hour)
-		}
-	})
-}
-
-// Queries share one connection, so overlapping runs would each take two round trips.
-func TestConcurrentRequestsWaitForADistantEndpoint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip = otherHostTimeout * 9 / 10
-		connection := make(chan struct{}, 1)
-		m := newEndpointMonitor(&session{ctx: t.Context()}, endpoint{})
-		runQuery := func() error {
-			startedAt := time.Now()
-			connection <- struct{}{}
-			time.Sleep(roundTrip)
-			<-connection
-			if m.replies.recordIdentity(startedAt, roundTrip); time.Since(startedAt) != roundTrip {
-				return fmt.Errorf("a query took %v, expected %v", time.Since(startedAt), roundTrip)
-			}
-			return nil
-		}
-		var requests sync.WaitGroup
-		var skippedCount atomic.Int64
-		for range 200 {
-			requests.Go(func() {
-				startedAt := time.Now()
-				query := m.queries.shareDial(runQuery)
-				if err := m.replies.awaitIdentity(t.Context(), startedAt, query); err != nil || time.Since(startedAt) < roundTrip {
-					skippedCount.Add(1)
-				}
-				if <-query.done; query.err != nil {
-					t.Error(query.err)
-				}
-			})
-			time.Sleep(dialInterval)
-		}
-		if requests.Wait(); skippedCount.Load() > 0 {
-			t.Errorf("%d requests waited less than the round trip of %v, expected 0", skippedCount.Load(), roundTrip)
-		}
-		time.Sleep(time.Minute)
-	})
 }
 
 func TestSelectPrimary(t *testing.T) {

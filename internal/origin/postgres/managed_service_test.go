@@ -9,7 +9,7 @@ import (
 
 // setUpAsOwner runs the set-up as the role admin, which owns the database and the table and is no superuser.
 func (f *testFleet) setUpAsOwner() {
-	f.execute("ALTER DATABASE postgres OWNER TO admin; ALTER TABLE products OWNER TO admin")
+	f.execute("ALTER DATABASE postgres OWNER TO admin; ALTER TABLE products OWNER TO admin; GRANT pg_read_all_stats TO admin WITH ADMIN OPTION")
 	f.config.URL, f.config.Tables = f.server.GetURLFor("reader"), []config.PostgresTable{priceTable}
 	problems, err := FindProblems(f.Context(), f.config)
 	f.requireNoError(err)

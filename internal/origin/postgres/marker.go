@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/postgres/mapping"
@@ -39,9 +41,10 @@ var errSettingsChanged = errors.New("default_transaction_read_only or synchronou
 // marker is a transaction that observes the server and then emits a logical message. The callers that wait for one share it.
 type marker struct {
 	id uint64
-	// committed is closed once seen is set, and applied once progress is.
+	// committed is closed once seen and lsn are set, and applied once progress is.
 	committed, applied chan struct{}
 	seen               *observation
+	lsn                pglogrepl.LSN
 	progress           markerProgress
 	// progress covers keys even if their families lag.
 	keys [][]byte
@@ -162,6 +165,9 @@ func (s *session) emitNextMarker(catalog *catalogReader) error {
 	}
 	if len(rows) == 0 {
 		return errSettingsChanged
+	}
+	if next.lsn, err = pglogrepl.ParseLSN(string(rows[0][0])); err != nil {
+		return err
 	}
 	next.seen = seen
 	close(next.committed)

@@ -78,6 +78,8 @@ type backend struct {
 	// mappings replaces config.Tables.
 	mappings atomic.Pointer[mappingSet]
 	views    atomic.Pointer[familyViews]
+	// standbyPolicy replaces the lists of standbys in config.
+	standbyPolicy atomic.Pointer[standbyPolicy]
 	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
 	rowCounts atomic.Pointer[map[uint32]uint64]
 	// onRequestedNoOp is set from RequestNoOp until the next marker or attempt at a session.
@@ -99,6 +101,10 @@ var _ origin.ExternalBackend = (*backend)(nil)
 // Start opens the data directory, starts the server in env, and keeps connecting
 // to the database. It is called outside the turns.
 func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Origin, error) {
+	policy, err := newStandbyPolicy(settings)
+	if err != nil {
+		return nil, err
+	}
 	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	if err != nil {
 		return nil, err
@@ -107,6 +113,8 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 		Store: store, config: settings, env: env, fs: options.FS, logger: options.Logger, metrics: newMetrics(options.Registerer),
 		scratchDirectory: options.FS.PathJoin(options.Directory, "scratch"),
 	}
+	b.standbyPolicy.Store(policy)
+	b.registerStandbyMetrics(options.Registerer)
 	b.lag.Store(new(error))
 	b.spillBytes.Store(maxTransactionBytes)
 	b.mappings.Store(newMappingSet(settings.Tables))
@@ -209,9 +217,9 @@ func (b *backend) CheckAvailable() error {
 	case failure != nil:
 		return fmt.Errorf("%w: %w", errDisconnected, *failure)
 	case b.metrics.getProgressAge() > evidenceTimeout:
-		return errors.Join(s.checkRoundTrips(), errBehind)
+		return errBehind
 	default:
-		return errors.Join(s.dials.getFailure(), s.checkHostsIdentified(), s.checkRoundTrips(), b.getViews().checkReadable(), *b.lag.Load(),
+		return errors.Join(s.dials.getFailure(), s.standbys.checkStandbys(), b.getViews().checkReadable(), *b.lag.Load(),
 			b.readFailures.joinRecent(), b.writeFailures.joinRecent(), b.decodeFailures.joinRecent())
 	}
 }

@@ -68,9 +68,7 @@ type dial struct {
 
 // dialHistory shares dials among callers.
 type dialHistory struct {
-	// isSerial is set if the attempts share a connection, on which one would wait for the other.
-	isSerial bool
-	mutex    sync.Mutex // guards the fields below
+	mutex sync.Mutex // guards the fields below
 	// queued, unless nil, starts once dialInterval has passed and a running one has ended.
 	queued       *dial
 	runningCount int
@@ -106,7 +104,7 @@ func (h *dialHistory) shareDial(attempt func() error) *dial {
 }
 
 func (h *dialHistory) startQueuedLocked(attempt func() error) {
-	if h.queued == nil || h.isPaused || h.runningCount == maxRunningDials || h.isSerial && h.runningCount > 0 {
+	if h.queued == nil || h.isPaused || h.runningCount == maxRunningDials {
 		return
 	}
 	started := h.queued

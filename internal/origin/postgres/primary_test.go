@@ -136,14 +136,14 @@ func TestSwitchoverWithTheOldPrimaryAlive(t *testing.T) {
 	}
 }
 
-// The new primary precedes the former one in the URL, which is the only fence. Its handshake takes longer than otherHostTimeout.
+// The new primary precedes the former one in the URL, which is the only fence. Its handshake takes over 250 ms.
 func TestSwitchoverToADistantHost(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	standby := f.startStandby()
 	f.stopOrigin()
 	distant := f.startProxy()
 	distant.target.Store(standby)
-	distant.delay.Store(int64(otherHostTimeout * 11 / 20))
+	distant.delay.Store(int64(138 * time.Millisecond))
 	distantURL, err := url.Parse(f.config.URL)
 	f.requireNoError(err)
 	f.startProxy()

@@ -18,9 +18,9 @@ func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
 
 func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres) error {
 	expected := *b.config
-	expected.Tables = settings.Tables
+	expected.Tables, expected.PromotableStandbys, expected.UnpromotableStandbys = settings.Tables, settings.PromotableStandbys, settings.UnpromotableStandbys
 	if !reflect.DeepEqual(&expected, settings) {
-		return errors.New("a setting of origin.postgres other than tables changed, which needs a restart of the origin; nothing was reloaded")
+		return errors.New("a setting of origin.postgres other than tables and the lists of standbys changed, which needs a restart of the origin; nothing was reloaded")
 	}
 	if err := CheckReady(ctx, settings); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
@@ -28,6 +28,7 @@ func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres)
 	if err := b.refreshSearchPath(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
+	b.standbyPolicy.Store(&standbyPolicy{hosts: b.standbyPolicy.Load().hosts, promotable: settings.PromotableStandbys, unpromotable: settings.UnpromotableStandbys})
 	b.mappings.Store(newMappingSet(settings.Tables))
 	if _, err := b.AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)

@@ -43,10 +43,8 @@ type session struct {
 	// lockKey is that of the advisory lock that identifies server.
 	lockKey string
 	server  probeResult
-	// monitors has one element for each other endpoint of the URL.
-	monitors atomic.Pointer[[]*endpointMonitor]
-	// resolutions update monitors.
-	resolutions timedCheck
+	// standbys is nil if the platform fences former primaries.
+	standbys *standbyMonitor
 	// lastRejection is nil unless the last login of a dial was rejected.
 	lastRejection atomic.Pointer[loginRejection]
 	cancelProbe   cancelProbe
@@ -60,10 +58,6 @@ type session struct {
 
 	mutex       sync.Mutex // guards connections
 	connections []*pgconn.PgConn
-
-	// closeMutex guards isClosed. A monitor holds it while it uses the store, which may be closed after the session.
-	closeMutex sync.RWMutex
-	isClosed   bool
 }
 
 // runSession returns what ended the session.
@@ -74,7 +68,6 @@ func (b *backend) runSession(ctx context.Context) error {
 		singleQueries: rate.NewLimiter(singleQueriesPerSecond, singleQueryBurst),
 	}
 	s.writer = newWriter(s)
-	s.monitors.Store(new([]*endpointMonitor))
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.close()
 	if err := s.selectServer(); err != nil {
@@ -98,9 +91,6 @@ func (b *backend) runSession(ctx context.Context) error {
 
 func (s *session) close() {
 	s.fail(nil)
-	s.closeMutex.Lock()
-	s.isClosed = true
-	s.closeMutex.Unlock()
 	s.writer.close()
 	// A dial can outlast the session.
 	s.cancelProbe.mutex.Lock()
@@ -112,7 +102,7 @@ func (s *session) close() {
 
 func (s *session) getApplicationName() string { return "lodestar " + s.config.GetSlot() }
 
-// selectServer sets s.server, and starts to monitor the other endpoints.
+// selectServer sets s.server.
 func (s *session) selectServer() error {
 	endpoints, err := resolveEndpoints(s.ctx, s.config)
 	if err != nil {
@@ -125,10 +115,7 @@ func (s *session) selectServer() error {
 		})
 		return primary, err
 	})
-	if err == nil {
-		s.applier.server = s.server
-		s.startMonitors(endpoints, resolveEndpoints)
-	}
+	s.applier.server = s.server
 	return err
 }
 
@@ -209,6 +196,11 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 		openCatalogReader(&readers[index], readSettings)
 	}
 	opening.Go(s.writer.open)
+	var monitorStandbys func() error
+	opening.Go(func() (err error) {
+		monitorStandbys, err = s.openStandbyMonitor()
+		return err
+	})
 	opening.Go(func() (err error) {
 		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), querySettings)
 		return err
@@ -224,7 +216,7 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(s.sendKeepalives)
-	goroutines.Go(s.monitorEndpoints)
+	goroutines.Go(func() { s.fail(monitorStandbys()) })
 	goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
 	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
 	for _, reader := range readers {

@@ -49,6 +49,9 @@ func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Probl
 	if server.HasWALSenders {
 		checkReplicationLogin(ctx, settings, &server, &problems)
 	}
+	if err := checkStandbyPrivilege(ctx, conn, settings, server.Role, &problems); err != nil {
+		return nil, err
+	}
 	catalog, err := newCatalogReader(ctx, conn, searchPath, settings.GetSlot())
 	if err != nil {
 		return nil, err

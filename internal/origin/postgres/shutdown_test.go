@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -9,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestShutdownDoesNotWaitForAMissingStandby(t *testing.T) {
@@ -83,55 +83,35 @@ func TestMajorUpgradeAfterDroppingTheSlot(t *testing.T) {
 	f.expectGapCount(1)
 }
 
-// startSmartShutdown returns once the origin has checked a listed standby that refuses logins because of a smart shutdown.
-func (f *testFleet) startSmartShutdown(standby *postgrestest.Server) (*session, *endpointMonitor) {
-	f.stopOrigin()
-	s, m := f.startMonitoredSession()
-	var processID int
-	_, err := fmt.Sscan(f.executeAt(standby, "SELECT pg_read_file('postmaster.pid')"), &processID)
-	f.requireNoError(err)
-	f.requireNoError(syscall.Kill(processID, syscall.SIGTERM))
-	f.waitUntil("the standby refuses logins", func() bool { return probeEndpoint(f.Context(), f.config, m.endpoint).err != nil })
-	m.checkNewConnection()
-	return s, m
+// startSmartShutdown returns a connection that keeps standby running, although it refuses logins.
+func (f *testFleet) startSmartShutdown(standby *postgrestest.Server) *pgconn.PgConn {
+	application := (&testFleet{T: f.T, server: standby}).connect()
+	f.requireNoError(syscall.Kill(f.getPostmasterID(standby), syscall.SIGTERM))
+	f.waitUntil("the standby refuses logins", func() bool {
+		return probeEndpoint(f.Context(), f.config, endpoint{host: getSocketDirectory(standby), port: 5432}).err != nil
+	})
+	return application
 }
 
 func TestPromotionDuringASmartShutdownStopsProgress(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	standby := f.startListedStandby()
-	application := (&testFleet{T: t, server: standby}).connect()
-	s, m := f.startSmartShutdown(standby)
-	defer func() { f.requireNoError(standby.Stop("immediate")) }()
-	f.executeOn(application, "SELECT pg_promote()")
-	if m.checkOpenConnection(); s.ctx.Err() == nil {
-		t.Fatal("the session continues, expected the promotion to end it")
+	for name, restartsOrigin := range map[string]bool{"same session": false, "new session": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			standby := f.startListedStandby()
+			application := f.startSmartShutdown(standby)
+			defer func() { f.requireNoError(standby.Stop("immediate")) }()
+			if restartsOrigin {
+				f.stopOrigin()
+				f.startOrigin()
+			}
+			f.expectValue("price:{1}", "1.00")
+			f.executeOn(application, "SELECT pg_promote()")
+			f.expectNoProgress()
+		})
 	}
 }
 
 func TestOriginDelaysNoSmartShutdownOfAListedStandby(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	standby := f.startListedStandby()
-	_, m := f.startSmartShutdown(standby)
-	var symptom error
-	if m.checkOpenConnection(); m.idleConn.Load() != nil {
-		symptom = errors.New("idleConn is open, expected the origin to close the server's last connection")
-		f.requireNoError(standby.Stop("immediate"))
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
-func TestNewSessionSeesAPromotionDuringASmartShutdown(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	standby := f.startListedStandby()
-	application := (&testFleet{T: t, server: standby}).connect()
-	s, earlier := f.startSmartShutdown(standby)
-	defer func() { f.requireNoError(standby.Stop("immediate")) }()
-	earlier.cancel()
-	s.monitors.Store(&[]*endpointMonitor{newEndpointMonitor(s, earlier.endpoint)})
-	f.executeOn(application, "SELECT pg_promote()")
-	var symptom error
-	if s.checkOtherEndpoints() == nil {
-		symptom = errors.New("checkOtherEndpoints passed, expected an error beside a promoted host")
-	}
-	knownissue.ExpectFailure(t, symptom)
+	f.requireNoError(f.startListedStandby().Stop("smart"))
 }

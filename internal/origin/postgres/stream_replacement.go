@@ -32,7 +32,7 @@ func (a *applier) shouldReplaceStream(s *session) (bool, error) {
 		a.streamUsableAt = time.Now()
 		return false, nil
 	}
-	if s.lastRejection.Load() != nil {
+	if s.areLoginsRejected() {
 		return false, nil // The new stream's login would fail, and end the session.
 	}
 	if !slices.ContainsFunc(a.trackers, (*tracker).mayBeCached) || time.Since(a.streamUsableAt) >= maxReplacementDelay {

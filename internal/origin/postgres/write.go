@@ -62,7 +62,7 @@ func (b *backend) ApplyWrites(writes []origin.Write) func() []origin.Outcome {
 	outcomes, pending := make([]origin.Outcome, len(writes)), make([]*pendingWrite, len(writes))
 	s, err := b.awaitSession()
 	if err == nil {
-		err = s.checkHostsIdentified() // The writes could commit, but not be acknowledged.
+		err = s.standbys.checkStandbys() // The writes could commit, but not be acknowledged.
 	}
 	if err != nil {
 		for index := range outcomes {

@@ -82,33 +82,61 @@ func (w *writer) replaceConnections() error {
 		if err := clock.Sleep(w.session.ctx, writeConnectionLifetime); err != nil {
 			return err
 		}
-		// Until isExclusive is set, a write would terminate the next connection too.
-		w.mutex.Lock()
-		err := w.terminateEarlierWriters(w.session.ctx)
-		isExclusive := w.isExclusive
-		w.mutex.Unlock()
-		if err != nil {
+		if err := w.replaceWhenNeeded(); err != nil {
 			return err
 		}
-		if !isExclusive {
-			continue
-		}
-		next, err := w.session.openWriteConnection()
-		if err != nil {
-			continue // Writes outlast rejected logins, and the dials report any other cause.
-		}
-		if next.monetaryLocale != w.monetaryLocale {
-			closeConnection(next.conn) // It could not parse the values that the session's other connections print.
-			return fmt.Errorf("lc_monetary of a new write connection is %q, expected %q", next.monetaryLocale, w.monetaryLocale)
-		}
-		w.mutex.Lock()
-		previous := w.conn
-		w.writeConnection = next
-		w.mutex.Unlock()
-		w.session.registerConnection(next.conn, previous)
-		_, err = queryText(w.session.ctx, previous, "SELECT 1") // The connections of a session fail together.
-		if closeConnection(previous); err != nil {
-			return errors.Join(errConnectionClosed, err)
+	}
+}
+
+// replaceWhenNeeded lets a fenced fleet stay idle without a login. Its next write then waits for the replacement.
+func (w *writer) replaceWhenNeeded() error {
+	if w.session.config.IsFenced() && !w.wasUsed.Swap(false) {
+		select {
+		case done := <-w.renewals:
+			defer close(done)
+		case <-w.session.ctx.Done():
+			return context.Cause(w.session.ctx)
 		}
 	}
+	return w.replaceConnection()
+}
+
+// awaitRenewal waits for the replacement of an expired idle connection, if there is one.
+func (w *writer) awaitRenewal() {
+	w.wasUsed.Store(true)
+	done := make(chan struct{})
+	select {
+	case w.renewals <- done:
+		<-done
+	default:
+	}
+}
+
+func (w *writer) replaceConnection() error {
+	// Until isExclusive is set, a write would terminate the next connection too.
+	w.mutex.Lock()
+	err := w.terminateEarlierWriters(w.session.ctx)
+	isExclusive := w.isExclusive
+	w.mutex.Unlock()
+	if err != nil || !isExclusive {
+		return err
+	}
+	next, err := w.session.openWriteConnection()
+	if err != nil {
+		return nil //nolint:nilerr // Writes outlast rejected logins, and the dials report any other cause.
+	}
+	if next.monetaryLocale != w.monetaryLocale {
+		closeConnection(next.conn) // It could not parse the values that the session's other connections print.
+		return fmt.Errorf("lc_monetary of a new write connection is %q, expected %q", next.monetaryLocale, w.monetaryLocale)
+	}
+	w.mutex.Lock()
+	previous := w.conn
+	w.writeConnection = next
+	w.mutex.Unlock()
+	w.session.registerConnection(next.conn, previous)
+	_, err = queryText(w.session.ctx, previous, "SELECT 1") // The connections of a session fail together.
+	if closeConnection(previous); err != nil {
+		return errors.Join(errConnectionClosed, err)
+	}
+	return nil
 }

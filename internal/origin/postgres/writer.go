@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,6 +24,10 @@ var errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table
 
 // writer holds the one connection that carries writes, which keeps them in order.
 type writer struct {
+	// wasUsed is set by each write. renewals has a receiver while the connection is idle and has expired.
+	wasUsed  atomic.Bool
+	renewals chan chan struct{}
+
 	session *session
 	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
 	pending sync.Map
@@ -36,7 +41,9 @@ type writer struct {
 	isExclusive bool
 }
 
-func newWriter(s *session) *writer { return &writer{session: s, locks: newLockWaits()} }
+func newWriter(s *session) *writer {
+	return &writer{renewals: make(chan chan struct{}), session: s, locks: newLockWaits()}
+}
 
 func (w *writer) open() (err error) {
 	if w.writeConnection, err = w.session.openWriteConnection(); err != nil {
@@ -63,6 +70,7 @@ func (w *writer) findWrite(id uint64) *pendingWrite {
 // sendWrites pipelines a transaction per write, so that a rejected one fails alone.
 // It returns an error only if the connection is unusable.
 func (w *writer) sendWrites(writes []*pendingWrite) error {
+	w.awaitRenewal()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.writeConnection == nil {

@@ -92,6 +92,8 @@ type topology struct {
 	sessionAttributes string
 	// From PostgreSQL 17, the standby can copy the slot, and decoding can wait for the standby.
 	copiesSlot, decodesAfterStandby bool
+	// isFenced selects failover = "fenced", under which no former primary may take writes beside its successor.
+	isFenced bool
 }
 
 func drawTopology(random *rand.Rand, version int) topology {

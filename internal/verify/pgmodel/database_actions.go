@@ -43,7 +43,7 @@ func switchOver(r *stepRun) error {
 	}
 	fence := pickOne(r.random, fenceByStop, fenceByReadOnly, fenceByReadOnly)
 	// With a URL that lists both servers, Lodestar may refuse until one is fenced.
-	isUnfenced := r.random.IntN(3) == 0 && c.sessionAttributes == ""
+	isUnfenced := r.random.IntN(3) == 0 && c.sessionAttributes == "" && !c.isFenced
 	if isUnfenced {
 		fence = func(*stepRun) error { return c.waitForReplay(r.ctx) }
 	}
@@ -352,7 +352,18 @@ func restoreBeforeNested(r *stepRun) error {
 	return r.runNested()
 }
 
+// withdrawStandby lets reads continue while the standby is stopped. An enclosing step may have stopped an origin, which then keeps the standby.
+func (r *stepRun) withdrawStandby() {
+	if !r.cluster.isFenced && !r.options.IsFirstRelease {
+		r.recordOutcome("withdraw the standby", r.fleet.runCommand(r.ctx, "standby", "withdraw", "standby"))
+	}
+}
+
+// stopStandby is planned maintenance, or one time in three an outage.
 func stopStandby(r *stepRun) error {
+	if r.step.seed%3 != 0 {
+		r.withdrawStandby()
+	}
 	if err := r.cluster.stopStandby(); err != nil {
 		return err
 	}
@@ -374,6 +385,7 @@ func overtakeCommit(r *stepRun) error {
 	if err := c.restoreStandby(r.ctx); err != nil {
 		return err
 	}
+	r.withdrawStandby()
 	if err := t.runBetweenCommits(c.stopStandby); err != nil {
 		return err
 	}

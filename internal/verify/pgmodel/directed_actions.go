@@ -149,6 +149,7 @@ func blockCatalogRewrite(r *stepRun) error {
 	if _, err := queryText(r.ctx, conn, "SET synchronous_commit = on; SET lock_timeout = 0"); err != nil {
 		return err
 	}
+	r.withdrawStandby()
 	if err := r.target.runBetweenCommits(c.stopStandby); err != nil {
 		return err
 	}

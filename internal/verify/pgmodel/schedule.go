@@ -138,6 +138,7 @@ func (s *schedule) start() error {
 	random := rand.New(rand.NewPCG(s.options.Seed, setupStream))
 	s.cluster = &cluster{topology: drawTopology(random, s.options.Template.Version)}
 	s.cluster.copiesSlot = s.cluster.copiesSlot && !s.options.IsFirstRelease
+	s.cluster.isFenced = s.options.Seed%3 == 0 && !s.options.IsFirstRelease
 	if s.options.IsFirstRelease && s.cluster.sessionAttributes != "" {
 		s.cluster.sessionAttributes = "primary"
 	}
@@ -184,6 +185,11 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	s.fleet.originSettings["inline_limit"] = pickOne(random, "4KiB", "4KiB", "0")
 	s.fleet.postgresSettings["url"] = s.cluster.getURL()
 	s.fleet.postgresSettings["standby_url"] = formatURL(s.cluster.standbyEndpoint.getAddress())
+	if s.cluster.isFenced {
+		s.fleet.postgresSettings["failover"] = "fenced"
+	} else if s.cluster.sessionAttributes == "" && !s.options.IsFirstRelease {
+		s.fleet.postgresSettings["promotable_standbys"] = []string{"standby"}
+	}
 	s.client = newClient(s.fleet, &s.oracle, &s.tokenSource)
 	s.client.onStrictRead = func(r read) { s.fleet.locateKey(r.key).evidence.recordStrictRead(r.sentAt) }
 	return nil

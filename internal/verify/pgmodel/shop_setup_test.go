@@ -58,7 +58,8 @@ func findPython(t *testing.T) string {
 func (s *shop) startDatabase() {
 	s.primary = postgrestest.StartAtLeastForTest(s.t, minSlotCopyVersion, append([]string{"max_slot_wal_keep_size = 10GB"}, s.serverSettings...)...)
 	s.addToURL(s.primary)
-	_, err := runQuery(s.t.Context(), s.primary, "CREATE ROLE "+ownerRole+" LOGIN CREATEROLE REPLICATION", "ALTER DATABASE postgres OWNER TO "+ownerRole)
+	_, err := runQuery(s.t.Context(), s.primary, "CREATE ROLE "+ownerRole+" LOGIN CREATEROLE REPLICATION", "ALTER DATABASE postgres OWNER TO "+ownerRole,
+		"GRANT pg_read_all_stats TO "+ownerRole+" WITH ADMIN OPTION")
 	requireNoError(s.t, err)
 	s.runSQL(fmt.Sprintf(shopDDL, s.productCount))
 	_, err = runQuery(s.t.Context(), s.primary, "SELECT pg_create_physical_replication_slot('standby', true)")

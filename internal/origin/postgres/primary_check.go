@@ -1,0 +1,71 @@
+package postgres
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+)
+
+// beginPrimaryCheck returns a function that takes the position of a marker from after the call. That returns nil once it is known that:
+//   - every promotable standby has flushed the marker from the session's server, so none had been promoted;
+//   - a new connection to the session's endpoint, begun after the call, reaches that server, so the endpoint has not moved to a copy.
+//
+// Where the platform fences former primaries, the marker's commit is enough.
+func (s *session) beginPrimaryCheck() (await func(markerLSN pglogrepl.LSN, deadline time.Time) error) {
+	if s.standbys == nil {
+		return func(pglogrepl.LSN, time.Time) error { return nil }
+	}
+	dialed := s.requestDial()
+	return func(markerLSN pglogrepl.LSN, deadline time.Time) error {
+		if err := s.standbys.awaitLSN(s.ctx, markerLSN, deadline); err != nil {
+			return err
+		}
+		if err := awaitEvent(s.ctx, dialed.done, deadline); err != nil {
+			return err
+		}
+		return dialed.err
+	}
+}
+
+// openStandbyMonitor sets s.standbys, and returns a function that runs it until the session must end.
+func (s *session) openStandbyMonitor() (run func() error, _ error) {
+	if s.config.IsFenced() {
+		// The set would be outdated if the setting changed again.
+		return func() error {
+			<-s.ctx.Done()
+			return nil
+		}, s.lineage.applyChange(func(l *lineage) { l.standbys = standbySet{} })
+	}
+	conn, err := s.openConnection(s.getApplicationName(), querySettings)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := newSenderReader(s.ctx, conn)
+	s.standbys = newStandbyMonitor(s.config, s.server, s.lineage, s.standbyPolicy.Load, func() { s.markers.requestMarker() })
+	return func() error { return s.standbys.run(s.ctx, reader) }, err
+}
+
+// run returns what ended the monitor.
+func (m *standbyMonitor) run(ctx context.Context, reader *senderReader) error {
+	goroutines, ctx := errgroup.WithContext(ctx)
+	goroutines.Go(func() error { return m.runListings(ctx, reader) })
+	goroutines.Go(func() error { return m.runProbes(ctx) })
+	return goroutines.Wait()
+}
+
+// areLoginsRejected makes an attempt of its own if the session has no dials.
+func (s *session) areLoginsRejected() bool {
+	if s.standbys == nil {
+		_, _ = s.attemptLogin() // It updates lastRejection.
+	}
+	return s.lastRejection.Load() != nil
+}
+
+func (b *backend) registerStandbyMetrics(registerer prometheus.Registerer) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_postgres_missing_standbys", Help: "Promotable standbys that have not acknowledged a marker for a second."},
+		func() float64 { return float64(len(b.getStandbyMonitor().listMissing(missingStandbyDelay))) })
+}
