@@ -39,7 +39,15 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 		if err := survey.LoadAnchor(vfs.Default, originDirectory, fleet.GetShard()); err != nil {
 			return keyspace.Offset{}, fmt.Errorf("read the position of the origin in %s, which must be stopped: %w", originDirectory, err)
 		}
-		if err := renumberOrigin(ctx, database, fleet.GetShard(), originDirectory, time.Now()); err != nil {
+		start, err := reserveVersions(ctx, database, time.Now())
+		if err != nil {
+			return keyspace.Offset{}, fmt.Errorf("reserve the new log's versions in PostgreSQL, which must accept commits: %w", err)
+		}
+		// A former primary's reservation would be lost.
+		if err := survey.AwaitStandbys(ctx, database); err != nil {
+			return keyspace.Offset{}, err
+		}
+		if err := renumberOrigin(fleet.GetShard(), originDirectory, start); err != nil {
 			return keyspace.Offset{}, err
 		}
 		if err := postgres.SaveSurvey(vfs.Default, originDirectory, fleet.GetShard(), survey); err != nil {
@@ -72,12 +80,8 @@ func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, data
 
 // renumberOrigin makes a PostgreSQL origin restart with a gap, above every earlier version. Its directory
 // holds only versions, and may be lost. Without the old log nothing shows whether it is an old copy.
-func renumberOrigin(ctx context.Context, database *config.Postgres, shard keyspace.Shard, directory string, now time.Time) error {
-	start, err := reserveVersions(ctx, database, now)
-	if err != nil {
-		return fmt.Errorf("reserve the new log's versions in PostgreSQL, which must accept commits: %w", err)
-	}
-	err = rowstore.Renumber(vfs.Default, directory, shard, start)
+func renumberOrigin(shard keyspace.Shard, directory string, start keyspace.Index) error {
+	err := rowstore.Renumber(vfs.Default, directory, shard, start)
 	if errors.Is(err, rowstore.ErrNoDatabase) {
 		err = postgres.Create(vfs.Default, directory, start)
 	}

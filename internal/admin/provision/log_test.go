@@ -41,7 +41,9 @@ func startDatabase(t *testing.T) *config.Postgres {
 }
 
 func replaceLog(t *testing.T, database *config.Postgres, directory string, now time.Time) keyspace.Index {
-	requireNoError(t, renumberOrigin(t.Context(), database, 0, directory, now))
+	reserved, err := reserveVersions(t.Context(), database, now)
+	requireNoError(t, err)
+	requireNoError(t, renumberOrigin(0, directory, reserved))
 	start, err := rowstore.BindLog(vfs.Default, directory, keyspace.NewLogID(2, true))
 	requireNoError(t, err)
 	return start

@@ -8,7 +8,7 @@ import (
 )
 
 func TestHostWhoseLoginHangsStopsProgress(t *testing.T) {
-	f := newFleet(t, productsSchema)
+	f := startFleet(t, productsSchema, priceTable)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -19,8 +19,10 @@ func TestHostWhoseLoginHangsStopsProgress(t *testing.T) {
 			_ = conn.Close()
 		}
 	}()
+	f.stopOrigin()
 	f.startProxy()
 	f.config.URL = strings.NewReplacer("/postgres?", ","+listener.Addr().String()+"/postgres?", "disable", "prefer").Replace(f.config.URL)
-	f.start(priceTable).waitForStatus(listener.Addr().String())
+	f.startOrigin()
+	f.waitForStatus(listener.Addr().String())
 	f.expectNoProgress()
 }

@@ -167,7 +167,7 @@ func (l *lineage) hasEarlierHistory() bool { return l.minReplayedUnixMicro > 0 }
 // recordSurvey is called by create-log, for a lineage that may be empty or an old copy. Without any record, the survey names the history.
 func (l *lineage) recordSurvey(survey *Survey) {
 	l.recordTimelines(survey.results...)
-	l.formerAnchor = cmp.Or(survey.anchor, l.formerAnchor)
+	l.formerAnchor, l.standbys = cmp.Or(survey.anchor, l.formerAnchor), survey.standbys
 	if l.followed == (serverIdentity{}) && l.formerAnchor == (position{}) || l.hasAcceptedHistory(&survey.primary) {
 		l.acceptServer(&survey.primary)
 	} else {

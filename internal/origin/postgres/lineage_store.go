@@ -11,6 +11,7 @@ import (
 
 // lineageStore keeps a lineage durable. It is safe for concurrent use.
 type lineageStore struct {
+	// store is nil for a working copy.
 	store *rowstore.Store
 
 	mutex   sync.Mutex // guards the fields below
@@ -39,7 +40,7 @@ func (s *lineageStore) runTransaction(access func(*lineage) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	accessErr := access(&s.current)
-	if encoded := wire.Append(nil, &s.current); !bytes.Equal(encoded, s.saved) {
+	if encoded := wire.Append(nil, &s.current); s.store != nil && !bytes.Equal(encoded, s.saved) {
 		if err := s.store.SaveLineage(encoded); err != nil {
 			return fmt.Errorf("%w: %w", errStore, err)
 		}

@@ -234,7 +234,7 @@ func TestReadOnlyDatabaseFencesTheOnlyHost(t *testing.T) {
 }
 
 func startFleetWithPassword(t *testing.T) (*testFleet, *testProxy) {
-	f := newFleet(t, productsSchema+"; CREATE ROLE shop LOGIN PASSWORD 'first'; GRANT ALL ON products TO shop")
+	f := newFleet(t, productsSchema+"; CREATE ROLE shop LOGIN PASSWORD 'first'; GRANT ALL ON products TO shop; GRANT pg_read_all_stats TO shop")
 	rules := "local all shop scram-sha-256\nlocal all all trust\nlocal replication all trust\n"
 	f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "pg_hba.conf"), []byte(rules), 0o600))
 	f.execute("SELECT pg_reload_conf()")
@@ -320,12 +320,19 @@ func TestStoredLineagesAreRead(t *testing.T) {
 		2: {followed: followed, accepted: followed, minReplayedUnixMicro: 9},
 		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: position{50, 60}},
 		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: position{50, 60}},
+		5: {followed: followed, accepted: followed, standbys: standbySet{
+			timeline: timelineFloor{7, 3}, hasUnknownSuccessor: true, members: []standbyMember{{"b", 2, []int64{11, 12}}}, hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}}},
+		}},
 	} {
 		expected.floors, expected.token = []timelineFloor{{7, 3}}, "abc"
 		var decoded lineage
 		encoded, err := os.ReadFile(fmt.Sprintf("testdata/lineage-v%d.bin", version))
 		if err = errors.Join(err, wire.Decode(encoded, &decoded)); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Errorf("format %d: lineage is %+v (%v), expected %+v", version, decoded, err, expected)
+		}
+		var migrated lineage
+		if err := wire.Decode(wire.Append(nil, &decoded), &migrated); err != nil || fmt.Sprint(migrated) != fmt.Sprint(expected) {
+			t.Errorf("format %d: migrated lineage is %+v (%v), expected %+v", version, migrated, err, expected)
 		}
 	}
 }

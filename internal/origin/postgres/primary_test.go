@@ -75,8 +75,8 @@ func (p *testProxy) relayConnection(client net.Conn) {
 }
 
 // startStandby returns a standby that has replayed a marker.
-func (f *testFleet) startStandby() *postgrestest.Server {
-	standby, err := f.server.StartStandby()
+func (f *testFleet) startStandby(settings ...string) *postgrestest.Server {
+	standby, err := f.server.StartStandby(settings...)
 	f.requireNoError(err)
 	f.Cleanup(func() { f.requireNoError(standby.Close()) })
 	now := f.execute("SELECT now()")

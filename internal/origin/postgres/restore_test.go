@@ -95,8 +95,9 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 }
 
 func TestFailoverToAStandbyIsAGap(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	standby, err := f.server.StartStandby()
+	f := newFleet(t, productsSchema)
+	f.config.UnpromotableStandbys = []string{defaultStandbyName} // Otherwise the origin could serve no commit that the standby lacks.
+	standby, err := f.start(priceTable).server.StartStandby()
 	f.requireNoError(err)
 	t.Cleanup(func() { f.requireNoError(standby.Close()) })
 	primary := f.server

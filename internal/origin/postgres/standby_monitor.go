@@ -182,13 +182,20 @@ func (m *standbyMonitor) listMissing(delay time.Duration) (missing []standbyProg
 	return missing
 }
 
-// checkStandbys returns an error that names the missing standbys, if there are any.
-func (m *standbyMonitor) checkStandbys() (failures error) {
+// checkStandbys returns an error that names the missing standbys and the remedy, if there are any.
+func (m *standbyMonitor) checkStandbys() error {
+	if err := m.describeMissing(); err != nil {
+		return fmt.Errorf("%w\nrepair it, or make sure that it is not promoted and run: lodestar standby withdraw NAME_OR_HOST", err)
+	}
+	return nil
+}
+
+func (m *standbyMonitor) describeMissing() (failures error) {
 	for _, progress := range m.listMissing(missingStandbyDelay) {
 		failures = errors.Join(failures, fmt.Errorf("%q: %w", progress.target, progress.cause))
 	}
 	if failures == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w\nrepair it, or make sure that it is not promoted and run: lodestar standby withdraw NAME_OR_HOST", errMissingStandby, failures)
+	return fmt.Errorf("%w: %w", errMissingStandby, failures)
 }

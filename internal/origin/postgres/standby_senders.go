@@ -19,7 +19,7 @@ const sendersStatement = "senders"
 const sendersQuery = `
 SELECT json_build_object('flushedLSN', pg_current_wal_flush_lsn() - '0/0', 'senders', json_agg(json_build_object(
 	'id', (extract(epoch FROM activity.backend_start) * 1000000)::int8, 'name', coalesce(slot.slot_name::text, activity.application_name),
-	'hasSlot', slot.slot_name IS NOT NULL, 'isHidden', sender.state IS NULL, 'flushedLSN', least(coalesce(sender.flush_lsn, '0/0'), sender.sent_lsn) - '0/0') ORDER BY sender.pid))
+	'applicationName', activity.application_name, 'hasSlot', slot.slot_name IS NOT NULL, 'isHidden', sender.state IS NULL, 'flushedLSN', least(coalesce(sender.flush_lsn, '0/0'), sender.sent_lsn) - '0/0') ORDER BY sender.pid))
 FROM pg_stat_get_wal_senders() sender CROSS JOIN pg_stat_get_activity(sender.pid) activity
 	LEFT JOIN pg_replication_slots slot ON slot.active_pid = sender.pid AND NOT slot.temporary
 WHERE activity.datid IS NULL AND (sender.state IN ('streaming', 'stopping') AND sender.replay_lsn IS NOT NULL
@@ -32,9 +32,9 @@ type walSender struct {
 	// ID is the start time of its process.
 	ID int64
 	// Name is that of its slot, or else its application_name.
-	Name              string
-	HasSlot, IsHidden bool
-	FlushedLSN        pglogrepl.LSN
+	Name, ApplicationName string
+	HasSlot, IsHidden     bool
+	FlushedLSN            pglogrepl.LSN
 	// firstSeenLSN is the primary's position in the first listing that had the sender.
 	firstSeenLSN pglogrepl.LSN
 }

@@ -110,8 +110,9 @@ func (s *standbySet) decrementMember(name string) {
 func (s *standbySet) recordPrimary(server serverIdentity, address string) {
 	if current := (timelineFloor{server.SystemID, server.Timeline}); current != s.timeline {
 		host := s.findHost(address)
-		isKnown := host != nil && host.isPromotable
-		s.hasUnknownSuccessor, s.timeline = s.timeline != timelineFloor{} && !isKnown, current
+		isPromoted := current.systemID == s.timeline.systemID && current.timeline > s.timeline.timeline
+		isKnown := isPromoted && host != nil && host.isPromotable
+		s.hasUnknownSuccessor, s.timeline = isPromoted && !isKnown, current
 		if isKnown {
 			s.decrementMember(host.name)
 		}
@@ -125,6 +126,7 @@ func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy
 	for _, name := range slices.Concat(policy.promotable, listing.listNames()) {
 		if s.findMember(name) == nil {
 			s.members = append(s.members, standbyMember{name: name, count: 1})
+			s.removeFormerName(name, listing)
 		}
 	}
 	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool { return slices.Contains(policy.unpromotable, member.name) })
@@ -140,6 +142,16 @@ func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy
 	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool {
 		return member.count == 0 && len(member.senderIDs) == 0 && !slices.Contains(policy.promotable, member.name)
 	})
+}
+
+// removeFormerName takes a new slot's sender for the detached standby that had its application_name. A host of url reports its new name itself.
+func (s *standbySet) removeFormerName(slot string, listing *senderListing) {
+	for _, sender := range listing.selectSenders(slot) {
+		name := sender.ApplicationName
+		if former := s.findMember(name); sender.HasSlot && former != nil && former.count > max(len(listing.selectSenders(name)), len(s.listHosts(name))) {
+			s.decrementMember(name)
+		}
+	}
 }
 
 // removeSuccessor removes the promoted member once every other one has attached to it. Until then, a second may have been promoted.

@@ -19,8 +19,9 @@ import (
 type Survey struct {
 	results []probeResult
 	primary probeResult
-	// anchor is zero unless LoadAnchor found one.
-	anchor position
+	// anchor and standbys start from what LoadAnchor found.
+	anchor   position
+	standbys standbySet
 }
 
 // SurveyServers fails unless every host replies, because a silent one may have succeeded the others.
@@ -65,7 +66,7 @@ func checkHostsReplied(results []probeResult) (err error) {
 	return err
 }
 
-// LoadAnchor reads the position of the stopped origin of shard in directory, before rowstore.Renumber deletes it.
+// LoadAnchor reads the position and the standbys of the stopped origin of shard in directory, before rowstore.Renumber deletes it.
 // A lost directory or an undecodable state has none, and create-log replaces both.
 func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) error {
 	err := rowstore.ReadStore(fs, directory, shard, func(store *rowstore.Store) error {
@@ -73,6 +74,13 @@ func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) e
 		encoded, err := store.LoadState()
 		if err == nil && wire.Decode(encoded, &saved) == nil {
 			s.anchor = saved.cursor.anchor
+		}
+		if err != nil {
+			return err
+		}
+		stored, err := openLineageStore(store)
+		if err == nil {
+			s.standbys = stored.current.standbys
 		}
 		return err
 	})

@@ -176,7 +176,12 @@ func (s *Server) ListenOnLoopback(port int) error {
 }
 
 func (s *Server) runProgram(name string, arguments ...string) error {
-	return s.Run(filepath.Join(s.programDirectory, name), arguments...)
+	return s.Run(s.GetProgramPath(name), arguments...)
+}
+
+// GetProgramPath returns the path of one of PostgreSQL's programs.
+func (i Installation) GetProgramPath(name string) string {
+	return filepath.Join(i.programDirectory, name)
 }
 
 // Run runs a program as the server's user, in the parent of its data directory.
