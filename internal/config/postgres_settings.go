@@ -18,7 +18,7 @@ const (
 	DefaultReadConnections = 4
 	maxReadConnections     = 64
 
-	// FailoverStandbyAck, the default, makes every promotable standby acknowledge each marker.
+	// FailoverStandbyAck is the default, and makes every promotable standby acknowledge each marker.
 	FailoverStandbyAck = "standby_ack"
 	// FailoverFenced states that the platform stops a former primary before its successor takes a write. It saves the standbys' round trip and
 	// a login for each marker, and their outages. It is off because nothing can check that statement: see journal/decisions/postgres-standby-acknowledgement.md.

@@ -31,6 +31,7 @@ func TestSurveyReplacesALostLineage(t *testing.T) {
 	f.startOrigin()
 	f.waitForStatus("superseded by timeline 2")
 	f.requireNoError(errors.Join(f.server.Stop("immediate"), successor.Resume()))
+	f.withdrawStandby(formatSocketPath(getSocketDirectory(f.server))) // The record that it was the primary is lost.
 	f.expectValue("price:{1}", "7.00")
 }
 

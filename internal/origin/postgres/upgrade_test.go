@@ -65,6 +65,7 @@ func TestUpgradedOriginDoesNotReturnToAFormerPrimary(t *testing.T) {
 		return errors.Is(f.backend.CheckAvailable(), errSuperseded)
 	})
 	f.requireNoError(errors.Join(f.server.Stop("immediate"), successor.Resume()))
+	f.withdrawStandby(formatSocketPath(getSocketDirectory(f.server))) // The record that it was the primary is lost.
 	f.expectValue("price:{1}", "7.00")
 }
 

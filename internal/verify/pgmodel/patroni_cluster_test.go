@@ -208,20 +208,21 @@ func (n *patroniNode) runQuery(ctx context.Context, statements string) (string, 
 }
 
 // findPrimary returns the server that takes writes on the latest timeline, or nil.
-func (c *patroniCluster) findPrimary() (primary *patroniNode, latestTimeline string) {
+func (c *patroniCluster) findPrimary() (primary *patroniNode) {
+	var latestTimeline string
 	for _, node := range c.nodes {
 		if timeline, err := node.runQuery(c.t.Context(), timelineQuery); err == nil && timeline > latestTimeline {
 			primary, latestTimeline = node, timeline
 		}
 	}
-	return primary, latestTimeline
+	return primary
 }
 
 // waitForStandbys returns the primary once every other node streams from it.
 func (c *patroniCluster) waitForStandbys() (primary *patroniNode) {
 	c.t.Helper()
 	c.waitUntil("every standby streams", func() bool {
-		if primary, _ = c.findPrimary(); primary == nil {
+		if primary = c.findPrimary(); primary == nil {
 			return false
 		}
 		count, _ := primary.runQuery(c.t.Context(), "SELECT count(DISTINCT application_name) FROM pg_stat_replication WHERE state = 'streaming' AND application_name ^@ 'db'")
@@ -233,7 +234,7 @@ func (c *patroniCluster) waitForStandbys() (primary *patroniNode) {
 func (c *patroniCluster) waitForSuccessor(former *patroniNode) {
 	c.t.Helper()
 	c.waitUntil("a standby is promoted", func() bool {
-		primary, _ := c.findPrimary()
+		primary := c.findPrimary()
 		return primary != nil && primary != former
 	})
 }

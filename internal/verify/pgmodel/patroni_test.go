@@ -72,7 +72,7 @@ func (r *patroniRun) getRefusalCount() int {
 }
 
 func (r *patroniRun) writeInSQL(ctx context.Context) error {
-	primary, _ := r.findPrimary()
+	primary := r.findPrimary()
 	if primary == nil {
 		return errors.New("there is no primary")
 	}
