@@ -44,18 +44,16 @@ func TestRollingUpgrade(t *testing.T) {
 	current := buildProgram(t, currentSource, "./cmd/lodestar")
 	applications := map[string]string{"released": buildProgram(t, *releasedSource, applicationSource), "current": buildProgram(t, currentSource, applicationSource)}
 	released := buildProgram(t, *releasedSource, "./cmd/lodestar")
-	for _, roleOrder := range []string{"cache,log,admission,origin", "origin,admission,log,cache"} {
+	for _, roleOrder := range []string{"gateway,cache,log,admission,origin", "origin,admission,log,cache,gateway"} {
 		t.Run(roleOrder, func(t *testing.T) { upgradeFleet(t, startFleet(t, released), current, applications, roleOrder) })
 	}
 }
 
 func upgradeFleet(t *testing.T, processes []process, current string, applications map[string]string, roleOrder string) {
-	// A released cache node refuses writes while the origin restarts. A current one holds them.
-	allowsRefusedWrites := strings.Index(roleOrder, "origin") < strings.Index(roleOrder, "cache")
 	seed := processes[slices.IndexFunc(processes, func(p process) bool { return p.Role == "cache" })].RESPAddr
 	slices.SortStableFunc(processes, func(a, b process) int { return strings.Index(roleOrder, a.Role) - strings.Index(roleOrder, b.Role) })
 	for name, executable := range applications {
-		defer startApplication(t, name, executable, fmt.Sprint("-allow-refused-writes=", allowsRefusedWrites), seed)()
+		defer startApplication(t, name, executable, seed)()
 	}
 	time.Sleep(3 * time.Second)
 	for _, replaced := range processes {
@@ -83,7 +81,7 @@ func buildProgram(t *testing.T, moduleDirectory, source string) string {
 
 func startFleet(t *testing.T, executable string) []process {
 	directory := t.TempDir()
-	startProcess(t, executable, "up", "--dir", directory, "--base-port", "0", "--region-rtt", "30ms")
+	startProcess(t, executable, "up", "--dir", directory, "--base-port", "0", "--region-rtt", "30ms", "--gateways-per-region", "2")
 	var manifest struct{ Processes []process }
 	waitUntil(t, func() error {
 		data, err := os.ReadFile(filepath.Join(directory, "cluster.json"))

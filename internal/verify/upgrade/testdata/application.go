@@ -4,14 +4,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +17,7 @@ import (
 	"example.com/lodestar/client"
 )
 
-var readCount, writeCount, refusedWriteCount, failureCount atomic.Int64
-
-var allowsRefusedWrites = flag.Bool("allow-refused-writes", false, "allow the refusal of less than a tenth of the writes")
+var readCount, writeCount, failureCount atomic.Int64
 
 func main() {
 	flag.Parse()
@@ -47,8 +43,8 @@ func main() {
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	isStopped.Store(true)
 	workers.Wait()
-	fmt.Printf("%d reads, %d writes, %d refused writes, %d failures\n", readCount.Load(), writeCount.Load(), refusedWriteCount.Load(), failureCount.Load())
-	if failureCount.Load() > 0 || writeCount.Load() <= 10*refusedWriteCount.Load() {
+	fmt.Printf("%d reads, %d writes, %d failures\n", readCount.Load(), writeCount.Load(), failureCount.Load())
+	if failureCount.Load() > 0 || writeCount.Load() == 0 {
 		os.Exit(1)
 	}
 }
@@ -70,7 +66,6 @@ type worker struct {
 	key              string
 	values           map[uint64]string
 	versionByNode    map[string]uint64
-	hasUnknownWrite  bool
 	acknowledgements []acknowledgement
 	// minVersion was acknowledged at least 2 s ago.
 	minVersion uint64
@@ -79,16 +74,6 @@ type worker struct {
 func (w *worker) writeKey(value string) {
 	writeCount.Add(1)
 	written, err := w.fleet.Set(context.Background(), w.key, []byte(value))
-	if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused && *allowsRefusedWrites {
-		refusedWriteCount.Add(1)
-		return
-	}
-	// The released origin does not announce its exit, so each worker can have one write in flight then.
-	if _, isUnknown := errors.AsType[*client.UnknownWriteError](err); isUnknown && !w.hasUnknownWrite && strings.Contains(err.Error(), "connection to the origin closed") {
-		w.hasUnknownWrite = true
-		log.Print(err)
-		return
-	}
 	if err != nil {
 		reportFailure("Set error = %v, expected none", err)
 		return
