@@ -7,9 +7,6 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// maxBorrowedDivisor bounds the unused permits of a scan to a part of the budget, because a new miss cannot get them.
-const maxBorrowedDivisor = 10
-
 // loan counts the unused permits that one session has lent, from the oldest to the newest.
 type loan struct {
 	// revokedCount may belong to shares that the session has lost, or to a higher budget.
@@ -40,12 +37,22 @@ func (b *borrower) handleLoan(conn rpc.Conn, message *wire.PermitLoan) {
 	}
 }
 
-func (b *borrower) BorrowPermits(count int) {
+func (b *borrower) GetBudget() int { return b.server.options.Budget }
+
+func (b *borrower) countUsablePermits() (count int) {
+	for _, lender := range b.server.shares.sessions {
+		count += lender.loan.usableCount
+	}
+	return count
+}
+
+func (b *borrower) BorrowPermits(minCount, count int) {
 	b.isNeeded = true
 	sessions := b.server.shares.sessions
-	count = min(count, b.server.options.Budget/maxBorrowedDivisor)
+	divideAmongSessions := func(count int) int { return (count + len(sessions) - 1) / len(sessions) }
+	shortfall := minCount - b.countUsablePermits()
 	for _, lender := range sessions {
-		missingCount := max((count+len(sessions)-1)/len(sessions), 1) - lender.loan.usableCount
+		missingCount := max(divideAmongSessions(count)-lender.loan.usableCount, divideAmongSessions(shortfall))
 		if missingCount > 0 && lender.canLend() {
 			lender.conn.Send(&wire.PermitQuery{RequestedCount: uint32(missingCount)})
 		}
@@ -61,7 +68,10 @@ func (s *Server) HasLender() bool { return slices.ContainsFunc(s.shares.sessions
 
 // UsePermits takes each session's oldest permits, which are also those that a return releases. So in
 // whichever order concurrent pages end, no permit is released before the audit has counted its read.
-func (b *borrower) UsePermits(maxCount int) (usedCount int, returnPermits func()) {
+func (b *borrower) UsePermits(minCount, maxCount int) (usedCount int, returnPermits func()) {
+	if b.countUsablePermits() < minCount {
+		maxCount = 0
+	}
 	lenders := slices.Clone(b.server.shares.sessions)
 	takenCounts := make([]int, len(lenders))
 	for index, lender := range lenders {

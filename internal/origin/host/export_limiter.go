@@ -28,21 +28,21 @@ func (h *Host) NewExportLimiter(rowsPerSecond int) *ExportLimiter {
 	return l
 }
 
-// AwaitPermits waits until 1 to maxRowCount rows may be read. The caller calls returnPermits once, after the reads.
-func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount int) (rowCount int, returnPermits func(), _ error) {
-	env := l.host.env
+// AwaitPermits waits for the permits of 1 to maxRowCount rows and of overhead, as in scanner.PageSize. The caller calls returnPermits once, after the reads.
+func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount, overhead int) (permitCount int, returnPermits func(), _ error) {
+	env, size := l.host.env, scanner.PageSize{RowsPerSecond: l.rowsPerSecond, MaxRowCount: maxRowCount, Overhead: overhead}
 	for lenderSeenAt := time.Now(); time.Since(lenderSeenAt) < exportLenderTimeout; {
 		var returnInTurn func()
 		env.Do(func() {
-			rowCount, returnInTurn = l.limiter.TakePermits(env.Now(), l.rowsPerSecond, maxRowCount)
-			l.rowCount += int64(rowCount)
-			l.limiter.RequestPermits(l.rowsPerSecond, maxRowCount)
+			permitCount, returnInTurn = l.limiter.TakePermits(env.Now(), size)
+			l.rowCount += int64(max(permitCount-overhead, 0))
+			l.limiter.RequestPermits(size)
 			if l.host.HasLender() {
 				lenderSeenAt = time.Now()
 			}
 		})
-		if rowCount > 0 {
-			return rowCount, func() { env.Do(returnInTurn) }, nil
+		if permitCount > 0 {
+			return permitCount, func() { env.Do(returnInTurn) }, nil
 		}
 		if err := clock.Sleep(ctx, exportPollInterval); err != nil {
 			return 0, nil, err

@@ -50,7 +50,7 @@ var sessionSettings = map[string]string{
 // They read tables and catalogs by index whatever their statistics say, because a permit pays for one row.
 var querySettings = mergeSettings(map[string]string{
 	"search_path": "pg_catalog, pg_temp", "row_security": "off", "default_transaction_isolation": "read committed",
-	"enable_seqscan": "off", "enable_bitmapscan": "off",
+	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_indexscan": "on", "enable_partition_pruning": "on", "max_parallel_workers_per_gather": "0",
 }, mapping.OutputSettings)
 
 // ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.

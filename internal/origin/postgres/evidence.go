@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -90,10 +91,10 @@ func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query 
 
 // queryRowsInSnapshot is queryRows that also returns the query's snapshot, which is nil if there is no row.
 func (c *catalogReader) queryRowsInSnapshot(ctx context.Context, f *mapping.Family, query mapping.Statement, visit func(texts [][]byte)) (*transactionSnapshot, error) {
-	query.Text = fmt.Sprintf("SELECT %s, CASE WHEN row_number() OVER () = 1 THEN pg_current_snapshot() END FROM (%s) queried", mapping.QuoteIdentifiers(mapping.ListNames(f.Fields)), query.Text)
+	query.Text = "SELECT *, CASE WHEN row_number() OVER () = 1 THEN pg_current_snapshot() END FROM (" + query.Text + ") queried"
 	var text []byte
 	err := c.queryColumns(ctx, f, query, 1, func(columns [][]byte) {
-		text = append(text, columns[len(f.Fields)]...)
+		text = append(text, columns[len(columns)-1]...)
 		visit(columns[:len(f.Fields)])
 	})
 	if err != nil || text == nil {
@@ -121,6 +122,9 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 		_, _ = rows.Close() // ReadAll returns its error.
 	}
 	remaining, err := results.ReadAll()
+	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnusableIndexMessage) {
+		return fmt.Errorf("%w: %s: %s", errSchemaChanged, f.TableName, mapping.UnusableIndexMessage)
+	}
 	if err != nil {
 		return err
 	}

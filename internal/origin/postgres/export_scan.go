@@ -17,13 +17,11 @@ import (
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/origin/scanner"
 )
 
 // maxExportRounds ends an export of a table whose gaps are more frequent than its scan.
 const maxExportRounds = 10
-
-// A page must not wait for a lock while it holds permits, which are those of the present budget and process (I6).
-var exportSettings = extendQuerySettings(map[string]string{"lock_timeout": readSettings["lock_timeout"]})
 
 // tableScan locates the rows of one scan in exporter.scanned.
 type tableScan struct {
@@ -79,7 +77,7 @@ func (e *exporter) scanFamilies(ctx context.Context, families familyViews) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
 	}
-	conn, err := connectToPrimary(ctx, e.backend.config, exportApplicationName, exportSettings)
+	conn, err := connectToPrimary(ctx, e.backend.config, exportApplicationName, rowSettings)
 	if err != nil {
 		return err
 	}
@@ -123,6 +121,8 @@ func (v familyViews) getStartLSN() (startLSN pglogrepl.LSN) {
 
 // pageReader reads one table in key order.
 type pageReader interface {
+	// countOverhead returns the most rows that the next query reads beyond its rowCount.
+	countOverhead(ctx context.Context) (int, error)
 	// readPage runs one query of at most rowCount rows. After an error, the next call repeats those rows.
 	readPage(ctx context.Context, rowCount int, visit func(texts [][]byte)) (isLast bool, _ error)
 }
@@ -141,6 +141,11 @@ type primaryPages struct {
 	primary *catalogReader
 	// lastKey holds the key columns of the last row that was read, or nil.
 	lastKey []string
+}
+
+// countOverhead implements pageReader.
+func (p *primaryPages) countOverhead(ctx context.Context) (int, error) {
+	return p.primary.countPageOverhead(ctx, p.family, p.lastKey)
 }
 
 // readPage implements pageReader.
@@ -169,12 +174,18 @@ func (p *primaryPages) copyKey(texts [][]byte) []string {
 func (e *exporter) scanTable(ctx context.Context, pages pageReader, family *familyView) error {
 	scan := &tableScan{firstIndex: e.rowCount}
 	e.scans[family] = scan
-	for {
-		pageRows, returnPermits, err := e.awaitPagePermits(ctx)
+	for overhead := 0; ; {
+		permitCount, returnPermits, err := e.awaitPagePermits(ctx, overhead)
 		if err != nil {
 			return err
 		}
-		isLast, err := e.scanPage(ctx, pages, family, pageRows)
+		isLast := false
+		// The overhead is counted after the wait, during which the table can gain partitions.
+		if overhead, err = pages.countOverhead(ctx); err == nil && permitCount > overhead {
+			isLast, err = e.scanPage(ctx, pages, family, permitCount-overhead)
+		} else if err == nil {
+			err = scanner.CheckOverhead(overhead, e.backend.permits.getBudget())
+		}
 		returnPermits()
 		if hasCode(err, codeLockNotAvailable) && clock.Sleep(ctx, maxRetryDelay) == nil {
 			continue
@@ -187,14 +198,14 @@ func (e *exporter) scanTable(ctx context.Context, pages pageReader, family *fami
 }
 
 // awaitPagePermits takes the permits of one page from admission, and then from the gate.
-func (e *exporter) awaitPagePermits(ctx context.Context) (rowCount int, returnPermits func(), _ error) {
-	borrowedCount, returnBorrowed, err := e.limiter.AwaitPermits(ctx, maxPageRows)
+func (e *exporter) awaitPagePermits(ctx context.Context, overhead int) (permitCount int, returnPermits func(), _ error) {
+	borrowedCount, returnBorrowed, err := e.limiter.AwaitPermits(ctx, maxPageRows, overhead)
 	if err != nil {
 		return 0, nil, err
 	}
 	for ; err == nil; err = clock.Sleep(ctx, pollInterval) {
-		if rowCount = e.backend.permits.takeExportPermits(borrowedCount); rowCount > 0 {
-			return rowCount, func() {
+		if permitCount = e.backend.permits.takeExportPermits(borrowedCount); permitCount > 0 {
+			return permitCount, func() {
 				e.backend.permits.releaseExportPermits()
 				returnBorrowed()
 			}, nil

@@ -37,7 +37,7 @@ func (b *backend) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) 
 		return nil, fmt.Errorf("the standby has database %s of system %s on timeline %d, expected the primary's %s, %s and %d",
 			standby.DBName, standby.SystemID, standby.Timeline, primary.DBName, primary.SystemID, primary.Timeline)
 	}
-	conn, err := connect(ctx, b.config, b.config.StandbyURL, exportApplicationName, exportSettings)
+	conn, err := connect(ctx, b.config, b.config.StandbyURL, exportApplicationName, rowSettings)
 	if err != nil {
 		return nil, err
 	}

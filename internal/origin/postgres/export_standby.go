@@ -20,6 +20,14 @@ type standbyPages struct {
 	hasMismatch bool
 }
 
+// countOverhead implements pageReader.
+func (p *standbyPages) countOverhead(ctx context.Context) (int, error) {
+	if len(p.expected) == 0 {
+		return p.primaryPages.countOverhead(ctx)
+	}
+	return p.standby.countPageOverhead(ctx, p.family, p.lastKey)
+}
+
 // readPage implements pageReader.
 func (p *standbyPages) readPage(ctx context.Context, rowCount int, visit func(texts [][]byte)) (isLast bool, err error) {
 	switch {

@@ -59,7 +59,7 @@ func (u *undecodedEntries) flushKeys(ctx context.Context) error {
 // readFirstKeys reads as many keys as it gets permits for. A result has no error other than errRowChanged.
 func (u *undecodedEntries) readFirstKeys(ctx context.Context) ([]origin.ReadResult, error) {
 	for deadline := time.Now().Add(exportEvidenceTimeout); ; {
-		keyCount, returnPermits, err := u.exporter.limiter.AwaitPermits(ctx, len(u.keys))
+		keyCount, returnPermits, err := u.exporter.limiter.AwaitPermits(ctx, len(u.keys), 0)
 		if err != nil {
 			return nil, err
 		}

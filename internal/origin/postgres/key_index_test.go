@@ -25,7 +25,7 @@ type planNode struct {
 }
 
 func (n *planNode) countReadRows() (count float64) {
-	if n.Relation != "" {
+	if n.Relation != "" && n.Relation != "pg_index" {
 		count = n.LoopCount * (n.RowCount + n.FilterCount + n.RecheckCount)
 	}
 	for _, child := range n.Plans {
@@ -125,7 +125,7 @@ func TestLookupAvoidsAnIndexOnAPartOfTheKey(t *testing.T) {
 		f.expectValue(name+":1:300", "1")
 		f.expectReadRowsAtMost(conn, f.backend.getViews()[name].BuildLookup([][]string{{"1", "300"}, {"300", "1"}, {"1", "301"}, {"301", "1"}}), 4)
 	}
-	query := f.backend.getViews()["list"].BuildLookup([][]string{{"1", "1"}})
+	query := f.backend.getViews()["list"].BuildLookup([][]string{{"1", "1"}, {"1", "2"}})
 	if plan := f.runStatement(conn, "EXPLAIN (ANALYZE, FORMAT JSON) ", query)[0][0]; !strings.Contains(string(plan), `"Actual Loops": 0`) {
 		t.Errorf("plan is %s, expected it to skip a partition", plan)
 	}

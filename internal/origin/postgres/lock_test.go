@@ -218,3 +218,15 @@ func TestLockedPartitionRefusesNoMissOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestLockedPartitionRefusesNoMissOfAnotherWithAMultiColumnKey(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE stock (site int, sku int, quantity int, PRIMARY KEY (site, sku)) PARTITION BY LIST (site);
+		CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1); CREATE TABLE stock_2 PARTITION OF stock FOR VALUES IN (2);
+		INSERT INTO stock VALUES (1, 1, 5), (1, 2, 6)`, config.PostgresTable{Keys: "stock:<site>:<sku>", Table: "stock", ValueColumn: "quantity"})
+	f.expectValue("stock:1:1", "5")
+	f.executeOn(f.connect(), "BEGIN; LOCK stock_2")
+	results := f.backend.ReadRows([][]byte{[]byte("stock:2:1"), []byte("stock:1:2")}, skipReservation)
+	if !hasCode(results[0].Err, codeLockNotAvailable) || string(results[1].Row.Value) != "6" {
+		t.Fatalf("results are %+v, expected a lock timeout and a value", results)
+	}
+}

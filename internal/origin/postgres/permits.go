@@ -66,6 +66,12 @@ func (g *permitGate) expireReleases() {
 	}
 }
 
+func (g *permitGate) getBudget() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.budget
+}
+
 // takePermits returns how many of count permits it took.
 func (g *permitGate) takePermits(count int) int {
 	g.mutex.Lock()

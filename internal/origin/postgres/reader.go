@@ -21,10 +21,11 @@ const (
 	singleQueryBurst       = 20
 )
 
-// A query that waits for its table's lock delays the other families' keys in its batch. Without sorts, a lookup needs the key's index.
-var readSettings = extendQuerySettings(map[string]string{
-	"statement_timeout": "1500ms", "lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off",
-})
+// rowSettings are for each connection that reads mapped tables. Without sorts, a query needs the key's index. One that waits
+// for its table's lock delays the other families' keys in its batch, and holds permits of the present budget and process (I6).
+var rowSettings = extendQuerySettings(map[string]string{"lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off"})
+
+var readSettings = mergeSettings(map[string]string{"statement_timeout": "1500ms"}, rowSettings)
 
 var errReadTimeout = errors.New("PostgreSQL's read connections are busy")
 

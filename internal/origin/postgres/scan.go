@@ -15,12 +15,14 @@ import (
 
 // pageRequest is the query for one page of a table.
 type pageRequest struct {
-	family   *familyView
-	rowCount int
+	family *familyView
+	// permitCount covers the page's rows and its overhead, which the query sets. If it does not exceed that, the page is empty.
+	permitCount, overhead int
 	// The query sees the change of every record through asOf.
 	asOf keyspace.Index
-	// lastKey precedes the page. The query moves it to the last of states, or sets it to nil at the end of the table.
+	// lastKey precedes the page. The query moves it to the last of states, or sets isLast at the end of the table.
 	lastKey []string
+	isLast  bool
 	states  []origin.Write
 	err     error
 	// done is closed once the query has ended.
@@ -90,7 +92,7 @@ func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []
 		return nil, err
 	}
 	position := cursor.getPosition(b.scanOrder.selectFamily(names))
-	request := &pageRequest{family: views[position.family], rowCount: query.MaxRowCount, asOf: query.AsOf, done: make(chan struct{})}
+	request := &pageRequest{family: views[position.family], permitCount: query.MaxRowCount, asOf: query.AsOf, done: make(chan struct{})}
 	if position.generation == request.family.generation {
 		request.lastKey = position.lastKey // Another generation may have other key columns.
 	}
@@ -98,7 +100,8 @@ func (b *backend) ScanPage(query scanner.PageQuery, page *scanner.Page) (next []
 		b.scanOrder.recordFailure(position.family)
 		return nil, err
 	}
-	position.generation, position.lastKey, position.isFinished = request.family.generation, request.lastKey, request.lastKey == nil
+	position.generation, position.lastKey, position.isFinished = request.family.generation, request.lastKey, request.isLast
+	page.SetOverhead(request.overhead)
 	if position.isFinished && len(names) == 1 {
 		return nil, nil
 	}
@@ -147,15 +150,22 @@ func (s *session) answerPage(catalog *catalogReader, request *pageRequest) error
 	if request.err = s.readFailures.checkUnlocked(request.family); request.err != nil {
 		return nil
 	}
-	if request.rowCount, request.err = s.awaitPermits(request.rowCount, time.Now().Add(readTimeout)); request.err != nil {
+	if request.permitCount, request.err = s.awaitPermits(request.permitCount, time.Now().Add(readTimeout)); request.err != nil {
 		return nil
 	}
-	err := s.queryPage(catalog, request)
+	var err error
+	request.overhead, err = catalog.countPageOverhead(s.ctx, request.family.Family, request.lastKey)
+	if err == nil && request.permitCount > request.overhead {
+		err = s.queryPage(catalog, request)
+	}
 	if isConnectionError(err) {
 		request.err = errDisconnected
 		return fmt.Errorf("scan %s: %w", request.family.TableName, err) // The query may still run, so its permits stay in use.
 	}
-	s.permits.releasePermits(request.rowCount)
+	s.permits.releasePermits(request.permitCount)
+	if err == nil && request.permitCount <= request.overhead {
+		err = scanner.CheckOverhead(request.overhead, s.permits.getBudget())
+	}
 	if err != nil {
 		request.err = s.readFailures.recordFailure(request.family, err)
 	}
@@ -165,10 +175,10 @@ func (s *session) answerPage(catalog *catalogReader, request *pageRequest) error
 func (s *session) queryPage(catalog *catalogReader, request *pageRequest) error {
 	ctx, cancel := context.WithTimeout(s.ctx, statementTimeout)
 	defer cancel()
-	f := request.family.Family
+	f, rowCount := request.family.Family, request.permitCount-request.overhead
 	lastKey := make([]string, len(f.GetKeyFields()))
 	keptCount, byteCount := 0, 0
-	err := catalog.queryRows(ctx, f, f.BuildPage(request.lastKey, request.rowCount), func(texts [][]byte) {
+	err := catalog.queryRows(ctx, f, f.BuildPage(request.lastKey, rowCount), func(texts [][]byte) {
 		if !scanner.HasRoom(byteCount) {
 			return
 		}
@@ -183,8 +193,8 @@ func (s *session) queryPage(catalog *catalogReader, request *pageRequest) error 
 		}
 	})
 	request.lastKey = lastKey
-	if keptCount < request.rowCount && scanner.HasRoom(byteCount) {
-		request.lastKey = nil
+	if keptCount < rowCount && scanner.HasRoom(byteCount) {
+		request.lastKey, request.isLast = nil, true
 	}
 	return err
 }

@@ -54,7 +54,11 @@ type Page struct {
 	shard               keyspace.Shard
 	blocks              []*block
 	rowCount, byteCount int
+	overhead            int
 }
+
+// SetOverhead sets PageSize.Overhead for the next page. A source whose overhead leaves it no row of PageQuery.MaxRowCount returns an empty page.
+func (p *Page) SetOverhead(rowCount int) { p.overhead = rowCount }
 
 // AddRow copies entry, whose record is at writtenAt. It only counts an entry without content, or of another shard.
 func (p *Page) AddRow(entry *keyspace.Entry, writtenAt keyspace.Index) {

@@ -19,12 +19,16 @@ type pacing struct {
 	dueAt clock.Instant
 	// maxRowCount keeps a page within about half of maxPageBytes.
 	maxRowCount int
+	// overhead is that of the last page.
+	overhead int
 }
 
 func newPacing() pacing { return pacing{dueAt: clock.Never, maxRowCount: firstPageRows} }
 
-// recordRead takes the result of a query for requestedCount rows.
-func (p *pacing) recordRead(now clock.Instant, requestedCount int, read *pageRead) {
+// recordRead takes the result of a query that had permitCount permits.
+func (p *pacing) recordRead(now clock.Instant, permitCount int, read *pageRead) {
+	requestedCount := permitCount - p.overhead
+	p.overhead = read.page.overhead
 	if read.err != nil {
 		// A large page may have exceeded the database's statement timeout.
 		p.maxRowCount = max(requestedCount/2, 1)
@@ -41,12 +45,13 @@ func (s *Scanner) requestPage() {
 	if s.env.Now() < c.pacing.dueAt {
 		return
 	}
-	defer c.limiter.RequestPermits(c.RowsPerSecond, c.pacing.maxRowCount)
+	size := PageSize{RowsPerSecond: c.RowsPerSecond, MaxRowCount: c.pacing.maxRowCount, Overhead: c.pacing.overhead}
+	defer c.limiter.RequestPermits(size)
 	if s.isReading {
 		return
 	}
-	if rowCount, returnPermits := c.limiter.TakePermits(s.env.Now(), c.RowsPerSecond, c.pacing.maxRowCount); rowCount > 0 {
-		s.readPage(PageQuery{Family: c.Family, Cursor: c.pass.getLastCheckpoint().cursor, MaxRowCount: rowCount}, returnPermits)
+	if permitCount, returnPermits := c.limiter.TakePermits(s.env.Now(), size); permitCount > 0 {
+		s.readPage(PageQuery{Family: c.Family, Cursor: c.pass.getLastCheckpoint().cursor, MaxRowCount: permitCount}, returnPermits)
 	}
 }
 

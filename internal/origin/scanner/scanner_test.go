@@ -53,11 +53,12 @@ func (o *testOrigin) restart() {
 	})
 }
 
-func (*testOrigin) CheckReady() error                   { return nil }
-func (*testOrigin) BorrowPermits(int)                   {}
-func (*testOrigin) UsePermits(count int) (int, func())  { return count, func() {} }
-func (*testOrigin) EstimateRows(string) (uint64, error) { return testRowCount, nil }
-func (o *testOrigin) GetSequenced() keyspace.Index      { return o.sequenced }
+func (*testOrigin) CheckReady() error                     { return nil }
+func (*testOrigin) GetBudget() int                        { return 40_000 }
+func (*testOrigin) BorrowPermits(_, _ int)                {}
+func (*testOrigin) UsePermits(_, count int) (int, func()) { return count, func() {} }
+func (*testOrigin) EstimateRows(string) (uint64, error)   { return testRowCount, nil }
+func (o *testOrigin) GetSequenced() keyspace.Index        { return o.sequenced }
 func (o *testOrigin) GetCommitted() keyspace.Offset {
 	return keyspace.Offset{LogID: 1, Index: o.committed}
 }

@@ -86,7 +86,7 @@ func newPermitSource(ctx context.Context, limiter *host.ExportLimiter) permitSou
 		defer mutex.Unlock()
 		if remainingCount == 0 && err == nil {
 			var returnPermits func()
-			if remainingCount, returnPermits, err = limiter.AwaitPermits(ctx, permitBatchSize); err == nil {
+			if remainingCount, returnPermits, err = limiter.AwaitPermits(ctx, permitBatchSize, 0); err == nil {
 				returnPermits() // A simulated read takes place when the audit counts it.
 			}
 		}

@@ -101,7 +101,6 @@ const (
 
 const descriptionQuery = `
 SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
-	current_setting('server_version_num')::int >= 170000 AS hasOrderedArraySearch,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
@@ -122,10 +121,13 @@ SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE o
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + `) i) AS indexes
 FROM pg_class c WHERE c.oid = ANY (members.ids)`
 
+// indexSignature is equal for two indexes on the same columns if they have the same order.
+const indexSignature = `ROW(indclass, indcollation, indoption)::text`
+
 // A constraint's OID, unlike its index's, survives REINDEX CONCURRENTLY.
 const indexesQuery = `
 SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
-	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary,
+	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary, indcheckxmin AS checksXmin, ` + indexSignature + ` AS signature,
 	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
 	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings

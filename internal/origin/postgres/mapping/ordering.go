@@ -3,9 +3,7 @@ package mapping
 // The strategy numbers of a B-tree's operators.
 const (
 	strategyLess    = 1
-	strategyAtMost  = 2
 	strategyEqual   = 3
-	strategyAtLeast = 4
 	strategyGreater = 5
 )
 
@@ -34,15 +32,11 @@ func (o *Ordering) buildOperand(expression string) string {
 
 // buildEquality can be true for different values, such as those that a case-insensitive index equates.
 func (o *Ordering) buildEquality(column, value string) string {
-	return o.buildComparison(column, strategyEqual, value)
+	return o.buildOperand(column) + " " + o.Operators[strategyEqual] + " " + o.buildOperand(value)
 }
 
 func (o *Ordering) buildExactEquality(column, value string) string {
 	return o.buildEquality(column, value) + " AND " + column + " OPERATOR(pg_catalog.=) " + value
-}
-
-func (o *Ordering) buildComparison(column string, strategy int, value string) string {
-	return o.buildOperand(column) + " " + o.Operators[strategy] + " " + o.buildOperand(value)
 }
 
 // isExact reports whether only identical values of a column of baseType are equal.

@@ -30,6 +30,6 @@ func (f *Family) BuildPageDigests(lastKey []string, rowCount int) Statement {
 		// Unlike a cast to text, concat uses the type's output function.
 		return fmt.Sprintf("convert_to(concat(num_nulls(found.%[1]s), found.%[1]s), 'UTF8') || decode('00', 'hex')", QuoteIdentifier(field.Name))
 	})
-	s.Text = f.buildDescribedPage("described.*, encode(sha256("+encoded+"), 'hex')", s.Text)
+	s.Text = f.buildDescribed("described.*, encode(sha256("+encoded+"), 'hex')", s.Text) + f.buildKeyOrder("found")
 	return s
 }

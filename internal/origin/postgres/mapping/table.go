@@ -26,8 +26,6 @@ type Table struct {
 	IsBeingAltered bool
 	// HasStatementActions is set if an INSERT or UPDATE that affects no row can still run a trigger or rule.
 	HasStatementActions bool
-	// HasOrderedArraySearch is set from PostgreSQL 17, whose ordered index scans can search for ANY in each column.
-	HasOrderedArraySearch bool
 	// Members holds the table and its descendants, in the order of their IDs.
 	Members []Member
 	Columns []Column
@@ -59,6 +57,10 @@ type Index struct {
 	Name                  string
 	IsPrimary, IsIdentity bool
 	Columns               []string
+	// Signature is the value of indexSignature.
+	Signature string
+	// ChecksXmin is set if the planner ignores the index while a transaction older than its catalog row is open.
+	ChecksXmin bool
 	// Orderings is keyed by Columns. It is nil for the index of a partition.
 	Orderings map[string]*Ordering
 }

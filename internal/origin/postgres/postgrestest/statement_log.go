@@ -12,7 +12,7 @@ import (
 var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%p %n '"}
 
 // loggedQueryPattern matches the process ID, the time and the keys of a read in the server's log.
-var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+) (\d+)\.(\d+) LOG:  execute <unnamed>: SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
+var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+) (\d+)\.(\d+) LOG:  execute <unnamed>: SELECT \*, .*SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
 
 // FindReaderProcessID returns the process ID of the backend of the last read that CountLoggedReads counts.
 func (s *Server) FindReaderProcessID() (int, error) {

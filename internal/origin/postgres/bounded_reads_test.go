@@ -1,0 +1,184 @@
+package postgres
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/postgres/mapping"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/status"
+)
+
+// openRowReader connects as a session's reader does.
+func (f *testFleet) openRowReader() *catalogReader {
+	conn, err := connectToPrimary(f.Context(), f.config, "test", rowSettings)
+	f.requireNoError(err)
+	f.Cleanup(func() { closeConnection(conn) })
+	catalog, err := newCatalogReader(f.Context(), conn, "{public}", f.config.GetSlot())
+	f.requireNoError(err)
+	return catalog
+}
+
+func (f *testFleet) awaitFamily(name string) *mapping.Family {
+	f.waitUntil("the families are readable", func() bool { return f.backend.getViews().checkReadable() == nil })
+	return f.backend.getViews()[name].Family
+}
+
+// countRowsRead returns the server's count of the rows that run reads on the connection of catalog, in the planner too.
+// It counts index entries, which an index-only scan reads without any row, unless the table has dead rows.
+func (f *testFleet) countRowsRead(catalog *catalogReader, hasDeadRows bool, run func()) int {
+	query := fmt.Sprintf(`SELECT sum(CASE WHEN relkind = 'i' AND %t THEN pg_stat_get_xact_tuples_fetched(oid) ELSE pg_stat_get_xact_tuples_returned(oid) END)
+		FROM pg_class WHERE oid >= 16384 AND relnamespace = 'public'::regnamespace`, hasDeadRows)
+	before, err := strconv.Atoi(f.executeOn(catalog.conn, "BEGIN; SAVEPOINT counted; "+query))
+	f.requireNoError(err)
+	run()
+	after, err := strconv.Atoi(f.executeOn(catalog.conn, "ROLLBACK TO counted; "+query))
+	f.requireNoError(err)
+	f.executeOn(catalog.conn, "COMMIT")
+	return after - before
+}
+
+func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
+	var schema string
+	var tables []config.PostgresTable
+	for _, shape := range postgrestest.TableShapes {
+		schema += shape.BuildSchema(600)
+		tables = append(tables, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"})
+	}
+	f := newFleet(t, schema, "autovacuum = off", "enable_indexscan = off", "enable_partition_pruning = off", "random_page_cost = 1000",
+		"parallel_setup_cost = 0", "parallel_tuple_cost = 0", "min_parallel_table_scan_size = 0", "min_parallel_index_scan_size = 0").start(tables...)
+	catalog := f.openRowReader()
+	for _, shape := range postgrestest.TableShapes {
+		family := f.awaitFamily(shape.Name)
+		var expected map[string]string
+		f.requireNoError(json.Unmarshal([]byte(f.execute(shape.BuildContentQuery())), &expected))
+		found, keys := map[string]string{}, [][]string{}
+		expectReadsAtMost := func(kind string, permitCount int, query mapping.Statement) (rowCount int) {
+			readCount := f.countRowsRead(catalog, shape.HasDeadRows(), func() {
+				f.requireNoError(catalog.queryRows(t.Context(), family, query, func(texts [][]byte) {
+					state := family.BuildWrite(texts)
+					key, err := family.ParseKey(state.Key)
+					f.requireNoError(err)
+					found[string(state.Key)], keys = string(state.Value), append(keys, key)
+					rowCount++
+				}))
+			})
+			if readCount > permitCount || readCount < rowCount {
+				t.Errorf("a %s of %s read %d rows, expected from %d to %d", kind, shape.Name, readCount, rowCount, permitCount)
+			}
+			return rowCount
+		}
+		for lastKey, rowCount := []string(nil), 1; ; lastKey, rowCount = keys[len(keys)-1], rowCount+13 {
+			overhead, err := catalog.countPageOverhead(t.Context(), family, lastKey)
+			f.requireNoError(err)
+			if overhead > 0 && (shape.Name == "plain" || shape.Name == "ranged") {
+				t.Errorf("the overhead of %s is %d, expected 0", shape.Name, overhead)
+			}
+			if expectReadsAtMost("page", rowCount+overhead, family.BuildPage(lastKey, rowCount)) < rowCount {
+				break
+			}
+		}
+		if len(keys) != len(expected) || !maps.Equal(found, expected) {
+			t.Fatalf("the pages of %s have %d rows of %d keys, expected the table's %d", shape.Name, len(keys), len(found), len(expected))
+		}
+		scanned := slices.Clone(keys)
+		for _, batch := range [][][]string{scanned[:1], scanned[3:4], scanned[:5], scanned} {
+			if rowCount := expectReadsAtMost("lookup", len(batch), family.BuildLookup(batch)); rowCount != len(batch) {
+				t.Errorf("a lookup of %s has %d rows, expected %d", shape.Name, rowCount, len(batch))
+			}
+		}
+		for column := range scanned[0] {
+			missing := slices.Clone(scanned[0])
+			missing[column] = "1000000"
+			expectReadsAtMost("lookup of an absent key", 0, family.BuildLookup([][]string{missing}))
+		}
+	}
+}
+
+// ANALYZE reads all of these rows, so the statistics are the same in each run.
+func TestLookupAvoidsAnIndexOnTheFirstAndLastKeyColumns(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE stock (site int, sku text, size int, quantity int, PRIMARY KEY (site, sku, size));
+		INSERT INTO stock SELECT id, repeat(md5(id::text), 5), id, 1 FROM generate_series(2, 20000) id
+			UNION ALL SELECT 1, id::text, 1, 1 FROM generate_series(1, 100) id;
+		CREATE INDEX ON stock (site, size); ANALYZE stock`, config.PostgresTable{Keys: "stock:<site>:<sku>:<size>", Table: "stock", ValueColumn: "quantity"})
+	f.expectValue("stock:1:100:1", "1")
+	conn, keys := f.openRowReader().conn, [][]string{{"1", "100", "1"}, {"1", "99", "1"}}
+	f.expectReadRowsAtMost(conn, f.awaitFamily("stock").BuildLookup(keys[:1]), 1)
+	f.expectReadRowsAtMost(conn, f.awaitFamily("stock").BuildLookup(keys), 2)
+}
+
+func (f *testFleet) expectNoReadWithoutTheIndex(family *mapping.Family) {
+	f.Helper()
+	catalog := f.openRowReader()
+	for _, query := range []mapping.Statement{family.BuildLookup([][]string{{"1"}}), family.BuildPage(nil, 1)} {
+		var err error
+		readCount := f.countRowsRead(catalog, true, func() { err = catalog.queryRows(f.Context(), family, query, func([][]byte) {}) })
+		if readCount > 0 || !errors.Is(err, errSchemaChanged) {
+			f.Errorf("%s read %d rows with the error %v, expected none and a refusal", query.Text, readCount, err)
+		}
+	}
+}
+
+func TestQueryReadsNoRowAfterTheKeyLosesItsIndex(t *testing.T) {
+	for _, statement := range []string{
+		"ALTER TABLE products DROP CONSTRAINT products_pkey",
+		"ALTER TABLE products RENAME id TO former_id; ALTER TABLE products ADD id bigint",
+		"ALTER TABLE products RENAME TO former; CREATE TABLE products AS TABLE former",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			family := f.awaitFamily("price")
+			f.execute(statement)
+			f.expectNoReadWithoutTheIndex(family)
+		})
+	}
+}
+
+// An index that is built over a chain of updated rows is unusable until the older transactions have ended.
+func TestQueryReadsNoRowWhileThePlannerIgnoresTheIndex(t *testing.T) {
+	const partitioning = " PARTITION BY LIST (id); CREATE TABLE other_products PARTITION OF products DEFAULT"
+	for name, suffix := range map[string]string{"table": "", "partition": partitioning} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, "CREATE TABLE products (id bigint PRIMARY KEY, price numeric)"+suffix+"; INSERT INTO products SELECT generate_series(1, 100), 1", priceTable)
+			former, holder := f.awaitFamily("price"), f.connect()
+			f.executeOn(holder, "BEGIN; SELECT pg_current_xact_id()")
+			f.execute("UPDATE products SET price = 2 WHERE id = 1")
+			f.execute("ALTER TABLE products DROP CONSTRAINT products_pkey, ADD PRIMARY KEY (id)")
+			seen, _, err := f.openRowReader().observeTables(t.Context(), newMappingSet(f.config.Tables), nil)
+			f.requireNoError(err)
+			family, _ := mapping.NewFamily(former.Settings, seen.tables["products"], mapping.Setup{})
+			f.expectNoReadWithoutTheIndex(family)
+			f.executeOn(holder, "ROLLBACK")
+			f.expectValue("price:{1}", "2")
+		})
+	}
+}
+
+func TestScanNamesTheBudgetThatItsPartitionsNeed(t *testing.T) {
+	shape := postgrestest.TableShapes[slices.IndexFunc(postgrestest.TableShapes, func(s postgrestest.TableShape) bool { return s.Name == "hashed" })]
+	f := newFleet(t, productsSchema+";"+shape.BuildSchema(5))
+	f.budget = 127
+	f.start(priceTable, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"}).awaitFamily(shape.Name)
+	const expected = "the budget is 127, expected at least 128"
+	if err := f.export("/export", host.ExportOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the export's error is %v, expected %q", err, expected)
+	}
+	request := new(status.WarmRequest)
+	f.scanUntil(request, func(atOrigin status.OriginScan, _ status.NodeScan) bool {
+		return atOrigin.RowCount == 100 && strings.Contains(atOrigin.Failure, expected)
+	})
+	saved := make(chan error, 1)
+	f.backend.env.Do(func() { f.backend.host.SetBudget(128, func(err error) { saved <- err }) })
+	f.requireNoError(<-saved)
+	if progress := f.scanUntil(request, isScanComplete); progress.RowCount != 105 {
+		t.Errorf("the scan read %d rows, expected 105", progress.RowCount)
+	}
+}

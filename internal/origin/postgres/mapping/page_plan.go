@@ -1,0 +1,56 @@
+package mapping
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// planNode is a node of EXPLAIN (FORMAT JSON).
+type planNode struct {
+	Type         string `json:"Node Type"`
+	Relationship string `json:"Parent Relationship"`
+	Plans        []planNode
+}
+
+// ErrUnboundedPlan means that a query would read all rows of a table or a partition.
+var ErrUnboundedPlan = errors.New("the plan of a page sorts the table, expected a scan of the key's index")
+
+// BuildPagePlan returns the query whose one value CountPageOverhead takes. The plan depends on no row count.
+func (f *Family) BuildPagePlan(lastKey []string) Statement {
+	s, _ := f.buildPageRows(lastKey, 1)
+	s.Text = "EXPLAIN (COSTS false, FORMAT JSON) " + s.Text
+	return s
+}
+
+// CountPageOverhead returns the most rows that a page reads beyond those that it returns.
+func CountPageOverhead(explanation []byte) (int, error) {
+	var plans [1]struct{ Plan planNode }
+	if err := json.Unmarshal(explanation, &plans); err != nil {
+		return 0, fmt.Errorf("parse the plan of a page: %w", err)
+	}
+	return plans[0].Plan.countOverhead()
+}
+
+// countOverhead relies on this: a merge holds one row of each input but that of its last result, and other nodes hold none.
+func (n *planNode) countOverhead() (rowCount int, _ error) {
+	if n.Type == "Sort" || n.Type == "Incremental Sort" {
+		return 0, ErrUnboundedPlan
+	}
+	inputCount := 0
+	for _, child := range n.Plans {
+		if child.Relationship == "InitPlan" {
+			continue
+		}
+		childRowCount, err := child.countOverhead()
+		if err != nil {
+			return 0, err
+		}
+		rowCount += childRowCount
+		inputCount++
+	}
+	if n.Type == "Merge Append" {
+		rowCount += max(inputCount-1, 0)
+	}
+	return rowCount, nil
+}

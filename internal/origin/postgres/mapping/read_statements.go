@@ -1,0 +1,150 @@
+package mapping
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A permit pays for one row that the server reads (I6), so no read may depend on the planner's estimates. Each is
+// ordered by all columns of the key's index, on a connection that disables sorts. The only plan is then a scan of
+// that index, or of one that starts like it, whose conditions are all index conditions. See journal/decisions/bounded-reads.md.
+
+// UnusableIndexMessage is in the server's error for a read that would not have had the key's index.
+const UnusableIndexMessage = "the index of the key was dropped, or is newer than an open transaction"
+
+// BuildLookup returns a query for the Fields of the rows with keys, which are distinct results of ParseKey.
+// It reads at most one row for each, and can also return rows whose keys the index equates with those.
+func (f *Family) BuildLookup(keys [][]string) (s Statement) {
+	names, limit := f.template.Columns, f.buildGuardedLimit(len(keys))
+	if len(keys) == 1 && len(names) > 1 {
+		// The server plans and locks only the partition of this key.
+		s.Text = f.buildDescribed("*", f.buildHiddenSelect(f.buildKeyCondition(f.addKey(&s, keys[0])))+f.buildKeyOrder("target")+limit)
+		return s
+	}
+	arrays := joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
+		texts := make([]string, len(keys))
+		for index, key := range keys {
+			texts[index] = key[fieldIndex]
+		}
+		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
+	})
+	if len(names) == 1 {
+		// The server plans and locks only the partitions of these keys.
+		s.Text = f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays)) + f.buildKeyOrder("target") + limit
+		return s
+	}
+	requested := make([]string, len(names))
+	for index, name := range names {
+		requested[index] = "requested." + QuoteIdentifier(name)
+	}
+	// The LIMIT keeps the planner from making the probe a join, for which that may read the whole table.
+	probe := f.buildHiddenSelect(f.buildKeyCondition(requested)) + f.buildKeyOrder("target") + " LIMIT 1"
+	s.Text = f.buildDescribed("*", fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), probe, limit))
+	return s
+}
+
+// buildHiddenSelect is buildSelect for a condition with equalities. The planner drops a column that equals a constant from
+// an ORDER BY, and then accepts an index without it. Here it sees the equalities only in the first branch, after that step.
+func (f *Family) buildHiddenSelect(condition string) string {
+	names, flag := ListNames(f.Fields), "is_empty"
+	for slices.Contains(names, flag) {
+		flag += "_"
+	}
+	return fmt.Sprintf("SELECT %[1]s FROM (SELECT %[1]s, false AS %[2]s FROM %[3]s UNION ALL SELECT %[1]s, true FROM ONLY %[3]s WHERE false) AS target WHERE target.%[2]s OR %[4]s",
+		QuoteIdentifiers(names), flag, f.TableName, condition)
+}
+
+// buildDescribed selects columns from rowsQuery as "found", and from the table without any row as "described".
+// The columns of a UNION do not name their table, so such a query has the Fields again, as NULLs that do.
+func (f *Family) buildDescribed(columns, rowsQuery string) string {
+	return fmt.Sprintf("SELECT %s FROM (%s) found LEFT JOIN (SELECT %s FROM ONLY %s WHERE false) described ON false",
+		columns, rowsQuery, QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
+}
+
+// buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index.
+func (f *Family) buildGuardedLimit(rowCount int) string {
+	conditions := []string{buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex())}
+	for _, member := range f.Table.Members {
+		// A partition keeps its index while the table does.
+		if index := member.findKeyIndex(f.template.Columns); member.IsPartition && index != nil && index.ChecksXmin {
+			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
+		}
+	}
+	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnusableIndexMessage)
+}
+
+func buildUsableIndexCondition(tableID string, index *Index) string {
+	columns := joinFormatted(index.Columns, " AND ", func(columnIndex int, name string) string {
+		return fmt.Sprintf("pg_get_indexdef(indexrelid, %d, false) = quote_ident(%s)", columnIndex+1, quoteLiteral(name))
+	})
+	return fmt.Sprintf("EXISTS (SELECT FROM pg_index WHERE indrelid = %s AND indisvalid AND indpred IS NULL AND %s = %s AND %s"+
+		" AND (NOT indcheckxmin OR age(xmin) > age(pg_snapshot_xmin(pg_current_snapshot())::xid)))", tableID, indexSignature, quoteLiteral(index.Signature), columns)
+}
+
+// BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
+// It reads those, and the overhead that CountPageOverhead finds in its plan.
+func (f *Family) BuildPage(lastKey []string, rowCount int) Statement {
+	s, isUnion := f.buildPageRows(lastKey, rowCount)
+	if isUnion {
+		s.Text = f.buildDescribed("*", s.Text) + f.buildKeyOrder("found")
+	}
+	return s
+}
+
+// buildSortKey omits a cast to the column's own type, which would remove a modifier such as that of char(4), and so match no index's order.
+func (f *Family) buildSortKey(name, column string) string {
+	ordering, typeID := *f.findKeyIndex().Orderings[name], f.Table.findColumn(name).TypeID
+	if strings.ReplaceAll(ordering.Type, `"`, "") == "pg_catalog."+f.Table.Types[typeID].Name && f.Table.Types[typeID].BaseID == 0 {
+		ordering.Type = ""
+	}
+	return ordering.buildSortKey(column)
+}
+
+func (f *Family) buildKeyOrder(alias string) string {
+	index := f.findKeyIndex()
+	return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
+		return f.buildSortKey(name, alias+"."+QuoteIdentifier(name))
+	})
+}
+
+func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement, isUnion bool) {
+	order, hasKey := f.buildKeyOrder("target"), "("+QuoteIdentifiers(f.template.Columns)+") IS NOT NULL"
+	conditions := []string{"true"}
+	if lastKey != nil {
+		key := f.addKey(&s, lastKey)
+		for index := range key {
+			// To estimate a comparison with a known value, the planner may read the first and last rows of each partition.
+			key[index] = "(SELECT " + key[index] + ")"
+		}
+		conditions = f.buildSuccessorConditions(key)
+	}
+	s.Text = f.buildSelect(hasKey + " AND " + conditions[0])
+	if len(conditions) > 1 {
+		ranges := joinFormatted(conditions, ") UNION ALL (", func(_ int, condition string) string {
+			return fmt.Sprint(f.buildHiddenSelect(hasKey+" AND "+condition), order, " LIMIT ", rowCount)
+		})
+		s.Text = "SELECT * FROM ((" + ranges + ")) AS target"
+	}
+	s.Text += order + f.buildGuardedLimit(rowCount)
+	return s, len(conditions) > 1
+}
+
+// buildSuccessorConditions returns the disjoint ranges of the key's index that follow key. A row
+// comparison has one operator, so there is a range for each run of columns that share theirs.
+func (f *Family) buildSuccessorConditions(key []string) (conditions []string) {
+	index := f.findKeyIndex()
+	var equalities, columns, values []string
+	for columnIndex, name := range index.Columns {
+		ordering, column, value := index.Orderings[name], buildTargetColumn(name), key[slices.Index(f.template.Columns, name)]
+		equalities = append(equalities, ordering.buildEquality(column, value))
+		columns, values = append(columns, ordering.buildOperand(column)), append(values, ordering.buildOperand(value))
+		operator := ordering.getSuccessorOperator()
+		if next := columnIndex + 1; next == len(index.Columns) || index.Orderings[index.Columns[next]].getSuccessorOperator() != operator {
+			comparison := fmt.Sprintf("(%s) %s (%s)", strings.Join(columns, ", "), operator, strings.Join(values, ", "))
+			conditions = append(conditions, strings.Join(slices.Concat(equalities[:next-len(columns)], []string{comparison}), " AND "))
+			columns, values = nil, nil
+		}
+	}
+	return conditions
+}
