@@ -27,7 +27,8 @@ func BuildTests(t *testing.T, directory string, sources map[string]string) strin
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executablePath)
-	build.Dir = directory
+	// Fewer garbage collections save a third of the CPU time of compiling and linking.
+	build.Dir, build.Env = directory, append(os.Environ(), "GOGC=400")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("the edited sources do not compile: %v\n%s", err, output)
 	}
