@@ -4,12 +4,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/lodestar/internal/verify/overlay"
@@ -26,13 +26,42 @@ var (
 	errSurvived       = errors.New("the mutant survived")
 )
 
+// getSubtestSlots bounds the subtests of all tests that run at once, by the flag -parallel.
+var getSubtestSlots = sync.OnceValue(func() chan struct{} {
+	return make(chan struct{}, flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+})
+
+// startSubtest starts parallel subtests in the order of its calls, which t.Parallel does not.
+func startSubtest(t *testing.T, subtests *sync.WaitGroup, name string, test func(*testing.T)) {
+	getSubtestSlots() <- struct{}{}
+	subtests.Go(func() {
+		defer func() { <-getSubtestSlots() }()
+		t.Run(name, test)
+	})
+}
+
+// loadMutantsLongestFirst starts with the mutants whose tests need PostgreSQL, because some fail only after a 2-minute timeout.
+func loadMutantsLongestFirst(t *testing.T) []*mutant {
+	var longMutants, otherMutants []*mutant
+	for _, m := range loadMutants(t) {
+		if strings.HasPrefix(m.packageDirectory, "origin/postgres") {
+			longMutants = append(longMutants, m)
+		} else {
+			otherMutants = append(otherMutants, m)
+		}
+	}
+	return slices.Concat(longMutants, otherMutants)
+}
+
 func TestEveryMutantIsCaught(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("needs -mutate")
 	}
-	for _, m := range loadMutants(t) {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
+	t.Parallel()
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	for _, m := range loadMutantsLongestFirst(t) {
+		startSubtest(t, &subtests, m.name, func(t *testing.T) {
 			sources, err := m.applyEdits()
 			requireNoError(t, err)
 			if m.IsMetered {
@@ -58,13 +87,19 @@ func TestCatchingTestsPassWithoutMutants(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("needs -mutate")
 	}
+	t.Parallel()
+	var directories []string
 	testNames := map[string][]string{}
-	for _, m := range loadMutants(t) {
+	for _, m := range loadMutantsLongestFirst(t) {
+		if testNames[m.packageDirectory] == nil {
+			directories = append(directories, m.packageDirectory)
+		}
 		testNames[m.packageDirectory] = append(testNames[m.packageDirectory], m.testName)
 	}
-	for _, directory := range slices.Sorted(maps.Keys(testNames)) {
-		t.Run(directory, func(t *testing.T) {
-			t.Parallel()
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	for _, directory := range directories {
+		startSubtest(t, &subtests, directory, func(t *testing.T) {
 			if output, err := runTests(t, directory, nil, "-test.run=^("+strings.Join(testNames[directory], "|")+")$"); err != nil {
 				t.Fatalf("%v\n%s", err, output)
 			}
