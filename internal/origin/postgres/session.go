@@ -77,6 +77,9 @@ func (b *backend) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.claimSlot(control); err != nil {
+		return err
+	}
 	// No query of a lost connection or of a killed origin is still to run when its permits' window starts (I6).
 	if err := pollUntilZero(s.ctx, control, terminateQuery, s.getApplicationName()); err != nil {
 		return fmt.Errorf("terminate the backends of an earlier session: %w", err)

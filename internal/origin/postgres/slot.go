@@ -105,7 +105,7 @@ func (a *applier) recordFollowed() error {
 	return a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&a.server) })
 }
 
-// DropSlot drops the origin's replication slot, if it exists. The origin creates another at its next start, after a gap.
+// DropSlot drops the origin's replication slot, if it exists. The next origin that starts, of any fleet, creates another after a gap.
 func DropSlot(ctx context.Context, settings *config.Postgres) error {
 	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
@@ -122,5 +122,8 @@ func DropSlot(ctx context.Context, settings *config.Postgres) error {
 	if database != "" {
 		return fmt.Errorf("slot %s was not dropped: it is in database %q, expected a pgoutput slot in the database of url", settings.GetSlot(), database)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return releaseSlot(ctx, conn, settings.GetSlot())
 }

@@ -22,6 +22,8 @@ type Survey struct {
 	// anchor and standbys start from what LoadAnchor found.
 	anchor   position
 	standbys standbySet
+	// slotOwner is 0 if the slot has no record.
+	slotOwner rowstore.FleetID
 }
 
 // SurveyServers fails unless every host replies, because a silent one may have succeeded the others.
@@ -40,7 +42,11 @@ func SurveyServers(ctx context.Context, c *config.Postgres) (*Survey, error) {
 		return nil, fmt.Errorf("every host of url must reply, since any may be the current primary; start this one, or remove it from url if it is not: %w", err)
 	}
 	primary, err := findLatestPrimary(results)
-	return &Survey{results: results, primary: primary}, err
+	if err != nil {
+		return nil, err
+	}
+	slotOwner, err := loadSlotOwner(ctx, c)
+	return &Survey{results: results, primary: primary, slotOwner: slotOwner}, err
 }
 
 // checkHostsReplied requires all of a host's IPv4 addresses or all of its IPv6 addresses, which lead to the same servers.
@@ -93,6 +99,9 @@ func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) e
 // SaveSurvey adds survey to the lineage of the stopped origin of shard in directory.
 func SaveSurvey(fs vfs.FS, directory string, shard keyspace.Shard, survey *Survey) error {
 	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
+		if err := keepFleetID(store, survey.slotOwner); err != nil {
+			return err
+		}
 		stored, err := openLineageStore(store)
 		if err != nil {
 			return err
