@@ -8,7 +8,9 @@ type Version uint8
 const (
 	// OldestVersion is that of the oldest release that can share a fleet with this one.
 	OldestVersion Version = 3
-	LatestVersion Version = 3
+	// Version4 adds the origin's epoch.
+	Version4      Version = 4
+	LatestVersion         = Version4
 )
 
 // HasFieldsOf reports whether to code the fields that version appended to a message.
