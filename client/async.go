@@ -21,7 +21,7 @@ func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(resul
 	}
 	call.handle = handle
 	if ctx.Done() == nil {
-		c.driver.PostAsync(&call.start)
+		call.executor.PostAsync(&call.start)
 		return
 	}
 	var posted sync.WaitGroup
@@ -30,7 +30,7 @@ func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(resul
 		posted.Wait()
 		call.cancelOperations(ctx.Err())
 	})
-	c.driver.PostAsync(&call.start)
+	call.executor.PostAsync(&call.start)
 	posted.Done()
 }
 

@@ -29,9 +29,10 @@ type request struct {
 	value       []byte
 }
 
-// call is the memory for one request. The router's turns own it from start until finish.
+// call is the memory for one request. The turns of its executor own it from start until finish.
 type call struct {
 	client         *Client
+	executor       *router.Executor
 	remainingCount int
 	// handle is nil if a caller waits for done.
 	handle func([]KeyResult)
@@ -75,6 +76,7 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 		return nil, err
 	}
 	call := c.callPool.Get().(*call)
+	call.executor = c.selectExecutor()
 	call.request, call.deadline, call.keys, call.keySizes = *request, 0, call.keys[:0], call.keySizes[:0]
 	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The margin lets the context end first, so that the caller gets its error and not a node's.
@@ -105,7 +107,7 @@ func (c *Client) runCall(ctx context.Context, request *request, keys []string, r
 		return appendFailures(results, len(keys), err)
 	}
 	defer c.selectLimiter(request).finishCall(len(keys))
-	c.driver.Post(&call.start)
+	call.executor.Post(&call.start)
 	call.wait(ctx)
 	prefetch.Slice(call.values)
 	results = call.appendResults(results)
@@ -125,9 +127,9 @@ func appendFailures(results []KeyResult, count int, err error) []KeyResult {
 // scheduleFinish runs in a turn.
 func (c *call) scheduleFinish() {
 	if c.handle == nil {
-		c.client.driver.Defer(&c.finish)
+		c.executor.Defer(&c.finish)
 	} else {
-		c.client.driver.Spawn(&c.finish)
+		c.executor.Spawn(&c.finish)
 	}
 }
 
@@ -154,12 +156,12 @@ func (c *call) wait(ctx context.Context) {
 
 // cancelOperations ends the operations of a call that has been posted.
 func (c *call) cancelOperations(cause error) {
-	c.client.driver.PostAndWait(func(clock.Instant) {
+	c.executor.PostAndWait(func(clock.Instant) {
 		if c.pending == nil {
 			return
 		}
 		for _, operation := range c.pending.submitted {
-			c.client.driver.Router.Cancel(operation, cause)
+			c.executor.Cancel(operation, cause)
 		}
 	})
 }

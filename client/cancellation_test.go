@@ -30,13 +30,13 @@ func TestCancellationDoesNotReachAnotherClient(t *testing.T) {
 		fleet.nodes[0].SetHolding(true)
 		canceled, _ := first.prepareCall(t.Context(), new(request), keys)
 		unrelated, _ := second.prepareCall(t.Context(), new(request), []string{keys[1], keys[1]})
-		first.driver.Post(&canceled.start)
+		canceled.executor.Post(&canceled.start)
 		time.Sleep(2 * localRoundTrip)
 
 		// Only the first key is pending, so the call ends before its second key is canceled.
-		first.driver.Do(func(clock.Instant) {
+		canceled.executor.Do(func(clock.Instant) {
 			miss := canceled.pending.submitted[0]
-			miss.Handler = preemptedHandler{miss.Handler, func() { second.driver.Post(&unrelated.start) }}
+			miss.Handler = preemptedHandler{miss.Handler, func() { unrelated.executor.Post(&unrelated.start) }}
 		})
 		canceled.cancelOperations(context.Canceled)
 

@@ -38,8 +38,10 @@ type Client struct {
 	driver    *router.Driver
 	// callPool holds *call.
 	callPool sync.Pool
-	// operationSetPool holds *operationSet. Clients cannot share it, because a turn may use a set after returning it.
-	operationSetPool          sync.Pool
+	// selectExecutor returns the executor for a new call.
+	selectExecutor func() *router.Executor
+	// operationSetPools holds *operationSet, by executor. They cannot share a pool, because a turn may use a set after returning it.
+	operationSetPools         []sync.Pool
 	readLimiter, writeLimiter callLimiter
 	timeoutError              error
 }
@@ -51,9 +53,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
-	waitForTurn := func() { c.driver.PostAndWait(func(clock.Instant) {}) }
+	waitForTurn := func() { c.selectExecutor().PostAndWait(func(clock.Instant) {}) }
 	c.callPool.New, c.readLimiter.waitForTurn, c.writeLimiter.waitForTurn = c.newCall, waitForTurn, waitForTurn
-	c.operationSetPool.New = func() any { return new(operationSet) }
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	startupDeadline, _ := ctx.Deadline()
@@ -62,6 +63,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Credentials: native.Credentials{Username: options.Username, Password: options.Password},
 		Timeout:     options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
 	}, router.DriverOptions{Dial: options.Dial, GetTLSConfig: func() *tls.Config { return options.TLSConfig }, Now: c.readClock})
+	c.selectExecutor, c.operationSetPools = c.driver.SelectExecutor, make([]sync.Pool, len(c.driver.Executors))
 	if err := c.waitForStartup(ctx); err != nil {
 		c.driver.Close()
 		return nil, fmt.Errorf("lodestar: %w", err)

@@ -301,7 +301,7 @@ func requireAnswerFrom(t *testing.T, client *Client, key string, expectedNode st
 func requireNothingPending(t *testing.T, client *Client) {
 	t.Helper()
 	client.driver.Do(func(clock.Instant) {
-		if counts := client.driver.Router.GetStatistics(); counts.PendingKeyCount != 0 || counts.PendingWriteBytes != 0 || counts.OpenAttemptCount != 0 {
+		if counts := client.driver.Router.GetStatistics(); counts.PendingKeyCount != 0 || counts.PendingWriteBytes != 0 || counts.BusyLinkCount != 0 {
 			t.Errorf("statistics = %+v, expected no pending key, write byte or attempt", counts)
 		}
 	})

@@ -49,7 +49,10 @@ type answer struct {
 }
 
 func (c *call) submitOperations(now clock.Instant) {
-	set := c.client.operationSetPool.Get().(*operationSet)
+	set, isPooled := c.client.operationSetPools[c.executor.Index].Get().(*operationSet)
+	if !isPooled {
+		set = new(operationSet)
+	}
 	set.operations, set.submitted = slices.Grow(set.operations[:0], len(c.keySizes))[:len(c.keySizes)], set.submitted[:0]
 	prefetch.Slice(c.keys)
 	prefetch.Slice(set.operations)
@@ -66,7 +69,7 @@ func (c *call) submitOperations(now clock.Instant) {
 		set.submitted = append(set.submitted, &o.Operation)
 	}
 	c.pending, c.remainingCount = set, len(set.submitted)+1
-	c.client.driver.Router.Submit(now, set.submitted...)
+	c.executor.Submit(now, set.submitted...)
 	c.countDown()
 }
 
@@ -77,7 +80,7 @@ func (c *call) countDown() {
 		return
 	}
 	if cap(c.pending.operations) <= maxPooledOperations {
-		c.client.operationSetPool.Put(c.pending)
+		c.client.operationSetPools[c.executor.Index].Put(c.pending)
 	}
 	c.pending = nil
 	c.scheduleFinish()

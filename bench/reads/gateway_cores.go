@@ -13,6 +13,7 @@ const (
 	flatZipfExponent = 0.8
 	// gatewayConnectionsPerCore keeps a core busy although each page waits for a round.
 	gatewayConnectionsPerCore = 500
+	nodeMessagesMetric        = "lodestar_gateway_node_messages_total"
 )
 
 var gatewayCoresFlags struct {
@@ -57,7 +58,8 @@ func measureGateway(ctx context.Context, env *harness.Env, trace *load.Trace, co
 		Name: fmt.Sprintf("%d-core gateway", coreCount),
 		Measure: func(ctx context.Context) ([]harness.Figure, error) {
 			s, err := b.runLoad(ctx, measured, traffic)
-			return getThroughputFigures(float64(s.KeyCount), s.Elapsed, s.cpuTime), err
+			messageRate := harness.Figure{Name: "messages/s per node", Value: s.nodeMessageCount / backendCount / s.Elapsed.Seconds()}
+			return append(getThroughputFigures(float64(s.KeyCount), s.Elapsed, s.cpuTime), messageRate), err
 		},
 	})
 	return err

@@ -195,8 +195,8 @@ type sample struct {
 	load.Result
 	cpuTime time.Duration
 	// diskBytes is what the server wrote to files: Lodestar's snapshots.
-	diskBytes    uint64
-	donatedBytes float64
+	diskBytes                      uint64
+	donatedBytes, nodeMessageCount float64
 }
 
 // runLoad warms the target up, and makes one timed run.
@@ -217,10 +217,12 @@ func (b *testbed) runLoad(ctx context.Context, t *target, traffic load.Options) 
 			return err
 		}
 		donatedBytes := t.getMetric(ctx, sentBytesMetric)
+		nodeMessageCount := t.getMetric(ctx, nodeMessagesMetric)
 		cpuTime, diskBytes := t.GetCPUTime(), t.GetIOCounters().WriteBytes
 		s.Result, err = generator.Run(ctx, b.env.Duration)
 		s.cpuTime, s.diskBytes = t.GetCPUTime()-cpuTime, t.GetIOCounters().WriteBytes-diskBytes
 		s.donatedBytes = t.getMetric(ctx, sentBytesMetric) - donatedBytes
+		s.nodeMessageCount = t.getMetric(ctx, nodeMessagesMetric) - nodeMessageCount
 		return err
 	})
 	return s, err

@@ -5,6 +5,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
@@ -57,6 +60,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		},
 		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})
 	defer driver.Close()
+	registerRouterMetrics(process.Registry, driver)
 	go reloadToken(ctx, process, driver, token)
 
 	server, shedder := newKeyServer(ctx, process, &c.keyServerFlags), new(flow.Shedder)
@@ -64,7 +68,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	process.Loop.Do(func() {
 		node = gateway.New(process.Loop, gateway.Options{
 			Member: member, Shards: listShardAddresses(fleet),
-			Router: driver.Router, RunRouterTurn: driver.Do, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
+			Router: driver.Router, Dispatchers: listDispatchers(driver), SelectDispatcher: func() int { return driver.SelectExecutor().Index },
+			Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
 			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
 			ShedClients: func(fraction float64, maxCount int) {
 				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount))
@@ -80,6 +85,21 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return nil
 	})
 	return server.serve(ctx, node, node.CheckInRotation)
+}
+
+func registerRouterMetrics(registerer prometheus.Registerer, driver *router.Driver) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_gateway_dispatchers", Help: "Dispatchers that take new reads. It follows the load, up to the number of cores."},
+		func() float64 { return float64(driver.CountActiveExecutors()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "lodestar_gateway_node_messages_total", Help: "Messages sent to cache nodes, pings included."},
+		func() float64 { return float64(driver.Router.GetStatistics().MessageCount) })
+}
+
+func listDispatchers(driver *router.Driver) (dispatchers []gateway.Dispatcher) {
+	for _, executor := range driver.Executors {
+		dispatchers = append(dispatchers, executor)
+	}
+	return dispatchers
 }
 
 func listShardAddresses(fleet *config.Fleet) (shards []gateway.ShardAddresses) {

@@ -43,7 +43,7 @@ const (
 
 var errNoSpareCapacity = errors.New("requests have been queueing, and another gateway of the region has spare capacity")
 
-// balancer moves clients to the gateways that have spare capacity. It runs in the router's turns.
+// balancer moves clients to the gateways that have spare capacity. It runs in the first dispatcher's turns.
 type balancer struct {
 	options               *Options
 	member                wire.Member

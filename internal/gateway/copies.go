@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,20 +33,24 @@ type hotCopy struct {
 func (c *hotCopy) countBytes() int { return copyOverheadBytes + len(c.key) + len(c.value) }
 
 // copyTable is a direct-mapped table. A copy's version is at or past every version of its key that
-// the gateway has returned (I5). findCopy is safe for concurrent use; the rest runs in the router's turns.
+// the gateway has returned (I5). It is safe for concurrent use, and findCopy takes no lock.
 type copyTable struct {
-	slots                 [copySlotCount]copySlot
-	usedBytes, limitBytes int
-	sweepIndex            int
+	slots      [copySlotCount]copySlot
+	limitBytes int
+	// sweepIndex belongs to the only caller of sweepCopies.
+	sweepIndex int
+	// mutex guards usedBytes, and the stores to held and heldTag. Keys with different slots of the history share a copySlot.
+	mutex     sync.Mutex
+	usedBytes int
 }
 
 type copySlot struct {
 	held atomic.Pointer[hotCopy]
 	// heldTag is that of held, so that most misses do not load the copy.
 	heldTag atomic.Uint32
-	// The remaining fields count the reads of the last key that missed here.
-	candidateTag      uint16
-	period, readCount uint8
+	// candidate has 16 bits of the tag of the last key that missed here, 8 of the period, and 8 that count its
+	// reads. Concurrent misses may count as one.
+	candidate atomic.Uint32
 }
 
 func getTag(hash keyspace.Hash) uint32 { return uint32(hash >> 32) }
@@ -63,17 +68,22 @@ func (t *copyTable) findCopy(hash keyspace.Hash, key []byte) *hotCopy {
 
 // countMiss records a read that no copy answered, and reports whether its key is hot.
 func (t *copyTable) countMiss(now clock.Instant, hash keyspace.Hash) bool {
-	slot, tag, period := &t.slots[hash%copySlotCount], uint16(getTag(hash)), uint8(now/clock.Instant(copyRefreshAge))
-	if slot.candidateTag != tag || slot.period != period {
-		slot.candidateTag, slot.period, slot.readCount = tag, period, 0
+	candidate, unread := &t.slots[hash%copySlotCount].candidate, getTag(hash)<<16|uint32(uint8(now/clock.Instant(copyRefreshAge)))<<8
+	readCount := candidate.Load() - unread
+	if readCount > hotReadCount {
+		readCount = 0
 	}
-	slot.readCount = min(slot.readCount+1, hotReadCount)
-	return slot.readCount == hotReadCount
+	if readCount < hotReadCount {
+		candidate.Store(unread + readCount + 1)
+	}
+	return readCount+1 >= hotReadCount
 }
 
 // putCopy empties the slot of candidate, and stores candidate if it fits. Its version was current at validAt.
 func (t *copyTable) putCopy(now, validAt clock.Instant, candidate *hotCopy) {
-	t.removeCopy(candidate.hash)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeCopyLocked(candidate.hash)
 	if t.usedBytes+candidate.countBytes() > t.limitBytes {
 		return
 	}
@@ -87,6 +97,12 @@ func (t *copyTable) putCopy(now, validAt clock.Instant, candidate *hotCopy) {
 }
 
 func (t *copyTable) removeCopy(hash keyspace.Hash) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeCopyLocked(hash)
+}
+
+func (t *copyTable) removeCopyLocked(hash keyspace.Hash) {
 	if held := t.slots[hash%copySlotCount].held.Swap(nil); held != nil {
 		t.usedBytes -= held.countBytes()
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 )
 
 const (
-	testLogID keyspace.LogID = 7
-	startHead keyspace.Index = 100
-	testKey                  = "price:{1}"
+	testLogID           keyspace.LogID = 7
+	startHead           keyspace.Index = 100
+	testDispatcherCount                = 3
+	testKey                            = "price:{1}"
 )
 
 // fixture is a gateway on virtual time. It plays the router, the log and the origin.
@@ -33,6 +35,8 @@ type fixture struct {
 	shedder flow.Shedder
 
 	head keyspace.Offset
+	// dispatcherIndex selects the dispatcher of the next reads.
+	dispatcherIndex int
 	// operations are those that the gateway has submitted, and the test has not yet answered.
 	operations   []sentOperation
 	peers        []native.Gateway
@@ -68,7 +72,7 @@ func newFixture(t *testing.T, otherShards ...ShardAddresses) *fixture {
 		f.gateway = New(f.process, Options{
 			Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"},
 			Shards: append([]ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}}, otherShards...),
-			Router: f, RunRouterTurn: func(turn func(clock.Instant)) { turn(f.GetNow()) },
+			Router: f, Dispatchers: slices.Repeat([]Dispatcher{f}, testDispatcherCount), SelectDispatcher: func() int { return f.dispatcherIndex },
 			Memory: PlanMemory(1 << 30), RequestTimeout: time.Second, Shedder: &f.shedder,
 			ShedClients: func(_ float64, maxCount int) { f.shedCount += maxCount }, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -88,6 +92,7 @@ func (f *fixture) Submit(now clock.Instant, operations ...*router.Operation) {
 	}
 }
 
+func (f *fixture) Do(turn func(clock.Instant))                      { turn(f.GetNow()) }
 func (f *fixture) SetPlacement(clock.Instant, *placement.Map)       {}
 func (f *fixture) SetBatchingMode(batchingMode router.BatchingMode) { f.batchingMode = batchingMode }
 func (f *fixture) GetPathDelay(clock.Instant) time.Duration         { return f.pathDelay }

@@ -1,12 +1,16 @@
 package gateway
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"sync"
+
+	"example.com/lodestar/internal/keyspace"
+)
 
 // writesPerSlot makes a slotFloor fill one cache line.
 const writesPerSlot = 4
 
 // floorTable holds, for every key, an index at or past the record of each version that
-// the gateway has returned (I5). The zero value is ready.
+// the gateway has returned (I5). The zero value is ready. Its methods require the mutex of the key's slot.
 //
 // An acknowledgement arrives before its record reaches the key's owner. It therefore
 // raises only its own key's floor, until later writes of the slot displace it.
@@ -17,6 +21,11 @@ type floorTable struct {
 }
 
 type slotFloor struct {
+	mutex sync.Mutex
+	slotIndexes
+}
+
+type slotIndexes struct {
 	shared       keyspace.Index
 	writeIndexes [writesPerSlot]keyspace.Index
 	writeHashes  [writesPerSlot]uint32

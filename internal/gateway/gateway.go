@@ -2,8 +2,9 @@
 // router. It owns no partition and has no disk. To its clients it is a node, so it
 // enforces I4 for the reads that it merges or answers from copies, and I5 across nodes.
 //
-// It has two sets of turns. Reads run in the router's. The links to the log and the
-// origin run in those of an rpc.Env, which may enter the router's, never the reverse.
+// Reads run in the turns of any of the router's dispatchers, in parallel, and share only the history.
+// Writes and the links to the log run in the turns of an rpc.Env, which gives them one order. Those
+// may enter a turn of the first dispatcher, never the reverse.
 package gateway
 
 import (
@@ -34,15 +35,21 @@ const (
 
 // Router is the part of a *router.Router that a gateway uses.
 type Router interface {
-	Submit(now clock.Instant, operations ...*router.Operation)
 	SetPlacement(now clock.Instant, next *placement.Map)
 	GetPathDelay(now clock.Instant) time.Duration
 	SetBatchingMode(batchingMode router.BatchingMode)
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway
-	GetNow() clock.Instant
 	IsReady(shardIndex int) bool
 	ReachesMostNodes(shardIndex int) bool
+}
+
+// Dispatcher is the part of a *router.Executor that a gateway uses.
+type Dispatcher interface {
+	// Do runs its argument in a turn, and returns after it. The other methods are called in turns.
+	Do(func(now clock.Instant))
+	Submit(now clock.Instant, operations ...*router.Operation)
+	GetNow() clock.Instant
 }
 
 // Options configure a Gateway.
@@ -50,10 +57,11 @@ type Options struct {
 	Member wire.Member
 	Shards []ShardAddresses
 	Router Router
-	// RunRouterTurn runs its argument in a turn of Router, and returns after it.
-	RunRouterTurn  func(func(now clock.Instant))
-	Memory         MemoryPlan
-	RequestTimeout time.Duration
+	// Dispatchers are those of Router. SelectDispatcher returns the index of one for new reads, in any goroutine.
+	Dispatchers      []Dispatcher
+	SelectDispatcher func() int
+	Memory           MemoryPlan
+	RequestTimeout   time.Duration
 	// Shedder is that of the process's servers.
 	Shedder *flow.Shedder
 	// OpenClientPort, unless nil, is called once: when the gateway can serve, or after maxClosedPortDuration.
@@ -64,13 +72,18 @@ type Options struct {
 	Registerer  prometheus.Registerer
 }
 
+// runFirstTurn runs callback in a turn of the first dispatcher.
+func (o *Options) runFirstTurn(callback func(now clock.Instant)) { o.Dispatchers[0].Do(callback) }
+
 // Gateway implements frontend.Node. Its other methods run in turns of its rpc.Env.
 type Gateway struct {
 	env      rpc.Env
 	options  Options
 	history  *history
 	outcomes *outcomes
-	reader   *reader
+	steps    *clock.StepDetector
+	// readers is parallel to Options.Dispatchers.
+	readers  []*reader
 	shards   []shard
 	phase    phase
 	balancer *balancer
@@ -78,12 +91,15 @@ type Gateway struct {
 
 // New starts a gateway. It must be called in a turn of env.
 func New(env rpc.Env, options Options) *Gateway {
-	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options)}
+	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options), steps: env.GetStepDetector()}
 	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
 	g.history.copies.limitBytes = options.Memory.CopyBytes
-	g.reader = &reader{
-		router: options.Router, history: g.history, outcomes: g.outcomes, steps: env.GetStepDetector(),
-		waiterLimit: int(options.Memory.getBacklogBytes() / pendingBytes),
+	waiters := &waiterCounts{limit: int(options.Memory.getBacklogBytes() / pendingBytes), shardCount: len(options.Shards)}
+	for index, dispatcher := range options.Dispatchers {
+		g.readers = append(g.readers, &reader{
+			dispatcher: dispatcher, history: g.history, outcomes: g.outcomes.forDispatcher(index), steps: g.steps,
+			waiters: waiterCounter{shared: waiters}, maxFreeCount: options.Memory.MaxPendingCount / len(options.Dispatchers),
+		})
 	}
 	for index, addresses := range options.Shards {
 		w := newWriter(env, &g.options, g.history, g.outcomes, addresses.Origin)
@@ -100,7 +116,7 @@ func (g *Gateway) handleTick() {
 		s.writer.handleTick()
 	}
 	isServing := false
-	g.options.RunRouterTurn(func(now clock.Instant) {
+	g.options.runFirstTurn(func(now clock.Instant) {
 		g.history.copies.sweepCopies(now)
 		for _, s := range g.shards {
 			s.writer.relay.expireIdleSessions(now)
@@ -117,25 +133,26 @@ func (g *Gateway) handleTick() {
 // Submit implements frontend.Node.
 func (g *Gateway) Submit(requests ...*frontend.Request) {
 	var writes []*frontend.Request
-	g.reader.steps.DetectStep()
-	g.options.RunRouterTurn(func(now clock.Instant) {
+	g.steps.DetectStep()
+	r := g.readers[g.options.SelectDispatcher()]
+	r.dispatcher.Do(func(now clock.Instant) {
 		var session *frontend.Session
 		var ids [prefetchCount]keyID
 		for index, request := range requests {
 			if index%prefetchCount == 0 {
-				ids = g.reader.identifyRequests(requests[index:min(index+prefetchCount, len(requests))])
+				ids = r.identifyRequests(requests[index:min(index+prefetchCount, len(requests))])
 			}
 			if request.Operation != frontend.OperationRead {
 				writes = append(writes, request)
 				continue
 			}
 			if request.Session != session {
-				g.reader.submitPage(now)
+				r.submitPage(now)
 				session = request.Session
 			}
-			g.reader.startRead(now, ids[index%prefetchCount], request)
+			r.startRead(now, ids[index%prefetchCount], request)
 		}
-		g.reader.submitPage(now)
+		r.submitPage(now)
 	})
 	if len(writes) > 0 {
 		g.env.DoRequest(func() { g.startWrites(writes) })
@@ -156,7 +173,7 @@ func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []f
 	for _, key := range keys {
 		prefetch.Object(&g.history.copies.slots[keyspace.HashKey(key)%copySlotCount])
 	}
-	hitCount, steppedAt := 0, g.reader.steps.DetectStep()
+	hitCount, steppedAt := 0, g.steps.DetectStep()
 	for index, key := range keys {
 		hash, result := keyspace.HashKey(key), &results[index]
 		*result = frontend.Result{KeyHash: uint32(hash)}
@@ -165,8 +182,7 @@ func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []f
 			hitCount++
 		}
 	}
-	g.outcomes.readsBySource[frontend.SourceLocal].Add(float64(hitCount))
-	g.outcomes.copyHits.Add(float64(hitCount))
+	g.outcomes.reads.copyHits.Add(uint64(hitCount))
 	return len(keys)
 }
 
@@ -180,7 +196,7 @@ func (g *Gateway) GetMember() wire.Member {
 
 // CountRefusals counts requests that a protocol server has refused by itself. It is safe for concurrent use.
 func (g *Gateway) CountRefusals(_ frontend.RefusalCode, readCount, writeCount int) {
-	g.outcomes.refusedReads.Add(float64(readCount))
+	g.outcomes.reads.refused.Add(uint64(readCount))
 	g.outcomes.writesByStatus[frontend.StatusRefused].Add(float64(writeCount))
 }
 
@@ -231,8 +247,8 @@ func (g *Gateway) SetLogReplicas(shardIndex int, addresses []rpc.Address) {
 // GetStatus implements status.Reporter.
 func (g *Gateway) GetStatus(bool) status.Process {
 	process := status.NewProcess(pki.RoleGateway, g.CheckReady(), g.phase == phaseStopping)
-	reads, writes := g.outcomes.getCounts()
 	process.Identity = g.GetIdentity()
+	reads, writes := g.outcomes.sumReads(), g.outcomes.sumWrites()
 	process.Gateway = &status.Gateway{RESPAddr: g.options.Member.RESPAddr, Reads: reads, Writes: writes}
 	return process
 }

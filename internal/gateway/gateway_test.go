@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -180,4 +181,59 @@ func TestReadOutlastsTheEarlierDeadlineOfItsFill(t *testing.T) {
 	f.answerOperation(timeout)
 	f.expectStatus(second, frontend.StatusRefused)
 	f.expectStatus(third, frontend.StatusRefused)
+}
+
+func TestDispatchersShareFloorsAndCopies(t *testing.T) {
+	f := startFixture(t)
+	f.dispatcherIndex = 1
+	f.read()
+	f.answerOperation(makeAnswer(200, 0))
+	f.dispatcherIndex = 2
+	lagging := f.read()
+	f.answerOperation(makeAnswer(199, 0))
+	f.expectStatus(lagging, frontend.StatusRefused)
+
+	f.startHotFill()
+	f.answerOperation(makeAnswer(200, 0))
+	f.dispatcherIndex = 1
+	f.submit(frontend.Request{IsStrict: true})
+	f.answerOperation(makeAnswer(300, 0))
+	f.dispatcherIndex = 2
+	if result := f.read(); result.Version != 300 {
+		t.Errorf("result = %+v, expected the version that the other dispatcher has returned", *result)
+	}
+	if reads := f.gateway.outcomes.sumReads(); reads.Local != 3+hotReadCount || reads.Refused != 1 {
+		t.Errorf("reads = %+v, expected those of both dispatchers", reads)
+	}
+}
+
+func TestFreeFillsOfAllDispatchersShareOneLimit(t *testing.T) {
+	f := startFixture(t)
+	limit, freeCount := f.gateway.options.Memory.MaxPendingCount, 0
+	for index, r := range f.gateway.readers {
+		f.dispatcherIndex = index
+		for range limit / 2 {
+			f.submit(frontend.Request{IsStrict: true})
+		}
+		for len(f.operations) > 0 {
+			f.answerOperation(makeAnswer(startHead, 0))
+		}
+		freeCount += len(r.free)
+	}
+	if freeCount > limit {
+		t.Errorf("freeCount = %d, expected at most %d", freeCount, limit)
+	}
+}
+
+func TestWaitersOfAllDispatchersCountTowardsAShardsReserve(t *testing.T) {
+	const limit, counterCount = 4000, 4
+	shared := &waiterCounts{limit: limit, shardCount: 2}
+	counters := slices.Repeat([]waiterCounter{{shared: shared}}, counterCount)
+	count := 0
+	for ; count < limit && !counters[count%counterCount].exceedsReserve(0); count++ {
+		counters[count%counterCount].add(0, 1)
+	}
+	if count <= limit/2 || count > limit/2+counterCount*maxUnsharedWaiterCount || counters[0].exceedsReserve(1) {
+		t.Errorf("count = %d at the first refusal, expected about %d, and none for the other shard", count, limit/2)
+	}
 }

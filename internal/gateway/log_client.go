@@ -56,7 +56,7 @@ func (c *logClient) handleMessage(message wire.Message) {
 			c.options.Logger.Error("cannot use a placement map", "error", err)
 		} else if next != nil {
 			c.latestMap.Store(next)
-			c.options.RunRouterTurn(func(now clock.Instant) { c.options.Router.SetPlacement(now, next) })
+			c.options.runFirstTurn(func(now clock.Instant) { c.options.Router.SetPlacement(now, next) })
 		}
 	}
 }
@@ -71,5 +71,5 @@ func (c *logClient) handleHead(reply *wire.HeadReply) {
 		return
 	}
 	c.logID, c.adoptedQueryID = reply.Head.LogID, c.lastQueryID
-	c.options.RunRouterTurn(func(clock.Instant) { c.history.adoptLog(c.shard.GetIndex(), reply.Head) })
+	c.history.adoptLog(c.shard.GetIndex(), reply.Head)
 }

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/cpu"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
@@ -33,41 +35,65 @@ const (
 	reasonLogReplaced  = "the log was replaced"
 )
 
+// readCounts has cache lines of its own, because a dispatcher changes it for each key.
+type readCounts struct {
+	bySource       [frontend.SourceOrigin + 1]atomic.Uint64
+	stale, refused atomic.Uint64
+	// copyHits counts the local reads of the hit path, which bySource omits.
+	copyHits atomic.Uint64
+	_        cpu.CacheLinePad
+}
+
 // outcomes completes and counts requests. It is safe for concurrent use.
 type outcomes struct {
-	region                   string
-	timeout                  time.Duration
-	readsBySource            [frontend.SourceOrigin + 1]prometheus.Counter
-	writesByStatus           [frontend.StatusInvalid + 1]prometheus.Counter
-	staleReads, refusedReads prometheus.Counter
-	copyHits                 prometheus.Counter
-	readWait, writeDuration  prometheus.Histogram
+	region  string
+	timeout time.Duration
+	// reads is one of allReads, which has an element for each dispatcher and a last one for all other goroutines.
+	reads                   *readCounts
+	allReads                []readCounts
+	writesByStatus          [frontend.StatusInvalid + 1]prometheus.Counter
+	readWait, writeDuration prometheus.Histogram
 }
 
 func newOutcomes(options *Options) *outcomes {
 	factory := promauto.With(options.Registerer)
-	newCounters := func(name, help string) func(...string) prometheus.Counter {
-		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"outcome"}).WithLabelValues
-	}
-	reads := newCounters("lodestar_gateway_reads_total", "Client key reads, by the source of a fresh answer, or stale or refused.")
-	writes := newCounters("lodestar_gateway_writes_total", "Client writes.")
+	writes := factory.NewCounterVec(prometheus.CounterOpts{Name: "lodestar_gateway_writes_total", Help: "Client writes."}, []string{"outcome"}).WithLabelValues
 	newHistogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: flow.LatencyBuckets})
 	}
 	o := &outcomes{
 		readWait:      newHistogram("lodestar_gateway_read_wait_seconds", "Time from arrival to any outcome, of a sample of the reads that no copy answered."),
 		writeDuration: newHistogram("lodestar_gateway_write_seconds", "Time from the arrival of a write to its acknowledgement."),
-		region:        options.Member.Region, timeout: options.RequestTimeout - deadlineMargin, staleReads: reads("stale"), refusedReads: reads("refused"),
-		copyHits: factory.NewCounter(prometheus.CounterOpts{Name: "lodestar_gateway_copy_hits_total", Help: "Reads that the hit path answered from a hot copy."}),
+		region:        options.Member.Region, timeout: options.RequestTimeout - deadlineMargin, allReads: make([]readCounts, len(options.Dispatchers)+1),
 		writesByStatus: [...]prometheus.Counter{
 			frontend.StatusOK: writes("acknowledged"), frontend.StatusRefused: writes("refused"),
 			frontend.StatusUnknown: writes("unknown"), frontend.StatusInvalid: writes("invalid"),
 		},
 	}
-	for source := range o.readsBySource {
-		o.readsBySource[source] = reads(frontend.Source(source).String())
-	}
+	o.reads = &o.allReads[len(options.Dispatchers)]
+	o.registerReads(factory)
 	return o
+}
+
+func (o *outcomes) registerReads(factory promauto.Factory) {
+	for outcome, getCount := range map[string]func(status.Reads) uint64{
+		"local": func(r status.Reads) uint64 { return r.Local }, "peer": func(r status.Reads) uint64 { return r.Peer },
+		"origin": func(r status.Reads) uint64 { return r.Origin }, "stale": func(r status.Reads) uint64 { return r.Stale },
+		"refused": func(r status.Reads) uint64 { return r.Refused },
+	} {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "lodestar_gateway_reads_total", Help: "Client key reads, by the source of a fresh answer, or stale or refused.", ConstLabels: prometheus.Labels{"outcome": outcome},
+		}, func() float64 { return float64(getCount(o.sumReads())) })
+	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "lodestar_gateway_copy_hits_total", Help: "Reads that the hit path answered from a hot copy."},
+		func() float64 { return float64(o.reads.copyHits.Load()) })
+}
+
+// forDispatcher returns the same outcomes, with the read counts of the dispatcher with this index.
+func (o *outcomes) forDispatcher(index int) *outcomes {
+	own := *o
+	own.reads = &o.allReads[index]
+	return &own
 }
 
 func (o *outcomes) getDeadline(request *frontend.Request) clock.Instant {
@@ -94,23 +120,30 @@ func (o *outcomes) complete(request *frontend.Request, result *frontend.Result) 
 	case request.Operation != frontend.OperationRead:
 		o.writesByStatus[result.Status].Inc()
 	case result.Status == frontend.StatusRefused:
-		o.refusedReads.Inc()
+		o.reads.refused.Add(1)
 	case result.IsStale:
-		o.staleReads.Inc()
+		o.reads.stale.Add(1)
 	case result.Status == frontend.StatusOK:
-		o.readsBySource[result.Source].Inc()
+		o.reads.bySource[result.Source].Add(1)
 	}
 	request.Done(*result)
 }
 
-func (o *outcomes) getCounts() (status.Reads, status.Writes) {
-	read := func(counter prometheus.Counter) uint64 { return uint64(status.ReadMetric(counter)) }
-	reads := status.Reads{
-		Local: read(o.readsBySource[frontend.SourceLocal]), Peer: read(o.readsBySource[frontend.SourcePeer]),
-		Origin: read(o.readsBySource[frontend.SourceOrigin]), Stale: read(o.staleReads), Refused: read(o.refusedReads),
+func (o *outcomes) sumReads() (sum status.Reads) {
+	for index := range o.allReads {
+		counts := &o.allReads[index]
+		sum.Local += counts.bySource[frontend.SourceLocal].Load() + counts.copyHits.Load()
+		sum.Peer += counts.bySource[frontend.SourcePeer].Load()
+		sum.Origin += counts.bySource[frontend.SourceOrigin].Load()
+		sum.Stale += counts.stale.Load()
+		sum.Refused += counts.refused.Load()
 	}
-	return reads, status.Writes{
-		Acknowledged: read(o.writesByStatus[frontend.StatusOK]), Refused: read(o.writesByStatus[frontend.StatusRefused]),
-		Unknown: read(o.writesByStatus[frontend.StatusUnknown]), Invalid: read(o.writesByStatus[frontend.StatusInvalid]),
+	return sum
+}
+
+func (o *outcomes) sumWrites() status.Writes {
+	read := func(outcome frontend.Status) uint64 { return uint64(status.ReadMetric(o.writesByStatus[outcome])) }
+	return status.Writes{
+		Acknowledged: read(frontend.StatusOK), Refused: read(frontend.StatusRefused), Unknown: read(frontend.StatusUnknown), Invalid: read(frontend.StatusInvalid),
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
@@ -19,20 +18,20 @@ const (
 	waitSampleSpacing = 17
 )
 
-// reader answers the reads that the hit path could not. Its methods run in the router's turns.
+// reader answers the reads that the hit path could not. Its methods run in its dispatcher's turns.
 type reader struct {
-	router   Router
-	history  *history
-	outcomes *outcomes
-	steps    *clock.StepDetector
+	dispatcher Dispatcher
+	history    *history
+	outcomes   *outcomes
+	steps      *clock.StepDetector
 	// joinable is direct-mapped. A fill that is displaced continues, without further waiters.
 	joinable [fillSlotCount]*fill
 	free     []*fill
+	// maxFreeCount keeps the free fills of all readers within MemoryPlan.MaxPendingCount.
+	maxFreeCount int
 	// unsent holds the operations of the fills that have started since the last submitPage.
-	unsent []*router.Operation
-	// These count the reads that wait for a fill.
-	waiterCounts                  [keyspace.MaxShardCount]int
-	totalWaiterCount, waiterLimit int
+	unsent  []*router.Operation
+	waiters waiterCounter
 
 	endedWaitCount uint
 }
@@ -55,53 +54,47 @@ func (f *fill) canServe(request *frontend.Request, floor keyspace.Offset) bool {
 }
 
 func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Request) {
-	if r.history.logIDs[id.shardIndex] == 0 {
+	floor := r.history.getFloor(id)
+	if floor.LogID == 0 {
 		r.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
 		return
 	}
-	if !request.IsStrict && r.answerFromCopy(id, request) {
+	if !request.IsStrict && r.answerFromCopy(id, floor, request) {
 		return
 	}
 	if now >= r.outcomes.getDeadline(request) {
 		r.outcomes.refuse(request, frontend.RefusalTimeout, reasonTimeout)
 		return
 	}
-	if flow.ExceedsReserve(r.waiterCounts[id.shardIndex], r.totalWaiterCount, r.waiterLimit, int(r.history.shardCount)) {
+	if r.waiters.exceedsReserve(id.shardIndex) {
 		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonShardBacklog)
 		return
 	}
-	floor := r.history.getFloor(id)
 	joined := r.joinable[id.hash%fillSlotCount]
 	if joined == nil || !isMergeable(request) || !joined.canServe(request, floor) || r.outcomes.getDeadline(request) < joined.Deadline.Add(-deadlineSlack) {
-		joined = r.startFill(id, request)
+		joined = r.startFill(id, floor, request)
 	}
 	joined.isHot = r.history.copies.countMiss(now, id.hash) || joined.isHot
 	joined.waiters = append(joined.waiters, request)
-	r.countWaiters(id, 1)
-}
-
-func (r *reader) countWaiters(id keyID, change int) {
-	r.waiterCounts[id.shardIndex] += change
-	r.totalWaiterCount += change
+	r.waiters.add(id.shardIndex, 1)
 }
 
 func isMergeable(request *frontend.Request) bool { return !request.IsStrict && request.MinVersion == 0 }
 
 // answerFromCopy reports whether a copy has answered request. It starts the copy's refresh if that is due.
-func (r *reader) answerFromCopy(id keyID, request *frontend.Request) bool {
+func (r *reader) answerFromCopy(id keyID, floor keyspace.Offset, request *frontend.Request) bool {
 	held := r.history.copies.findCopy(id.hash, request.Key)
 	if held == nil || request.ReceivedAt >= held.expiresAt || held.version < request.MinVersion || held.validAt < r.steps.GetSteppedAt() {
 		return false
 	}
-	if int64(request.ReceivedAt) >= held.refreshAt.Load() {
-		held.refreshAt.Store(int64(held.expiresAt))
-		r.startFill(id, request).isHot = true
+	if refreshAt := held.refreshAt.Load(); int64(request.ReceivedAt) >= refreshAt && held.refreshAt.CompareAndSwap(refreshAt, int64(held.expiresAt)) {
+		r.startFill(id, floor, request).isHot = true
 	}
 	r.outcomes.complete(request, &frontend.Result{Status: frontend.StatusOK, Exists: held.exists, Version: held.version, Value: held.value})
 	return true
 }
 
-func (r *reader) startFill(id keyID, request *frontend.Request) *fill {
+func (r *reader) startFill(id keyID, floor keyspace.Offset, request *frontend.Request) *fill {
 	if len(r.free) == 0 {
 		created := &fill{reader: r}
 		created.Handler, created.Key, created.waiters = created, created.inlineKey[:0], created.inlineWaiters[:0]
@@ -111,7 +104,7 @@ func (r *reader) startFill(id keyID, request *frontend.Request) *fill {
 	r.free = r.free[:len(r.free)-1]
 	f.id, f.isHot, f.Key = id, false, append(f.inlineKey[:0], request.Key...)
 	f.ReadOptions = native.ReadOptions{MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale}
-	f.Floor, f.Deadline = r.history.getFloor(id), r.outcomes.getDeadline(request)
+	f.Floor, f.Deadline = floor, r.outcomes.getDeadline(request)
 	f.IsFailover, f.IsLowPriority = request.IsFailover, request.Session.IsLowPriority()
 	if isMergeable(request) {
 		r.joinable[id.hash%fillSlotCount] = f
@@ -124,14 +117,14 @@ func (r *reader) startFill(id keyID, request *frontend.Request) *fill {
 func (r *reader) submitPage(now clock.Instant) {
 	if page := r.unsent; len(page) > 0 {
 		r.unsent = nil
-		r.router.Submit(now, page...)
+		r.dispatcher.Submit(now, page...)
 		r.unsent = page[:0]
 	}
 }
 
 // HandleOutcome implements router.Handler.
 func (f *fill) HandleOutcome(outcome *router.Outcome) {
-	r, now := f.reader, f.reader.router.GetNow()
+	r, now := f.reader, f.reader.dispatcher.GetNow()
 	if slot := &r.joinable[f.id.hash%fillSlotCount]; *slot == f {
 		*slot = nil
 	}
@@ -139,7 +132,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	if result.Status == frontend.StatusOK {
 		r.acceptAnswer(f, outcome, validAt, &result)
 	}
-	r.countWaiters(f.id, -len(f.waiters))
+	r.waiters.add(f.id.shardIndex, -len(f.waiters))
 	for _, request := range f.waiters {
 		if !r.canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
 			r.startRead(now, f.id, request)
@@ -156,7 +149,9 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	if cap(f.waiters) > maxKeptWaiters {
 		f.waiters = f.inlineWaiters[:0]
 	}
-	r.free = append(r.free, f)
+	if len(r.free) < r.maxFreeCount {
+		r.free = append(r.free, f)
+	}
 	r.submitPage(now)
 }
 
@@ -169,19 +164,16 @@ func (r *reader) sampleWait(now clock.Instant, request *frontend.Request) {
 
 // acceptAnswer records result in the history, or turns it into a refusal if it could be older than an earlier answer.
 func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.Instant, result *frontend.Result) {
-	h, evidence := r.history, &result.Evidence
-	if evidence.LogID != h.logIDs[f.id.shardIndex] || evidence.LogID != f.Floor.LogID || evidence.AsOf < f.Floor.Index {
-		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
-		return
-	}
 	if !f.canLendValue(len(result.Value)) {
 		result.Value = bytes.Clone(result.Value)
 	}
 	if result.Source == frontend.SourceLocal && outcome.Node.Region != r.outcomes.region {
 		result.Source = frontend.SourcePeer
 	}
-	h.updateCopy(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale)
-	h.floors.recordRead(f.id, evidence.WrittenAt)
+	meetsFloor := result.Evidence.LogID == f.Floor.LogID && result.Evidence.AsOf >= f.Floor.Index
+	if !meetsFloor || !r.history.recordRead(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale) {
+		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
+	}
 }
 
 // hasExpiredBefore reports whether result is the timeout of another waiter, whose deadline precedes request's.

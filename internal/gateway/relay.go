@@ -18,12 +18,12 @@ const reasonUnknownPredecessor = "an earlier write of this connection has an unk
 // relay sends writes through cache nodes, of any region, while the gateway cannot reach the origin.
 // Only one connection to a node keeps an order. So a session's writes in flight all share one, and a write is
 // acknowledged only once no earlier one of its connection can still land.
-// Its methods, except hasPendingWrite, run in the router's turns.
+// Its methods, except hasPendingWrite, run in the first dispatcher's turns.
 type relay struct {
-	router   Router
-	history  *history
-	outcomes *outcomes
-	guard    *writelink.Guard
+	dispatcher Dispatcher
+	history    *history
+	outcomes   *outcomes
+	guard      *writelink.Guard
 	// sessions maps each *frontend.Session with pending writes to its *relaySession.
 	sessions sync.Map
 	// idleSessions holds those whose last write was acknowledged within the request timeout.
@@ -142,13 +142,13 @@ func (w *relayedWrite) send(now clock.Instant) {
 		w.sentAt, session.inFlightDeadline = now, max(session.inFlightDeadline, deadline)
 		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w, Connection: session.connection}
 		w.ReturnsState = request.ReturnsState
-		w.relay.router.Submit(now, &w.Operation)
+		w.relay.dispatcher.Submit(now, &w.Operation)
 	}
 }
 
 // HandleOutcome implements router.Handler.
 func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
-	r, session, now := w.relay, w.session, w.relay.router.GetNow()
+	r, session, now := w.relay, w.session, w.relay.dispatcher.GetNow()
 	if w.result = outcome.Result; outcome.Status == frontend.StatusUnknown {
 		session.hasUnknown = true
 		// A node before native.Version3 starts the timeout when it reads the write, which a pause can delay by another timeout.

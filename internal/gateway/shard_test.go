@@ -67,9 +67,9 @@ func TestGatewayServesWithoutAShardWhoseLogIsWrong(t *testing.T) {
 
 func TestWaitersOfOneShardLeaveTheOthersReserve(t *testing.T) {
 	f, _ := startShardedFixture(t, 1)
-	f.gateway.reader.waiterLimit = 100
+	f.gateway.readers[0].waiters.shared.limit = 100
 	countPending := func(key string) (count int) {
-		for range f.gateway.reader.waiterLimit {
+		for range f.gateway.readers[0].waiters.shared.limit {
 			if f.submit(frontend.Request{Key: []byte(key)}).Status == frontend.StatusPending {
 				count++
 			}

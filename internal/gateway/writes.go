@@ -31,13 +31,13 @@ type writer struct {
 
 	// lastIDs indexes the pending writes. It is nil until a write is to be relayed, and again after each send.
 	lastIDs map[*frontend.Session]uint64
-	// acknowledged holds this turn's acknowledgements, which share one turn of the router.
+	// acknowledged holds this turn's acknowledgements, which share one turn of the first dispatcher.
 	acknowledged []acknowledgement
 }
 
 func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
 	w := &writer{env: env, options: options, outcomes: o}
-	w.relay = &relay{router: options.Router, history: h, outcomes: o, idleSessions: map[*frontend.Session]*relaySession{}}
+	w.relay = &relay{dispatcher: options.Dispatchers[0], history: h, outcomes: o, idleSessions: map[*frontend.Session]*relaySession{}}
 	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, options.RequestTimeout, writelink.Callbacks{
 		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
@@ -56,17 +56,15 @@ type acknowledgement struct {
 // acknowledgeWrite returns a write's version, once later reads cannot go below it (I5).
 // The value answers reads until its record has reached the owner.
 func acknowledgeWrite(now clock.Instant, h *history, o *outcomes, a *acknowledgement) {
-	id, state := h.identifyKey(a.Request.Key), a.result
-	if a.result.Evidence.LogID != h.logIDs[id.shardIndex] {
-		o.complete(a.Request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
-		return
-	}
+	state := a.result
 	state.Exists = a.Request.Operation == frontend.OperationSet
 	if a.hasValue && state.Exists {
 		state.Value = bytes.Clone(a.Request.Value)
 	}
-	h.updateCopy(now, a.SentAt, id, a.Request.Key, &state, a.hasValue)
-	h.floors.recordWrite(id, a.result.Evidence.WrittenAt)
+	if !h.recordWrite(now, a.SentAt, h.identifyKey(a.Request.Key), a.Request.Key, &state, a.hasValue) {
+		o.complete(a.Request, &frontend.Result{Status: frontend.StatusUnknown, Reason: reasonLogReplaced})
+		return
+	}
 	o.writeDuration.Observe(now.Sub(a.Request.ReceivedAt).Seconds())
 	o.complete(a.Request, &a.result)
 }
@@ -94,7 +92,7 @@ func (w *writer) startWrite(request *frontend.Request) {
 	case canReachOrigin:
 		w.sendWrite(request, deadline)
 	default:
-		w.options.RunRouterTurn(func(now clock.Instant) { w.relay.startWrite(now, request) })
+		w.options.runFirstTurn(func(now clock.Instant) { w.relay.startWrite(now, request) })
 	}
 }
 
@@ -131,7 +129,7 @@ func (w *writer) hasDirectWrite(session *frontend.Session) bool {
 
 func (w *writer) queueAcknowledgement(write writelink.Write, reply *wire.WriteReply) {
 	if len(w.acknowledged) == 0 {
-		w.env.Defer(func() { w.options.RunRouterTurn(w.completeAcknowledged) })
+		w.env.Defer(func() { w.options.runFirstTurn(w.completeAcknowledged) })
 	}
 	evidence := frontend.Evidence{LogID: reply.WrittenAt.LogID, WrittenAt: reply.WrittenAt.Index, AsOf: reply.WrittenAt.Index}
 	result := frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, Evidence: evidence}

@@ -13,7 +13,7 @@ const minAttemptCapacity = 64
 // prefetchDistance is the number of attempts whose encoding takes about as long as two cache misses.
 const prefetchDistance = 12
 
-// attempt is an operation on one link.
+// attempt is an operation on one channel.
 type attempt struct {
 	// operation is nil once it no longer waits for this attempt.
 	operation *Operation
@@ -31,22 +31,22 @@ type attempt struct {
 
 // attemptRef locates an attempt. Its zero value refers to none.
 type attemptRef struct {
-	link *link
-	id   uint64
+	channel *channel
+	id      uint64
 }
 
 // detach makes the attempt forget its operation. The node may still be working on it.
 func (a *attemptRef) detach() {
-	if a.link == nil {
+	if a.channel == nil {
 		return
 	}
-	if found := a.link.attempts.find(a.id); found != nil {
+	if found := a.channel.attempts.find(a.id); found != nil {
 		found.operation = nil
 	}
-	a.link = nil
+	a.channel = nil
 }
 
-// attemptTable holds a link's attempts by request ID. IDs are consecutive, so it
+// attemptTable holds a channel's attempts by request ID. IDs are consecutive, so it
 // is a ring that starts at the oldest open attempt.
 type attemptTable struct {
 	ring []attempt

@@ -49,8 +49,9 @@ func (s *blockingStream) readInput(driver *Driver, connection *Connection) error
 		size, err = s.secured.Read(buffer)
 		if size > 0 {
 			s.hasPostedInput.Store(true)
-			driver.postInput(task)
+			driver.Executors[0].postInput(task)
 			<-handled
+			driver.drainFullInboxes()
 		}
 		if err != nil {
 			return err

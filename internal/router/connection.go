@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
@@ -12,59 +13,72 @@ import (
 // maxRetainedBytes bounds a buffer that a connection keeps while it is not in use.
 const maxRetainedBytes = 64 << 10
 
-// Connection decodes the input of one connection. It ignores calls after the router has closed its Socket.
+// Connection decodes the input of one connection. Its methods are called in turns of the first
+// dispatcher. It ignores them after the router has closed its Socket.
 type Connection struct {
-	router      *Router
-	link        *link
+	router *Router
+	link   *link
+	// The monitor sets these before a topology has the connection.
+	peer     *wire.Member
+	openedAt clock.Instant
+
+	// Any dispatcher loads these. closeCause is nil until the monitor closes the connection.
+	closeCause  atomic.Pointer[error]
+	receivedAt  atomic.Int64
+	serverClock atomic.Pointer[clockSample]
+	// pongedMessage is the number of the latest message whose ping has been answered.
+	pongedMessage atomic.Uint64
+
+	// These belong to the monitor.
 	socket      Socket
-	handshake   native.Handshake
 	credentials native.Credentials
 	announcedAt clock.Instant
-	serverClock clockSample
+
+	// The remaining fields belong to the first dispatcher.
+	handshake native.Handshake
 	// partial is the start of a line of the handshake, or of a frame.
 	partial []byte
-	// reservedBytes is that frame's part of Router.incompleteReplyBytes. discardedBytes counts its bytes that partial lacks.
+	// reservedBytes is that frame's part of limits.incompleteReplyBytes. discardedBytes counts its bytes that partial lacks.
 	reservedBytes, discardedBytes int
-	// prefetched is the scratch memory of prefetchOperations.
-	prefetched [32]*Operation
 }
 
-func (c *Connection) isOpen() bool { return c.link.connection == c }
+func (c *Connection) isOpen() bool { return c.closeCause.Load() == nil }
+
+func (c *Connection) getReceivedAt() clock.Instant { return clock.Instant(c.receivedAt.Load()) }
+
+// updateMonitor calls update unless the connection has closed, and then lets the dispatcher follow.
+func (c *Connection) updateMonitor(now clock.Instant, update func(m *monitor)) {
+	if m := c.router.lockMonitor(now); c.isOpen() {
+		update(m)
+	}
+	c.router.unlockMonitor()
+	c.router.dispatchers[0].BeginTurn(now)
+}
 
 // HandleClose reports that the dial or the connection has failed.
 func (c *Connection) HandleClose(now clock.Instant, cause error) {
-	if c.isOpen() {
-		c.router.now = now
-		c.router.disconnect(c.link, cause)
-	}
+	c.releaseFrame()
+	c.updateMonitor(now, func(m *monitor) { m.disconnect(c.link, cause) })
 }
 
 // HandleInput handles the next bytes of the stream. It does not retain data.
 func (c *Connection) HandleInput(now clock.Instant, data []byte) {
-	if !c.isOpen() {
-		return
-	}
-	c.router.now = now
-	c.link.RecordInput(now)
-	if c.link.region != nil {
-		c.link.region.silentSince = now
-	}
-	wasWindowFull := c.link.isWindowFull()
+	c.receivedAt.Store(int64(now))
+	c.updateMonitor(now, func(m *monitor) {
+		if c.link.RecordInput(m.now); c.link.region != nil {
+			c.link.region.silentSince = m.now
+		}
+	})
 	var err error
 	for len(data) > 0 && err == nil && c.isOpen() {
 		if c.handshake.IsDone() {
-			data, err = c.consumeFrame(data)
+			data, err = c.consumeFrame(now, data)
 		} else {
 			data, err = c.consumeLine(data)
 		}
 	}
-	if c.link.servesOtherShard {
-		c.router.updateHealth(c.link)
-	}
 	if err != nil {
 		c.HandleClose(now, err)
-	} else if wasWindowFull || c.link.attempts.countInFlight() == 0 && c.link.attempts.countUnsent() > 0 {
-		c.router.batches.request(c.link)
 	}
 }
 
@@ -77,11 +91,11 @@ func (c *Connection) consumeLine(data []byte) (rest []byte, err error) {
 	return rest, err
 }
 
-func (c *Connection) consumeFrame(data []byte) (rest []byte, err error) {
+func (c *Connection) consumeFrame(now clock.Instant, data []byte) (rest []byte, err error) {
 	if len(c.partial) == 0 {
 		frame, rest, err := native.SplitFrame(data, wire.MaxFrameBytes)
 		if err == nil && frame.MissingBytes == 0 {
-			return rest, c.handleFrame(frame)
+			return rest, c.handleFrame(now, frame)
 		}
 	}
 	frame, _, _ := native.SplitFrame(c.partial, wire.MaxFrameBytes)
@@ -97,7 +111,7 @@ func (c *Connection) consumeFrame(data []byte) (rest []byte, err error) {
 		return data[size:], err
 	}
 	c.releaseFrame()
-	return data[size:], c.handleFrame(frame)
+	return data[size:], c.handleFrame(now, frame)
 }
 
 func emptyBuffer(buffer []byte) []byte {
@@ -107,41 +121,33 @@ func emptyBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-func (c *Connection) handleFrame(frame native.Frame) error {
-	r, l := c.router, c.link
-	switch {
+func (c *Connection) handleFrame(now clock.Instant, frame native.Frame) error {
+	switch d := c.router.dispatchers[0]; {
 	case frame.Type == native.TypeFailure:
 		return native.DecodeFailure(frame)
 	case frame.Type == native.TypeClock:
-		c.serverClock.receivedAt = r.now
-		return wire.Decode(frame.Body, &c.serverClock.reading)
-	case (frame.Type == native.TypeHello) == l.IsConnected():
-		return fmt.Errorf("%w: frame type is %d, expected one hello before all other frames", wire.ErrMalformed, frame.Type)
-	}
-	switch frame.Type {
-	case native.TypeResults:
-		decoder := native.NewResultsDecoder(frame.Body)
-		decoder.DiscardedBytes = frame.MissingBytes
-		l.window.replyBytes += float64(frame.MissingBytes)
-		prefetchedCount := 0
-		for id, isDecoded := decoder.DecodeResult(&r.reply.Result); isDecoded; id, isDecoded = decoder.DecodeResult(&r.reply.Result) {
-			if prefetchedCount <= 0 {
-				prefetchedCount = c.prefetchOperations(l, id)
-			}
-			prefetchedCount--
-			r.deliverReply(l, id, decoder.IsValueDiscarded)
+		sample := &clockSample{receivedAt: now}
+		err := wire.Decode(frame.Body, &sample.reading)
+		if err == nil {
+			c.serverClock.Store(sample)
 		}
-		return decoder.GetError()
-	case native.TypePong:
-		r.handlePong(l)
+		return err
+	case (frame.Type == native.TypeHello) == (c.peer != nil):
+		return fmt.Errorf("%w: frame type is %d, expected one hello before all other frames", wire.ErrMalformed, frame.Type)
+	case frame.Type == native.TypeResults:
+		return d.handleResults(c, frame)
+	case frame.Type == native.TypePong:
+		c.updateMonitor(now, func(m *monitor) { m.handlePong(c.link) })
+		if own := d.channelsByLink[c.link]; own != nil && own.connection == c {
+			d.acknowledgePong(own)
+		}
 		return nil
 	default:
-		return c.handleMessage(frame)
+		return c.handleMessage(now, frame)
 	}
 }
 
-func (c *Connection) handleMessage(frame native.Frame) error {
-	r, l := c.router, c.link
+func (c *Connection) handleMessage(now clock.Instant, frame native.Frame) error {
 	message, isKnown := map[native.Type]wire.Coder{
 		native.TypeHello: new(native.Hello), native.TypeStatus: new(native.Status),
 		native.TypeMap: new(placement.Map), native.TypeDirectory: new(native.Directory), native.TypeRegions: new(native.Regions),
@@ -150,22 +156,27 @@ func (c *Connection) handleMessage(frame native.Frame) error {
 		return fmt.Errorf("%w: frame type %d is unknown", wire.ErrMalformed, frame.Type)
 	}
 	err := wire.Decode(frame.Body, message)
-	if err != nil {
-		return err
+	if err == nil {
+		c.updateMonitor(now, func(m *monitor) { err = m.handleMessage(c.link, message) })
 	}
+	return err
+}
+
+func (m *monitor) handleMessage(l *link, message wire.Coder) (err error) {
 	switch message := message.(type) {
 	case *native.Hello:
-		err = r.handleHello(l, message)
+		err = m.handleHello(l, message)
 	case *native.Status:
 		l.setStatus(*message)
 	case *placement.Map:
-		r.handlePlacement(l, message)
+		m.handlePlacement(l, message)
 	case *native.Directory:
-		r.handleDirectory(l, *message)
+		m.handleDirectory(l, *message)
 	case *native.Regions:
-		r.findSeed(l).regions = *message
+		m.findSeed(l).regions = *message
 	}
-	r.resumeTicks()
-	r.updateHealth(l)
+	m.mayHaveChanged = true
+	m.resumeTicks()
+	m.updateHealth(l)
 	return err
 }

@@ -1,13 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"math"
 	"net"
+	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"example.com/lodestar/internal/clock"
 )
@@ -24,29 +23,21 @@ type DriverOptions struct {
 
 // Driver runs a Router over sockets. Its methods are safe for concurrent use, outside turns.
 type Driver struct {
-	// Router is used only in turns.
 	Router *Router
+	// Executors has one element per dispatcher. The first reads all connections.
+	Executors []*Executor
 
 	options    DriverOptions
 	goroutines sync.WaitGroup
-	// tasks holds what Post adds, and inputs what the goroutines of connections add.
-	tasks  taskQueue
-	inputs taskStack
+	// flushes holds a task for each socket that has new output. The next turn to end runs them.
+	flushes taskStack
+	spread  spread
 	// inputLoop starts with the first TCP connection to a node.
 	inputLoop     *inputLoop
 	inputLoopOnce sync.Once
-	// isPolled is true while the input loop runs the timers and the posted tasks.
-	isPolled atomic.Bool
-
-	// mutex is held during a turn, which does no I/O. It guards the fields below.
-	mutex   sync.Mutex
-	timer   *time.Timer
-	timerAt clock.Instant
-	// deferred is a stack of the tasks that follow the turn, and spawned of those that get another goroutine.
-	deferred, spawned *Task
 }
 
-// NewDriver returns a driver that has started to connect.
+// NewDriver returns a driver that has started to connect. By default, config.DispatcherCount follows GOMAXPROCS.
 func NewDriver(config Config, options DriverOptions) *Driver {
 	if options.Now == nil {
 		options.Now = clock.Now
@@ -59,69 +50,25 @@ func NewDriver(config Config, options DriverOptions) *Driver {
 			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 		}
 	}
-	d := &Driver{options: options, timerAt: forever}
+	config.DispatcherCount = cmp.Or(config.DispatcherCount, countDispatchers(runtime.GOMAXPROCS(0)))
+	d := &Driver{options: options}
 	d.Router = New(options.Now(), config, socketTransport{d})
-	d.timer = time.AfterFunc(math.MaxInt64, func() { d.Do(func(clock.Instant) { d.timerAt = forever }) })
+	for _, dispatcher := range d.Router.GetDispatchers() {
+		d.Executors = append(d.Executors, newExecutor(d, dispatcher))
+	}
 	d.Do(func(clock.Instant) {})
 	return d
 }
 
-// Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
-func (d *Driver) Do(callback func(now clock.Instant)) { d.runTurn(math.MaxInt, callback) }
+// Do runs callback in a turn of the first dispatcher, and returns after it.
+func (d *Driver) Do(callback func(now clock.Instant)) { d.Executors[0].Do(callback) }
 
-// runTurn runs up to maxTaskCount posted tasks and callback, and returns when the router needs the next turn.
-func (d *Driver) runTurn(maxTaskCount int, callback func(now clock.Instant)) (wakeAt clock.Instant) {
-	d.mutex.Lock()
-	inputs := d.inputs.takeAll()
-	tasks, hasMoreTasks := d.tasks.take(maxTaskCount)
-	now := d.options.Now()
-	runTasks(inputs, now)
-	runTasks(tasks, now)
-	callback(now)
-	wakeAt = d.Router.Advance(now)
-	if wakeAt < d.timerAt && !d.isPolled.Load() {
-		d.timerAt = wakeAt
-		d.timer.Reset(wakeAt.Sub(now))
-	}
-	deferred, spawned := d.deferred, d.spawned
-	d.deferred, d.spawned = nil, nil
-	d.mutex.Unlock()
-	if spawned != nil {
-		go runTasks(spawned, now)
-	}
-	// The writes of a long round take milliseconds, for which this goroutine would serve no input.
-	if deferred != nil && d.isPolled.Load() {
-		go runTasks(deferred, now)
-	} else {
-		runTasks(deferred, now)
-	}
-	if hasMoreTasks {
-		return now
-	}
-	return wakeAt
-}
-
-// Post has task run in a turn, in the order of the calls, and may return before that.
-//
-// Only the goroutine that finds the stack empty waits for the mutex, and it runs
-// all that others have added meanwhile. If each took the mutex, a backlog would
-// pass it on one goroutine wake-up at a time, more slowly than they arrive.
-func (d *Driver) Post(task *Task) {
-	if d.tasks.push(task) && !d.isPolled.Load() {
-		d.Do(func(clock.Instant) {})
-	}
-}
-
-// PostAsync is Post that never runs a turn in the caller's goroutine.
-func (d *Driver) PostAsync(task *Task) {
-	if d.tasks.push(task) && !d.isPolled.Load() {
-		go d.Do(func(clock.Instant) {})
-	}
-}
-
-func (d *Driver) postInput(task *Task) {
-	if d.inputs.push(task) {
-		d.Do(func(clock.Instant) {})
+// drainFullInboxes follows a turn with input. It keeps a reader from getting ahead of a dispatcher without bound.
+func (d *Driver) drainFullInboxes() {
+	for _, e := range d.Executors {
+		if e.IsInboxFull() {
+			e.Do(func(clock.Instant) {})
+		}
 	}
 }
 
@@ -131,26 +78,13 @@ func (d *Driver) getInputLoop() *inputLoop {
 	return d.inputLoop
 }
 
-// PostAndWait is Post that returns once callback has run.
-func (d *Driver) PostAndWait(callback func(now clock.Instant)) {
-	done := make(chan struct{})
-	d.Post(&Task{Run: func(now clock.Instant) {
-		callback(now)
-		close(done)
-	}})
-	<-done
-}
-
-// Defer has task run after the current turn, without the mutex. It is called in a turn.
-func (d *Driver) Defer(task *Task) { task.next, d.deferred = d.deferred, task }
-
-// Spawn is Defer for a task that may take long. The tasks of one turn share a new goroutine.
-func (d *Driver) Spawn(task *Task) { task.next, d.spawned = d.spawned, task }
-
 // Close fails the pending operations, and waits until the connections have closed.
 func (d *Driver) Close() {
 	d.Do(d.Router.Close)
-	d.timer.Stop()
+	for _, e := range d.Executors {
+		e.Do(func(clock.Instant) {})
+		e.timer.Stop()
+	}
 	d.goroutines.Wait()
 	if d.inputLoop != nil {
 		d.inputLoop.stop()

@@ -34,36 +34,39 @@ const (
 )
 
 // startOperation routes a new operation.
-func (r *Router) startOperation(operation *Operation) {
-	if target := r.selectTarget(operation); !r.tryResidentRead(operation, target) {
-		r.routeTo(operation, target)
+func (d *Dispatcher) startOperation(operation *Operation) {
+	if target := d.selectTarget(operation); !d.tryResidentRead(operation, target) {
+		d.routeTo(operation, target)
 	}
 }
 
 // route gives an operation without a primary attempt to a link, parks it or fails it.
-func (r *Router) route(operation *Operation) { r.routeTo(operation, r.selectTarget(operation)) }
+func (d *Dispatcher) route(operation *Operation) { d.routeTo(operation, d.selectTarget(operation)) }
 
-func (r *Router) selectTarget(operation *Operation) *link {
+func (d *Dispatcher) selectTarget(operation *Operation) *channel {
 	if operation.Connection != nil {
-		return operation.Connection.link
+		if pinned := d.channelsByLink[operation.Connection.link]; pinned != nil && pinned.connection == operation.Connection {
+			return pinned
+		}
+		return nil
 	}
-	if target := r.selectLink(operation, healthReady, nil, r.isUrgent(operation)); target != nil {
+	if target := d.selectChannel(operation, healthReady, nil, d.isUrgent(operation)); target != nil {
 		if target.throttle.IsRefused(operation.page.rank) {
-			return cmp.Or(r.selectOverflowTarget(operation, target), target)
+			return cmp.Or(d.selectOverflowTarget(operation, target), target)
 		}
 		return target
 	}
-	r.limitWaitForShard(operation)
-	return r.selectLink(operation, healthResponsive, nil, r.isUrgent(operation))
+	d.limitWaitForShard(operation)
+	return d.selectChannel(operation, healthResponsive, nil, d.isUrgent(operation))
 }
 
 // selectOverflowTarget returns an owner that can take an operation for which the node of overloaded has no capacity, or nil.
-func (r *Router) selectOverflowTarget(operation *Operation, overloaded *link) *link {
+func (d *Dispatcher) selectOverflowTarget(operation *Operation, overloaded *channel) *channel {
 	// A region's own overload stays there (I9).
-	if overloaded.role != roleNode || overloaded.region.isLocal && !overloaded.isOutlier {
+	if overloaded.role != roleNode || overloaded.isLocal && !overloaded.isOutlier {
 		return nil
 	}
-	s, rank := r.locateShard(operation), operation.page.rank
+	s, rank := d.locateShard(operation), operation.page.rank
 	if remote := s.findRemoteOwner(operation.slot, healthReady, overloaded); remote != nil && remote.status.Load == flow.LoadNormal && !remote.throttle.IsRefused(rank) && remote.status.Warming == "" {
 		return remote
 	}
@@ -73,209 +76,215 @@ func (r *Router) selectOverflowTarget(operation *Operation, overloaded *link) *l
 	return nil
 }
 
-func (r *Router) routeTo(operation *Operation, target *link) {
-	switch s := r.locateShard(operation); {
-	case r.isClosed:
-		r.Cancel(operation, ErrClosed)
-	case operation.Connection != nil && (!operation.Connection.isOpen() || target.health != healthReady):
-		r.fail(operation, frontend.RefusalNoRoute, "the node that received the preceding writes is disconnected or not ready", nil)
+func (d *Dispatcher) routeTo(operation *Operation, target *channel) {
+	switch s := d.locateShard(operation); {
+	case d.topology.isClosed:
+		d.Cancel(operation, ErrClosed)
+	case operation.Connection != nil && (target == nil || target.health != healthReady):
+		d.fail(operation, frontend.RefusalNoRoute, "the node that received the preceding writes is disconnected or not ready", nil)
 	case operation.routeCount >= maxRouteCount:
-		r.fail(operation, frontend.RefusalNoRoute, fmt.Sprintf("%d nodes in a row failed", maxRouteCount), nil)
+		d.fail(operation, frontend.RefusalNoRoute, fmt.Sprintf("%d nodes in a row failed", maxRouteCount), nil)
 	case target != nil && target.throttle.IsRefused(operation.page.rank):
 		target.throttle.RecordRefused()
-		r.statistics.ThrottledCount++
-		r.fail(operation, frontend.RefusalOverloaded, "the key's node has no capacity for the request", nil)
+		d.report.counts.ThrottledCount++
+		d.fail(operation, frontend.RefusalOverloaded, "the key's node has no capacity for the request", nil)
 	case target != nil:
-		r.assign(operation, target)
-	case r.hasLink(s, healthResponsive):
-		r.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
-	case r.getOutage(s).expectsLink:
-		r.timers.watch(operation)
-		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(operation, r.now)}
+		d.assign(operation, target)
+	case d.hasChannel(s, healthResponsive):
+		d.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
+	case s.outage.expectsLink:
+		d.timers.watch(operation)
+		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(operation, d.now)}
 	default:
-		r.fail(operation, frontend.RefusalNoRoute, s.outage.reason, s.outage.cause)
+		d.fail(operation, frontend.RefusalNoRoute, s.outage.reason, s.outage.getCause())
 	}
 }
 
-func (r *Router) isUrgent(operation *Operation) bool {
-	return r.now.Sub(operation.page.startedAt) >= urgentAge
+func (d *Dispatcher) locateShard(operation *Operation) *routeTable {
+	return d.shards[d.topology.shardCount.LocateSlot(operation.slot)]
 }
 
-func (r *Router) hasLink(s *shard, level health) bool {
-	return r.gateways.level >= level || s.hasLink(level)
+func (d *Dispatcher) isUrgent(operation *Operation) bool {
+	return d.now.Sub(operation.page.startedAt) >= urgentAge
 }
 
-// selectLink prefers a gateway.
-func (r *Router) selectLink(operation *Operation, level health, excluded *link, isUrgent bool) *link {
-	if r.gateways.level >= level {
-		if target := r.gateways.selectLink(operation.page.sequence, excluded); target != nil {
+func (d *Dispatcher) hasChannel(s *routeTable, level health) bool {
+	return d.topology.gatewayHealth >= level || s.hasChannel(level)
+}
+
+// selectChannel prefers a gateway.
+func (d *Dispatcher) selectChannel(operation *Operation, level health, excluded *channel, isUrgent bool) *channel {
+	if d.topology.gatewayHealth >= level {
+		if target := d.selectGateway(operation.page.sequence, excluded); target != nil {
 			return target
 		}
 	}
-	s := r.locateShard(operation)
-	target := s.selectLink(operation, level, excluded, isUrgent)
-	if target != nil && !operation.isRead() && s.lacksOrigin(target, r.now) {
-		return cmp.Or(s.selectWriteLink(operation.slot, r.now), target)
+	s := d.locateShard(operation)
+	target := s.selectChannel(operation, level, excluded, isUrgent)
+	if target != nil && !operation.isRead() && s.lacksOrigin(target, d.now) {
+		return cmp.Or(s.selectWriteChannel(operation.slot, d.now), target)
 	}
 	return target
 }
 
-// assign makes a new attempt on l the primary one. The previous primary can still answer.
-func (r *Router) assign(operation *Operation, l *link) {
-	if operation.primary.link != nil {
+// assign makes a new attempt on c the primary one. The previous primary can still answer.
+func (d *Dispatcher) assign(operation *Operation, c *channel) {
+	if operation.primary.channel != nil {
 		operation.secondary.detach()
 		operation.secondary = operation.primary
 	}
 	if operation.routeCount > 0 {
-		r.timers.watch(operation)
+		d.timers.watch(operation)
 	}
-	if operation.routeCount > 0 && r.isUrgent(operation) {
-		r.batches.expedite(r.now, l)
+	if operation.routeCount > 0 && d.isUrgent(operation) {
+		d.updateChannel(c, requestExpedite)
 	}
 	operation.routeCount++
-	operation.primary = r.addAttempt(operation, l)
+	operation.primary = d.addAttempt(operation, c)
 }
 
-func (r *Router) addAttempt(operation *Operation, l *link) attemptRef {
-	if r.now.Sub(l.window.updatedAt) > TickInterval {
-		l.window.updateSize(r.now) // An idle router has no ticks.
+func (d *Dispatcher) addAttempt(operation *Operation, c *channel) attemptRef {
+	if d.now.Sub(c.window.updatedAt) > TickInterval {
+		c.window.updateSize(d.now, d.activeCount) // An idle dispatcher has no ticks.
 	}
-	id := l.attempts.add(operation, r.now)
-	r.batches.recordOperation(r.now, l)
-	return attemptRef{l, id}
+	id := c.attempts.add(operation, d.now)
+	d.updateChannel(c, requestCharge)
+	return attemptRef{c, id}
 }
 
 // takeResend charges the budget for another attempt of an operation that has been sent.
-func (r *Router) takeResend(operation *Operation) bool {
-	if operation.routeCount >= maxRouteCount || !r.locateShard(operation).resends.TakeRetry(r.now) {
+func (d *Dispatcher) takeResend(operation *Operation) bool {
+	if operation.routeCount >= maxRouteCount || !d.router.limits.takeResend(d.now, d.locateShard(operation).index) {
 		return false
 	}
-	r.statistics.ResendCount++
+	d.report.counts.ResendCount++
 	return true
 }
 
 // endAttempt returns the attempt's operation, or nil, and whether it was the primary attempt.
-func (l *link) endAttempt(id uint64) (operation *Operation, isPrimary bool) {
-	operation = l.attempts.end(id)
+func (c *channel) endAttempt(id uint64) (operation *Operation, isPrimary bool) {
+	operation = c.attempts.end(id)
 	switch {
 	case operation == nil:
-	case operation.primary == attemptRef{l, id}:
-		operation.primary.link, isPrimary = nil, true
+	case operation.primary == attemptRef{c, id}:
+		operation.primary.channel, isPrimary = nil, true
 	default:
-		operation.secondary.link = nil
+		operation.secondary.channel = nil
 	}
 	return operation, isPrimary
 }
 
-// rerouteUnsent moves the operations that l has certainly not sent. They cost no budget.
-func (r *Router) rerouteUnsent(l *link) {
-	for endID := l.attempts.nextID; l.attempts.unsentID < endID; {
-		l.attempts.unsentID++
-		if operation, isPrimary := l.endAttempt(l.attempts.unsentID - 1); isPrimary {
-			r.route(operation)
+// rerouteUnsent moves the operations that c has certainly not sent. They cost no budget.
+func (d *Dispatcher) rerouteUnsent(c *channel) {
+	for endID := c.attempts.nextID; c.attempts.unsentID < endID; {
+		c.attempts.unsentID++
+		if operation, isPrimary := c.endAttempt(c.attempts.unsentID - 1); isPrimary {
+			d.route(operation)
 		}
 	}
 }
 
 // releaseParked routes the parked operations if that can now succeed or must fail.
-func (r *Router) releaseParked() {
-	for _, s := range r.shards {
-		if s.parked.attempts.openCount > 0 && (r.isClosed || r.hasLink(s, healthResponsive) || !r.getOutage(s).expectsLink) {
-			r.rerouteUnsent(&s.parked)
+func (d *Dispatcher) releaseParked() {
+	for _, s := range d.shards {
+		if s.parked.attempts.openCount > 0 && (d.topology.isClosed || d.hasChannel(s, healthResponsive) || !s.outage.expectsLink) {
+			d.rerouteUnsent(&s.parked)
 		}
 	}
 }
 
-// abandonSentAttempts resends the operations of a lost connection, or fails them.
-func (r *Router) abandonSentAttempts(l *link, cause error) {
-	if l.attempts.openCount == 0 {
+// abandonSentAttempts resends the operations of a lost connection, or fails them. The attempts from sentEndID on are for the next one.
+func (d *Dispatcher) abandonSentAttempts(c *channel, sentEndID uint64, cause error) {
+	if c.attempts.firstID >= sentEndID {
 		return
 	}
 	cause = fmt.Errorf("connection lost: %w", cause)
 	reason := cause.Error()
-	for id := range l.attempts.listAddedBefore(new(uint64), forever) {
-		switch operation, isPrimary := l.endAttempt(id); {
+	for id := range c.attempts.listAddedBefore(new(uint64), forever) {
+		if id >= sentEndID {
+			return
+		}
+		switch operation, isPrimary := c.endAttempt(id); {
 		case !isPrimary:
 		case !operation.isRead():
-			r.fail(operation, frontend.RefusalNoRoute, reason, cause)
-		case r.isClosed || r.takeResend(operation):
-			r.route(operation)
+			d.fail(operation, frontend.RefusalNoRoute, reason, cause)
+		case d.topology.isClosed || d.takeResend(operation):
+			d.route(operation)
 		default:
-			r.fail(operation, frontend.RefusalNoRoute, reason, nil)
+			d.fail(operation, frontend.RefusalNoRoute, reason, nil)
 		}
 	}
 }
 
 // rerouteSent resends the operations in flight on a link that is stalled or not
-// ready, if a healthier link exists. l may still answer them first.
-func (r *Router) rerouteSent(l *link) {
-	isStalled := l.GetState() == routing.StateStalled
-	if l.health == healthReady || l.health == healthUnusable && !isStalled || l.shard != nil && !r.hasLink(l.shard, l.health+1) {
+// ready, if a healthier link exists. c may still answer them first.
+func (d *Dispatcher) rerouteSent(c *channel) {
+	if c.health == healthReady || c.health == healthUnusable && !c.isStalled || c.role == roleNode && !d.hasChannel(d.shards[c.shardIndex], c.health+1) {
 		return
 	}
-	for id, operation := range l.attempts.listAddedBefore(&l.rerouteCursor, forever) {
-		if operation == nil || operation.primary != (attemptRef{l, id}) || !operation.isRead() || operation.routeCount >= maxRouteCount {
+	for id, operation := range c.attempts.listAddedBefore(&c.rerouteCursor, forever) {
+		if operation == nil || operation.primary != (attemptRef{c, id}) || !operation.isRead() || operation.routeCount >= maxRouteCount {
 			continue
 		}
-		target := r.selectLink(operation, healthReady, l, r.isUrgent(operation))
-		if target == nil && isStalled {
-			target = r.selectLink(operation, healthResponsive, l, r.isUrgent(operation))
+		target := d.selectChannel(operation, healthReady, c, d.isUrgent(operation))
+		if target == nil && c.isStalled {
+			target = d.selectChannel(operation, healthResponsive, c, d.isUrgent(operation))
 		}
 		if target != nil && target.throttle.IsRefused(operation.page.rank) {
 			continue
 		}
-		if target == nil || !r.takeResend(operation) {
+		if target == nil || !d.takeResend(operation) {
 			return // The next tick resumes at this operation.
 		}
-		r.assign(operation, target)
+		d.assign(operation, target)
 	}
 }
 
-func (r *Router) getHedgeDelay(l *link) time.Duration {
-	if l.region == nil || l.region.isLocal {
+func (d *Dispatcher) getHedgeDelay(c *channel) time.Duration {
+	if c.role != roleNode || c.isLocal {
 		return hedgeDelay
 	}
-	return min(l.region.roundTrip+max(remoteHedgeMargin, r.getMinSpacing(l)+r.batches.Pace.RoundInterval+routing.StallMargin), hedgeDelay)
+	return min(c.regionRoundTrip.load()+max(remoteHedgeMargin, c.getMinSpacing(false, d.roundInterval)+d.roundInterval+routing.StallMargin), hedgeDelay)
 }
 
 // handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its
 // deadline, and hedges it to an owner with spare capacity while the budget lasts.
-func (r *Router) handleSlowAttempts(l *link) {
+func (d *Dispatcher) handleSlowAttempts(c *channel) {
 	// An overloaded region is slow for every read, and a gateway hedges by itself.
-	canHedge := l.role == roleNode && (l.status.Load == flow.LoadNormal || l.isOutlier) && r.now >= l.hedgesResumeAt
-	for _, operation := range l.attempts.listAddedBefore(&l.hedgeCursor, r.now.Add(-r.getHedgeDelay(l))) {
+	canHedge := c.role == roleNode && (c.status.Load == flow.LoadNormal || c.isOutlier) && d.now >= c.hedgesResumeAt
+	for _, operation := range c.attempts.listAddedBefore(&c.hedgeCursor, d.now.Add(-d.getHedgeDelay(c))) {
 		if operation == nil {
 			continue
 		}
-		r.timers.watch(operation)
-		if !canHedge || !operation.isRead() || operation.primary.link != l || operation.secondary.link != nil && !operation.secondary.isResidentOnly() {
+		d.timers.watch(operation)
+		if !canHedge || !operation.isRead() || operation.primary.channel != c || operation.secondary.channel != nil && !operation.secondary.isResidentOnly() {
 			continue
 		}
-		s := r.locateShard(operation)
+		s := d.locateShard(operation)
 		// Another node of the owner's region would forward the read to the same owner.
-		target := s.findLocalOwner(operation.slot, healthReady, l)
+		target := s.findLocalOwner(operation.slot, healthReady, c)
 		if target != nil {
-			target = s.avoidWarmingOwner(target, operation.slot, l)
+			target = s.avoidWarmingOwner(target, operation.slot, c)
 		}
-		target = cmp.Or(target, s.findRemoteOwner(operation.slot, healthReady, l))
-		if target != nil && target.status.Load == flow.LoadNormal && s.hedges.TakeRetry(r.now) {
-			r.statistics.HedgeCount++
+		target = cmp.Or(target, s.findRemoteOwner(operation.slot, healthReady, c))
+		if target != nil && target.status.Load == flow.LoadNormal && d.router.limits.takeHedge(d.now, s.index) {
+			d.report.counts.HedgeCount++
 			operation.secondary.detach()
-			operation.secondary = r.addAttempt(operation, target)
-			r.batches.expedite(r.now, target)
+			operation.secondary = d.addAttempt(operation, target)
+			d.updateChannel(target, requestExpedite)
 		}
 	}
 }
 
 // expireAttempts forgets the attempts whose operations have timed out, so that a
 // node that answers only pings cannot grow the table.
-func (r *Router) expireAttempts(l *link) {
-	for id, operation := range l.attempts.listAddedBefore(new(uint64), r.now.Add(-r.config.Timeout)) {
+func (d *Dispatcher) expireAttempts(c *channel) {
+	for id, operation := range c.attempts.listAddedBefore(new(uint64), d.now.Add(-d.config.Timeout)) {
 		if operation != nil {
 			return
 		}
-		l.attempts.unsentID = max(l.attempts.unsentID, id+1)
-		l.attempts.end(id)
+		c.attempts.unsentID = max(c.attempts.unsentID, id+1)
+		c.attempts.end(id)
 	}
-	l.attempts.shrink()
+	c.attempts.shrink()
 }

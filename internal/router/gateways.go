@@ -17,8 +17,6 @@ const (
 	minGatewayLinkCount = 2
 	// maxGatewayLinkCount bounds a small client's search for a gateway with spare capacity.
 	maxGatewayLinkCount = 4
-	// loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
-	loadWeightShift = 2
 
 	// nodeFallbackDelay is how long a router waits for stalled or connecting gateways before it dials
 	// the nodes. Thousands of clients dial one gateway at once, so a handshake can take all of its timeout.
@@ -45,7 +43,7 @@ const (
 	modeGateways
 )
 
-// gatewayTable selects the gateway for a page.
+// gatewayTable selects the gateways that a router connects to, and those that take pages.
 type gatewayTable struct {
 	// choices holds the links of health level that take pages, local ones if there are any.
 	choices       []*link
@@ -74,80 +72,50 @@ type gatewayTable struct {
 	exceededAt clock.Instant
 }
 
-func (l *link) getWeight() uint64 {
-	return (uint64(l.status.Weight)<<16 + 1<<8) >> (loadWeightShift * min(l.status.Load, 2))
-}
-
-// selectLink spreads pages over the choices by weight. It returns nil if the only choice is excluded.
-func (t *gatewayTable) selectLink(sequence uint32, excluded *link) (selected *link) {
-	var totalWeight uint64
-	for _, l := range t.choices {
-		if l != excluded {
-			totalWeight += l.getWeight()
-		}
-	}
-	// Multiples of the golden ratio are evenly spread in any run of pages.
-	point := uint64(sequence*0x9e3779b9>>16) * totalWeight >> 16
-	for _, l := range t.choices {
-		if l == excluded {
-			continue
-		}
-		if point < l.getWeight() {
-			return l
-		}
-		point -= l.getWeight()
-	}
-	return nil
-}
-
-// GetGateways returns the latest directory. The caller must not modify it.
-func (r *Router) GetGateways() []native.Gateway { return r.gateways.directory }
-
-// Announce enters gateway in the directory of every node, with the pings that follow.
-func (r *Router) Announce(gateway native.Gateway) {
-	previous := r.gateways.announcement
-	r.gateways.announcement = &gateway
+func (m *monitor) announce(gateway native.Gateway) {
+	previous := m.gateways.announcement
+	m.gateways.announcement = &gateway
 	if previous != nil && (previous.Weight == 0) == (gateway.Weight == 0) {
 		return
 	}
-	for _, l := range r.links {
+	for _, l := range m.links {
 		if l.IsConnected() {
-			r.sendControl(l, native.TypeAnnouncement, &gateway)
+			m.sendControl(l, native.TypeAnnouncement, &gateway)
 		}
 	}
 }
 
-func (r *Router) appendAnnouncement(frames []byte, l *link) []byte {
-	if r.gateways.announcement == nil || r.now.Sub(l.connection.announcedAt) < queryInterval {
+func (m *monitor) appendAnnouncement(frames []byte, l *link) []byte {
+	if m.gateways.announcement == nil || m.now.Sub(l.connection.announcedAt) < queryInterval {
 		return frames
 	}
-	l.connection.announcedAt = r.now
-	return native.AppendFrame(frames, native.TypeAnnouncement, r.gateways.announcement)
+	l.connection.announcedAt = m.now
+	return native.AppendFrame(frames, native.TypeAnnouncement, m.gateways.announcement)
 }
 
 func (t *gatewayTable) isListed(member wire.Member) bool {
 	return slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member == member })
 }
 
-func (r *Router) setDirectory(directory native.Directory) {
-	previous := r.gateways
-	r.gateways.directory, r.gateways.digest = directory, directory.ComputeDigest()
+func (m *monitor) setDirectory(directory native.Directory) {
+	previous := m.gateways
+	m.gateways.directory, m.gateways.digest = directory, directory.ComputeDigest()
 	// A new gateway gets its share of the small clients, which drop their oldest link for it.
-	unlinked := r.listUnlinkedGateways(true)
+	unlinked := m.listUnlinkedGateways(true)
 	for _, gateway := range unlinked {
-		if previous.mode == modeGateways && !previous.isListed(gateway.Member) && r.config.Random.IntN(len(unlinked)+minGatewayLinkCount) < minGatewayLinkCount {
-			r.addLink(roleGateway, gateway.Member)
+		if previous.mode == modeGateways && !previous.isListed(gateway.Member) && m.config.Random.IntN(len(unlinked)+minGatewayLinkCount) < minGatewayLinkCount {
+			m.addLink(roleGateway, gateway.Member)
 		}
 	}
-	r.updateGateways()
+	m.updateGateways()
 }
 
-func (r *Router) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway) {
-	for _, gateway := range r.gateways.directory {
+func (m *monitor) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway) {
+	for _, gateway := range m.gateways.directory {
 		isLinked := func(l *link) bool {
 			return l.role == roleGateway && l.duty != dutyRetired && l.member == gateway.Member
 		}
-		if (gateway.Member.Region == r.region) == isLocal && !slices.ContainsFunc(r.links, isLinked) {
+		if (gateway.Member.Region == m.region) == isLocal && !slices.ContainsFunc(m.links, isLinked) {
 			unlinked = append(unlinked, gateway)
 		}
 	}
@@ -155,17 +123,17 @@ func (r *Router) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway) 
 }
 
 // linkGateway dials a gateway that has no link, chosen by weight, and reports whether there was one.
-func (r *Router) linkGateway(isLocal bool) bool {
+func (m *monitor) linkGateway(isLocal bool) bool {
 	var chosen wire.Member
 	totalWeight := 0
-	for _, gateway := range r.listUnlinkedGateways(isLocal) {
+	for _, gateway := range m.listUnlinkedGateways(isLocal) {
 		totalWeight += int(gateway.Weight) + 1
-		if r.config.Random.IntN(totalWeight) <= int(gateway.Weight) {
+		if m.config.Random.IntN(totalWeight) <= int(gateway.Weight) {
 			chosen = gateway.Member
 		}
 	}
 	if totalWeight > 0 {
-		r.addLink(roleGateway, chosen)
+		m.addLink(roleGateway, chosen)
 	}
 	return totalWeight > 0
 }
@@ -176,9 +144,9 @@ type gatewayCounts struct {
 	oldest                                     *link
 }
 
-func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
-	for _, l := range r.links {
-		if l.role != roleGateway || l.duty == dutyRetired || (l.member.Region == r.region) != isLocal {
+func (m *monitor) countGateways(isLocal bool) (counts gatewayCounts) {
+	for _, l := range m.links {
+		if l.role != roleGateway || l.duty == dutyRetired || (l.member.Region == m.region) != isLocal {
 			continue
 		}
 		switch {
@@ -208,63 +176,64 @@ func (r *Router) countGateways(isLocal bool) (counts gatewayCounts) {
 
 // updateGateways keeps links to the local gateways or, while none is ready, to
 // another region's or, while none is responsive, to the nodes.
-func (r *Router) updateGateways() {
-	t := &r.gateways
-	if !r.config.UsesGateways || r.isClosed {
+func (m *monitor) updateGateways() {
+	t := &m.gateways
+	if !m.config.UsesGateways || m.isClosed {
 		return
 	}
+	m.mayHaveChanged = true
 	// The previous state has lasted until now.
-	r.recordGatewayHealth()
-	r.selectChoices()
-	r.recordGatewayHealth()
-	if r.batches.IsBudgetExceeded(r.now) {
-		t.exceededAt = min(t.exceededAt, r.now)
+	m.recordGatewayHealth()
+	m.selectChoices()
+	m.recordGatewayHealth()
+	if m.schedule.IsBudgetExceeded(m.now) {
+		t.exceededAt = min(t.exceededAt, m.now)
 	} else {
 		t.exceededAt = forever
 	}
-	t.isLarge = t.isLarge || r.now.Sub(t.exceededAt) >= largeLoadDuration
-	local, remote := r.countGateways(true), r.countGateways(false)
-	r.addLocalGateways(&local)
+	t.isLarge = t.isLarge || m.now.Sub(t.exceededAt) >= largeLoadDuration
+	local, remote := m.countGateways(true), m.countGateways(false)
+	m.addLocalGateways(&local)
 	// A local gateway that answers, even if it is not ready, keeps the router from the nodes.
-	usesRemote := r.now.Sub(t.localReadyAt) < remoteGatewayDuration || t.mode == modeGateways && local.connected > local.stalled
-	isRemoteDue := usesRemote && (local.connected == 0 || r.now.Sub(t.localReadyAt) >= t.remoteDelay)
-	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && r.linkGateway(false) {
+	usesRemote := m.now.Sub(t.localReadyAt) < remoteGatewayDuration || t.mode == modeGateways && local.connected > local.stalled
+	isRemoteDue := usesRemote && (local.connected == 0 || m.now.Sub(t.localReadyAt) >= t.remoteDelay)
+	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && m.linkGateway(false) {
 		remote.starting++
 	}
 	if !t.isLarge && local.spare > minGatewayLinkCount {
 		local.oldest.duty = dutyRetired
 	}
-	isSettled := local.ready > 0 && r.now.Sub(t.localUnreadyAt) >= fallbackLinger
-	for _, l := range r.links {
-		if l.role == roleGateway && (isSettled || !usesRemote && l != t.seedLink) && (l.member.Region != r.region || !l.IsConnected() && !t.isListed(l.member)) {
+	isSettled := local.ready > 0 && m.now.Sub(t.localUnreadyAt) >= fallbackLinger
+	for _, l := range m.links {
+		if l.role == roleGateway && (isSettled || !usesRemote && l != t.seedLink) && (l.member.Region != m.region || !l.IsConnected() && !t.isListed(l.member)) {
 			l.duty = dutyRetired
 		}
 	}
 	isWaiting := local.starting+local.stalled+remote.starting > 0
 	switch {
-	case !r.HasPlacement() && isWaiting:
-		t.mode, t.responsiveAt = modeGateways, r.now
+	case !m.hasPlacement() && isWaiting:
+		t.mode, t.responsiveAt = modeGateways, m.now
 	case isSettled:
-		r.setMode(modeGateways)
-	case t.level == healthUnusable && (!isWaiting || r.now.Sub(t.responsiveAt) >= nodeFallbackDelay):
-		r.setMode(modeNodes)
-		r.linkSeedGateway()
+		m.setMode(modeGateways)
+	case t.level == healthUnusable && (!isWaiting || m.now.Sub(t.responsiveAt) >= nodeFallbackDelay):
+		m.setMode(modeNodes)
+		m.linkSeedGateway()
 	}
 }
 
-func (r *Router) linkSeedGateway() {
-	t := &r.gateways
+func (m *monitor) linkSeedGateway() {
+	t := &m.gateways
 	isSufficient := func(l *link) bool {
 		return l.role != roleSeed && l.duty != dutyRetired && (l.IsConnected() || l.isStarting() || l.member == t.seed)
 	}
-	if t.seed.RESPAddr != "" && !slices.ContainsFunc(r.links, isSufficient) {
-		t.seedLink = r.addLink(roleGateway, t.seed)
+	if t.seed.RESPAddr != "" && !slices.ContainsFunc(m.links, isSufficient) {
+		t.seedLink = m.addLink(roleGateway, t.seed)
 	}
 }
 
 // addLocalGateways dials further gateways when that is due, and counts them in local.
-func (r *Router) addLocalGateways(local *gatewayCounts) {
-	t := &r.gateways
+func (m *monitor) addLocalGateways(local *gatewayCounts) {
+	t := &m.gateways
 	needsLink := func() bool {
 		return t.isLarge || local.spare+local.starting < minGatewayLinkCount && local.connected+local.starting < maxGatewayLinkCount
 	}
@@ -272,12 +241,12 @@ func (r *Router) addLocalGateways(local *gatewayCounts) {
 		t.lacksSpareSince = forever
 		return
 	}
-	t.lacksSpareSince = min(t.lacksSpareSince, r.now)
-	if dueAt := t.lacksSpareSince.Add(t.getDialDelay(local)); r.now < dueAt {
-		r.tickAt = min(r.tickAt, dueAt)
+	t.lacksSpareSince = min(t.lacksSpareSince, m.now)
+	if dueAt := t.lacksSpareSince.Add(t.getDialDelay(local)); m.now < dueAt {
+		m.tickAt = min(m.tickAt, dueAt)
 		return
 	}
-	for needsLink() && r.linkGateway(true) {
+	for needsLink() && m.linkGateway(true) {
 		local.starting++
 	}
 }
@@ -297,28 +266,28 @@ func (t *gatewayTable) getDialDelay(local *gatewayCounts) time.Duration {
 	}
 }
 
-func (r *Router) recordGatewayHealth() {
-	t := &r.gateways
+func (m *monitor) recordGatewayHealth() {
+	t := &m.gateways
 	if t.level > healthUnusable {
-		t.responsiveAt = r.now
+		t.responsiveAt = m.now
 	}
-	if t.level == healthReady && t.choices[0].member.Region == r.region {
-		t.localReadyAt = r.now
+	if t.level == healthReady && t.choices[0].member.Region == m.region {
+		t.localReadyAt = m.now
 	} else {
-		t.localUnreadyAt = r.now
+		t.localUnreadyAt = m.now
 	}
 }
 
-func (r *Router) selectChoices() {
-	t := &r.gateways
+func (m *monitor) selectChoices() {
+	t := &m.gateways
 	t.choices, t.level = t.choices[:0], healthUnusable
 	bestRank := 0
-	for _, l := range r.links {
+	for _, l := range m.links {
 		if l.role != roleGateway || l.health == healthUnusable {
 			continue
 		}
 		rank := 2 * int(l.health)
-		if l.member.Region == r.region {
+		if l.member.Region == m.region {
 			rank++
 		}
 		if rank > bestRank {
@@ -330,16 +299,16 @@ func (r *Router) selectChoices() {
 	}
 }
 
-func (r *Router) setMode(next mode) {
-	if r.gateways.mode == next || !r.HasPlacement() {
+func (m *monitor) setMode(next mode) {
+	if m.gateways.mode == next || !m.hasPlacement() {
 		return
 	}
-	r.gateways.mode, r.gateways.modeChangedAt = next, r.now
-	for _, s := range r.shards {
+	m.gateways.mode, m.gateways.modeChangedAt = next, m.now
+	for _, s := range m.shards {
 		if s.placement != nil {
-			r.linkNodes(s, s.placement)
+			m.linkNodes(s, s.placement)
 		}
 	}
-	r.indexLinks()
-	r.updateHealth(r.links...)
+	m.indexLinks()
+	m.updateHealth(m.links...)
 }

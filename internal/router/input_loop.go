@@ -18,13 +18,15 @@ const (
 	maxTasksPerPoll = 128
 )
 
-// inputLoop reads all TCP connections to nodes in one goroutine, and gives their input to the router
+// inputLoop reads all TCP connections to nodes in one goroutine, and gives their input to the first dispatcher
 // in shared turns. While the router sends in rounds, it polls, and also runs the posted tasks and the
 // timers. That saves a wake-up per message, and keeps the operations in one processor's cache.
 type inputLoop struct {
-	driver  *Driver
-	loop    *multiplex.Loop
-	running sync.WaitGroup
+	driver *Driver
+	// executor is the first one.
+	executor *Executor
+	loop     *multiplex.Loop
+	running  sync.WaitGroup
 
 	// Only the loop's goroutine uses the fields below.
 	buffer []byte
@@ -42,7 +44,7 @@ type input struct {
 
 // startInputLoop returns nil where the system has no poller.
 func startInputLoop(driver *Driver) *inputLoop {
-	l := &inputLoop{driver: driver, buffer: make([]byte, 0, turnInputBytes)}
+	l := &inputLoop{driver: driver, executor: driver.Executors[0], buffer: make([]byte, 0, turnInputBytes)}
 	var err error
 	if l.loop, err = multiplex.NewPacedLoop(l); err != nil {
 		return nil
@@ -60,8 +62,8 @@ func startInputLoop(driver *Driver) *inputLoop {
 func (l *inputLoop) stop() {
 	l.loop.Stop()
 	l.running.Wait()
-	l.driver.isPolled.Store(false)
-	l.driver.Do(func(clock.Instant) {})
+	l.executor.isPolled.Store(false)
+	l.executor.Do(func(clock.Instant) {})
 }
 
 // IsPolling implements multiplex.Pacer.
@@ -71,16 +73,17 @@ func (l *inputLoop) IsPolling() bool { return l.pollInterval > 0 }
 func (l *inputLoop) SleepUntilPoll() {
 	startedAt := l.driver.options.Now()
 	// New operations start only when no reply waits. An overload then queues here, where callers can see it (I9).
-	wakeAt := l.driver.runTurn(maxTasksPerPoll, func(clock.Instant) {})
+	wakeAt := l.executor.runTurn(maxTasksPerPoll, func(clock.Instant) {})
 	time.Sleep(min(startedAt.Add(l.pollInterval), wakeAt).Sub(l.driver.options.Now()))
 }
 
 func (l *inputLoop) runTurn() {
 	wasPolling := l.IsPolling()
-	l.driver.runTurn(0, l.deliverInputs)
+	l.executor.runTurn(0, l.deliverInputs)
+	l.driver.drainFullInboxes()
 	// A task that was posted during that turn has no other goroutine to run it.
 	if wasPolling && !l.IsPolling() {
-		l.driver.Do(func(clock.Instant) {})
+		l.executor.Do(func(clock.Instant) {})
 	}
 }
 
@@ -96,8 +99,9 @@ func (l *inputLoop) deliverInputs(now clock.Instant) {
 	}
 	clear(l.inputs)
 	l.inputs, l.buffer = l.inputs[:0], l.buffer[:0]
-	l.pollInterval = l.driver.Router.getPollInterval()
-	l.driver.isPolled.Store(l.IsPolling())
+	l.pollInterval = l.driver.Router.lockMonitor(now).getPollInterval()
+	l.driver.Router.unlockMonitor()
+	l.executor.isPolled.Store(l.IsPolling())
 }
 
 // polledStream is a connection of an inputLoop.

@@ -19,7 +19,6 @@ import (
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/multiplex"
-	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/verify/testsize"
@@ -30,6 +29,8 @@ const wideNodeCount = 256
 // wideFixture is a driver with TCP links to wideNodeCount nodes, all of which are one mock.
 type wideFixture struct {
 	*Driver
+	// first runs all pages.
+	first             *Executor
 	t                 *testing.T
 	now, pendingCount atomic.Int64
 	// Without hasRealClock, the router's clock is now, so the demand that it sees does not depend on the machine's speed.
@@ -70,6 +71,7 @@ func startWideFixture(t *testing.T, hasRealClock bool) *wideFixture {
 		options.Now = func() clock.Instant { return clock.Instant(f.now.Load()) }
 	}
 	f.Driver = NewDriver(Config{Region: "r0", Timeout: time.Minute}, options)
+	f.first = f.Executors[0]
 	t.Cleanup(f.Close)
 	f.Do(func(now clock.Instant) { f.Router.SetPlacement(now, placementMap) })
 	for readyCount := 0; readyCount < wideNodeCount; f.advanceTime(time.Millisecond) {
@@ -85,22 +87,25 @@ type checkedRead struct {
 }
 
 func (r *checkedRead) HandleOutcome(outcome *Outcome) {
-	if isClosed := r.fixture.Router.isClosed && errors.Is(outcome.Cause, ErrClosed); !isClosed && string(outcome.Value) != string(r.Key) {
+	if isClosed := r.fixture.first.topology.isClosed && errors.Is(outcome.Cause, ErrClosed); !isClosed && string(outcome.Value) != string(r.Key) {
 		r.fixture.t.Errorf("outcome for %s = %+v, expected the key as its value", r.Key, outcome)
 	}
-	for router := r.fixture.Router; r.fixture.addsDemand.Load() && !router.batches.IsBudgetExceeded(router.now); {
-		router.batches.RecordDemand(router.now, new(routing.Batch))
+	if r.fixture.addsDemand.Load() {
+		for m := r.fixture.Router.lockMonitor(outcome.ReceivedAt); !m.schedule.IsBudgetExceeded(m.now); {
+			m.schedule.ChargeMessage(m.now)
+		}
+		r.fixture.Router.unlockMonitor()
 	}
 	r.fixture.pendingCount.Add(-1)
 }
 
 func (f *wideFixture) postPage() {
 	f.pendingCount.Add(wideNodeCount)
-	f.Post(&Task{Run: func(now clock.Instant) {
+	f.first.Post(&Task{Run: func(now clock.Instant) {
 		for index := range wideNodeCount {
 			read := &checkedRead{Operation: Operation{Key: fmt.Append(nil, index)}, fixture: f}
 			read.Handler = read
-			f.Router.Submit(now, &read.Operation)
+			f.first.Submit(now, &read.Operation)
 		}
 	}})
 }
@@ -109,7 +114,7 @@ func (f *wideFixture) postPage() {
 func (f *wideFixture) advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	f.now.Add(int64(duration))
-	f.PostAndWait(func(clock.Instant) {})
+	f.first.PostAndWait(func(clock.Instant) {})
 }
 
 // repeatUntil runs step until isMet.
@@ -125,7 +130,7 @@ func (f *wideFixture) loadUntilPolled() {
 	const maxPendingCount = 16 * wideNodeCount
 	defer f.addsDemand.Store(false)
 	startedAt := time.Now()
-	f.repeatUntil("the input loop polls", f.isPolled.Load, func() {
+	f.repeatUntil("the input loop polls", f.first.isPolled.Load, func() {
 		f.postPage()
 		if f.hasRealClock {
 			// A slow machine cannot post pages at the rate from which the router polls.
@@ -158,7 +163,7 @@ func (f *wideFixture) checkPollingTransitions() {
 		f.loadUntilPolled()
 		f.postPage()
 		// Tasks are posted without a pause, so that one coincides with the end of polling.
-		for advancedAt := time.Now(); f.isPolled.Load(); f.PostAndWait(func(clock.Instant) {}) {
+		for advancedAt := time.Now(); f.first.isPolled.Load(); f.first.PostAndWait(func(clock.Instant) {}) {
 			if time.Since(advancedAt) >= time.Millisecond {
 				f.now.Add(int64(time.Millisecond))
 				advancedAt = time.Now()

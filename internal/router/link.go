@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/network/routing"
@@ -21,13 +20,15 @@ const (
 	maxSpacedRedialDelay = time.Second
 )
 
-// Transport opens the connections of a Router.
+// Transport opens the connections of a Router, and schedules the turns of its dispatchers.
 type Transport interface {
-	// Dial starts connecting. It reports input and failure to connection, in later turns.
+	// Dial starts connecting. It reports input and failure to connection, in later turns of the first dispatcher.
 	Dial(region, hostPort string, connection *Connection) Socket
+	// WakeDispatcher has a turn of the dispatcher with this index follow. It is called in another's turn, and does not block.
+	WakeDispatcher(index int)
 }
 
-// Socket is the output of a connection. No method blocks.
+// Socket is the output of a connection. No method blocks, and their calls do not overlap.
 type Socket interface {
 	// Write copies data, which is sent once the dial has completed.
 	Write(data []byte)
@@ -70,20 +71,11 @@ const (
 	healthReady
 )
 
-// link is the router's state for one node or gateway, across reconnections.
+// link is the monitor's state for one node or gateway, across reconnections.
 type link struct {
-	health health
-	duty   duty
-	role   role
-	// isAvoided lasts from a status with HasManySenders until the node is warm. Its senders have left by then, so the status does not.
-	isAvoided bool
-	// isOutlier is true while the node is one of a few slow ones in its region.
-	isOutlier bool
-	batch     linkBatch
-	attempts  attemptTable
-	window    replyWindow
-	throttle  flow.Throttle
-	status    native.Status
+	condition
+	duty  duty
+	queue sendQueue
 
 	member wire.Member
 	// shard and region are nil unless the role is roleNode.
@@ -93,22 +85,15 @@ type link struct {
 	peer       *wire.Member
 	connection *Connection
 	routing.Link
+	publishedRoundTrip atomicDuration
 	// servesOtherShard is set once the connected process, which has the node's name, has refused a key of its shard as foreign.
 	servesOtherShard bool
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
 	connectError error
-	// replyDelay is the smoothed time that a gateway takes to answer a read.
-	replyDelay time.Duration
-
-	// The attempts before these IDs have been considered for a hedge, for another route, and for a shorter deadline.
-	hedgeCursor, rerouteCursor, limitCursor uint64
-	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
-	hedgesResumeAt clock.Instant
-	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
-	residentCursor, residentEndID uint64
-	// None is sent until input follows residentPausedUntil.
-	residentPausedUntil clock.Instant
 }
+
+// isIdle reports whether no dispatcher has reported an open attempt. Any other attempt is unsent.
+func (l *link) isIdle() bool { return l.queue.open == 0 }
 
 // isStarting reports whether the link's first connection attempt has yet to end.
 func (l *link) isStarting() bool {
@@ -130,106 +115,104 @@ func (l *link) computeHealth() health {
 	}
 }
 
-func (r *Router) addLink(linkRole role, member wire.Member) *link {
-	l := &link{role: linkRole, member: member, hedgesResumeAt: clock.Never}
-	l.batch.Sender = &linkSender{r, l}
-	r.links = append(r.links, l)
-	r.dial(l)
+func (m *monitor) addLink(linkRole role, member wire.Member) *link {
+	l := &link{condition: condition{role: linkRole}, member: member}
+	l.queue.Sender = &linkSender{m, l}
+	m.links = append(m.links, l)
+	m.dial(l)
 	return l
 }
 
-func (r *Router) dial(l *link) {
-	handshake, commands := native.StartHandshake(r.config.Credentials, r.getOfferedVersion(l.role))
-	l.connection = &Connection{router: r, link: l, handshake: handshake, credentials: r.config.Credentials, announcedAt: clock.Never}
-	l.RecordDial(r.now)
-	l.connection.socket = r.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
+func (m *monitor) dial(l *link) {
+	handshake, commands := native.StartHandshake(m.credentials, m.getOfferedVersion(l.role))
+	l.connection = &Connection{router: m.router, link: l, handshake: handshake, credentials: m.credentials, announcedAt: clock.Never}
+	l.connection.serverClock.Store(new(clockSample))
+	l.RecordDial(m.now)
+	l.connection.socket = m.router.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
 	l.connection.socket.Write(commands)
-	r.invalidateOutages()
-	r.resumeTicks()
+	m.mayHaveChanged = true
+	m.resumeTicks()
 }
 
 // requiresName is false for a link to a seed's address, behind which a load balancer may choose any process.
-func (r *Router) requiresName(l *link) bool {
-	return l.role == roleGateway && l != r.gateways.seedLink || l.role == roleNode && l.shard.getEpoch() > 0
+func (m *monitor) requiresName(l *link) bool {
+	return l.role == roleGateway && l != m.gateways.seedLink || l.role == roleNode && l.shard.getEpoch() > 0
 }
 
-func (r *Router) handleHello(l *link, hello *native.Hello) error {
-	if r.requiresName(l) && hello.Member.Name != l.member.Name && hello.Member.Name != l.member.GetQualifiedName() {
+func (m *monitor) handleHello(l *link, hello *native.Hello) error {
+	if m.requiresName(l) && hello.Member.Name != l.member.Name && hello.Member.Name != l.member.GetQualifiedName() {
 		return fmt.Errorf("the process at %s is %q, expected %q", l.member.RESPAddr, hello.Member.Name, l.member.Name)
 	}
 	l.peer, l.connectError, l.servesOtherShard = &hello.Member, nil, false
 	l.setStatus(hello.Status)
-	l.residentPausedUntil = r.now.Add(residentDelay)
+	l.connection.peer, l.connection.openedAt = l.peer, m.now
 	if l.duty == dutyRotating {
 		l.duty = dutyActive
 	}
 	// The handshake may have waited for a paused node; the first pong corrects the round trip.
-	l.RecordPong(r.now)
-	if r.config.NeedsEvidence {
-		r.sendControl(l, native.TypeEvidenceRequest, nil)
+	l.recordPong(m.now)
+	if m.config.NeedsEvidence {
+		m.sendControl(l, native.TypeEvidenceRequest, nil)
 	}
 	if l.role == roleSeed {
-		r.querySeed(l)
+		m.querySeed(l)
 	}
-	r.requestPing(l, 0)
+	m.requestPing(l, 0)
 	return nil
 }
 
-// disconnect closes l's connection, moves its operations, and schedules the next dial.
-func (r *Router) disconnect(l *link, cause error) {
+// disconnect closes l's connection and schedules the next dial. Each dispatcher then moves its operations.
+func (m *monitor) disconnect(l *link, cause error) {
 	if l.connection == nil {
 		return
 	}
 	l.connection.socket.Close()
-	l.connection.releaseFrame()
+	l.connection.closeCause.Store(&cause)
 	if _, isRejected := errors.AsType[*native.RejectionError](cause); l.duty == dutyRotating && l.GetState() == routing.StateConnecting && !isRejected {
 		l.duty = dutyActive
 	}
-	l.connection, l.connectError, l.window = nil, cause, replyWindow{}
-	l.batch.control, l.batch.needsPing = nil, false
-	l.RecordDisconnect(r.now, r.config.Random, r.getMaxRedialDelay(l))
-	r.invalidateOutages()
-	r.resumeTicks()
-	r.updateHealth(l)
-	r.abandonSentAttempts(l, cause)
+	l.connection, l.connectError = nil, cause
+	l.queue.discardMessage()
+	l.RecordDisconnect(m.now, m.config.Random, m.getMaxRedialDelay(l))
+	m.mayHaveChanged = true
+	m.resumeTicks()
+	m.updateHealth(l)
 }
 
-func (r *Router) getMaxRedialDelay(l *link) time.Duration {
+func (m *monitor) getMaxRedialDelay(l *link) time.Duration {
 	if l.role == roleGateway {
 		return maxSpacedRedialDelay
 	}
-	unusableCount := len(r.links)
-	for _, s := range r.shards {
-		unusableCount -= len(s.localLinks[healthResponsive]) + len(s.remoteLinks[healthResponsive])
+	unusableCount := len(m.links)
+	for _, s := range m.shards {
+		unusableCount -= s.linkCounts[healthResponsive]
 	}
 	return min(max(routing.MaxRedialDelay, time.Duration(unusableCount)*redialSpacing), maxSpacedRedialDelay)
 }
 
-// updateHealth must follow each change of a link's state. It moves the operations
-// that a link has not sent if that link has become worse.
-func (r *Router) updateHealth(links ...*link) {
-	var worsened []*link
+func (l *link) isNearerThan(other *link) bool {
+	return l.GetRoundTrip() < other.GetRoundTrip()
+}
+
+// updateHealth must follow each change of a link's state.
+func (m *monitor) updateHealth(links ...*link) {
 	hasChanged := false
 	for _, l := range links {
 		previous := l.health
 		l.health = l.computeHealth()
 		hasChanged = hasChanged || l.health != previous
-		if l.health < previous {
-			worsened = append(worsened, l)
-		}
 	}
-	if !hasChanged {
-		return
+	if hasChanged {
+		m.resumeTicks()
+		m.indexLinks()
+		m.updateGateways()
 	}
-	r.resumeTicks()
-	r.indexLinks()
-	r.updateGateways()
-	for _, l := range worsened {
-		r.rerouteUnsent(l)
-	}
-	r.releaseParked()
 }
 
-func (l *link) isNearerThan(other *link) bool {
-	return l.GetRoundTrip() < other.GetRoundTrip()
+// getOfferedVersion returns Version3 for a gateway, the only user of getServerDeadline, and for the query of a seed that must confirm Config.Region.
+func (m *monitor) getOfferedVersion(linkRole role) native.Version {
+	if m.config.NeedsEvidence || linkRole == roleSeed && m.config.Region != "" && !m.hasPlacement() {
+		return native.Version3
+	}
+	return native.Version2
 }

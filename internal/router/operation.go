@@ -37,7 +37,7 @@ type Outcome struct {
 	Cause error
 }
 
-// Operation is one read or write. The router owns it, with its slices, from Submit
+// Operation is one read or write. A dispatcher owns it, with its slices, from Submit
 // until it calls Handler. Its fields have the meaning of those of frontend.Request.
 type Operation struct {
 	Key     []byte
@@ -52,7 +52,7 @@ type Operation struct {
 	progress
 	Value []byte
 	// Connection, unless nil, is the only route of a write, which is refused instead of rerouted.
-	// A connection sends its operations in the order of Submit.
+	// A connection sends one dispatcher's operations in the order of Submit.
 	Connection *Connection
 }
 
@@ -66,7 +66,7 @@ const (
 	stageSent
 )
 
-// progress is the router's state for one operation.
+// progress is a dispatcher's state for one operation.
 type progress struct {
 	// primary is the attempt whose refusal or failure counts. From secondary, which the
 	// operation has left or was hedged to, only a fresh answer does.
@@ -78,14 +78,14 @@ type progress struct {
 	sentTo   *wire.Member
 	deadline clock.Instant
 	hash     uint32
-	// timerIndex is 1 plus the index in Router.timers, or 0.
+	// timerIndex is 1 plus the index in Dispatcher.timers, or 0.
 	timerIndex int32
 	slot       keyspace.Slot
 	// shardIndex is that of the shard whose pending counts include the operation.
-	shardIndex          uint8
-	stage               stage
-	routeCount          uint8
-	isHot, isRedirected bool
+	shardIndex                      uint8
+	stage                           stage
+	routeCount                      uint8
+	isAdmitted, isHot, isRedirected bool
 	// hasShortDeadline is true if deadline is that of a shard without a ready node.
 	hasShortDeadline bool
 }
@@ -102,46 +102,47 @@ type page struct {
 func (o *Operation) isRead() bool { return o.Kind == frontend.OperationRead }
 
 // finish passes outcome to the operation's handler, after which the router must not touch it.
-func (r *Router) finish(operation *Operation, outcome *Outcome) {
+func (d *Dispatcher) finish(operation *Operation, outcome *Outcome) {
 	if operation.hasShortDeadline {
 		outcome = translateShortTimeout(outcome)
 	}
 	operation.primary.detach()
 	operation.secondary.detach()
 	if operation.timerIndex != 0 {
-		heap.Remove(&r.timers, int(operation.timerIndex-1))
+		heap.Remove(&d.timers, int(operation.timerIndex-1))
 	}
-	r.pending.add(operation, -1)
-	r.shards[operation.shardIndex].pending.add(operation, -1)
+	if operation.isAdmitted {
+		d.shards[operation.shardIndex].released.add(operation)
+		d.hasReleased = true
+	}
 	operation.page.remainingCount--
 	if operation.page.remainingCount == 0 {
-		r.pendingPageCount--
-		r.freePages = append(r.freePages, operation.page)
+		d.endPage(operation.page)
 	}
 	operation.stage = stageDone
 	operation.Handler.HandleOutcome(outcome)
 }
 
 // fail ends an operation that has no final reply. A write that may have been sent becomes unknown.
-func (r *Router) fail(operation *Operation, code frontend.RefusalCode, reason string, cause error) {
+func (d *Dispatcher) fail(operation *Operation, code frontend.RefusalCode, reason string, cause error) {
 	if !operation.isRead() && operation.stage == stageSent {
-		r.finish(operation, &Outcome{Result: frontend.Result{Status: frontend.StatusUnknown, Reason: reason}, Node: operation.sentTo, Cause: cause})
+		d.finish(operation, &Outcome{Result: frontend.Result{Status: frontend.StatusUnknown, Reason: reason}, Node: operation.sentTo, Cause: cause})
 		return
 	}
 	if operation.fallback != nil {
-		r.finish(operation, operation.fallback)
+		d.finish(operation, operation.fallback)
 		return
 	}
 	// A handler can cause another refusal, so each depth has its own outcome.
-	if len(r.refusals) == r.refusalDepth {
-		r.refusals = append(r.refusals, new(Outcome))
+	if len(d.refusals) == d.refusalDepth {
+		d.refusals = append(d.refusals, new(Outcome))
 	}
-	outcome := r.refusals[r.refusalDepth]
-	retryAfter := localRetryAfter + time.Duration(r.config.Random.Int64N(int64(localRetryAfter)))
+	outcome := d.refusals[d.refusalDepth]
+	retryAfter := localRetryAfter + time.Duration(d.random.Int64N(int64(localRetryAfter)))
 	*outcome = Outcome{Result: frontend.Result{Status: frontend.StatusRefused, Code: code, RetryAfter: retryAfter, Reason: reason}, Cause: cause}
-	r.refusalDepth++
-	r.finish(operation, outcome)
-	r.refusalDepth--
+	d.refusalDepth++
+	d.finish(operation, outcome)
+	d.refusalDepth--
 }
 
 // timerHeap orders operations by deadline. An operation enters it only if it is

@@ -13,47 +13,41 @@ type RejectionError struct{ Node, Reason string }
 
 func (e *RejectionError) Error() string { return e.Reason }
 
-// outage is what happens to an operation for which no link is responsive. It is
-// computed once per tick or change of a link, because a scan of all links per operation
-// would take longer than operations take to arrive.
+// outage is what happens to an operation for which no link is responsive.
 type outage struct {
-	isCurrent bool
 	// expectsLink is true if a link is stalled, or is making its first attempt to connect, or if the first map is due.
 	expectsLink bool
-	// cause is a *RejectionError, or nil.
-	cause  error
-	reason string
+	// rejection is zero unless a node has rejected the credentials.
+	rejection RejectionError
+	reason    string
 }
 
-func (r *Router) invalidateOutages() {
-	for _, s := range r.shards {
-		s.outage.isCurrent = false
+func (o *outage) getCause() error {
+	if o.rejection == (RejectionError{}) {
+		return nil
 	}
+	return new(o.rejection)
 }
 
-func (r *Router) getOutage(s *shard) *outage {
-	o := &s.outage
-	if o.isCurrent {
-		return o
-	}
-	*o = outage{isCurrent: true, expectsLink: r.expectsMap(s), reason: "no cache node is reachable"}
-	if r.shardCount > 1 {
+func (m *monitor) describeOutage(s *shard) outage {
+	o := outage{expectsLink: m.expectsMap(s), reason: "no cache node is reachable"}
+	if m.shardCount > 1 {
 		o.reason = "no cache node of the key's shard is reachable"
 	}
 	var lastError error
-	for _, l := range r.links {
+	for _, l := range m.links {
 		if l.role != roleGateway && l.shard != s {
 			continue
 		}
-		if r.expectsRecovery(l) || l.isStarting() || l.duty == dutyRotating && l.connectError == nil {
+		if m.expectsRecovery(l) || l.isStarting() || l.duty == dutyRotating && l.connectError == nil {
 			o.expectsLink = true
 		}
 		if l.connectError == nil {
 			continue
 		}
 		lastError = l.connectError
-		if rejection, isRejected := errors.AsType[*native.RejectionError](lastError); isRejected && o.cause == nil {
-			o.cause = &RejectionError{Node: l.member.Name, Reason: rejection.Line}
+		if rejection, isRejected := errors.AsType[*native.RejectionError](lastError); isRejected && o.rejection == (RejectionError{}) {
+			o.rejection = RejectionError{Node: l.member.Name, Reason: rejection.Line}
 		}
 	}
 	if lastError != nil {
@@ -64,6 +58,6 @@ func (r *Router) getOutage(s *shard) *outage {
 
 // expectsRecovery reports whether l is stalled and worth waiting for. With several shards
 // that wait is short, because it also delays the other keys of a page or a pipeline.
-func (r *Router) expectsRecovery(l *link) bool {
-	return l.GetState() == routing.StateStalled && (r.shardCount == 1 || l.role == roleGateway || l.GetSilence(r.now) < flow.LatencyTarget)
+func (m *monitor) expectsRecovery(l *link) bool {
+	return l.GetState() == routing.StateStalled && (m.shardCount == 1 || l.role == roleGateway || l.GetSilence(m.now) < flow.LatencyTarget)
 }

@@ -40,34 +40,31 @@ func (m BatchingMode) scaleLinkCount(count int) int {
 	return count * [...]int{BatchingClient: 2, BatchingGateway: 3, BatchingQueueing: 6}[m] / 2
 }
 
-// SetBatchingMode takes effect at the next tick.
-func (r *Router) SetBatchingMode(batchingMode BatchingMode) { r.batchingMode = batchingMode }
-
-func (r *Router) updatePace() {
-	pace := routing.ComputeNearPace(r.batchingMode.scaleLinkCount(r.countLocalNodes() + len(r.gateways.choices)))
-	busyLinkCount, requestedSpacing := r.describeBusyLinks()
-	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(r.batchingMode.scaleLinkCount(busyLinkCount)))
+func (m *monitor) updatePace() {
+	pace := routing.ComputeNearPace(m.batchingMode.scaleLinkCount(m.countLocalNodes() + len(m.gateways.choices)))
+	busyLinkCount, requestedSpacing := m.describeBusyLinks()
+	pace.RoundInterval = max(pace.RoundInterval, failoverMessageSpacing*time.Duration(m.batchingMode.scaleLinkCount(busyLinkCount)))
 	pace.RoundInterval = min(max(pace.RoundInterval, requestedSpacing), native.MaxRoundInterval)
 	// Rounds then start at the demand from which they save the nodes messages.
-	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, r.countLocalNodes(), 1)))
-	r.batches.Pace = pace
+	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, m.countLocalNodes(), 1)))
+	m.schedule.Pace = pace
 	// A growing backlog looks like a fixed pool of callers, and must not end the rounds to many nodes.
 	switch {
 	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:
-		r.batches.MaxPoolSize = 0
-	case r.batchingMode == BatchingClient:
-		r.batches.MaxPoolSize = maxWidePoolSize
+		m.schedule.MaxPoolSize = 0
+	case m.batchingMode == BatchingClient:
+		m.schedule.MaxPoolSize = maxWidePoolSize
 	default:
-		r.batches.MaxPoolSize = 1
+		m.schedule.MaxPoolSize = 1
 	}
 }
 
-// getMinSpacing returns the time after a batch for which l skips the rounds.
-func (r *Router) getMinSpacing(l *link) time.Duration {
+// getMinSpacing returns the time after a batch for which a link skips the rounds.
+func (c *condition) getMinSpacing(isLocal bool, roundInterval time.Duration) time.Duration {
 	switch {
-	case l.region != nil && !l.region.isLocal && l.status.BatchSpacing > native.MaxRoundInterval:
-		return l.status.BatchSpacing - r.batches.Pace.RoundInterval/2
-	case l.status.Warming != "":
+	case c.role == roleNode && !isLocal && c.status.BatchSpacing > native.MaxRoundInterval:
+		return c.status.BatchSpacing - roundInterval/2
+	case c.status.Warming != "":
 		return warmingMessageSpacing
 	default:
 		return 0
@@ -75,10 +72,10 @@ func (r *Router) getMinSpacing(l *link) time.Duration {
 }
 
 // describeBusyLinks counts the links that have operations, and returns the mean spacing that their nodes ask for.
-func (r *Router) describeBusyLinks() (count int, meanSpacing time.Duration) {
+func (m *monitor) describeBusyLinks() (count int, meanSpacing time.Duration) {
 	var totalSpacing time.Duration
-	for _, l := range r.links {
-		if l.attempts.openCount > 0 || r.now.Sub(l.batch.requestedAt) < r.batches.Pace.RoundInterval {
+	for _, l := range m.links {
+		if !l.isIdle() || m.now.Sub(l.queue.requestedAt) < m.schedule.Pace.RoundInterval {
 			count++
 			totalSpacing += l.status.BatchSpacing
 		}
@@ -103,12 +100,12 @@ func (d *roundDetector) recordMessage(isRound bool) {
 }
 
 // getPollInterval returns how long input and new operations may wait for a turn, which is 0 outside long rounds.
-func (r *Router) getPollInterval() time.Duration {
-	if d := &r.rounds; r.now >= d.periodEndsAt {
-		isInRounds := d.roundMessageCount > 4*d.earlyMessageCount && r.batches.IsBudgetExceeded(r.now)
-		*d = roundDetector{periodEndsAt: r.now.Add(roundDetectionPeriod), isInRounds: isInRounds}
+func (m *monitor) getPollInterval() time.Duration {
+	if d := &m.rounds; m.now >= d.periodEndsAt {
+		isInRounds := d.roundMessageCount > 4*d.earlyMessageCount && m.schedule.IsBudgetExceeded(m.now)
+		*d = roundDetector{periodEndsAt: m.now.Add(roundDetectionPeriod), isInRounds: isInRounds}
 	}
-	if interval := r.batches.Pace.RoundInterval / pollsPerRound; r.rounds.isInRounds && interval >= minPollInterval && !r.isClosed {
+	if interval := m.schedule.Pace.RoundInterval / pollsPerRound; m.rounds.isInRounds && interval >= minPollInterval && !m.isClosed {
 		return min(interval, maxPollInterval)
 	}
 	return 0

@@ -23,13 +23,11 @@ func (l *link) getPingDelay(now clock.Instant) time.Duration {
 	return l.GetRoundTrip()
 }
 
-// GetPathDelay returns the median queue delay of the pings to the warm nodes in use, or 0 if those are
-// few. It includes this machine's queues outside the process, as on a host that withholds its CPU time.
-func (r *Router) GetPathDelay(now clock.Instant) time.Duration {
+func (m *monitor) getPathDelay() time.Duration {
 	var delays []time.Duration
-	for _, l := range r.links {
-		if l.region != nil && l.IsConnected() && l.status.Warming == "" && now.Sub(l.batch.requestedAt) < 2*flow.LatencyTarget {
-			delays = append(delays, l.getPingDelay(now)-l.region.baseRoundTrip)
+	for _, l := range m.links {
+		if l.region != nil && l.IsConnected() && l.status.Warming == "" && m.now.Sub(l.queue.requestedAt) < 2*flow.LatencyTarget {
+			delays = append(delays, l.getPingDelay(m.now)-l.region.baseRoundTrip)
 		}
 	}
 	if len(delays) < minDelaySampleCount {

@@ -17,26 +17,21 @@ const (
 	warmingProbeInterval     = 250 * time.Millisecond
 	idleProbeInterval        = native.AnnouncementInterval
 	idleGatewayProbeInterval = 5 * time.Second
-
-	// minReplyTimeout leaves time to detect a stall and to read through another gateway within flow.LatencyTarget.
-	minReplyTimeout = 80 * time.Millisecond
-	// replyDelayDivisor is the number of replies over which link.replyDelay is smoothed.
-	replyDelayDivisor = 32
 )
 
 // probe pings l if that is due, and returns when to call it again.
-func (r *Router) probe(l *link) clock.Instant {
+func (m *monitor) probe(l *link) clock.Instant {
 	interval := l.getIdleProbeInterval()
-	if l.attempts.countInFlight() > 0 && (l.role == roleNode || l.isReplyLate(r.now)) {
+	if l.queue.inFlight != 0 && l.role == roleNode {
 		interval = activeProbeInterval
 	}
 	// A link that has stalled with its region may have no pending ping, whose pong ends the stall.
 	if l.GetState() == routing.StateStalled {
 		interval = 0
 	}
-	r.requestPing(l, interval)
-	if l.attempts.openCount > 0 || l.batch.needsPing || l.IsPingPending() {
-		return r.now
+	m.requestPing(l, interval)
+	if !l.isIdle() || l.queue.needsPing || l.IsPingPending() {
+		return m.now
 	}
 	return l.GetPingedAt().Add(interval)
 }
@@ -57,58 +52,48 @@ func (l *link) getIdleProbeInterval() time.Duration {
 	}
 }
 
-// isReplyLate reports whether a gateway has been silent for much longer than its replies take. A
-// ping costs it as many packets as a page, so its clients must not all ping when it slows a little.
-func (l *link) isReplyLate(now clock.Instant) bool {
-	timeout, silence := max(l.replyDelay+minReplyTimeout/2, minReplyTimeout), now.Sub(l.GetReceivedAt())
-	if silence <= timeout {
-		return false
-	}
-	for id, operation := range l.attempts.listAddedBefore(new(uint64), now.Add(-timeout)) {
-		// A write takes longer, and is not resent.
-		if operation == nil || operation.isRead() || min(silence, now.Sub(l.attempts.getSlot(id).addedAt)) > flow.LatencyTarget {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Router) requestPing(l *link, interval time.Duration) {
-	if l.IsPingDue(r.now, interval) {
-		l.batch.needsPing = true
-		r.batches.request(l)
+func (m *monitor) requestPing(l *link, interval time.Duration) {
+	if l.IsPingDue(m.now, interval) {
+		l.queue.needsPing = true
+		m.schedule.request(l)
 	}
 }
 
-func (r *Router) handlePong(l *link) {
-	l.RecordPong(r.now)
-	l.window.acknowledgeBefore(l.window.pingedID)
-	r.updateHealth(l)
+func (l *link) recordPong(now clock.Instant) {
+	l.RecordPong(now)
+	l.publishedRoundTrip.store(l.GetRoundTrip())
+}
+
+func (m *monitor) handlePong(l *link) {
+	m.mayHaveChanged = m.mayHaveChanged || l.GetState() == routing.StateStalled
+	l.recordPong(m.now)
+	l.connection.pongedMessage.Store(l.queue.pingedMessage)
+	m.updateHealth(l)
 	if l.role == roleSeed {
-		r.finishSeed(l)
+		m.finishSeed(l)
 	}
 }
 
 // detectStalls marks the links whose pings are overdue. pause is the time for which
 // this process did not run. It returns when a region will count as silent, if that is soon.
-func (r *Router) detectStalls(pause time.Duration) clock.Instant {
-	for _, l := range r.links {
-		l.DiscountPause(r.now, pause)
+func (m *monitor) detectStalls(pause time.Duration) clock.Instant {
+	for _, l := range m.links {
+		l.DiscountPause(m.now, pause)
 		switch {
-		case !l.DetectStall(r.now, l.getQueueDelay()):
+		case !l.DetectStall(m.now, l.getQueueDelay()):
 		case l.connection.socket.IsLagging():
 			l.SetStalled(false)
-			l.DiscountPause(r.now, l.GetSilence(r.now))
+			l.DiscountPause(m.now, l.GetSilence(m.now))
 		default:
-			r.statistics.StallCount++
-			r.probeRegion(l.region)
+			m.statistics.StallCount++
+			m.probeRegion(l.region)
 		}
 	}
 	silentAt := forever
-	for _, g := range r.regions {
+	for _, g := range m.regions {
 		g.updateRoundTrip()
-		g.markOutliers(r.now)
-		silentAt = min(silentAt, g.detectSilence(r.now, pause))
+		g.markOutliers(m.now)
+		silentAt = min(silentAt, g.detectSilence(m.now, pause))
 	}
 	return silentAt
 }
@@ -122,14 +107,14 @@ func (l *link) getQueueDelay() time.Duration {
 }
 
 // probeRegion pings the region, if any, of a link that has stalled.
-func (r *Router) probeRegion(g *region) {
-	if g == nil || g.probedAt == r.now {
+func (m *monitor) probeRegion(g *region) {
+	if g == nil || g.probedAt == m.now {
 		return
 	}
-	g.probedAt = r.now
+	g.probedAt = m.now
 	for _, l := range g.links {
 		if l.IsConnected() {
-			r.requestPing(l, 0)
+			m.requestPing(l, 0)
 		}
 	}
 }

@@ -30,28 +30,28 @@ type queries struct {
 }
 
 // queryChanges asks for the maps, and for a directory, that have changed.
-func (r *Router) queryChanges() {
-	for index := range int(r.shardCount) {
-		r.queryMap(index)
+func (m *monitor) queryChanges() {
+	for index := range int(m.shardCount) {
+		m.queryMap(index)
 	}
-	r.queryDirectory()
+	m.queryDirectory()
 }
 
 // takeQuery reports whether interval has passed since the queries of an earlier turn, or else schedules a tick.
-func (r *Router) takeQuery(interval time.Duration) bool {
-	if dueAt := r.queries.sentAt.Add(interval); r.now < dueAt && r.now != r.queries.sentAt {
-		r.tickAt = min(r.tickAt, dueAt)
+func (m *monitor) takeQuery(interval time.Duration) bool {
+	if dueAt := m.queries.sentAt.Add(interval); m.now < dueAt && m.now != m.queries.sentAt {
+		m.tickAt = min(m.tickAt, dueAt)
 		return false
 	}
-	r.queries.sentAt, r.tickAt = r.now, min(r.tickAt, r.now.Add(interval))
+	m.queries.sentAt, m.tickAt = m.now, min(m.tickAt, m.now.Add(interval))
 	return true
 }
 
 // queryMap asks for the newest map that a node of the shard has. That map can have
 // a lower epoch than the router's, because a new log restarts the epochs. A node that is not ready may
 // still have the old log's, so it comes last, and a router without seeds keeps the map that the log gave it.
-func (r *Router) queryMap(shardIndex int) {
-	s, hasSeeds := r.shards[shardIndex], len(r.config.Seeds) > 0
+func (m *monitor) queryMap(shardIndex int) {
+	s, hasSeeds := m.shards[shardIndex], len(m.config.Seeds) > 0
 	var newest *link
 	for _, l := range s.nodeLinks {
 		if l.health == healthUnusable || l.servesOtherShard && s.hasLink(healthReady) {
@@ -63,56 +63,56 @@ func (r *Router) queryMap(shardIndex int) {
 	}
 	if newest == nil {
 		if hasSeeds {
-			r.queryOtherShard(shardIndex)
+			m.queryOtherShard(shardIndex)
 		}
 		return
 	}
 	epoch := newest.status.MapEpoch
-	if (epoch > s.getEpoch() && newest.health == healthReady || hasSeeds && epoch != 0 && epoch != s.getEpoch()) && r.takeQuery(queryInterval) {
-		r.sendControl(newest, native.TypeMapQuery, nil)
+	if (epoch > s.getEpoch() && newest.health == healthReady || hasSeeds && epoch != 0 && epoch != s.getEpoch()) && m.takeQuery(queryInterval) {
+		m.sendControl(newest, native.TypeMapQuery, nil)
 	}
 }
 
 // queryOtherShard asks for the map of a shard whose nodes are unknown, or may all have changed their addresses.
-func (r *Router) queryOtherShard(shardIndex int) {
-	s := r.shards[shardIndex]
+func (m *monitor) queryOtherShard(shardIndex int) {
+	s := m.shards[shardIndex]
 	interval := rediscoveryInterval
-	if r.gateways.mode == modeGateways && s.placement != nil {
+	if m.gateways.mode == modeGateways && s.placement != nil {
 		interval = unusedMapQueryInterval
 	}
-	if dueAt := s.mapQueriedAt.Add(interval); (s.placement != nil || r.gateways.mode == modeGateways) && r.now < dueAt {
-		r.tickAt = min(r.tickAt, dueAt)
+	if dueAt := s.mapQueriedAt.Add(interval); (s.placement != nil || m.gateways.mode == modeGateways) && m.now < dueAt {
+		m.tickAt = min(m.tickAt, dueAt)
 		return
 	}
-	if source := r.selectMapSource(); source != nil && r.takeQuery(queryInterval) {
-		s.mapQueriedAt = r.now
-		r.sendControl(source, native.TypeShardMapQuery, &native.ShardMapQuery{ShardIndex: uint8(shardIndex)})
+	if source := m.selectMapSource(); source != nil && m.takeQuery(queryInterval) {
+		s.mapQueriedAt = m.now
+		m.sendControl(source, native.TypeShardMapQuery, &native.ShardMapQuery{ShardIndex: uint8(shardIndex)})
 	}
 }
 
 // selectMapSource returns nil if no node or gateway is usable.
-func (r *Router) selectMapSource() *link {
-	q := &r.queries
-	if q.mapSource != nil && q.mapSource.health != healthUnusable && r.now < q.mapSourceEndsAt {
+func (m *monitor) selectMapSource() *link {
+	q := &m.queries
+	if q.mapSource != nil && q.mapSource.health != healthUnusable && m.now < q.mapSourceEndsAt {
 		return q.mapSource
 	}
-	usable := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool {
+	usable := slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool {
 		return l.health == healthUnusable
 	})
 	if len(usable) == 0 {
 		return nil
 	}
-	q.mapSource, q.mapSourceEndsAt = usable[r.config.Random.IntN(len(usable))], r.now.Add(mapSourceDuration)
+	q.mapSource, q.mapSourceEndsAt = usable[m.config.Random.IntN(len(usable))], m.now.Add(mapSourceDuration)
 	return q.mapSource
 }
 
-func (r *Router) queryDirectory() {
-	isGateway := r.gateways.announcement != nil
-	if !r.config.UsesGateways && !isGateway {
+func (m *monitor) queryDirectory() {
+	isGateway := m.gateways.announcement != nil
+	if !m.config.UsesGateways && !isGateway {
 		return
 	}
 	var nearest *link
-	for _, l := range r.links {
+	for _, l := range m.links {
 		if l.health == healthUnusable {
 			continue
 		}
@@ -123,8 +123,8 @@ func (r *Router) queryDirectory() {
 	if nearest == nil {
 		return
 	}
-	hasChanged := nearest.status.DirectoryDigest != r.gateways.digest
-	if hasChanged && r.takeQuery(queryInterval) || isGateway && r.takeQuery(weightQueryInterval) {
-		r.sendControl(nearest, native.TypeDirectoryQuery, nil)
+	hasChanged := nearest.status.DirectoryDigest != m.gateways.digest
+	if hasChanged && m.takeQuery(queryInterval) || isGateway && m.takeQuery(weightQueryInterval) {
+		m.sendControl(nearest, native.TypeDirectoryQuery, nil)
 	}
 }

@@ -25,7 +25,8 @@ type region struct {
 	// silentSince is the latest input from any of them, plus this process's pauses since then.
 	silentSince clock.Instant
 	// roundTrip is the least of the links', which no single node's queue inflates.
-	roundTrip time.Duration
+	roundTrip          time.Duration
+	publishedRoundTrip atomicDuration
 	// baseRoundTrip is the least recent roundTrip.
 	baseRoundTrip time.Duration
 	// roundPingCount counts the pings in the round of roundAt.
@@ -34,11 +35,11 @@ type region struct {
 	probedAt       clock.Instant
 }
 
-func (r *Router) getRegion(name string) *region {
-	if r.regions[name] == nil {
-		r.regions[name] = &region{isLocal: name == r.region, baseRoundTrip: DeadTimeout}
+func (m *monitor) getRegion(name string) *region {
+	if m.regions[name] == nil {
+		m.regions[name] = &region{isLocal: name == m.region, baseRoundTrip: DeadTimeout}
 	}
-	return r.regions[name]
+	return m.regions[name]
 }
 
 // addRoundPing makes the first batches of each round carry a ping, so that the region's silence counts from that round.
@@ -52,7 +53,7 @@ func (l *link) addRoundPing(now clock.Instant) {
 	}
 	if g.roundPingCount < minSilentLinkCount && len(g.links) >= minSilentLinkCount && l.isExpectedToReply() && l.IsPingDue(now, 0) {
 		g.roundPingCount++
-		l.batch.needsPing = true
+		l.queue.needsPing = true
 	}
 }
 
@@ -66,6 +67,7 @@ func (g *region) updateRoundTrip() {
 			g.roundTrip = min(g.roundTrip, l.GetRoundTrip())
 		}
 	}
+	g.publishedRoundTrip.store(g.roundTrip)
 	g.baseRoundTrip = min(g.baseRoundTrip+baseRoundTripDrift, g.roundTrip)
 }
 

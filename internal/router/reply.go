@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/prefetch"
 )
 
@@ -15,12 +16,46 @@ const RefusalHoldTime = 1100 * time.Millisecond
 // Prefetcher is a Handler that can start to load the memory for the outcomes of operations, its own among them.
 type Prefetcher interface{ Prefetch(operations []*Operation) }
 
+// replyState is a dispatcher's scratch memory for outcomes.
+type replyState struct {
+	reply Outcome
+	// refusals has an outcome for each refusalDepth.
+	refusals     []*Outcome
+	refusalDepth int
+	prefetched   [32]*Operation
+	// recipients has the dispatchers to which this turn has forwarded results.
+	recipients dispatcherSet
+}
+
+// deliverResults consumes this dispatcher's results, up to the next of another.
+func (d *Dispatcher) deliverResults(connection *Connection, decoder *native.ResultsDecoder) {
+	c, prefetchedCount := d.channelsByLink[connection.link], 0
+	for len(decoder.GetRest()) > 0 && decoder.PeekID()>>dispatcherIDShift == uint64(d.index) {
+		id, isDecoded := decoder.DecodeResult(&d.reply.Result)
+		if !isDecoded || c == nil {
+			continue
+		}
+		if prefetchedCount <= 0 {
+			prefetchedCount = d.prefetchOperations(c, id)
+		}
+		prefetchedCount--
+		if decoder.IsValueDiscarded {
+			c.window.replyBytes += float64(decoder.DiscardedBytes)
+		}
+		d.reply.Node, d.reply.Connection, d.reply.ReceivedAt = connection.peer, connection, d.now
+		d.deliverReply(c, id, decoder.IsValueDiscarded)
+	}
+	if c != nil {
+		d.updateChannel(c, 0)
+	}
+}
+
 // prefetchOperations prefetches the operations of the next attempts from firstID on, which a node
 // mostly answers in order. It returns their count.
-func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
-	operations := c.prefetched[:0]
-	for offset := range uint64(len(c.prefetched)) {
-		if found := l.attempts.find(firstID + offset); found != nil && found.operation != nil {
+func (d *Dispatcher) prefetchOperations(c *channel, firstID uint64) int {
+	operations := d.prefetched[:0]
+	for offset := range uint64(len(d.prefetched)) {
+		if found := c.attempts.find(firstID + offset); found != nil && found.operation != nil {
 			prefetch.Object(found.operation)
 			operations = append(operations, found.operation)
 		}
@@ -34,92 +69,91 @@ func (c *Connection) prefetchOperations(l *link, firstID uint64) int {
 	return len(operations)
 }
 
-// deliverReply applies r.reply to the attempt with this id, and to its duplicates.
-func (r *Router) deliverReply(l *link, id uint64, isValueDiscarded bool) {
-	reply := &r.reply
-	reply.Node, reply.Connection, reply.ReceivedAt = l.peer, l.connection, r.now
-	l.window.recordReply(r.now, id, len(reply.Value))
+// deliverReply applies d.reply to the attempt with this id, and to its duplicates.
+func (d *Dispatcher) deliverReply(c *channel, id uint64, isValueDiscarded bool) {
+	reply := &d.reply
+	c.window.recordReply(d.now, id, len(reply.Value))
 	isShed := reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverloaded
 	// An attempt that is not found has expired.
-	for found := l.attempts.find(id); found != nil && id < l.attempts.unsentID; found = l.attempts.find(id) {
+	for found := c.attempts.find(id); found != nil && id < c.attempts.unsentID; found = c.attempts.find(id) {
 		reply.SentAt = found.addedAt
 		nextID, isResidentOnly := id+uint64(found.duplicateOffset), found.isResidentOnly
-		if l.role == roleGateway && found.operation != nil && found.operation.isRead() {
-			l.replyDelay += (min(r.now.Sub(found.addedAt), hedgeDelay) - l.replyDelay) / replyDelayDivisor
+		if c.role == roleGateway && found.operation != nil && found.operation.isRead() {
+			c.replyDelay += (min(d.now.Sub(found.addedAt), hedgeDelay) - c.replyDelay) / replyDelayDivisor
 		}
 		// A gateway with spare capacity passes on the refusals of one node, which do not concern other keys.
-		if isShed && (l.role == roleNode || !l.hasSpareCapacity()) {
-			l.throttle.RecordRefused()
+		if isShed && (c.role == roleNode || !c.hasSpareCapacity()) {
+			c.throttle.RecordRefused()
 		} else {
-			l.throttle.RecordAccepted()
+			c.throttle.RecordAccepted()
 		}
-		switch operation, isPrimary := l.endAttempt(id); {
+		switch operation, isPrimary := c.endAttempt(id); {
 		case operation == nil:
 		case isValueDiscarded && operation.isRead():
 			if isPrimary {
-				r.queueDiscardedRead(operation)
+				d.queueDiscardedRead(operation)
 			}
 		case reply.Status == frontend.StatusOK && !reply.IsStale:
-			r.finish(operation, reply)
+			d.finish(operation, reply)
 		case isResidentOnly && isPrimary:
-			r.route(operation)
+			d.route(operation)
 		case isResidentOnly:
 		case isPrimary:
-			r.handleDecline(l, operation)
+			d.handleDecline(c, operation)
 		default:
-			r.holdRefusal(operation)
+			d.holdRefusal(operation)
 		}
 		id = nextID
 	}
 }
 
 // handleDecline applies a primary attempt's reply that is not a fresh answer.
-func (r *Router) handleDecline(l *link, operation *Operation) {
-	reply := &r.reply
+func (d *Dispatcher) handleDecline(c *channel, operation *Operation) {
+	reply := &d.reply
 	if reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverBudget {
-		l.hedgesResumeAt = r.now.Add(HedgePause)
+		c.hedgesResumeAt = d.now.Add(HedgePause)
 	}
-	target := r.selectRedirect(l, operation)
+	target := d.selectRedirect(c, operation)
 	switch {
 	case operation.Connection != nil:
-		r.finish(operation, reply)
-	case target != nil && !operation.isRedirected && r.takeResend(operation):
-		r.keepFallback(operation)
+		d.finish(operation, reply)
+	case target != nil && !operation.isRedirected && d.takeResend(operation):
+		d.keepFallback(operation)
 		operation.isRedirected = true
 		operation.stage = stageUnsent
-		r.assign(operation, target)
+		d.assign(operation, target)
 	case reply.Status != frontend.StatusOK && operation.fallback != nil && operation.fallback.IsStale:
-		r.finish(operation, operation.fallback)
+		d.finish(operation, operation.fallback)
 	default:
-		r.finish(operation, reply)
+		d.finish(operation, reply)
 	}
 }
 
-// selectRedirect returns a link that may not share the cause of r.reply, or nil.
-func (r *Router) selectRedirect(l *link, operation *Operation) *link {
-	reply := &r.reply
+// selectRedirect returns a link that may not share the cause of d.reply, or nil.
+func (d *Dispatcher) selectRedirect(c *channel, operation *Operation) *channel {
+	reply := &d.reply
 	switch {
 	case reply.Status != frontend.StatusRefused && !reply.IsStale:
 		return nil
-	case l.role == roleGateway:
+	case c.role == roleGateway:
 		// A ready gateway with spare capacity has already tried the other regions.
-		if l.status.IsReady && (reply.Code != frontend.RefusalOverloaded || l.hasSpareCapacity()) {
+		if c.status.IsReady && (reply.Code != frontend.RefusalOverloaded || c.hasSpareCapacity()) {
 			return nil
 		}
 	case reply.Code == frontend.RefusalNoOrigin && !operation.isRead():
-		s := r.locateShard(operation)
-		s.recordNoOrigin(l, r.now)
-		return s.selectWriteLink(operation.slot, r.now)
+		s := d.locateShard(operation)
+		s.recordNoOrigin(c, d.now)
+		return s.selectWriteChannel(operation.slot, d.now)
 	case reply.Code == frontend.RefusalWrongShard:
-		l.servesOtherShard = true
+		d.updateChannel(c, requestShardCheck)
 	case reply.Code == frontend.RefusalOverloaded:
-		return r.selectOverflowTarget(operation, l)
-	case l.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:
+		return d.selectOverflowTarget(operation, c)
+	case c.status.IsReady && reply.Code != frontend.RefusalNoHead && reply.Code != frontend.RefusalNoLease:
 		// With those codes, a ready node passes on the refusal of an owner that is not ready, or waits for its name.
 		return nil
 	}
 	// Another region comes first, because a region that is partitioned has no ready node.
-	target := r.selectLink(operation, healthReady, l, true)
+	target := d.selectChannel(operation, healthReady, c, true)
 	if target == nil || target.throttle.IsRefused(operation.page.rank) || reply.Code == frontend.RefusalOverloaded && !target.hasSpareCapacity() {
 		return nil
 	}
@@ -128,25 +162,25 @@ func (r *Router) selectRedirect(l *link, operation *Operation) *link {
 
 // holdRefusal keeps a refusal from a link that a read has left or was hedged to. It
 // becomes the outcome if the primary attempt is not answered.
-func (r *Router) holdRefusal(operation *Operation) {
-	if r.reply.Status != frontend.StatusRefused || !operation.isRead() || operation.isRedirected {
+func (d *Dispatcher) holdRefusal(operation *Operation) {
+	if d.reply.Status != frontend.StatusRefused || !operation.isRead() || operation.isRedirected {
 		return
 	}
-	r.keepFallback(operation)
+	d.keepFallback(operation)
 	// Only a resent read can wait twice. A hedge's refusal says nothing about the first node.
 	if operation.routeCount > 1 {
 		operation.deadline = min(operation.deadline, operation.page.startedAt.Add(RefusalHoldTime))
-		r.timers.watch(operation)
+		d.timers.watch(operation)
 	}
-	if operation.deadline <= r.now {
-		r.finish(operation, operation.fallback)
+	if operation.deadline <= d.now {
+		d.finish(operation, operation.fallback)
 	}
 }
 
-// keepFallback copies r.reply, unless that would replace a marked-stale reply with a refusal.
-func (r *Router) keepFallback(operation *Operation) {
+// keepFallback copies d.reply, unless that would replace a marked-stale reply with a refusal.
+func (d *Dispatcher) keepFallback(operation *Operation) {
 	if operation.fallback == nil || !operation.fallback.IsStale {
-		operation.fallback = new(r.reply)
-		operation.fallback.Value = bytes.Clone(r.reply.Value)
+		operation.fallback = new(d.reply)
+		operation.fallback.Value = bytes.Clone(d.reply.Value)
 	}
 }

@@ -5,34 +5,43 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
-	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/network/routing"
 )
 
 // reserveFrame reports whether partial may hold all of the current frame. To wait for
 // memory instead would let slow nodes delay the pongs and small replies of healthy ones.
 func (c *Connection) reserveFrame(frameBytes int) bool {
-	r := c.router
-	if frameBytes <= maxRetainedBytes || c.reservedBytes > 0 || r.config.MaxIncompleteReplyBytes == 0 {
+	usedBytes, limitBytes := &c.router.limits.incompleteReplyBytes, c.router.config.MaxIncompleteReplyBytes
+	if frameBytes <= maxRetainedBytes || c.reservedBytes > 0 || limitBytes == 0 {
 		return true
 	}
-	if c.discardedBytes > 0 || r.incompleteReplyBytes+frameBytes > r.config.MaxIncompleteReplyBytes {
+	if c.discardedBytes > 0 || int(usedBytes.Load())+frameBytes > limitBytes {
 		return false
 	}
-	r.incompleteReplyBytes += frameBytes
+	usedBytes.Add(int64(frameBytes))
 	c.reservedBytes, c.partial = frameBytes, append(make([]byte, 0, frameBytes), c.partial...)
 	return true
 }
 
 func (c *Connection) releaseFrame() {
-	c.router.incompleteReplyBytes -= c.reservedBytes
+	if c.reservedBytes > 0 {
+		c.router.limits.incompleteReplyBytes.Add(-int64(c.reservedBytes))
+	}
 	c.partial, c.reservedBytes, c.discardedBytes = emptyBuffer(c.partial), 0, 0
 }
 
-// discardStalledFrames frees the memory that silent nodes would hold until DeadTimeout.
-func (r *Router) discardStalledFrames() {
-	for _, l := range r.links {
-		if c := l.connection; l.GetState() == routing.StateStalled && c.reservedBytes > 0 {
+func (d *Dispatcher) releaseLostFrame(lost *Connection) {
+	if d.index == 0 {
+		lost.releaseFrame()
+	}
+}
+
+// discardStalledFrames frees the memory that silent nodes would hold until DeadTimeout, if any dispatcher's read waits for it.
+func (d *Dispatcher) discardStalledFrames() {
+	if d.index > 0 || !d.router.limits.lacksReplyMemory.Swap(false) {
+		return
+	}
+	for _, stalled := range d.channels {
+		if c := stalled.connection; stalled.isStalled && c.reservedBytes > 0 {
 			prefix, discardedBytes := slices.Clone(c.partial[:native.ResultsPrefixBytes]), len(c.partial)-native.ResultsPrefixBytes
 			c.releaseFrame()
 			c.partial, c.discardedBytes = prefix, discardedBytes
@@ -41,28 +50,31 @@ func (r *Router) discardStalledFrames() {
 }
 
 // queueDiscardedRead makes a read without a primary attempt wait for resendDiscardedReads.
-func (r *Router) queueDiscardedRead(operation *Operation) {
-	if !r.takeResend(operation) {
-		r.fail(operation, frontend.RefusalOverloaded, "the memory for incomplete replies is in use", nil)
+func (d *Dispatcher) queueDiscardedRead(operation *Operation) {
+	if !d.takeResend(operation) {
+		d.fail(operation, frontend.RefusalOverloaded, "the memory for incomplete replies is in use", nil)
 		return
 	}
-	r.timers.watch(operation)
-	operation.primary = attemptRef{&r.discarded, r.discarded.attempts.add(operation, r.now)}
+	d.timers.watch(operation)
+	operation.primary = attemptRef{&d.discarded, d.discarded.attempts.add(operation, d.now)}
+	d.router.limits.lacksReplyMemory.Store(true)
 }
 
 // resendDiscardedReads routes the reads whose replies fit in the first half of the limit. On a congested network,
 // immediate resends would keep every connection within a frame, and so cause further discards (I9).
-func (r *Router) resendDiscardedReads() {
-	queue := &r.discarded.attempts
-	if queue.countUnsent() > 0 {
-		r.discardStalledFrames()
-	}
-	for freeBytes := r.config.MaxIncompleteReplyBytes/2 - r.incompleteReplyBytes; freeBytes > 0 && queue.countUnsent() > 0; {
-		queue.unsentID++
-		if operation, isPrimary := r.discarded.endAttempt(queue.unsentID - 1); isPrimary {
-			freeBytes -= keyspace.MaxValueBytes
-			r.route(operation)
+func (d *Dispatcher) resendDiscardedReads() {
+	queue, shared := &d.discarded.attempts, &d.router.limits
+	for queue.countUnsent() > 0 && shared.takeRereadMemory(d.tickCount) {
+		for isPrimary := false; !isPrimary && queue.countUnsent() > 0; {
+			var operation *Operation
+			queue.unsentID++
+			if operation, isPrimary = d.discarded.endAttempt(queue.unsentID - 1); isPrimary {
+				d.route(operation)
+			}
 		}
 	}
-	r.expireAttempts(&r.discarded)
+	if queue.countUnsent() > 0 {
+		shared.lacksReplyMemory.Store(true)
+	}
+	d.expireAttempts(&d.discarded)
 }

@@ -34,11 +34,19 @@ const (
 
 // encodeResults returns a frame with a result for each of values, whose IDs are consecutive.
 func encodeResults(firstID int, fields string, values ...[]byte) []byte {
+	var ids []uint64
+	for index := range values {
+		ids = append(ids, uint64(firstID+index))
+	}
+	return encodeResultsWithIDs(ids, fields, values)
+}
+
+func encodeResultsWithIDs(ids []uint64, fields string, values [][]byte) []byte {
 	var body []byte
-	idChange := int64(firstID)
-	for _, value := range values {
-		body = append(binary.AppendVarint(body, idChange), fields...)
-		body, idChange = append(binary.AppendUvarint(body, uint64(len(value))), value...), 1
+	var previousID uint64
+	for index, value := range values {
+		body = append(binary.AppendVarint(body, int64(ids[index]-previousID)), fields...)
+		body, previousID = append(binary.AppendUvarint(body, uint64(len(value))), value...), ids[index]
 	}
 	return slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), []byte{byte(native.TypeResults)}, body)
 }
@@ -46,7 +54,7 @@ func encodeResults(firstID int, fields string, values ...[]byte) []byte {
 // startSlowNodes returns a router whose node 0 owns all keys. The other nodes have sent all but missingReplyBytes of a large reply.
 func startSlowNodes(t *testing.T, slowCount int) *fixture {
 	f := new(fixture)
-	f.Router = New(0, Config{Region: "r0", NeedsEvidence: true, MaxIncompleteReplyBytes: oneReplyLimitBytes}, f)
+	f.startRouter(0, Config{Region: "r0", NeedsEvidence: true, MaxIncompleteReplyBytes: oneReplyLimitBytes})
 	placementMap := &placement.Map{Epoch: 1, PartitionCount: 1, Regions: []placement.Region{{Name: "r0", Owners: []placement.NodeIndex{0}}}}
 	for index := range 1 + slowCount {
 		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: wire.Member{Name: fmt.Sprint(index), Region: "r0"}})
@@ -102,8 +110,8 @@ func TestDiscardedValueIsReadAgain(t *testing.T) {
 				}
 				f.deliverChunks(encodeResults(3, answerFields, largeValue), chunkBytes)
 				f.deliverChunks(encodeResults(4, answerFields, largeValue), chunkBytes)
-				if len(f.outcomes) != 3 || !bytes.Equal(f.outcomes[1].Value, largeValue) || !bytes.Equal(f.outcomes[2].Value, largeValue) || f.incompleteReplyBytes != 0 {
-					t.Errorf("outcome count = %d and incompleteReplyBytes = %d, expected both large values and 0", len(f.outcomes), f.incompleteReplyBytes)
+				if len(f.outcomes) != 3 || !bytes.Equal(f.outcomes[1].Value, largeValue) || !bytes.Equal(f.outcomes[2].Value, largeValue) || f.limits.incompleteReplyBytes.Load() != 0 {
+					t.Errorf("outcome count = %d and incompleteReplyBytes = %d, expected both large values and 0", len(f.outcomes), f.limits.incompleteReplyBytes.Load())
 				}
 			})
 		}
@@ -118,7 +126,10 @@ func TestDiscardedReadIsNotResentWhileTheMemoryIsInUse(t *testing.T) {
 				f.runFor(TickInterval, 0)
 			}
 		},
-		ErrClosed: func(f *fixture) { f.Close(f.now) },
+		ErrClosed: func(f *fixture) {
+			f.Close(f.now)
+			f.Advance(f.now)
+		},
 	} {
 		f := startSlowNodes(t, 1)
 		f.start(Operation{Key: []byte("large")})
@@ -142,8 +153,8 @@ func TestStalledNodeReleasesItsReplyMemory(t *testing.T) {
 		t.Fatalf("outcome count = %d, expected one with the large value", len(f.outcomes))
 	}
 	f.deliver(1, native.AppendFrame(make([]byte, missingReplyBytes), native.TypePong, nil))
-	if count := f.GetStatistics().ReadyLinkCount; count != 2 || len(f.sockets[1].connection.partial) > 0 || f.incompleteReplyBytes != 0 {
-		t.Errorf("ReadyLinkCount = %d and incompleteReplyBytes = %d, expected 2 links between frames", count, f.incompleteReplyBytes)
+	if count := f.GetStatistics().ReadyLinkCount; count != 2 || len(f.sockets[1].connection.partial) > 0 || f.limits.incompleteReplyBytes.Load() != 0 {
+		t.Errorf("ReadyLinkCount = %d and incompleteReplyBytes = %d, expected 2 links between frames", count, f.limits.incompleteReplyBytes.Load())
 	}
 }
 

@@ -20,16 +20,16 @@ const (
 )
 
 // tryResidentRead gives a new read to its local owner, if only the owner's warming made the router select target.
-func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
-	if target == nil || target.region == nil || target.region.isLocal || !operation.isRead() || operation.IsStrict || r.batchingMode == BatchingQueueing {
+func (d *Dispatcher) tryResidentRead(operation *Operation, target *channel) bool {
+	if target == nil || target.role != roleNode || target.isLocal || !operation.isRead() || operation.IsStrict || d.batchingMode == BatchingQueueing {
 		return false
 	}
-	s := target.shard
+	s := d.shards[target.shardIndex]
 	owner := s.findLocalOwner(operation.slot, healthReady, nil)
-	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.GetReceivedAt() <= owner.residentPausedUntil {
+	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.connection.getReceivedAt() <= owner.residentPausedUntil {
 		return false
 	}
-	operation.primary = r.addAttempt(operation, owner)
+	operation.primary = d.addAttempt(operation, owner)
 	owner.attempts.getSlot(operation.primary.id).isResidentOnly = true
 	owner.residentEndID = operation.primary.id + 1
 	return true
@@ -37,20 +37,20 @@ func (r *Router) tryResidentRead(operation *Operation, target *link) bool {
 
 // isResidentOnly reports whether a refers to a resident read.
 func (a attemptRef) isResidentOnly() bool {
-	return a.link != nil && a.link.attempts.getSlot(a.id).isResidentOnly
+	return a.channel != nil && a.channel.attempts.getSlot(a.id).isResidentOnly
 }
 
-// expireResidentReads takes the late resident reads to another region. l may still answer them first.
-func (r *Router) expireResidentReads(l *link) {
-	if l.residentEndID <= max(l.residentCursor, l.attempts.firstID) {
+// expireResidentReads takes the late resident reads to another region. c may still answer them first.
+func (d *Dispatcher) expireResidentReads(c *channel) {
+	if c.residentEndID <= max(c.residentCursor, c.attempts.firstID) {
 		return
 	}
-	timeout := max(warmingMessageSpacing, r.batches.Pace.RoundInterval) + residentTimeout
-	for id, operation := range l.attempts.listAddedBefore(&l.residentCursor, r.now.Add(-timeout)) {
-		if operation != nil && l.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{l, id}) {
-			l.residentPausedUntil = r.now
+	timeout := max(warmingMessageSpacing, d.roundInterval) + residentTimeout
+	for id, operation := range c.attempts.listAddedBefore(&c.residentCursor, d.now.Add(-timeout)) {
+		if operation != nil && c.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{c, id}) {
+			c.residentPausedUntil = d.now
 			operation.primary, operation.secondary = attemptRef{}, operation.primary
-			r.route(operation)
+			d.route(operation)
 		}
 	}
 }

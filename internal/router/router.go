@@ -1,23 +1,26 @@
 // Package router sends each key of one fleet to a node that can answer it. It batches
 // requests, detects failed nodes and regions, and fails over within budgets (I9).
 //
-// Router is a state machine without I/O: time, input and randomness are arguments.
-// Driver runs it over sockets. A write that may have reached a node is never resent (I1).
+// A Router has one monitor and any number of Dispatchers. The monitor owns the connections and
+// publishes an immutable topology. Each Dispatcher routes its own operations on that topology,
+// in parallel with the others. Their batches for one node leave as one message, on one connection.
+//
+// Both are state machines without I/O: time, input and randomness are arguments. Driver
+// runs them over sockets. A write that may have reached a node is never resent (I1).
 package router
 
 import (
 	"cmp"
-	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/routing"
+	"example.com/lodestar/internal/placement"
 )
 
 // The defaults of Config.
@@ -26,6 +29,9 @@ const (
 	DefaultMaxPendingKeys       = 1 << 18
 	DefaultMaxPendingWriteBytes = 64 << 20
 )
+
+// MaxDispatcherCount is the size of a dispatcherSet.
+const MaxDispatcherCount = 64
 
 const forever = routing.Forever
 
@@ -54,185 +60,152 @@ type Config struct {
 	NeedsEvidence bool
 	// UsesGateways sends pages to the region's gateways, if it has any.
 	UsesGateways bool
-	Random       *rand.Rand
+	// DispatcherCount is 1 by default, and at most MaxDispatcherCount. The limits above apply to their sum.
+	DispatcherCount int
+	Random          *rand.Rand
 }
 
-// Statistics holds totals since New, and current counts.
+// Statistics holds totals since New, and current counts. They omit the turns in progress.
 type Statistics struct {
-	MessageCount, ResendCount, HedgeCount, ThrottledCount, StallCount uint64
-	PendingKeyCount, PendingWriteBytes, OpenAttemptCount              int
-	LinkCount, ReadyLinkCount                                         int
+	MessageCount, StallCount uint64
+	attemptCounts
+	PendingKeyCount, PendingWriteBytes int
+	// BusyLinkCount counts the links that have an open attempt.
+	LinkCount, ReadyLinkCount, BusyLinkCount int
 }
 
-// Router routes the operations on the placement maps of a fleet's shards. Its methods, and those of its
-// Connections, are called in turns that do not overlap. Each turn ends with Advance.
+// attemptCounts is the part of Statistics that dispatchers count.
+type attemptCounts struct{ ResendCount, HedgeCount, ThrottledCount uint64 }
+
+// Router holds what the dispatchers of one process share. Its methods are safe for concurrent use. A change
+// takes effect at the next Advance, so those that make one are called in a turn of any dispatcher.
 type Router struct {
-	config    Config
-	transport Transport
-	// now is the time of the current turn.
-	now      clock.Instant
-	isClosed bool
+	config      Config
+	transport   Transport
+	dispatchers []*Dispatcher
+	// The monitor stores these two. Each of its ticks is followed by one of every active dispatcher.
+	topology  atomic.Pointer[topology]
+	tickCount atomic.Uint64
+	limits    limits
 
-	// links includes retired links until they have closed.
-	links []*link
-	// region is empty until a seed has answered, unless Config has it.
-	region  string
-	regions map[string]*region
-	// shards has at least shardCount elements. The count is 1 until a map gives another.
-	shards       []*shard
-	shardCount   keyspace.ShardCount
-	discovery    discovery
-	queries      queries
-	gateways     gatewayTable
-	batches      batchSchedule
-	batchingMode BatchingMode
-	rounds       roundDetector
-	hotKeys      hotKeyDetector
-	timers       timerHeap
-	// discarded never connects. It holds the reads whose values exceeded MaxIncompleteReplyBytes.
-	discarded link
-
-	tickAt                     clock.Instant
-	pending                    pendingCounts
-	pendingPageCount           int
-	incompleteReplyBytes       int
-	pageCount, tickedPageCount uint32
-	freePages                  []*page
-	reply                      Outcome
-	refusals                   []*Outcome
-	refusalDepth               int
-	statistics                 Statistics
+	// mutex guards monitor. It is never held during I/O, the encoding of a batch or a call of a Handler.
+	mutex   sync.Mutex
+	monitor monitor
 }
 
-// New returns a router that starts to connect at its first Advance.
+// New returns a router that starts to connect at the first Advance of a dispatcher.
 func New(now clock.Instant, config Config, transport Transport) *Router {
 	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), MaxTimeout)
 	config.StartupTimeout = cmp.Or(config.StartupTimeout, DefaultTimeout)
 	config.MaxPendingKeys = cmp.Or(config.MaxPendingKeys, DefaultMaxPendingKeys)
 	config.MaxPendingWriteBytes = cmp.Or(config.MaxPendingWriteBytes, DefaultMaxPendingWriteBytes)
+	config.DispatcherCount = min(max(config.DispatcherCount, 1), MaxDispatcherCount)
 	if config.Random == nil {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
-	r := &Router{
-		config: config, transport: transport, now: now, tickAt: now,
-		region: config.Region, regions: map[string]*region{}, discovery: discovery{seededAt: clock.Never}, queries: queries{sentAt: clock.Never},
-		gateways: gatewayTable{localReadyAt: clock.Never, responsiveAt: clock.Never, modeChangedAt: clock.Never, exceededAt: forever, lacksSpareSince: forever,
-			remoteDelay: time.Duration(config.Random.Int64N(int64(maxRemoteDelay)))},
+	r := &Router{config: config, transport: transport}
+	r.limits.initialize(&r.config)
+	r.monitor.initialize(now, r)
+	r.monitor.publishTopology()
+	for index := range config.DispatcherCount {
+		r.dispatchers = append(r.dispatchers, newDispatcher(now, r, index))
 	}
-	r.batches.expedited = flow.NewTokenBucket(expediteSpacing, expediteBurstCount)
-	r.setShardCount(1)
 	return r
 }
 
-// Submit starts the operations of one page. Their handlers may run before it returns.
-func (r *Router) Submit(now clock.Instant, operations ...*Operation) {
-	if len(operations) == 0 {
-		return
-	}
-	r.now = now
-	r.resumeTicks()
-	current := r.newPage(len(operations))
-	r.batches.RecordCall(now, r.pendingPageCount)
-	pageExcess := ""
-	if count, limit := r.pending.keyCount+len(operations), r.config.MaxPendingKeys; count > limit {
-		pageExcess = fmt.Sprintf("pending key count would be %d, which exceeds MaxPendingKeys (%d)", count, limit)
-	}
-	for _, operation := range operations {
-		r.initialize(operation, current)
-		if excess := cmp.Or(pageExcess, r.describeExcess(operation)); excess != "" {
-			r.fail(operation, frontend.RefusalOverloaded, excess, nil)
-		} else {
-			r.startOperation(operation)
-		}
-	}
-	for _, s := range r.shards {
-		s.creditBudgets(now)
-	}
+// GetDispatchers returns the dispatchers. The first one receives the input of all connections.
+func (r *Router) GetDispatchers() []*Dispatcher { return r.dispatchers }
+
+// lockMonitor is followed by unlockMonitor. The turns of different dispatchers read the clock in any order.
+func (r *Router) lockMonitor(now clock.Instant) *monitor {
+	r.mutex.Lock()
+	r.monitor.now = max(r.monitor.now, now)
+	return &r.monitor
 }
 
-func (r *Router) newPage(operationCount int) *page {
-	if len(r.freePages) == 0 {
-		r.freePages = append(r.freePages, new(page))
-	}
-	created := r.freePages[len(r.freePages)-1]
-	r.freePages = r.freePages[:len(r.freePages)-1]
-	r.pageCount++
-	r.pendingPageCount++
-	*created = page{startedAt: r.now, sequence: r.pageCount, remainingCount: operationCount, rank: r.config.Random.Float64()}
-	return created
+func (r *Router) unlockMonitor() {
+	r.monitor.publishTopology()
+	r.mutex.Unlock()
 }
 
-func (r *Router) initialize(operation *Operation, current *page) {
-	operation.progress = progress{}
-	operation.page, operation.deadline, operation.stage = current, r.now.Add(r.config.Timeout), stageUnsent
-	operation.hash, operation.slot = crc32.Checksum(operation.Key, keyHashTable), keyspace.GetSlot(operation.Key)
-	operation.shardIndex = uint8(r.shardCount.LocateSlot(operation.slot))
-	s := r.shards[operation.shardIndex]
-	r.pending.add(operation, 1)
-	s.pending.add(operation, 1)
-	s.uncreditedCount++
-	if operation.Deadline != 0 {
-		operation.deadline = min(operation.deadline, operation.Deadline)
-	}
-	if operation.deadline.Sub(r.now) <= hedgeDelay+TickInterval {
-		r.timers.watch(operation)
-	}
-	if operation.isRead() && len(r.gateways.choices) == 0 {
-		// Only the owner can answer a strict or minimum-version read without forwarding, and a gateway keeps its own copies.
-		operation.isHot = !r.config.NeedsEvidence && r.hotKeys.recordRead(operation.hash) && !operation.IsStrict && operation.MinVersion == 0
-	}
-}
-
-// Cancel ends an operation with cause, unless it has ended. If it is still queued, it is never sent.
-func (r *Router) Cancel(operation *Operation, cause error) {
-	if operation.stage != stageDone {
-		r.fail(operation, frontend.RefusalTimeout, cause.Error(), cause)
-	}
-}
-
-// Advance runs the timers and sends the batches that are due. It returns when to call it again.
-func (r *Router) Advance(now clock.Instant) clock.Instant {
-	if r.isClosed {
-		return forever
-	}
-	r.now = now
-	if now >= r.tickAt {
-		r.tick()
-	}
-	batchAt := r.batches.Send(now, r.pendingPageCount)
-	return min(r.tickAt, batchAt)
-}
-
-// Close fails the pending and all later operations, and closes the connections.
+// Close closes the connections. From its next Advance on, a dispatcher fails its pending and all later operations.
 func (r *Router) Close(now clock.Instant) {
-	r.now, r.isClosed = now, true
-	for _, l := range r.links {
-		r.disconnect(l, ErrClosed)
-	}
-	r.releaseParked()
-	r.rerouteUnsent(&r.discarded)
+	defer r.unlockMonitor()
+	r.lockMonitor(now).close()
+}
+
+// SetPlacement replaces the map of one shard. It opens links to the nodes that
+// joined, and retires those of the nodes that left once they have answered.
+func (r *Router) SetPlacement(now clock.Instant, placementMap *placement.Map) {
+	defer r.unlockMonitor()
+	r.lockMonitor(now).setPlacement(placementMap)
 }
 
 // SetCredentials replaces Config.Credentials. The router then replaces its
 // connections a few at a time, each after its last reply.
 func (r *Router) SetCredentials(credentials native.Credentials) {
-	r.config.Credentials = credentials
-	r.resumeTicks()
+	defer r.unlockMonitor()
+	m := r.lockMonitor(clock.Never)
+	m.credentials = credentials
+	m.resumeTicks()
+}
+
+// SetBatchingMode takes effect at the next tick.
+func (r *Router) SetBatchingMode(batchingMode BatchingMode) {
+	defer r.unlockMonitor()
+	r.lockMonitor(clock.Never).batchingMode = batchingMode
+}
+
+// Announce enters gateway in the directory of every node, with the pings that follow.
+func (r *Router) Announce(gateway native.Gateway) {
+	defer r.unlockMonitor()
+	r.lockMonitor(clock.Never).announce(gateway)
+}
+
+// CheckStartup reports whether the first query of the seeds, and the connection attempts after it, have ended.
+func (r *Router) CheckStartup() (hasEnded bool, err error) {
+	defer r.unlockMonitor()
+	return r.lockMonitor(clock.Never).checkStartup()
+}
+
+// GetGateways returns the latest directory. The caller must not modify it.
+func (r *Router) GetGateways() []native.Gateway {
+	defer r.unlockMonitor()
+	return r.lockMonitor(clock.Never).gateways.directory
+}
+
+// GetPathDelay returns the median queue delay of the pings to the warm nodes in use, or 0 if those are
+// few. It includes this machine's queues outside the process, as on a host that withholds its CPU time.
+func (r *Router) GetPathDelay(now clock.Instant) time.Duration {
+	defer r.unlockMonitor()
+	return r.lockMonitor(now).getPathDelay()
+}
+
+// HasPlacement reports whether the router has the map of any shard.
+func (r *Router) HasPlacement() bool {
+	defer r.unlockMonitor()
+	return r.lockMonitor(clock.Never).hasPlacement()
+}
+
+// IsReady reports whether a gateway, or a node of the shard with this index, is ready.
+func (r *Router) IsReady(shardIndex int) bool {
+	defer r.unlockMonitor()
+	m := r.lockMonitor(clock.Never)
+	return shardIndex < int(m.shardCount) && m.hasLink(m.shards[shardIndex], healthReady)
+}
+
+// ReachesMostNodes reports whether over half of the nodes of the shard with this index answer, ready or not.
+func (r *Router) ReachesMostNodes(shardIndex int) bool {
+	defer r.unlockMonitor()
+	m := r.lockMonitor(clock.Never)
+	return shardIndex < int(m.shardCount) && 2*m.shards[shardIndex].linkCounts[healthResponsive] > len(m.shards[shardIndex].nodeLinks)
 }
 
 // GetStatistics returns the router's counts.
 func (r *Router) GetStatistics() Statistics {
-	statistics := r.statistics
-	statistics.PendingKeyCount, statistics.LinkCount = r.pending.keyCount, len(r.links)
-	for _, s := range r.shards {
-		statistics.ReadyLinkCount += len(s.localLinks[healthReady]) + len(s.remoteLinks[healthReady])
-	}
-	statistics.PendingWriteBytes = r.pending.writeBytes
-	for _, l := range r.links {
-		statistics.OpenAttemptCount += l.attempts.openCount
-	}
+	pending := r.limits.getPending()
+	defer r.unlockMonitor()
+	statistics := r.lockMonitor(clock.Never).getStatistics()
+	statistics.PendingKeyCount, statistics.PendingWriteBytes = pending.keyCount, pending.writeBytes
 	return statistics
 }
-
-// GetNow returns the time of the current turn.
-func (r *Router) GetNow() clock.Instant { return r.now }

@@ -32,6 +32,10 @@ func (s *mockSocket) Close()            { s.isClosed = true }
 // fixture is a router in r0 with two nodes: one in r0 and one in r1.
 type fixture struct {
 	*Router
+	// Dispatcher is the first one.
+	*Dispatcher
+	// woken has the dispatchers that the router has asked to run.
+	woken    dispatcherSet
 	sockets  []*mockSocket
 	outcomes []Outcome
 }
@@ -41,12 +45,19 @@ func (f *fixture) Dial(_, _ string, connection *Connection) Socket {
 	return f.sockets[len(f.sockets)-1]
 }
 
+func (f *fixture) WakeDispatcher(index int) { f.woken |= 1 << index }
+
+func (f *fixture) startRouter(now clock.Instant, config Config) {
+	f.Router = New(now, config, f)
+	f.Dispatcher = f.dispatchers[0]
+}
+
 func (f *fixture) HandleOutcome(outcome *Outcome) { f.outcomes = append(f.outcomes, *outcome) }
 
 func newFixture(config Config) *fixture {
 	f := new(fixture)
 	config.Region = "r0"
-	f.Router = New(clock.Instant(time.Hour), config, f)
+	f.startRouter(clock.Instant(time.Hour), config)
 	placementMap := &placement.Map{Epoch: 1, PartitionCount: 1}
 	for index, region := range []string{"r0", "r1"} {
 		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: wire.Member{Name: region, Region: region}})
@@ -121,8 +132,8 @@ func TestHedgeRefusalDoesNotEndARead(t *testing.T) {
 	f.deliverResult(1, frontend.Result{Status: frontend.StatusRefused})
 	f.runFor(3*time.Second, 0, 1)
 	f.deliverResult(0, frontend.Result{Status: frontend.StatusOK})
-	if f.statistics.HedgeCount == 0 || len(f.outcomes) != 1 || f.outcomes[0].Status != frontend.StatusOK {
-		t.Errorf("outcomes = %+v after %d hedges, expected the first node's answer", f.outcomes, f.statistics.HedgeCount)
+	if f.GetStatistics().HedgeCount == 0 || len(f.outcomes) != 1 || f.outcomes[0].Status != frontend.StatusOK {
+		t.Errorf("outcomes = %+v after %d hedges, expected the first node's answer", f.outcomes, f.GetStatistics().HedgeCount)
 	}
 }
 
@@ -132,12 +143,12 @@ func TestOwnDelayIsNoStall(t *testing.T) {
 	f.Advance(f.now.Add(time.Second))
 	f.sockets[0].isLagging = true
 	f.runFor(time.Second, 1)
-	if count := f.statistics.StallCount; count != 0 {
+	if count := f.GetStatistics().StallCount; count != 0 {
 		t.Errorf("stall count = %d after a pause and a lag of this process, expected 0", count)
 	}
 	f.sockets[0].isLagging = false
 	f.runFor(time.Second, 1)
-	if count := f.statistics.StallCount; count != 1 {
+	if count := f.GetStatistics().StallCount; count != 1 {
 		t.Errorf("stall count = %d after the node's silence, expected 1", count)
 	}
 }
@@ -195,9 +206,9 @@ func TestOnlyALateFlushIsALag(t *testing.T) {
 	s.Write([]byte{1})
 	for _, expected := range []bool{false, true} {
 		if s.IsLagging() != expected {
-			t.Errorf("IsLagging = %t at %v after a write, expected %t", !expected, s.driver.Router.now.Sub(s.flushDueAt), expected)
+			t.Errorf("IsLagging = %t at %v after a write, expected %t", !expected, s.driver.Router.monitor.now.Sub(s.flushDueAt), expected)
 		}
-		s.driver.Router.now = s.driver.Router.now.Add(routing.StallMargin)
+		s.driver.Router.monitor.now = s.driver.Router.monitor.now.Add(routing.StallMargin)
 	}
 }
 

@@ -3,10 +3,8 @@ package router
 import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/routing"
-	"example.com/lodestar/internal/placement"
 )
 
 // MaxSubstituteRegionSize is the most nodes in a region whose nodes stand in for
@@ -18,70 +16,64 @@ const MaxSubstituteRegionSize = 32
 // outage would receive the load of hundreds.
 const MaxSubstituteBacklog = 128
 
-// routeTable selects the link for a key of one shard.
+// routeTable selects a dispatcher's channel for a key of one shard.
 type routeTable struct {
-	region string
-	// placement is nil before the first map.
-	placement *placement.Map
-	// nodeLinks is parallel to placement.Nodes, or nil while only gateways are used.
-	nodeLinks []*link
-	owners    routing.Owners[link]
-
-	// localLinks and remoteLinks list the links that have at least a given health.
-	localLinks, remoteLinks [healthReady + 1][]*link
+	shardState
+	index  int
+	shared *sharedState
+	owners routing.Owners[channel]
+	// localChannels and remoteChannels list the channels that have at least a given health.
+	localChannels, remoteChannels [healthReady + 1][]*channel
 	// noOriginUntil holds, by region, the time until which writes avoid it.
 	noOriginUntil map[string]clock.Instant
+	// parked has no link. It holds the operations that wait for one.
+	parked channel
+	// released describes the operations that have ended and that the router's limits still count.
+	released pendingCounts
 }
 
-func (t *routeTable) setPlacement(region string, placementMap *placement.Map, nodeLinks []*link) {
-	t.region, t.placement, t.nodeLinks = region, placementMap, nodeLinks
-	t.owners = routing.Owners[link]{}
-	if nodeLinks != nil {
-		t.owners = routing.NewOwners(placementMap, region, nodeLinks)
+func (t *routeTable) setState(region string, state *shardState, channelsByLink map[*link]*channel) {
+	t.shardState, t.owners = *state, routing.Owners[channel]{}
+	channels := make([]*channel, len(t.nodeLinks))
+	for index, l := range t.nodeLinks {
+		channels[index] = channelsByLink[l]
 	}
-}
-
-func (t *routeTable) getEpoch() uint64 {
-	if t.placement == nil {
-		return 0
+	if len(channels) > 0 {
+		t.owners = routing.NewOwners(t.placement, region, channels)
 	}
-	return t.placement.Epoch
-}
-
-func (t *routeTable) indexLinks() {
 	for level := range healthReady + 1 {
-		t.localLinks[level], t.remoteLinks[level] = t.localLinks[level][:0], t.remoteLinks[level][:0]
-		for _, l := range t.nodeLinks {
+		t.localChannels[level], t.remoteChannels[level] = t.localChannels[level][:0], t.remoteChannels[level][:0]
+		for _, c := range channels {
 			switch {
-			case l.health < level:
-			case l.member.Region == t.region:
-				t.localLinks[level] = append(t.localLinks[level], l)
+			case c.health < level:
+			case c.isLocal:
+				t.localChannels[level] = append(t.localChannels[level], c)
 			default:
-				t.remoteLinks[level] = append(t.remoteLinks[level], l)
+				t.remoteChannels[level] = append(t.remoteChannels[level], c)
 			}
 		}
 	}
 }
 
-func (t *routeTable) hasLink(level health) bool {
-	return len(t.localLinks[level])+len(t.remoteLinks[level]) > 0
+func (t *routeTable) hasChannel(level health) bool {
+	return len(t.localChannels[level])+len(t.remoteChannels[level]) > 0
 }
 
-// selectLink returns the best link that has at least health level, other than
+// selectChannel returns the best link that has at least health level, other than
 // excluded, or nil.
 //
 // The order is the local owner, another local node, a remote owner, any remote
 // node. Another local node must itself ask another region, after detecting the
 // owner's failure, so an urgent operation goes to the remote owner first. So does
 // every operation while most local nodes are out, which would overload the rest.
-func (t *routeTable) selectLink(operation *Operation, level health, excluded *link, isUrgent bool) *link {
-	localLinks := t.localLinks[level]
-	usesLocalNodes := !isUrgent && 2*len(localLinks) >= len(t.localLinks[healthUnusable])
+func (t *routeTable) selectChannel(operation *Operation, level health, excluded *channel, isUrgent bool) *channel {
+	localChannels := t.localChannels[level]
+	usesLocalNodes := !isUrgent && 2*len(localChannels) >= len(t.localChannels[healthUnusable])
 	owner := t.findLocalOwner(operation.slot, level, excluded)
 	// A hot key's copies come from its owner, and a node that is warming has no time to spare.
 	if operation.isHot && usesLocalNodes && (owner == nil || !t.isWarming(owner, operation.slot)) {
-		if l := selectByIndex(localLinks, uint(operation.page.sequence), excluded); l != nil && l.hasSpareCapacity() {
-			return l
+		if c := selectByIndex(localChannels, uint(operation.page.sequence), excluded); c != nil && c.hasSpareCapacity() {
+			return c
 		}
 	}
 	if owner != nil {
@@ -92,13 +84,13 @@ func (t *routeTable) selectLink(operation *Operation, level health, excluded *li
 	if operation.isHot {
 		index = uint(operation.page.sequence)
 	}
-	substitute := selectByIndex(localLinks, index, excluded)
-	if substitute != nil && usesLocalNodes && len(localLinks) <= MaxSubstituteRegionSize && substitute.hasSpareCapacity() {
+	substitute := selectByIndex(localChannels, index, excluded)
+	if substitute != nil && usesLocalNodes && len(localChannels) <= MaxSubstituteRegionSize && substitute.hasSpareCapacity() {
 		return substitute
 	}
 	if operation.isHot && !isUrgent {
-		if l := selectByIndex(t.remoteLinks[level], index, excluded); t.canSubstitute(l) {
-			return l
+		if c := selectByIndex(t.remoteChannels[level], index, excluded); t.canSubstitute(c) {
+			return c
 		}
 	}
 	if owner := t.findRemoteOwner(operation.slot, level, excluded); owner != nil {
@@ -107,25 +99,21 @@ func (t *routeTable) selectLink(operation *Operation, level health, excluded *li
 	if t.canSubstitute(substitute) {
 		return substitute
 	}
-	if remote := selectByIndex(t.remoteLinks[level], index, excluded); t.canSubstitute(remote) {
+	if remote := selectByIndex(t.remoteChannels[level], index, excluded); t.canSubstitute(remote) {
 		return remote
 	}
 	return nil
 }
 
-// canSubstitute reports whether l, which may be nil, can take a key that it does not own.
-func (t *routeTable) canSubstitute(l *link) bool {
-	return l != nil && (len(t.localLinks[healthUnusable]) <= MaxSubstituteRegionSize || l.attempts.openCount < MaxSubstituteBacklog)
-}
-
-func (l *link) hasSpareCapacity() bool {
-	return l.status.Warming == "" && l.status.Load == flow.LoadNormal && !l.isOutlier
+// canSubstitute reports whether c, which may be nil, can take a key that it does not own.
+func (t *routeTable) canSubstitute(c *channel) bool {
+	return c != nil && (len(t.localChannels[healthUnusable]) <= MaxSubstituteRegionSize || c.attempts.openCount*t.shared.activeCount < MaxSubstituteBacklog)
 }
 
 // avoidWarmingOwner selects a warm owner in another region while the local owner is
 // still copying the slot's partition. The local owner would forward most reads there,
 // at several times the cost of a hit, and writes alone would keep all its links busy.
-func (t *routeTable) avoidWarmingOwner(owner *link, slot keyspace.Slot, excluded *link) *link {
+func (t *routeTable) avoidWarmingOwner(owner *channel, slot keyspace.Slot, excluded *channel) *channel {
 	if owner.status.Warming == "" || !t.isWarming(owner, slot) {
 		return owner
 	}
@@ -136,7 +124,7 @@ func (t *routeTable) avoidWarmingOwner(owner *link, slot keyspace.Slot, excluded
 }
 
 // avoidOutlier selects an owner with spare capacity in another region while owner is an outlier.
-func (t *routeTable) avoidOutlier(owner *link, operation *Operation, excluded *link) *link {
+func (t *routeTable) avoidOutlier(owner *channel, operation *Operation, excluded *channel) *channel {
 	if !owner.isOutlier || !operation.isRead() {
 		return owner
 	}
@@ -146,34 +134,16 @@ func (t *routeTable) avoidOutlier(owner *link, operation *Operation, excluded *l
 	return owner
 }
 
-// isMostlyWarming tells a node that has started empty from one that takes over a few partitions.
-func (t *routeTable) isMostlyWarming(l *link, warming frontend.PartitionSet) bool {
-	if t.placement == nil {
-		return false
-	}
-	ownedCount, warmingCount := 0, 0
-	for partition := range keyspace.Partition(t.placement.PartitionCount) {
-		if t.owners.GetLocal(partition) != l {
-			continue
-		}
-		ownedCount++
-		if warming.Contains(partition) {
-			warmingCount++
-		}
-	}
-	return 2*warmingCount > ownedCount
+func (t *routeTable) isWarming(c *channel, slot keyspace.Slot) bool {
+	return c.isAvoided || c.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
 }
 
-func (t *routeTable) isWarming(l *link, slot keyspace.Slot) bool {
-	return l.isAvoided || l.status.Warming.Contains(t.placement.PartitionCount.GetPartition(slot))
+// isUsable reports whether c is a link other than excluded, with at least health level.
+func (c *channel) isUsable(level health, excluded *channel) bool {
+	return c != nil && c != excluded && c.health >= level
 }
 
-// isUsable reports whether l is a link other than excluded, with at least health level.
-func (l *link) isUsable(level health, excluded *link) bool {
-	return l != nil && l != excluded && l.health >= level
-}
-
-func (t *routeTable) findLocalOwner(slot keyspace.Slot, level health, excluded *link) *link {
+func (t *routeTable) findLocalOwner(slot keyspace.Slot, level health, excluded *channel) *channel {
 	if owner := t.owners.GetLocal(t.owners.GetPartition(slot)); owner.isUsable(level, excluded) {
 		return owner
 	}
@@ -181,20 +151,20 @@ func (t *routeTable) findLocalOwner(slot keyspace.Slot, level health, excluded *
 }
 
 // findRemoteOwner splits slots between equal regions.
-func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded *link) *link {
-	return t.owners.SelectRemote(t.owners.GetPartition(slot), int(slot), func(l *link) routing.Route {
+func (t *routeTable) findRemoteOwner(slot keyspace.Slot, level health, excluded *channel) *channel {
+	return t.owners.SelectRemote(t.owners.GetPartition(slot), int(slot), func(c *channel) routing.Route {
 		return routing.Route{
-			IsUsable: l.isUsable(level, excluded), IsWarming: t.isWarming(l, slot),
-			IsBusy: l.isOutlier || l.status.Load != flow.LoadNormal || l.throttle.IsRefused(0), RoundTrip: l.region.roundTrip,
+			IsUsable: c.isUsable(level, excluded), IsWarming: t.isWarming(c, slot),
+			IsBusy: c.isOutlier || c.status.Load != flow.LoadNormal || c.throttle.IsRefused(0), RoundTrip: c.regionRoundTrip.load(),
 		}
 	})
 }
 
 // selectByIndex returns the first link from index onwards that is not excluded, or nil.
-func selectByIndex(links []*link, index uint, excluded *link) *link {
-	for offset := range uint(len(links)) {
-		if l := links[(index+offset)%uint(len(links))]; l != excluded {
-			return l
+func selectByIndex(channels []*channel, index uint, excluded *channel) *channel {
+	for offset := range uint(len(channels)) {
+		if c := channels[(index+offset)%uint(len(channels))]; c != excluded {
+			return c
 		}
 	}
 	return nil

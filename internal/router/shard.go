@@ -4,133 +4,141 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 )
 
-// shard is the state for one shard's keys. No failure of its nodes uses another shard's budgets.
+// shard holds the links to one shard's nodes.
 type shard struct {
-	routeTable
-	// parked never connects. It holds the operations that wait for a link.
-	parked link
-	outage outage
-	// resends covers all further attempts but hedges.
-	resends, hedges flow.RetryBudget
-	// uncreditedCount counts the operations of the current Submit.
-	uncreditedCount int
-	pending         pendingCounts
+	index int
+	// placement is nil before the first map.
+	placement *placement.Map
+	// nodeLinks is as in shardState. Topologies share it, so it is replaced and never modified.
+	nodeLinks []*link
+	owners    routing.Owners[link]
+	// linkCounts counts the links that have at least a given health, and localCount all those of this region.
+	linkCounts [healthReady + 1]int
+	localCount int
 	// mapQueriedAt is when the map last arrived, or a process outside the shard was asked for it.
 	mapQueriedAt clock.Instant
 }
 
-func (s *shard) creditBudgets(now clock.Instant) {
-	if s.uncreditedCount > 0 {
-		s.resends.RecordRequests(now, s.uncreditedCount)
-		s.hedges.RecordRequests(now, s.uncreditedCount)
-		s.uncreditedCount = 0
+func (s *shard) getEpoch() uint64 {
+	if s.placement == nil {
+		return 0
 	}
+	return s.placement.Epoch
 }
 
-func (r *Router) locateShard(operation *Operation) *shard {
-	return r.shards[r.shardCount.LocateSlot(operation.slot)]
+func (s *shard) hasLink(level health) bool { return s.linkCounts[level] > 0 }
+
+func (m *monitor) hasLink(s *shard, level health) bool {
+	return m.gateways.level >= level || s.hasLink(level)
+}
+
+// isMostlyWarming tells a node that has started empty from one that takes over a few partitions.
+func (s *shard) isMostlyWarming(l *link, warming frontend.PartitionSet) bool {
+	if s.placement == nil {
+		return false
+	}
+	ownedCount, warmingCount := 0, 0
+	for partition := range keyspace.Partition(s.placement.PartitionCount) {
+		if s.owners.GetLocal(partition) != l {
+			continue
+		}
+		ownedCount++
+		if warming.Contains(partition) {
+			warmingCount++
+		}
+	}
+	return 2*warmingCount > ownedCount
 }
 
 // setShardCount forgets all maps. Operations may still refer to the shards past count.
-func (r *Router) setShardCount(count keyspace.ShardCount) {
-	for len(r.shards) < int(count) {
-		r.shards = append(r.shards, &shard{
-			resends: flow.RetryBudget{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryBudget{Share: hedgeShare},
-		})
+func (m *monitor) setShardCount(count keyspace.ShardCount) {
+	for len(m.shards) < int(count) {
+		m.shards = append(m.shards, &shard{index: len(m.shards)})
 	}
-	r.shardCount = count
-	for _, s := range r.shards {
+	m.shardCount = count
+	for _, s := range m.shards {
 		for _, l := range s.nodeLinks {
 			l.duty = dutyRetired
 		}
-		s.routeTable = routeTable{}
+		*s = shard{index: s.index, mapQueriedAt: s.mapQueriedAt}
 	}
 }
 
-// SetPlacement replaces the map of one shard. It opens links to the nodes that
-// joined, and retires those of the nodes that left once they have answered.
-func (r *Router) SetPlacement(now clock.Instant, placementMap *placement.Map) {
-	if r.isClosed || len(placementMap.Nodes) == 0 {
+func (m *monitor) setPlacement(placementMap *placement.Map) {
+	if m.isClosed || len(placementMap.Nodes) == 0 {
 		return
 	}
-	r.now = now
-	if count := placementMap.Shard.GetCount(); count != r.shardCount {
-		r.setShardCount(count)
+	if count := placementMap.Shard.GetCount(); count != m.shardCount {
+		m.setShardCount(count)
 	}
-	s := r.shards[placementMap.Shard.GetIndex()]
-	s.mapQueriedAt = now
-	r.linkNodes(s, placementMap)
-	r.indexLinks()
-	r.updateHealth(r.links...)
+	s := m.shards[placementMap.Shard.GetIndex()]
+	s.mapQueriedAt = m.now
+	m.linkNodes(s, placementMap)
+	m.indexLinks()
+	m.updateHealth(m.links...)
 }
 
-func (r *Router) linkNodes(s *shard, placementMap *placement.Map) {
+func (m *monitor) linkNodes(s *shard, placementMap *placement.Map) {
 	unclaimed := make(map[wire.Member]*link)
 	for _, l := range s.nodeLinks {
 		unclaimed[l.member] = l
 	}
 	var nodeLinks []*link
 	for _, node := range placementMap.Nodes {
-		if r.gateways.mode == modeGateways {
+		if m.gateways.mode == modeGateways {
 			break
 		}
 		l := unclaimed[node.Member]
 		if l == nil {
-			l = r.addLink(roleNode, node.Member)
-			l.shard, l.region = s, r.getRegion(node.Region)
+			l = m.addLink(roleNode, node.Member)
+			l.shard, l.region = s, m.getRegion(node.Region)
 		}
 		nodeLinks = append(nodeLinks, l)
 		delete(unclaimed, node.Member)
 	}
-	s.setPlacement(r.region, placementMap, nodeLinks)
+	s.placement, s.nodeLinks, s.owners = placementMap, nodeLinks, routing.Owners[link]{}
+	if nodeLinks != nil {
+		s.owners = routing.NewOwners(placementMap, m.region, nodeLinks)
+	}
 	for _, l := range unclaimed {
 		l.duty = dutyRetired
 	}
 }
 
 // indexLinks must follow each change of a map or of a link's health.
-func (r *Router) indexLinks() {
-	for _, g := range r.regions {
+func (m *monitor) indexLinks() {
+	for _, g := range m.regions {
 		g.links = g.links[:0]
 	}
-	for _, s := range r.shards {
-		s.indexLinks()
+	for _, s := range m.shards {
+		s.linkCounts, s.localCount = [healthReady + 1]int{}, 0
 		for _, l := range s.nodeLinks {
 			l.region.links = append(l.region.links, l)
+			for level := range l.health + 1 {
+				s.linkCounts[level]++
+			}
+			if l.region.isLocal {
+				s.localCount++
+			}
 		}
 	}
-	r.invalidateOutages()
+	m.mayHaveChanged = true
 }
 
-// HasPlacement reports whether the router has the map of any shard.
-func (r *Router) HasPlacement() bool {
-	return slices.ContainsFunc(r.shards, func(s *shard) bool { return s.placement != nil })
+func (m *monitor) hasPlacement() bool {
+	return slices.ContainsFunc(m.shards, func(s *shard) bool { return s.placement != nil })
 }
 
-// IsReady reports whether a gateway, or a node of the shard with this index, is ready.
-func (r *Router) IsReady(shardIndex int) bool {
-	return shardIndex < int(r.shardCount) && r.hasLink(r.shards[shardIndex], healthReady)
-}
-
-// ReachesMostNodes reports whether over half of the nodes of the shard with this index answer, ready or not.
-func (r *Router) ReachesMostNodes(shardIndex int) bool {
-	if shardIndex >= int(r.shardCount) {
-		return false
-	}
-	s := r.shards[shardIndex]
-	countLinks := func(level health) int { return len(s.localLinks[level]) + len(s.remoteLinks[level]) }
-	return 2*countLinks(healthResponsive) > countLinks(healthUnusable)
-}
-
-func (r *Router) countLocalNodes() (count int) {
-	for _, s := range r.shards {
-		count += len(s.localLinks[healthUnusable])
+func (m *monitor) countLocalNodes() (count int) {
+	for _, s := range m.shards {
+		count += s.localCount
 	}
 	return count
 }

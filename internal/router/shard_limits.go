@@ -1,10 +1,8 @@
 package router
 
 import (
-	"fmt"
 	"time"
 
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 )
 
@@ -13,47 +11,22 @@ const unreadyShardTimeout = 200 * time.Millisecond
 
 const reasonUnreadyShard = "no cache node of the key's shard is ready"
 
-// pendingCounts describes the operations that have not ended.
-type pendingCounts struct{ keyCount, writeBytes int }
-
-func (c *pendingCounts) add(operation *Operation, sign int) {
-	c.keyCount += sign
-	c.writeBytes += sign * len(operation.Value)
-}
-
-// describeExcess returns why a new operation, which the pending counts include, must be refused, or "".
-func (r *Router) describeExcess(operation *Operation) string {
-	own, total, shardCount := &r.shards[operation.shardIndex].pending, &r.pending, int(r.shardCount)
-	switch keyLimit, byteLimit := r.config.MaxPendingKeys, r.config.MaxPendingWriteBytes; {
-	case flow.ExceedsReserve(own.keyCount, total.keyCount, keyLimit, shardCount):
-		return "the pending keys of the key's shard exceed its part of MaxPendingKeys"
-	case len(operation.Value) == 0:
-		return ""
-	case total.writeBytes > byteLimit:
-		return fmt.Sprintf("pending write bytes would be %d, which exceeds MaxPendingWriteBytes (%d)", total.writeBytes, byteLimit)
-	case flow.ExceedsReserve(own.writeBytes-len(operation.Value), total.writeBytes, byteLimit, shardCount):
-		return "the pending write bytes of the key's shard exceed its part of MaxPendingWriteBytes"
-	default:
-		return ""
-	}
-}
-
 // limitWaitForShard keeps a read whose shard has no ready node from delaying the other shards' keys of its page or pipeline.
-func (r *Router) limitWaitForShard(operation *Operation) {
-	if deadline := operation.page.startedAt.Add(unreadyShardTimeout); r.shardCount > 1 && r.gateways.mode == modeNodes && operation.isRead() && deadline < operation.deadline {
+func (d *Dispatcher) limitWaitForShard(operation *Operation) {
+	if deadline := operation.page.startedAt.Add(unreadyShardTimeout); d.topology.shardCount > 1 && d.topology.mode == modeNodes && operation.isRead() && deadline < operation.deadline {
 		operation.deadline, operation.hasShortDeadline = deadline, true
-		r.timers.watch(operation)
+		d.timers.watch(operation)
 	}
 }
 
-// limitSentWaits applies limitWaitForShard to the operations in flight on l, each once.
-func (r *Router) limitSentWaits(l *link) {
-	if r.shardCount == 1 || l.shard == nil || l.shard.hasLink(healthReady) {
+// limitSentWaits applies limitWaitForShard to the operations in flight on c, each once.
+func (d *Dispatcher) limitSentWaits(c *channel) {
+	if d.topology.shardCount == 1 || c.role != roleNode || d.shards[c.shardIndex].hasChannel(healthReady) {
 		return
 	}
-	for _, operation := range l.attempts.listAddedBefore(&l.limitCursor, forever) {
+	for _, operation := range c.attempts.listAddedBefore(&c.limitCursor, forever) {
 		if operation != nil {
-			r.limitWaitForShard(operation)
+			d.limitWaitForShard(operation)
 		}
 	}
 }
@@ -69,10 +42,10 @@ func translateShortTimeout(outcome *Outcome) *Outcome {
 	return &translated
 }
 
-func (r *Router) expireOperation(operation *Operation) {
+func (d *Dispatcher) expireOperation(operation *Operation) {
 	if operation.hasShortDeadline {
-		r.fail(operation, frontend.RefusalNoRoute, reasonUnreadyShard, nil)
+		d.fail(operation, frontend.RefusalNoRoute, reasonUnreadyShard, nil)
 	} else {
-		r.Cancel(operation, ErrTimeout)
+		d.Cancel(operation, ErrTimeout)
 	}
 }

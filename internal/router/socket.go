@@ -23,11 +23,14 @@ func (t socketTransport) Dial(region, hostPort string, connection *Connection) S
 	s.flushTask.Run = s.flush
 	t.driver.goroutines.Go(func() {
 		if err := s.serve(ctx, region, hostPort, connection); err != nil {
-			t.driver.postInput(&Task{Run: func(now clock.Instant) { connection.HandleClose(now, err) }})
+			t.driver.Executors[0].postInput(&Task{Run: func(now clock.Instant) { connection.HandleClose(now, err) }})
 		}
 	})
 	return s
 }
+
+// WakeDispatcher implements Transport.
+func (t socketTransport) WakeDispatcher(index int) { t.driver.Executors[index].wake() }
 
 // stream is an established connection. Its methods are safe for concurrent use, and do not block.
 type stream interface {
@@ -36,7 +39,7 @@ type stream interface {
 	isLagging() bool
 }
 
-// socket is one connection of a Driver. Its output is written after each turn.
+// socket is one connection of a Driver. The monitor calls its exported methods. Its output is written after each turn.
 type socket struct {
 	driver    *Driver
 	cancel    context.CancelFunc
@@ -59,8 +62,8 @@ func (s *socket) Write(data []byte) {
 	defer s.mutex.Unlock()
 	s.queued = append(s.queued, data...)
 	if !s.isFlushDue {
-		s.isFlushDue, s.flushDueAt = true, s.driver.Router.now
-		s.driver.Defer(&s.flushTask)
+		s.isFlushDue, s.flushDueAt = true, s.driver.Router.monitor.now
+		s.driver.flushes.push(&s.flushTask)
 	}
 }
 
@@ -74,7 +77,7 @@ func (s *socket) IsLagging() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A round's writes take milliseconds, so one that has just become due does not explain the silence.
-	isFlushLate := s.isFlushDue && s.driver.Router.now.Sub(s.flushDueAt) > flow.TargetQueueDelay
+	isFlushLate := s.isFlushDue && s.driver.Router.monitor.now.Sub(s.flushDueAt) > flow.TargetQueueDelay
 	return isFlushLate || s.stream.isLagging()
 }
 

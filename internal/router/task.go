@@ -68,3 +68,8 @@ func runTasks(first *Task, now clock.Instant) {
 		current.Run(now)
 	}
 }
+
+func runTaskLists(now clock.Instant, first, second *Task) {
+	runTasks(first, now)
+	runTasks(second, now)
+}

@@ -25,89 +25,77 @@ var (
 )
 
 // resumeTicks ends an idle period.
-func (r *Router) resumeTicks() { r.tickAt = min(r.tickAt, r.now.Add(TickInterval)) }
+func (m *monitor) resumeTicks() { m.tickAt = min(m.tickAt, m.now.Add(TickInterval)) }
 
-// tick takes time in proportion to the links, and to the operations that have become due since the last one.
-func (r *Router) tick() {
+// tick takes time in proportion to the links. The dispatchers tick after it, so every stall is known before any
+// operation moves, and none moves to a node that stalled at the same time.
+func (m *monitor) tick() {
 	// After a late tick, this process did not run, so it could not read its sockets either.
-	pause := max(r.now.Sub(r.tickAt)-TickInterval, 0)
-	r.tickAt = r.now.Add(idleGatewayProbeInterval)
-	for len(r.timers) > 0 && r.timers[0].deadline <= r.now {
-		r.expireOperation(r.timers[0])
+	pause := max(m.now.Sub(m.tickAt)-TickInterval, 0)
+	m.tickAt = m.now.Add(idleGatewayProbeInterval)
+	m.rotateCredentials()
+	silentAt := m.detectStalls(pause)
+	m.updateHealth(m.links...)
+	for _, l := range m.links {
+		dueAt := m.maintainLink(l)
+		m.tickAt = min(m.tickAt, dueAt)
 	}
-	r.rotateCredentials()
-	silentAt := r.detectStalls(pause)
-	// Every stall is known before any operation moves, so that none moves to a node that stalled at the same time.
-	r.updateHealth(r.links...)
-	for _, l := range r.links {
-		dueAt := r.maintainLink(l)
-		r.tickAt = min(r.tickAt, dueAt)
+	m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l.duty == dutyRetired && l.connection == nil })
+	m.updateGateways()
+	m.discover()
+	m.updatePace()
+	if m.activity.pageCount > 0 || m.activity.hasNewPages {
+		m.resumeTicks()
 	}
-	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.duty == dutyRetired && l.connection == nil })
-	for _, s := range r.shards {
-		r.expireAttempts(&s.parked)
-	}
-	r.invalidateOutages()
-	r.updateGateways()
-	r.releaseParked()
-	r.resendDiscardedReads()
-	r.discover()
-	r.updatePace()
-	r.hotKeys.advanceWindow(r.now, r.countLocalNodes())
-	if r.pending.keyCount > 0 || r.pageCount != r.tickedPageCount {
-		r.resumeTicks()
-	}
-	r.tickedPageCount, r.tickAt = r.pageCount, min(max(r.tickAt, r.now.Add(TickInterval)), silentAt)
+	m.activity.hasNewPages, m.tickAt = false, min(max(m.tickAt, m.now.Add(TickInterval)), silentAt)
+	m.mayHaveChanged = true
+	m.publishTopology()
+	m.router.tickCount.Add(1)
+	m.activity.wakeActive()
 }
 
 // maintainLink returns when l next needs a tick.
-func (r *Router) maintainLink(l *link) clock.Instant {
-	l.throttle.Update(r.now)
-	action, dueAt := l.PlanAction(r.now, routing.Timeouts{Connect: ConnectTimeout, Silence: DeadTimeout})
-	switch isIdle := l.attempts.openCount == 0; {
+func (m *monitor) maintainLink(l *link) clock.Instant {
+	action, dueAt := l.PlanAction(m.now, routing.Timeouts{Connect: ConnectTimeout, Silence: DeadTimeout})
+	switch isIdle := l.isIdle(); {
 	case l.duty == dutyRetired && isIdle:
-		r.disconnect(l, ErrClosed)
+		m.disconnect(l, ErrClosed)
 		return forever
 	case l.GetState() == routing.StateWaiting && l.role == roleSeed:
 		return forever
 	case action == routing.ActionDial:
-		r.dial(l)
+		m.dial(l)
 	case action == routing.ActionAbortDial:
-		r.disconnect(l, context.DeadlineExceeded)
+		m.disconnect(l, context.DeadlineExceeded)
 	case action == routing.ActionCloseSilent:
-		r.disconnect(l, errSilent)
+		m.disconnect(l, errSilent)
 	case !l.IsConnected():
 	case l.status.IsDraining && isIdle:
-		r.disconnect(l, errDraining)
+		m.disconnect(l, errDraining)
 	case l.duty == dutyRotating && isIdle:
-		r.disconnect(l, nil)
+		m.disconnect(l, nil)
 	default:
-		r.expireResidentReads(l)
-		r.rerouteSent(l)
-		r.limitSentWaits(l)
-		r.handleSlowAttempts(l)
-		r.maintainWindow(l)
-		r.expireAttempts(l)
-		return r.probe(l)
+		m.sendOverdueMessage(l)
+		return m.probe(l)
 	}
 	return dueAt
 }
 
 // rotateCredentials takes links with replaced credentials out of use. Each reconnects after its last reply.
-func (r *Router) rotateCredentials() {
+func (m *monitor) rotateCredentials() {
 	isOutdated := func(l *link) bool {
-		return l.IsConnected() && l.duty == dutyActive && l.connection.credentials != r.config.Credentials
+		return l.IsConnected() && l.duty == dutyActive && l.connection.credentials != m.credentials
 	}
-	if !slices.ContainsFunc(r.links, isOutdated) {
+	if !slices.ContainsFunc(m.links, isOutdated) {
 		return
 	}
-	freeCount := max(1, len(r.links)/rotationDivisor)
-	for _, l := range r.links {
+	freeCount := max(1, len(m.links)/rotationDivisor)
+	for _, l := range m.links {
 		if l.duty == dutyRotating {
 			freeCount--
 		}
 	}
-	for _, l := range r.links {
+	for _, l := range m.links {
 		if freeCount > 0 && isOutdated(l) {
 			l.duty = dutyRotating
 			freeCount--

@@ -24,8 +24,6 @@ type replyWindow struct {
 	// unacknowledged holds the attempts that the server may not have read, oldest first.
 	unacknowledged      []sentBatch
 	unacknowledgedCount int
-	// pingedID is the first ID that follows the pending ping.
-	pingedID uint64
 	// readCount and replyBytes decay with that time constant.
 	readCount, replyBytes float64
 	updatedAt             clock.Instant
@@ -38,8 +36,8 @@ type replyWindow struct {
 }
 
 type sentBatch struct {
-	firstID, endID uint64
-	sentAt         clock.Instant
+	firstID, endID, messageNumber uint64
+	sentAt                        clock.Instant
 }
 
 func (w *replyWindow) recordBatch(batch sentBatch) {
@@ -73,7 +71,8 @@ func (w *replyWindow) hasBacklog(now clock.Instant) bool {
 	return len(w.unacknowledged) > 0 && now.Sub(w.unacknowledged[0].sentAt) > 2*w.getTimeConstant()
 }
 
-func (w *replyWindow) updateSize(now clock.Instant) {
+// updateSize divides the least sizes by sharerCount, the number of windows that the connection may have in use.
+func (w *replyWindow) updateSize(now clock.Instant, sharerCount int) {
 	decay := math.Exp(-float64(now.Sub(w.updatedAt).Abs()) / float64(w.getTimeConstant()))
 	// At least one request remains. Its size does too while replies are due, which on a slow link are far apart.
 	countFactor := max(decay, min(1/w.readCount, 1))
@@ -86,39 +85,47 @@ func (w *replyWindow) updateSize(now clock.Instant) {
 	if now < w.congestedUntil {
 		minSize = min(maxBatchBytes*readsPerByte, maxBatchOperations)
 	}
-	w.size = int(math.Ceil(max(2*w.readCount, minSize)))
+	w.size = int(math.Ceil(max(2*w.readCount, minSize/float64(sharerCount))))
 }
 
-// countSendable returns the number of unsent attempts that fit in l's window.
-func (l *link) countSendable() int {
-	if l.window.size == 0 {
-		return l.attempts.countUnsent()
+// countSendable returns the number of unsent attempts that fit in c's window.
+func (c *channel) countSendable() int {
+	if c.window.size == 0 {
+		return c.attempts.countUnsent()
 	}
-	return min(l.attempts.countUnsent(), max(l.window.size-l.window.unacknowledgedCount, 0))
+	return min(c.attempts.countUnsent(), max(c.window.size-c.window.unacknowledgedCount, 0))
 }
 
 // isWindowFull reports whether any attempt waits for the window.
-func (l *link) isWindowFull() bool { return l.countSendable() < l.attempts.countUnsent() }
+func (c *channel) isWindowFull() bool { return c.countSendable() < c.attempts.countUnsent() }
 
-// maintainWindow refuses the operations that have waited half of the timeout for l's window. The others then have time for their replies.
-func (r *Router) maintainWindow(l *link) {
-	wasFull := l.isWindowFull()
-	l.window.minRoundTrip = min(cmp.Or(l.window.minRoundTrip, l.GetRoundTrip()), l.GetRoundTrip())
-	if wasFull && r.now < l.window.congestedUntil {
-		l.window.congestedUntil = r.now.Add(congestionDuration)
+// acknowledgePong removes the batches that preceded the latest answered ping from c's window.
+func (d *Dispatcher) acknowledgePong(c *channel) {
+	for w := &c.window; len(w.unacknowledged) > 0 && w.unacknowledged[0].messageNumber < c.connection.pongedMessage.Load(); {
+		w.acknowledgeBefore(w.unacknowledged[0].endID)
+		d.updateChannel(c, 0)
 	}
-	l.window.updateSize(r.now)
+}
+
+// maintainWindow refuses the operations that have waited half of the timeout for c's window. The others then have time for their replies.
+func (d *Dispatcher) maintainWindow(c *channel) {
+	d.acknowledgePong(c)
+	wasFull, roundTrip := c.isWindowFull(), c.roundTrip.load()
+	c.window.minRoundTrip = min(cmp.Or(c.window.minRoundTrip, roundTrip), roundTrip)
+	if wasFull && d.now < c.window.congestedUntil {
+		c.window.congestedUntil = d.now.Add(congestionDuration)
+	}
+	c.window.updateSize(d.now, d.activeCount)
 	if wasFull {
 		// Without a pong, attempts that wait for the origin would fill the window.
-		r.requestPing(l, 0)
-		r.batches.request(l)
+		d.updateChannel(c, requestPing|requestSend)
 	}
-	for limit := r.now.Add(-r.config.Timeout / 2); l.isWindowFull() && l.attempts.getSlot(l.attempts.unsentID).addedAt < limit; {
-		l.attempts.unsentID++
-		if operation, isPrimary := l.endAttempt(l.attempts.unsentID - 1); isPrimary {
-			l.throttle.RecordRefused()
-			r.statistics.ThrottledCount++
-			r.fail(operation, frontend.RefusalOverloaded, "the connection has no capacity for the reply", nil)
+	for limit := d.now.Add(-d.config.Timeout / 2); c.isWindowFull() && c.attempts.getSlot(c.attempts.unsentID).addedAt < limit; {
+		c.attempts.unsentID++
+		if operation, isPrimary := c.endAttempt(c.attempts.unsentID - 1); isPrimary {
+			c.throttle.RecordRefused()
+			d.report.counts.ThrottledCount++
+			d.fail(operation, frontend.RefusalOverloaded, "the connection has no capacity for the reply", nil)
 		}
 	}
 }

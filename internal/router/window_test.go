@@ -103,8 +103,8 @@ func TestLargeReplyDoesNotDelayLaterMisses(t *testing.T) {
 		for index := range 2000 {
 			s.start(Operation{Key: fmt.Append(nil, index)})
 		}
-		if s.runFor(maxDelay, 0, 1); s.links[0].isWindowFull() {
-			t.Errorf("%v after the reply, %d reads wait for over %v, expected 0", idleDuration, s.links[0].attempts.countUnsent(), maxDelay)
+		if s.runFor(maxDelay, 0, 1); s.channels[0].isWindowFull() {
+			t.Errorf("%v after the reply, %d reads wait for over %v, expected 0", idleDuration, s.channels[0].attempts.countUnsent(), maxDelay)
 		}
 	}
 }

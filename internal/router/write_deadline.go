@@ -14,21 +14,13 @@ type clockSample struct {
 	receivedAt clock.Instant
 }
 
-// getOfferedVersion returns Version3 for a gateway, the only user of getServerDeadline, and for the query of a seed that must confirm Config.Region.
-func (r *Router) getOfferedVersion(linkRole role) native.Version {
-	if r.config.NeedsEvidence || linkRole == roleSeed && r.config.Region != "" && !r.HasPlacement() {
-		return native.Version3
-	}
-	return native.Version2
-}
-
 // getServerDeadline returns, for a gateway's write, a reading that the node's clock reaches no later than
 // the write's deadline, or else 0. An application's deadlines can be shorter than the allowance for drift.
-func (r *Router) getServerDeadline(operation *Operation, l *link) clock.Instant {
-	if operation.isRead() || !r.config.NeedsEvidence {
+func (d *Dispatcher) getServerDeadline(operation *Operation, c *channel) clock.Instant {
+	if operation.isRead() || !d.config.NeedsEvidence {
 		return 0
 	}
-	sample := l.connection.serverClock
+	sample := c.connection.serverClock.Load()
 	elapsed := operation.deadline.Sub(sample.receivedAt)
 	return sample.reading.Now.Add(elapsed - elapsed.Abs()/clockDriftDivisor)
 }

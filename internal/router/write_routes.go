@@ -12,28 +12,28 @@ import (
 // could not reach the origin.
 const OriginAvoidDuration = time.Second
 
-func (t *routeTable) recordNoOrigin(l *link, now clock.Instant) {
+func (t *routeTable) recordNoOrigin(c *channel, now clock.Instant) {
 	if t.noOriginUntil == nil {
 		t.noOriginUntil = make(map[string]clock.Instant)
 	}
-	t.noOriginUntil[l.member.Region] = now.Add(OriginAvoidDuration)
+	t.noOriginUntil[c.regionName] = now.Add(OriginAvoidDuration)
 }
 
-func (t *routeTable) lacksOrigin(l *link, now clock.Instant) bool {
-	until, isAvoided := t.noOriginUntil[l.member.Region]
+func (t *routeTable) lacksOrigin(c *channel, now clock.Instant) bool {
+	until, isAvoided := t.noOriginUntil[c.regionName]
 	return isAvoided && now < until
 }
 
-// selectWriteLink returns a ready link in the nearest region that has not
+// selectWriteChannel returns a ready link in the nearest region that has not
 // recently failed to reach the origin, or nil. It prefers the slot's owner.
-func (t *routeTable) selectWriteLink(slot keyspace.Slot, now clock.Instant) *link {
-	best := t.owners.SelectNearest(t.owners.GetPartition(slot), int(slot), func(l *link) routing.Route {
-		return routing.Route{IsUsable: l.health == healthReady && !t.lacksOrigin(l, now), RoundTrip: l.region.roundTrip}
+func (t *routeTable) selectWriteChannel(slot keyspace.Slot, now clock.Instant) *channel {
+	best := t.owners.SelectNearest(t.owners.GetPartition(slot), int(slot), func(c *channel) routing.Route {
+		return routing.Route{IsUsable: c.health == healthReady && !t.lacksOrigin(c, now), RoundTrip: c.regionRoundTrip.load()}
 	})
-	for _, links := range [...][]*link{t.localLinks[healthReady], t.remoteLinks[healthReady]} {
-		for offset := 0; best == nil && offset < len(links); offset++ {
-			if l := links[(int(slot)+offset)%len(links)]; !t.lacksOrigin(l, now) {
-				best = l
+	for _, channels := range [...][]*channel{t.localChannels[healthReady], t.remoteChannels[healthReady]} {
+		for offset := 0; best == nil && offset < len(channels); offset++ {
+			if c := channels[(int(slot)+offset)%len(channels)]; !t.lacksOrigin(c, now) {
+				best = c
 			}
 		}
 	}

@@ -58,6 +58,8 @@ type input struct {
 	answeredQueries uint16
 	// answeredShards does the same for each shard's map.
 	answeredShards uint64
+	// hasCountedBatch is true once Server.senders has counted the last socket read.
+	hasCountedBatch bool
 }
 
 // serveInput handles the requests that wait, and then new ones.
@@ -130,7 +132,7 @@ func (in *input) receive() error {
 		in.progressAt = in.now
 	}
 	in.receivedAt = in.server.ReadClock()
-	in.receivedBytes += int64(size)
+	in.receivedBytes, in.hasCountedBatch = in.receivedBytes+int64(size), false
 	in.answeredQueries, in.answeredShards, in.shedding = 0, 0, in.selectShedding(queueDelay, size)
 	if in.large.MissingBytes == 0 {
 		in.unread = in.buffer[:keptBytes+size]
@@ -235,7 +237,9 @@ func (in *input) handleFrame(frame Frame) (err error) {
 	}
 	switch frame.Type {
 	case TypeReads:
-		if coreCount := in.server.CoreCount; coreCount > 0 {
+		// A message has a frame for each of its sender's dispatchers, and costs no more for that.
+		if coreCount := in.server.CoreCount; coreCount > 0 && !in.hasCountedBatch {
+			in.hasCountedBatch = true
 			in.server.senders.recordBatch(in.receivedAt, &in.countedPeriod, coreCount)
 		}
 		in.decoder = newReadsDecoder(frame.Body)

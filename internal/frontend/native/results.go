@@ -117,6 +117,22 @@ type ResultsDecoder struct {
 // NewResultsDecoder returns a decoder of body.
 func NewResultsDecoder(body []byte) ResultsDecoder { return ResultsDecoder{cursor: cursor{data: body}} }
 
+// GetRest returns the bytes that have yet to be decoded. It is empty after an error.
+func (d *ResultsDecoder) GetRest() []byte { return d.data }
+
+// PeekID returns the ID of the next result.
+func (d *ResultsDecoder) PeekID() uint64 {
+	rest := cursor{data: d.data}
+	return d.previousID + uint64(rest.takeVarint())
+}
+
+// Fork returns a decoder of body, which is a copy of the next results.
+func (d *ResultsDecoder) Fork(body []byte) ResultsDecoder {
+	forked := *d
+	forked.data = body
+	return forked
+}
+
 // DecodeResult overwrites result with the next one, whose value aliases the frame.
 // It returns false at the end of the frame and after an error.
 func (d *ResultsDecoder) DecodeResult(result *frontend.Result) (id uint64, isDecoded bool) {

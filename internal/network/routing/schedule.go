@@ -74,12 +74,13 @@ func (s *Schedule) Expedite(b *Batch) {
 // RecordDemand follows each request that is added to b. It charges one message per turn.
 func (s *Schedule) RecordDemand(now clock.Instant, b *Batch) {
 	if b.demandedIn != s.turn+1 {
-		s.chargeMessage(now, b)
+		b.demandedIn = s.turn + 1
+		s.ChargeMessage(now)
 	}
 }
 
-func (s *Schedule) chargeMessage(now clock.Instant, b *Batch) {
-	b.demandedIn = s.turn + 1
+// ChargeMessage is RecordDemand for a caller that counts each link once per turn by itself.
+func (s *Schedule) ChargeMessage(now clock.Instant) {
 	s.backlog = min(s.getBacklog(now)+s.Pace.MessageSpacing, 2*messageBurst)
 	s.chargedAt = now
 }

@@ -14,11 +14,15 @@ func (f *fleet) startGateway(p *process) {
 	for _, s := range f.shards {
 		shards = append(shards, gateway.ShardAddresses{Origin: s.origin.address, Logs: listAddresses(s.replicas)})
 	}
+	var dispatchers []gateway.Dispatcher
+	for _, executor := range driver.executors {
+		dispatchers = append(dispatchers, executor)
+	}
 	var g *gateway.Gateway
 	p.Do(func() {
 		g = gateway.New(p, gateway.Options{
 			Member: m.getMember(), Shards: shards,
-			Router: driver.Router, RunRouterTurn: driver.runTurn,
+			Router: driver.Router, Dispatchers: dispatchers, SelectDispatcher: driver.selectDispatcher,
 			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory), RequestTimeout: f.RequestTimeout, Shedder: shedder,
 			Logger: f.newLogger(m), Registerer: p.registry,
 		})

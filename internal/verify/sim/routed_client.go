@@ -52,7 +52,8 @@ func (c *routedClient) startCalls(calls ...*call) {
 				ReadOptions: native.ReadOptions{MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale},
 			}
 		}
-		c.driver.runTurn(func(now clock.Instant) { c.driver.Submit(now, operations...) })
+		executor := c.driver.executors[c.driver.selectDispatcher()]
+		executor.Do(func(now clock.Instant) { executor.Submit(now, operations...) })
 	})
 }
 

@@ -10,19 +10,32 @@ import (
 	"example.com/lodestar/internal/router"
 )
 
+// maxWakeDelay bounds the time for which a woken dispatcher waits for a processor.
+const maxWakeDelay = 500 * time.Microsecond
+
 // routerDriver runs the production router in the turns of a process.
 type routerDriver struct {
 	*router.Router
-	fleet   *fleet
+	fleet     *fleet
+	process   *process
+	executors []*routerExecutor
+}
+
+// routerExecutor runs the turns of one dispatcher.
+type routerExecutor struct {
+	*router.Dispatcher
 	process *process
 	wakeAt  clock.Instant
 }
 
 func (f *fleet) startRouter(p *process, options router.Config) *routerDriver {
 	d := &routerDriver{fleet: f, process: p}
-	options.Random = f.random
+	options.Random, options.DispatcherCount = f.random, 1<<f.random.IntN(3)
 	d.Router = router.New(p.Now(), options, d)
-	d.runTurn(func(clock.Instant) {})
+	for _, dispatcher := range d.GetDispatchers() {
+		d.executors = append(d.executors, &routerExecutor{Dispatcher: dispatcher, process: p})
+	}
+	d.executors[0].runEmptyTurn()
 	p.onStop = append(p.onStop, func() {
 		statistics := d.GetStatistics()
 		f.result.Counters["router: resend"] += int64(statistics.ResendCount)
@@ -31,20 +44,38 @@ func (f *fleet) startRouter(p *process, options router.Config) *routerDriver {
 	return d
 }
 
-func (d *routerDriver) runTurn(callback func(now clock.Instant)) {
-	now := d.process.Now()
+// selectDispatcher ignores the connection, as production does.
+func (d *routerDriver) selectDispatcher() int {
+	index := d.fleet.random.IntN(len(d.executors))
+	if index > 0 {
+		d.fleet.result.Counters["router: page of a further dispatcher"]++
+	}
+	return index
+}
+
+// Do implements gateway.Dispatcher.
+func (e *routerExecutor) Do(callback func(now clock.Instant)) {
+	now := e.process.Now()
+	e.BeginTurn(now)
 	callback(now)
-	if wakeAt := d.Advance(now); d.wakeAt <= now || wakeAt < d.wakeAt {
+	if wakeAt := e.Advance(now); e.wakeAt <= now || wakeAt < e.wakeAt {
 		// An idle router's time is too distant for the clock's drift to be applied to it.
-		d.wakeAt = min(max(wakeAt, now+1), now.Add(time.Minute))
-		d.process.After(d.wakeAt.Sub(now), d.handleTimer)
+		e.wakeAt = min(max(wakeAt, now+1), now.Add(time.Minute))
+		e.process.After(e.wakeAt.Sub(now), e.handleTimer)
 	}
 }
 
-func (d *routerDriver) handleTimer() {
-	if d.process.Now() >= d.wakeAt {
-		d.runTurn(func(clock.Instant) {})
+func (e *routerExecutor) runEmptyTurn() { e.Do(func(clock.Instant) {}) }
+
+func (e *routerExecutor) handleTimer() {
+	if e.process.Now() >= e.wakeAt {
+		e.runEmptyTurn()
 	}
+}
+
+// WakeDispatcher implements router.Transport. Other turns can come first.
+func (d *routerDriver) WakeDispatcher(index int) {
+	d.process.Schedule(time.Duration(d.fleet.random.Int64N(int64(maxWakeDelay))), d.executors[index].runEmptyTurn)
 }
 
 // Dial implements router.Transport.
@@ -63,11 +94,11 @@ type routerSocket struct {
 
 func (s *routerSocket) HandleInput(data []byte) {
 	s.driver.fleet.addToTraceHash(xxh3.Hash(data))
-	s.driver.runTurn(func(now clock.Instant) { s.connection.HandleInput(now, data) })
+	s.driver.executors[0].Do(func(now clock.Instant) { s.connection.HandleInput(now, data) })
 }
 
 func (s *routerSocket) HandleClose(cause error) {
-	s.driver.runTurn(func(now clock.Instant) { s.connection.HandleClose(now, cause) })
+	s.driver.executors[0].Do(func(now clock.Instant) { s.connection.HandleClose(now, cause) })
 }
 
 func (*routerSocket) GetUnsentBytes() int { return 0 }

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
+)
+
+// channel is one dispatcher's use of a link. The channels of a link share its connection.
+type channel struct {
+	linkState
+	attempts attemptTable
+	window   replyWindow
+	throttle flow.Throttle
+
+	request               channelRequest
+	reportedLoad          channelLoad
+	isInReport, isRemoved bool
+	// replyDelay is the smoothed time that a gateway takes to answer a read.
+	replyDelay time.Duration
+
+	// The attempts before these IDs have been considered for a hedge, for another route, and for a shorter deadline.
+	hedgeCursor, rerouteCursor, limitCursor uint64
+	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
+	hedgesResumeAt clock.Instant
+	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
+	residentCursor, residentEndID uint64
+	// None is sent until input follows residentPausedUntil.
+	residentPausedUntil clock.Instant
+}
+
+// channelLoad is all that the monitor knows of a channel's attempts.
+type channelLoad struct {
+	isOpen, isInFlight, isSendable bool
+	// isFull is true if the sendable attempts fill a batch.
+	isFull bool
+}
+
+func (c *channel) getLoad() channelLoad {
+	sendableCount := c.countSendable()
+	return channelLoad{
+		isOpen: c.attempts.openCount > 0, isInFlight: c.attempts.countInFlight() > 0, isSendable: sendableCount > 0, isFull: sendableCount >= maxBatchOperations,
+	}
+}
+
+// channelRequest is a set of what a channel asks of the monitor in the next exchange.
+type channelRequest uint8
+
+const (
+	// requestCharge follows a new attempt. It charges the message that sending at once would take.
+	requestCharge channelRequest = 1 << iota
+	requestSend
+	requestExpedite
+	// requestPing asks for a ping now, and requestProbe for one per activeProbeInterval.
+	requestPing
+	requestProbe
+	// requestShardCheck follows the refusal of a key of the link's shard as foreign.
+	requestShardCheck
+)
+
+// updateChannel must follow each change of c's attempts or window, in the same turn. request may be 0.
+func (d *Dispatcher) updateChannel(c *channel, request channelRequest) {
+	c.request |= request
+	if !c.isInReport && c.link != nil {
+		c.isInReport, d.report.channels = true, append(d.report.channels, c)
+	}
+}
