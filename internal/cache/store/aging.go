@@ -16,15 +16,17 @@ const (
 
 // ageByReads performs one step of aging if enough reads have passed. Further reads earn no
 // credit, because a burst of writes would spend it all and erase every frequency.
-func (s *Store) ageByReads() {
+func (s *segment) ageByReads() {
 	if readCount := s.readCount.Load(); readCount-s.policy.agedReadCount >= readsPerAgingStep {
 		s.policy.agedReadCount = readCount
-		s.advanceAging(min(readsPerAgingStep*agingPerRead, int(s.entryCount.Load())*agingPerEntry))
+		// The reads are those of all segments, so each gets the credit of its share of the entries.
+		entryCount := s.entryCount.Load()
+		s.advanceAging(int(min(readsPerAgingStep*agingPerRead*entryCount/max(s.countEntries(), 1), entryCount*agingPerEntry)))
 	}
 }
 
 // advanceAging spends credit on lowering frequencies.
-func (s *Store) advanceAging(credit int) {
+func (s *segment) advanceAging(credit int) {
 	if len(s.tables) == 0 {
 		return
 	}

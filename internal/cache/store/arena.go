@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"example.com/lodestar/internal/keyspace"
@@ -17,6 +18,8 @@ const (
 	leafClass classID = iota
 	chunkClass
 	firstEntryClass
+	// noClass is that of a page in the free list.
+	noClass = ^classID(0)
 )
 
 // page describes one page. Its cells from usedCount on have never been
@@ -49,13 +52,12 @@ type arena struct {
 	classBySize []classID // by half the size, rounded up
 	fragmented  []classID
 
-	firstFreePage    int32
-	freePageCount    int // includes the untouched pages
-	touchedPageCount int
-	// touchedBytes is their size, for Prefault.
-	touchedBytes atomic.Int64
-	// releasedPageCount pages were returned to the operating system for good.
-	releasedPageCount int
+	// The arena may use the first grantedPageCount pages, and has used the first touchedPageCount.
+	grantedPageCount, touchedPageCount int
+	// grantedBytes and touchedBytes are their sizes, for Prefault.
+	grantedBytes, touchedBytes atomic.Int64
+	firstFreePage              int32
+	freePageCount              int // includes the untouched pages
 
 	// A page of leaves is reused only after the reads that could store to it.
 	retiredPages  []int32
@@ -63,7 +65,7 @@ type arena struct {
 }
 
 func (a *arena) initialize(g *geometry, readers *readerRegistry) {
-	*a = arena{geometry: g, readers: readers, firstFreePage: noPage, freePageCount: g.pageCount}
+	*a = arena{geometry: g, readers: readers, firstFreePage: noPage}
 	a.addClass(g.leafBytes)
 	a.addClass(g.chunkBytes)
 	pageBytes := 1 << g.pageShift
@@ -151,12 +153,16 @@ func (a *arena) takeFreePage() int {
 	pageIndex := int(a.firstFreePage)
 	if pageIndex == noPage {
 		pageIndex = a.touchedPageCount
-		a.touchedPageCount++
-		a.touchedBytes.Store(int64(a.touchedPageCount) << a.pageShift)
+		a.setTouchedPageCount(pageIndex + 1)
 	} else {
-		a.firstFreePage = a.pages[pageIndex].next
+		a.removeFromList(&a.firstFreePage, pageIndex)
 	}
 	return pageIndex
+}
+
+func (a *arena) setTouchedPageCount(count int) {
+	a.touchedPageCount = count
+	a.touchedBytes.Store(int64(count) << a.pageShift)
 }
 
 func (a *arena) addPage(id classID) {
@@ -168,19 +174,26 @@ func (a *arena) addPage(id classID) {
 }
 
 func (a *arena) linkPage(pageIndex int) {
-	p := &a.pages[pageIndex]
-	class := &a.classes[p.class]
-	p.previous, p.next = noPage, class.firstPage
-	if p.next != noPage {
-		a.pages[p.next].previous = int32(pageIndex)
-	}
-	class.firstPage = int32(pageIndex)
+	a.addToList(&a.classes[a.pages[pageIndex].class].firstPage, pageIndex)
 }
 
 func (a *arena) unlinkPage(pageIndex int) {
+	a.removeFromList(&a.classes[a.pages[pageIndex].class].firstPage, pageIndex)
+}
+
+func (a *arena) addToList(first *int32, pageIndex int) {
+	p := &a.pages[pageIndex]
+	p.previous, p.next = noPage, *first
+	if p.next != noPage {
+		a.pages[p.next].previous = int32(pageIndex)
+	}
+	*first = int32(pageIndex)
+}
+
+func (a *arena) removeFromList(first *int32, pageIndex int) {
 	p := &a.pages[pageIndex]
 	if p.previous == noPage {
-		a.classes[p.class].firstPage = p.next
+		*first = p.next
 	} else {
 		a.pages[p.previous].next = p.next
 	}
@@ -207,6 +220,10 @@ func (a *arena) releasePage(pageIndex int) {
 	a.collectRetiredPages()
 }
 
+func (a *arena) isRetired(pageIndex int) bool {
+	return slices.Contains(a.retiredPages, int32(pageIndex))
+}
+
 // collectRetiredPages frees the retired pages if their readers have finished,
 // and reports whether it freed any.
 func (a *arena) collectRetiredPages() bool {
@@ -224,6 +241,7 @@ func (a *arena) collectRetiredPages() bool {
 }
 
 func (a *arena) pushFreePage(pageIndex int32) {
-	a.pages[pageIndex].next, a.firstFreePage = a.firstFreePage, pageIndex
+	a.pages[pageIndex].class = noClass
+	a.addToList(&a.firstFreePage, int(pageIndex))
 	a.freePageCount++
 }

@@ -56,11 +56,11 @@ func drawZipf() int {
 	return int(rank) * 2654435761 % *benchmarkEntryCount
 }
 
-func putLookup(s *Store, lookup *Lookup, version keyspace.Version, mode PutMode) PutResult {
+func putLookup(s *testStore, lookup *Lookup, version keyspace.Version, mode PutMode) PutResult {
 	return s.Put(lookup.Partition, lookup.Hash, &keyspace.Entry{Key: lookup.Key, Value: lookup.Value, Version: version, Kind: keyspace.KindValue}, mode)
 }
 
-func loadDataSet(b *testing.B, memoryLimit int64) *Store {
+func loadDataSet(b *testing.B, memoryLimit int64) *testStore {
 	s := newTestStore(b, memoryLimit, benchmarkPartitionCount)
 	keys, lookups := make([]byte, 0, batchSize*32), make([]Lookup, 0, batchSize)
 	for start := 0; start < *benchmarkEntryCount; start += batchSize {
@@ -76,7 +76,7 @@ func loadDataSet(b *testing.B, memoryLimit int64) *Store {
 	return s
 }
 
-func readBatch(b *testing.B, s *Store, lookups []Lookup, buffer []byte) {
+func readBatch(b *testing.B, s *testStore, lookups []Lookup, buffer []byte) {
 	if count, _ := s.GetBatch(lookups, buffer); count != len(lookups) || lookups[count-1].Kind == 0 {
 		b.Error("a resident key was not returned")
 	}
@@ -132,7 +132,7 @@ func BenchmarkResident(b *testing.B) {
 
 // measureRoofline moves the bytes of a uniform batched read with no other work:
 // one random index line, and one random cell that is copied.
-func measureRoofline(b *testing.B, s *Store) {
+func measureRoofline(b *testing.B, s *testStore) {
 	size, buffer := uint64(s.arena.touchedPageCount<<s.pageShift), make([]byte, 512)
 	cellSizes := [...]int{54, 38, 280}
 	random := rand.NewPCG(1, 0)
@@ -152,7 +152,7 @@ func measureRoofline(b *testing.B, s *Store) {
 }
 
 // measureTransfer copies every partition to an empty store, in hash order.
-func measureTransfer(b *testing.B, donor *Store) {
+func measureTransfer(b *testing.B, donor *testStore) {
 	var scanTime, putTime time.Duration
 	var data []byte
 	var entry keyspace.Entry

@@ -12,13 +12,22 @@ const compactionCandidateCount = 16
 // compactPage frees one page by moving its cells to other pages of their class.
 // It adds their number to moveCount. It returns false if no class has enough
 // free cells.
-func (s *Store) compactPage(moveCount *int) bool {
+func (s *segment) compactPage(moveCount *int) bool {
 	pageIndex := s.arena.selectFragmentedPage()
 	if pageIndex == noPage {
 		return false
 	}
-	s.arena.detachPage(pageIndex)
+	*moveCount += int(s.pages[pageIndex].liveCount)
+	s.evacuatePage(pageIndex)
+	return true
+}
+
+// evacuatePage moves the cells of a page to other pages, which must have room, and releases it.
+func (s *segment) evacuatePage(pageIndex int) {
 	p := &s.pages[pageIndex]
+	if int(p.liveCount) < s.arena.classes[p.class].cellsPerPage {
+		s.arena.detachPage(pageIndex)
+	}
 	var isFree [maxCellsPerPage]bool
 	cellIndex := p.firstFree
 	for range p.usedCount - p.liveCount {
@@ -30,9 +39,7 @@ func (s *Store) compactPage(moveCount *int) bool {
 			s.moveCell(makeCellID(pageIndex, index), p.class)
 		}
 	}
-	*moveCount += int(p.liveCount)
 	s.arena.releasePage(pageIndex)
-	return true
 }
 
 func (a *arena) selectFragmentedPage() int {
@@ -54,7 +61,7 @@ func (a *arena) selectFragmentedPage() int {
 }
 
 // moveCell copies a cell and redirects every reference to it.
-func (s *Store) moveCell(source cellID, class classID) {
+func (s *segment) moveCell(source cellID, class classID) {
 	destination := s.arena.allocateCell(class)
 	copy(getBytes(s.getCell(destination)), getBytes(s.getCell(source)))
 	switch class {
@@ -69,12 +76,12 @@ func (s *Store) moveCell(source cellID, class classID) {
 
 // findTable returns the live or dropped table of partition whose unfreed leaf
 // at target satisfies isOwner.
-func (s *Store) findTable(partition keyspace.Partition, target position, isOwner func(leafID cellID) bool) *table {
+func (s *segment) findTable(partition keyspace.Partition, target position, isOwner func(leafID cellID) bool) *table {
 	root := &s.partitions[partition]
-	if root.live != nil && isOwner(root.live.getLeafID(target)) {
+	if root.segment == s && root.live != nil && isOwner(root.live.getLeafID(target)) {
 		return root.live
 	}
-	for t := root.dropped; t != nil; t = t.older {
+	for t := s.newestDropped[partition]; t != nil; t = t.older {
 		if uint64(target) >= t.freedPosition && isOwner(t.getLeafID(target)) {
 			return t
 		}
@@ -82,12 +89,12 @@ func (s *Store) findTable(partition keyspace.Partition, target position, isOwner
 	panic(fmt.Sprintf("store: a cell at position %d is not in partition %d; Put requires the key's own hash and partition", target, partition))
 }
 
-func (s *Store) redirectLeaf(source, destination cellID) {
+func (s *segment) redirectLeaf(source, destination cellID) {
 	l := s.getLeaf(destination)
 	s.linkLeaves(s.findTable(l.partition, l.firstPosition, func(id cellID) bool { return id == source }), destination)
 }
 
-func (s *Store) redirectChunk(destination cellID) {
+func (s *segment) redirectChunk(destination cellID) {
 	chunk := s.getChunk(destination)
 	link := &s.getChunk(chunk.previous).next
 	if s.pages[chunk.previous.getPageIndex()].class != chunkClass {
@@ -100,7 +107,7 @@ func (s *Store) redirectChunk(destination cellID) {
 	}
 }
 
-func (s *Store) redirectEntry(source, destination cellID) {
+func (s *segment) redirectEntry(source, destination cellID) {
 	var view entryView
 	s.decodeEntry(source, &view)
 	key := view.getKey()
@@ -120,7 +127,7 @@ func (s *Store) redirectEntry(source, destination cellID) {
 	}
 }
 
-func (s *Store) redirectLink(link *cellID, destination cellID, tag uint8) {
+func (s *segment) redirectLink(link *cellID, destination cellID, tag uint8) {
 	s.locks[tag].beginWrite()
 	*link = destination
 	s.locks[tag].endWrite()

@@ -21,7 +21,7 @@ func getStableEntry(key []byte, version keyspace.Version) *keyspace.Entry {
 
 // stableKeys are keys that the writer overwrites and never lets be evicted.
 type stableKeys struct {
-	store    *Store
+	store    *testStore
 	keys     [][]byte
 	versions []atomic.Uint64 // of the last Put that returned
 }

@@ -50,9 +50,9 @@ func (s *Store) SweepDiscarded() (hasMore bool) {
 	for visitedCount := 0; visitedCount < maxSweptEntries && sweep.partitionCount > 0; visitedCount++ {
 		end := positionCount
 		if root := &s.partitions[sweep.partitionCount-1]; root.live != nil {
-			l := s.getLeaf(root.live.getLeafID(sweep.next))
+			l := root.segment.getLeaf(root.live.getLeafID(sweep.next))
 			end, visitedCount = l.getEnd(), visitedCount+int(l.entryCount)
-			s.removeDiscarded(root, l)
+			root.segment.removeDiscarded(root, l)
 		}
 		if sweep.next = position(end % positionCount); sweep.next == 0 {
 			sweep.partitionCount--
@@ -62,7 +62,7 @@ func (s *Store) SweepDiscarded() (hasMore bool) {
 }
 
 // removeDiscarded invalidates l.
-func (s *Store) removeDiscarded(root *partitionRoot, l *leaf) {
+func (s *segment) removeDiscarded(root *partitionRoot, l *leaf) {
 	var view entryView
 	// A removal can merge leaves, which reuses the list.
 	for _, entry := range slices.Clone(s.hashEntries(s.listSlots(l, frequencyTombstone))) {
@@ -73,8 +73,8 @@ func (s *Store) removeDiscarded(root *partitionRoot, l *leaf) {
 	}
 }
 
-func (s *Store) getFamilyFloors() familyFloors {
-	if floors := s.familyFloors.Load(); floors != nil {
+func (c *common) getFamilyFloors() familyFloors {
+	if floors := c.familyFloors.Load(); floors != nil {
 		return *floors
 	}
 	return nil

@@ -13,13 +13,14 @@ const (
 // Drop atomically removes every entry of partition. Its time does not depend on
 // their number: later Puts free the memory, before they evict anything.
 func (s *Store) Drop(partition keyspace.Partition) {
-	root := &s.partitions[partition]
-	t := root.live
-	if t == nil {
-		return
+	if root := &s.partitions[partition]; root.live != nil {
+		root.segment.dropTable(root.live)
 	}
+}
+
+func (s *segment) dropTable(t *table) {
 	s.detachTable(t)
-	t.older, root.dropped = root.dropped, t
+	t.older, s.newestDropped[t.partition] = s.newestDropped[t.partition], t
 	s.dropped = append(s.dropped, t)
 	s.freeDroppedBuckets(droppedBucketsPerDrop)
 	s.updateResidentBytes()
@@ -27,7 +28,7 @@ func (s *Store) Drop(partition keyspace.Partition) {
 
 // freeDroppedBuckets frees the entries of up to bucketCount buckets of dropped
 // tables. It returns false if there were none.
-func (s *Store) freeDroppedBuckets(bucketCount int) bool {
+func (s *segment) freeDroppedBuckets(bucketCount int) bool {
 	if len(s.dropped) == 0 {
 		return false
 	}
@@ -37,7 +38,7 @@ func (s *Store) freeDroppedBuckets(bucketCount int) bool {
 	return true
 }
 
-func (s *Store) freeDroppedBucket() {
+func (s *segment) freeDroppedBucket() {
 	lastIndex := len(s.dropped) - 1
 	t := s.dropped[lastIndex]
 	leafID := t.getLeafID(position(t.freedPosition))
@@ -60,7 +61,7 @@ func (s *Store) freeDroppedBucket() {
 	t.freedPosition, t.freedBucketCount = l.getEnd(), 0
 	s.arena.freeCell(leafID)
 	if t.freedPosition == positionCount {
-		s.partitions[t.partition].dropped = t.older
+		s.newestDropped[t.partition] = t.older
 		s.dropped[lastIndex], s.dropped = nil, s.dropped[:lastIndex]
 	}
 }

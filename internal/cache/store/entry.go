@@ -126,7 +126,7 @@ type entryPlan struct {
 	chunkCount  int
 }
 
-func (s *Store) planEntry(entry *keyspace.Entry) entryPlan {
+func (s *segment) planEntry(entry *keyspace.Entry) entryPlan {
 	plan := entryPlan{versionSize: (bits.Len64(uint64(entry.Version)|1) + 7) / 8}
 	size := plan.versionSize + len(entry.Key) + len(entry.Value)
 	if payloadBytes := s.getChunkPayloadBytes(); len(entry.Value) >= payloadBytes {
@@ -143,7 +143,7 @@ func (s *Store) planEntry(entry *keyspace.Entry) entryPlan {
 }
 
 // allocateEntry returns a cell for plan, linked to its chunks.
-func (s *Store) allocateEntry(plan entryPlan, tag uint8) cellID {
+func (s *segment) allocateEntry(plan entryPlan, tag uint8) cellID {
 	id := s.arena.allocateCell(plan.class)
 	if plan.chunkCount > 0 {
 		address, _ := s.getCell(id)
@@ -188,7 +188,7 @@ func (g *geometry) encodeEntry(id cellID, plan entryPlan, entry *keyspace.Entry)
 }
 
 // freeEntry frees the cell that view describes, and its chunks.
-func (s *Store) freeEntry(id cellID, view *entryView) {
+func (s *segment) freeEntry(id cellID, view *entryView) {
 	next := view.firstChunk
 	for range view.chunkCount {
 		chunk := next

@@ -26,7 +26,7 @@ type policy struct {
 	queuedCount int
 
 	agingCredit int
-	// agedReadCount is the part of Store.readCount that has caused aging.
+	// agedReadCount is the part of common.readCount that has caused aging.
 	agedReadCount uint64
 	hasHistory    bool
 }
@@ -40,7 +40,7 @@ type sweep struct {
 }
 
 // advanceSweep returns the next bucket and its leaf. It requires a live table.
-func (s *Store) advanceSweep(cursor *sweep) (*leaf, *bucket) {
+func (s *segment) advanceSweep(cursor *sweep) (*leaf, *bucket) {
 	if cursor.tableIndex >= len(s.tables) {
 		*cursor = sweep{}
 	}
@@ -70,7 +70,7 @@ func (v *victim) isFinal() bool {
 }
 
 // considerBucket updates best with the entries of b.
-func (s *Store) considerBucket(best *victim, l *leaf, b *bucket) {
+func (s *segment) considerBucket(best *victim, l *leaf, b *bucket) {
 	for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {
 		candidate := slot{b, slots.getFirst()}
 		score := candidate.getUsage().getScore()
@@ -90,7 +90,7 @@ func newVictim(isSpeculative bool) victim {
 
 // evictEntry evicts the least valuable entry of a sample, and reports whether
 // it found one.
-func (s *Store) evictEntry(isSpeculative bool) bool {
+func (s *segment) evictEntry(isSpeculative bool) bool {
 	if entryCount := s.entryCount.Load(); entryCount == 0 || entryCount == 1 && s.pinned != noCell {
 		return false
 	}
@@ -123,7 +123,7 @@ type queuedVictim struct {
 }
 
 // fillVictimQueue requires an entry that is not pinned.
-func (s *Store) fillVictimQueue() {
+func (s *segment) fillVictimQueue() {
 	var cells [victimQueueSize]prefetch.Range
 	for index := range s.policy.queue {
 		best := newVictim(false)
@@ -143,7 +143,7 @@ func (s *Store) fillVictimQueue() {
 // isStillVictim reports whether v is in its slot and was not read since it was
 // selected. The first victim of a group is exempt from the latter, so that
 // readers cannot prevent eviction.
-func (s *Store) isStillVictim(v *queuedVictim) bool {
+func (s *segment) isStillVictim(v *queuedVictim) bool {
 	return s.partitions[v.partition].epoch.Load() == v.epoch && v.slot.bucket.tags[v.slot.index] != emptyTag &&
 		v.slot.getCell() == v.cell && v.cell != s.pinned && (v.slot.getUsage() <= v.usage || v == &s.policy.queue[victimQueueSize-1])
 }
@@ -152,7 +152,7 @@ func (s *Store) isStillVictim(v *queuedVictim) bool {
 const recentFlags = (1<<(usageBits*slotsPerBucket) - 1) / uint64(usageMask) * uint64(usageRecent)
 
 // evictFromLeaf frees a slot in a leaf that is full and cannot split.
-func (s *Store) evictFromLeaf(l *leaf, isSpeculative bool) bool {
+func (s *segment) evictFromLeaf(l *leaf, isSpeculative bool) bool {
 	best := newVictim(isSpeculative)
 	for bucketIndex := range s.bucketCount {
 		s.considerBucket(&best, l, l.getBucket(bucketIndex))
@@ -160,7 +160,7 @@ func (s *Store) evictFromLeaf(l *leaf, isSpeculative bool) bool {
 	return s.evictVictim(best)
 }
 
-func (s *Store) evictVictim(best victim) bool {
+func (s *segment) evictVictim(best victim) bool {
 	if best.leaf == nil {
 		return false
 	}

@@ -36,6 +36,7 @@ const (
 // probe is what a lookup has learned from the index. It is current while the
 // partition's epoch and the tag's sequence are.
 type probe struct {
+	segment  *segment
 	leaf     *leaf // nil if the partition is empty
 	epoch    uint64
 	sequence int64
@@ -101,7 +102,7 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 		hasLongValue := false
 		for index := range group {
 			state.probes[index].draw = getDraw(firstReadIndex + uint64(count))
-			outcome := s.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
+			outcome := state.probes[index].segment.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
 				outcome = s.retryRead(&group[index], state.probes[index].draw, &buffer, count == 0)
 			}
@@ -113,7 +114,7 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 			count++
 			if !hasLongValue && len(group[index].Value) > prefetch.PrefixBytes {
 				hasLongValue = true
-				s.prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
+				prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
 			}
 		}
 	}
@@ -146,7 +147,10 @@ func (l *Lookup) setMiss() { l.Kind, l.Version, l.Value = 0, 0, nil }
 func (s *Store) locateLeaf(lookup *Lookup, p *probe) {
 	root := &s.partitions[lookup.Partition]
 	p.epoch = root.epoch.Load() // before the directory
-	p.leaf = s.findLeaf(root, lookup.Hash)
+	p.segment, p.leaf = s.segments[0], nil
+	if d := root.directory.Load(); d != nil {
+		p.segment, p.leaf = d.segment, d.segment.getLeaf(d.getLeafID(getPosition(lookup.Hash)))
+	}
 }
 
 // prefetchGroup requests every lookup's bucket, and then every likely cell.
@@ -163,16 +167,16 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 	overflowedCount := 0
 	for index := range group {
 		p, tag := &probes[index], getTag(group[index].Hash)
-		p.sequence, p.candidate = s.locks[tag].sequence.Load(), slot{} // before the bucket
+		p.sequence, p.candidate = p.segment.locks[tag].sequence.Load(), slot{} // before the bucket
 		if p.leaf == nil {
 			continue
 		}
 		b := (*bucket)(ranges[index].Address)
 		if matches := b.matchTag(tag); matches != 0 {
-			s.selectCandidate(p, b, matches)
-			ranges[index].Address = unsafe.Pointer(s.getCellSizeElement(p.candidate.getCell()))
+			p.selectCandidate(b, matches)
+			ranges[index].Address = unsafe.Pointer(p.segment.getCellSizeElement(p.candidate.getCell()))
 		} else if b.overflowCount != 0 {
-			ranges[index].Address = unsafe.Pointer(p.leaf.getBucket(s.getNextBucket(s.getHomeBucket(group[index].Hash))))
+			ranges[index].Address = unsafe.Pointer(p.leaf.getBucket(p.segment.getNextBucket(p.segment.getHomeBucket(group[index].Hash))))
 			overflowed[overflowedCount] = uint8(index)
 			overflowedCount++
 		}
@@ -180,15 +184,15 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 	prefetch.FirstLines(ranges)
 	for index := range probes {
 		if candidate := probes[index].candidate; candidate.bucket != nil {
-			ranges[index].Address, ranges[index].Size = s.getCell(candidate.getCell())
+			ranges[index].Address, ranges[index].Size = probes[index].segment.getCell(candidate.getCell())
 		}
 	}
 	prefetch.Prefixes(ranges)
 	for _, index := range overflowed[:overflowedCount] {
 		p, b := &probes[index], (*bucket)(ranges[index].Address)
 		if matches := b.matchTag(getTag(group[index].Hash)); matches != 0 {
-			s.selectCandidate(p, b, matches)
-			ranges[index].Address, ranges[index].Size = s.getCell(p.candidate.getCell())
+			p.selectCandidate(b, matches)
+			ranges[index].Address, ranges[index].Size = p.segment.getCell(p.candidate.getCell())
 			prefetch.Prefixes(ranges[index : index+1])
 		}
 	}
@@ -196,13 +200,13 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 
 // prefetchLongValues requests what prefetchGroup leaves out, for the candidates
 // whose values fit in maxBytes: the rest of each cell, and each first chunk.
-func (s *Store) prefetchLongValues(probes []probe, cells []prefetch.Range, maxBytes int) {
+func prefetchLongValues(probes []probe, cells []prefetch.Range, maxBytes int) {
 	var view entryView
 	for index := range probes {
 		if probes[index].candidate.bucket == nil {
 			continue
 		}
-		cell := cells[index]
+		s, cell := probes[index].segment, cells[index]
 		s.decodeCell(cell.Address, cell.Size, &view)
 		if maxBytes -= view.valueSize; maxBytes < 0 {
 			return
@@ -227,7 +231,9 @@ func (s *Store) locateBuckets(group []Lookup, state *probeGroup) {
 	prefetch.FirstLines(ranges)
 	for index := range group {
 		if d := (*directory)(ranges[index].Address); d != nil {
-			ranges[index].Address = unsafe.Pointer(d.getElement(getPosition(group[index].Hash)))
+			probes[index].segment, ranges[index].Address = d.segment, unsafe.Pointer(d.getElement(getPosition(group[index].Hash)))
+		} else {
+			probes[index].segment = s.segments[0]
 		}
 	}
 	prefetch.FirstLines(ranges)
@@ -236,24 +242,25 @@ func (s *Store) locateBuckets(group []Lookup, state *probeGroup) {
 		var l *leaf
 		address := unsafe.Pointer(s)
 		if element := (*atomic.Uint32)(ranges[index].Address); element != nil {
-			l = s.getLeaf(cellID(element.Load()))
-			address = unsafe.Pointer(l.getBucket(s.getHomeBucket(group[index].Hash)))
+			g := &probes[index].segment.geometry
+			l = g.getLeaf(cellID(element.Load()))
+			address = unsafe.Pointer(l.getBucket(g.getHomeBucket(group[index].Hash)))
 		}
 		probes[index].leaf, ranges[index].Address = l, address
 	}
 }
 
 // selectCandidate takes the first of matches, and requests the cell of the second.
-func (s *Store) selectCandidate(p *probe, b *bucket, matches slotSet) {
+func (p *probe) selectCandidate(b *bucket, matches slotSet) {
 	p.candidate = slot{b, matches.getFirst()}
 	if matches = matches.removeFirst(); matches != 0 {
-		prefetch.Prefix(s.getCell(b.cells[matches.getFirst()]))
+		prefetch.Prefix(p.segment.getCell(b.cells[matches.getFirst()]))
 	}
 }
 
 // readEntry makes one optimistic attempt; cell is that of p.candidate. It sets
 // lookup's results and extends buffer only if it returns readComplete.
-func (s *Store) readEntry(lookup *Lookup, p *probe, cell prefetch.Range, buffer *[]byte, canGrow bool) readOutcome {
+func (s *segment) readEntry(lookup *Lookup, p *probe, cell prefetch.Range, buffer *[]byte, canGrow bool) readOutcome {
 	var view entryView
 	found := p.candidate
 	if found.bucket != nil {
@@ -289,23 +296,22 @@ func (s *Store) readEntry(lookup *Lookup, p *probe, cell prefetch.Range, buffer 
 
 // retryRead repeats readEntry until it has no conflict.
 func (s *Store) retryRead(lookup *Lookup, draw uint32, buffer *[]byte, canGrow bool) readOutcome {
-	lock := &s.locks[getTag(lookup.Hash)]
 	var lastWrite int64
 	for conflictCount := 0; ; {
-		if sequence := lock.sequence.Load(); sequence&1 == 0 {
-			p := probe{sequence: sequence, draw: draw}
-			s.locateLeaf(lookup, &p)
-			if outcome := s.readEntry(lookup, &p, prefetch.Range{}, buffer, canGrow); outcome != readConflict {
+		p := probe{draw: draw}
+		s.locateLeaf(lookup, &p)
+		if p.sequence = p.segment.locks[getTag(lookup.Hash)].sequence.Load(); p.sequence&1 == 0 {
+			if outcome := p.segment.readEntry(lookup, &p, prefetch.Range{}, buffer, canGrow); outcome != readConflict {
 				if conflictCount >= maxConflictCount {
 					s.readers.endStarvedRead()
 				}
 				return outcome
 			}
-		} else if sequence == lastWrite {
+		} else if p.sequence == lastWrite {
 			runtime.Gosched() // the writer may need this processor
 			continue
 		} else {
-			lastWrite = sequence
+			lastWrite = p.sequence
 		}
 		if conflictCount++; conflictCount == maxConflictCount {
 			s.readers.beginStarvedRead()

@@ -11,14 +11,30 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-func newTestStore(t testing.TB, memoryLimit int64, partitionCount keyspace.PartitionCount) *Store {
+// testStore is a Store, and the private methods of its first segment.
+type testStore struct {
+	*Store
+	*segment
+	*common
+}
+
+func newTestStore(t testing.TB, memoryLimit int64, partitionCount keyspace.PartitionCount) *testStore {
 	t.Helper()
-	s, err := New(Options{MemoryLimit: memoryLimit, PartitionCount: partitionCount})
+	return newSegmentedStore(t, Options{MemoryLimit: memoryLimit, PartitionCount: partitionCount})
+}
+
+// newSegmentedStore assigns the partitions to the segments in turn.
+func newSegmentedStore(t testing.TB, options Options) *testStore {
+	t.Helper()
+	s, err := New(options)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
-	return s
+	for partition := range keyspace.Partition(options.PartitionCount) {
+		s.AssignPartition(partition, int(partition)%len(s.segments))
+	}
+	return &testStore{s, s.segments[0], &s.common}
 }
 
 func makeKey(index int) []byte { return fmt.Appendf(nil, "key:%d", index) }
@@ -37,12 +53,12 @@ func makeEntry(key []byte, version keyspace.Version, valueSize int) *keyspace.En
 	return &keyspace.Entry{Key: key, Value: makeValue(key, version, valueSize), Version: version, Kind: keyspace.KindValue}
 }
 
-func putEntry(s *Store, entry *keyspace.Entry, mode PutMode) PutResult {
+func putEntry(s *testStore, entry *keyspace.Entry, mode PutMode) PutResult {
 	return s.Put(s.partitionCount.LocateKey(entry.Key), s.hashKey(entry.Key), entry, mode)
 }
 
 // putRange stores keys first to end-1 at version 1 and returns how many were stored.
-func putRange(s *Store, first, end, valueSize int, mode PutMode) (storedCount int) {
+func putRange(s *testStore, first, end, valueSize int, mode PutMode) (storedCount int) {
 	for index := first; index < end; index++ {
 		if putEntry(s, makeEntry(makeKey(index), 1, valueSize), mode) == PutStored {
 			storedCount++
@@ -51,18 +67,18 @@ func putRange(s *Store, first, end, valueSize int, mode PutMode) (storedCount in
 	return storedCount
 }
 
-func makeLookup(s *Store, key []byte) Lookup {
+func makeLookup(s *testStore, key []byte) Lookup {
 	return Lookup{Key: key, Hash: s.hashKey(key), Partition: s.partitionCount.LocateKey(key)}
 }
 
-func getEntry(s *Store, key []byte) *keyspace.Entry {
+func getEntry(s *testStore, key []byte) *keyspace.Entry {
 	lookups := []Lookup{makeLookup(s, key)}
 	s.GetBatch(lookups, nil)
 	return &keyspace.Entry{Key: key, Value: lookups[0].Value, Version: lookups[0].Version, Kind: lookups[0].Kind}
 }
 
 // readRange reads keys first to end-1 and returns how many are resident.
-func readRange(s *Store, first, end int) (hitCount int) {
+func readRange(s *testStore, first, end int) (hitCount int) {
 	for index := first; index < end; index++ {
 		if getEntry(s, makeKey(index)).Kind != 0 {
 			hitCount++
@@ -89,7 +105,7 @@ func parseEntries(t testing.TB, data []byte) (entries []*keyspace.Entry) {
 }
 
 // scanPartition scans to the end and checks each call's range and size.
-func scanPartition(t testing.TB, s *Store, partition keyspace.Partition, tier wire.Tier, maxBytes int) (entries []*keyspace.Entry) {
+func scanPartition(t testing.TB, s *testStore, partition keyspace.Partition, tier wire.Tier, maxBytes int) (entries []*keyspace.Entry) {
 	t.Helper()
 	for cursor := keyspace.Hash(0); ; {
 		data, next, isLast := s.Scan(partition, cursor, tier, maxBytes, nil)
@@ -115,7 +131,19 @@ func scanPartition(t testing.TB, s *Store, partition keyspace.Partition, tier wi
 }
 
 // checkAllocations verifies that the allocated cells are exactly the reachable ones.
-func checkAllocations(t testing.TB, s *Store) {
+func checkAllocations(t testing.TB, s *testStore) {
+	t.Helper()
+	pageCount := s.pool.getFreeCount() + s.pool.releasedCount
+	for _, checked := range s.segments {
+		checkSegmentAllocations(t, checked)
+		pageCount += checked.arena.grantedPageCount
+	}
+	if pageCount != s.pool.pageCount {
+		t.Fatalf("%d pages are free, released or granted, expected %d", pageCount, s.pool.pageCount)
+	}
+}
+
+func checkSegmentAllocations(t testing.TB, s *segment) {
 	t.Helper()
 	s.freeDroppedBuckets(math.MaxInt)
 	liveCounts := make([]int, s.arena.touchedPageCount)
@@ -149,7 +177,7 @@ func checkAllocations(t testing.TB, s *Store) {
 			t.Fatalf("page %d has %d allocated cells, expected %d", pageIndex, allocatedCount, liveCount)
 		}
 	}
-	if freeCount := s.arena.freePageCount + len(s.arena.retiredPages) + s.arena.releasedPageCount; usedPageCount+freeCount != s.pageCount {
-		t.Fatalf("%d pages are used and %d are free, expected %d in total", usedPageCount, freeCount, s.pageCount)
+	if freeCount := s.arena.freePageCount + len(s.arena.retiredPages); usedPageCount+freeCount != s.arena.grantedPageCount {
+		t.Fatalf("%d pages are used and %d are free, expected %d in total", usedPageCount, freeCount, s.arena.grantedPageCount)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // beginRead probes for key. The result finishes the read, and reports whether it must be repeated.
-func beginRead(s *Store, key []byte) (hasConflict func() bool) {
+func beginRead(s *testStore, key []byte) (hasConflict func() bool) {
 	lookups, state := []Lookup{makeLookup(s, key)}, probeGroup{make([]probe, 1), make([]prefetch.Range, 1)}
 	s.prefetchGroup(lookups, &state)
 	return func() bool {
@@ -20,20 +20,20 @@ func beginRead(s *Store, key []byte) (hasConflict func() bool) {
 // Most of these changes are too brief for the stress tests to interrupt.
 func TestEveryChangeInvalidatesAReadInProgress(t *testing.T) {
 	resident, missing := makeKey(0), makeKey(-1)
-	getLeaf := func(s *Store) *leaf { return s.findLeaf(&s.partitions[0], s.hashKey(resident)) }
-	splitLeaf := func(s *Store) { s.splitLeaf(s.partitions[0].live, getLeaf(s)) }
-	dropPartition := func(s *Store) { s.Drop(0) }
+	getLeaf := func(s *testStore) *leaf { return s.findLeaf(&s.partitions[0], s.hashKey(resident)) }
+	splitLeaf := func(s *testStore) { s.splitLeaf(s.partitions[0].live, getLeaf(s)) }
+	dropPartition := func(s *testStore) { s.Drop(0) }
 	for name, test := range map[string]struct {
 		key             []byte
-		prepare, change func(*Store)
+		prepare, change func(*testStore)
 	}{
-		"overwrite": {key: resident, change: func(s *Store) { putEntry(s, makeEntry(resident, 2, 10), PutUpdate) }},
-		"resize":    {key: resident, change: func(s *Store) { putEntry(s, makeEntry(resident, 2, 500), PutUpdate) }},
-		"insertion": {key: missing, change: func(s *Store) { putEntry(s, makeEntry(missing, 1, 10), PutDemanded) }},
-		"removal":   {key: resident, change: func(s *Store) { putEntry(s, makeEntry(resident, 2, keyspace.MaxValueBytes+1), PutUpdate) }},
+		"overwrite": {key: resident, change: func(s *testStore) { putEntry(s, makeEntry(resident, 2, 10), PutUpdate) }},
+		"resize":    {key: resident, change: func(s *testStore) { putEntry(s, makeEntry(resident, 2, 500), PutUpdate) }},
+		"insertion": {key: missing, change: func(s *testStore) { putEntry(s, makeEntry(missing, 1, 10), PutDemanded) }},
+		"removal":   {key: resident, change: func(s *testStore) { putEntry(s, makeEntry(resident, 2, keyspace.MaxValueBytes+1), PutUpdate) }},
 		"split":     {key: resident, change: splitLeaf},
 		"drop":      {key: resident, change: dropPartition},
-		"new table": {key: resident, prepare: dropPartition, change: func(s *Store) { s.createTable(0) }},
+		"new table": {key: resident, prepare: dropPartition, change: func(s *testStore) { s.createTable(0) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestStore(t, MinMemoryLimit, 1)

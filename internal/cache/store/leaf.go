@@ -157,7 +157,7 @@ func (g *geometry) removeSlot(l *leaf, hash keyspace.Hash, target slot) {
 	}
 }
 
-func (s *Store) allocateLeaf(header leafHeader) cellID {
+func (s *segment) allocateLeaf(header leafHeader) cellID {
 	id := s.arena.allocateCell(leafClass)
 	l := s.getLeaf(id)
 	l.leafHeader = header
@@ -176,12 +176,12 @@ type leafEntry struct {
 
 // collectEntries returns the entries of l with at least minFrequency. The
 // result is valid until the next call of it or of listSlots.
-func (s *Store) collectEntries(l *leaf, minFrequency usage) []leafEntry {
+func (s *segment) collectEntries(l *leaf, minFrequency usage) []leafEntry {
 	return s.hashEntries(s.listSlots(l, minFrequency))
 }
 
 // listSlots is collectEntries without the hashes and sizes, so it reads no cell.
-func (s *Store) listSlots(l *leaf, minFrequency usage) []leafEntry {
+func (s *segment) listSlots(l *leaf, minFrequency usage) []leafEntry {
 	entries := s.scratch[:0]
 	for bucketIndex := range s.bucketCount {
 		b := l.getBucket(bucketIndex)
@@ -197,7 +197,7 @@ func (s *Store) listSlots(l *leaf, minFrequency usage) []leafEntry {
 }
 
 // hashEntries sets the hash and the size of each of entries, which it returns.
-func (s *Store) hashEntries(entries []leafEntry) []leafEntry {
+func (s *segment) hashEntries(entries []leafEntry) []leafEntry {
 	var view entryView
 	for index := range entries {
 		if index%groupSize == 0 {

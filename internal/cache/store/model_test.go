@@ -20,7 +20,7 @@ var hashMasks = []keyspace.Hash{^keyspace.Hash(0), 0xffffffff_00000001, 0x80000f
 type model struct {
 	t             *testing.T
 	random        *rand.Rand
-	store         *Store
+	store         *testStore
 	memoryLimit   int64
 	keyCount      int
 	maxValueSize  int
@@ -53,8 +53,9 @@ func (m *model) recordEviction(key string) {
 func (m *model) checkResident(key []byte) *keyspace.Entry {
 	lookup, expected := makeLookup(m.store, key), m.entries[string(key)]
 	var view entryView
-	l := m.store.findLeaf(&m.store.partitions[lookup.Partition], lookup.Hash)
-	isResident := l != nil && m.store.findKey(l, lookup.Hash, key, &view).bucket != nil
+	root := &m.store.partitions[lookup.Partition]
+	l := root.segment.findLeaf(root, lookup.Hash)
+	isResident := l != nil && root.segment.findKey(l, lookup.Hash, key, &view).bucket != nil
 	switch {
 	case isResident && (expected == nil || view.version != expected.Version):
 		m.t.Fatalf("key %q is resident at version %d, which the model does not hold", key, view.version)
@@ -133,6 +134,9 @@ func (m *model) applyDrop() {
 		}
 	}
 	m.store.Drop(partition)
+	if segmentCount := len(m.store.segments); segmentCount > 1 {
+		m.store.AssignPartition(partition, m.random.IntN(segmentCount))
+	}
 }
 
 // checkContents compares complete scans and the statistics with the model.
@@ -164,10 +168,11 @@ func (m *model) checkContents() {
 	}
 }
 
-func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash) Stats {
+func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash, segmentCount int) Stats {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &model{t: t, random: random, memoryLimit: MinMemoryLimit << random.IntN(2), keyCount: 100 << random.IntN(10), entries: map[string]*keyspace.Entry{}}
-	m.store = newTestStore(t, m.memoryLimit, 1<<(2*random.IntN(5)))
+	m.memoryLimit *= int64(segmentCount)
+	m.store = newSegmentedStore(t, Options{MemoryLimit: m.memoryLimit, PartitionCount: 1 << (2 * random.IntN(5)), SegmentCount: segmentCount})
 	m.store.hashKey = func(key []byte) keyspace.Hash { return keyspace.HashKey(key) & hashMask }
 	// Each phase changes the sizes, which moves pages between classes and the index.
 	for range 4 {
@@ -178,6 +183,8 @@ func runModel(t *testing.T, seed uint64, hashMask keyspace.Hash) Stats {
 				m.applyDrop()
 			case draw < 100:
 				m.applyGetBatch()
+			case draw < 400 && segmentCount > 1:
+				m.store.Rebalance()
 			default:
 				m.applyPut()
 			}
@@ -194,7 +201,9 @@ func FuzzStoreMatchesMap(f *testing.F) {
 		f.Add(seed, uint8(seed))
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, maskIndex uint8) {
-		runModel(t, seed, hashMasks[int(maskIndex)%len(hashMasks)])
+		for _, segmentCount := range []int{1, 3} {
+			runModel(t, seed, hashMasks[int(maskIndex)%len(hashMasks)], segmentCount)
+		}
 	})
 }
 

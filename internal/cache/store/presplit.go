@@ -17,11 +17,16 @@ func (s *Store) Presplit(partition keyspace.Partition, first, last keyspace.Hash
 	if entryCount < minPresplitCount || s.readers.isClosed.Load() {
 		return
 	}
-	root := &s.partitions[partition]
 	// The margin keeps equal hashes from requiring leaves without limit.
 	density := float64(entryCount) / (float64(last-first)/math.MaxUint64 + minPresplitRange)
+	s.partitions[partition].segment.splitLeaves(partition, first, last, density)
+}
+
+// splitLeaves prepares the range from first to last for density entries per whole range of hashes.
+func (s *segment) splitLeaves(partition keyspace.Partition, first, last keyspace.Hash, density float64) {
+	root := &s.partitions[partition]
 	for next := uint64(getPosition(first)); next <= uint64(getPosition(last)); {
-		if s.arena.countMissingPages(leafClass, 2) >= s.arena.freePageCount-s.reservePageCount {
+		if !s.acquirePages(s.arena.countMissingPages(leafClass, 2) + 1) {
 			break
 		}
 		if root.live == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // copyWithPresplit copies partition 0 in chunks, and returns the splits that the Puts caused.
-func copyWithPresplit(t *testing.T, donor, receiver *Store) (lateSplitCount int) {
+func copyWithPresplit(t *testing.T, donor, receiver *testStore) (lateSplitCount int) {
 	t.Helper()
 	for cursor, isLast := keyspace.Hash(0), false; !isLast; {
 		var data []byte

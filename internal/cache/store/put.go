@@ -54,6 +54,10 @@ func (s *Store) Put(partition keyspace.Partition, hash keyspace.Hash, entry *key
 
 // Exchange is Put, and also returns the version that was resident, or 0 if none was.
 func (s *Store) Exchange(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) (_ PutResult, previous keyspace.Version) {
+	return s.partitions[partition].segment.exchange(partition, hash, entry, mode)
+}
+
+func (s *segment) exchange(partition keyspace.Partition, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) (_ PutResult, previous keyspace.Version) {
 	if entry.Kind < keyspace.KindValue || entry.Kind > keyspace.KindInvalidated {
 		panic(fmt.Sprintf("store: Put of key %q with invalid kind %d", entry.Key, entry.Kind))
 	}
@@ -89,7 +93,7 @@ func isWithinLimits(entry *keyspace.Entry) bool {
 	return len(entry.Key) <= keyspace.MaxKeyBytes && len(entry.Value) <= keyspace.MaxValueBytes
 }
 
-func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot, resident *entryView, entry *keyspace.Entry, isSpeculative bool) PutResult {
+func (s *segment) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot, resident *entryView, entry *keyspace.Entry, isSpeculative bool) PutResult {
 	if !isWithinLimits(entry) {
 		s.removeEntry(s.findLeaf(root, hash), hash, found, resident)
 		return PutSkipped
@@ -129,7 +133,7 @@ func (s *Store) replaceEntry(root *partitionRoot, hash keyspace.Hash, found slot
 }
 
 // createEntry requires the leaf of hash, or nil if the partition has none.
-func (s *Store) createEntry(partition keyspace.Partition, l *leaf, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
+func (s *segment) createEntry(partition keyspace.Partition, l *leaf, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
 	initial, plan := s.getInitialUsage(hash, entry.Kind, mode), s.planEntry(entry)
 	if !s.hasRoom(l, plan) {
 		defer s.updateResidentBytes()
@@ -150,14 +154,14 @@ func (s *Store) createEntry(partition keyspace.Partition, l *leaf, hash keyspace
 }
 
 // hasRoom reports whether an entry needs no new page, and nothing that prepareLeaf does.
-func (s *Store) hasRoom(l *leaf, plan entryPlan) bool {
+func (s *segment) hasRoom(l *leaf, plan entryPlan) bool {
 	return l != nil && int(l.entryCount) < s.maxLeafEntries && plan.chunkCount == 0 && s.arena.classes[plan.class].freeCount > 0 &&
 		s.arena.freePageCount >= s.reservePageCount && len(s.dropped) == 0
 }
 
 // prepareLeaf reserves memory for request and returns the leaf for hash, with a
 // free slot. It returns nil if either is unavailable.
-func (s *Store) prepareLeaf(partition keyspace.Partition, hash keyspace.Hash, request *allocation) *leaf {
+func (s *segment) prepareLeaf(partition keyspace.Partition, hash keyspace.Hash, request *allocation) *leaf {
 	root := &s.partitions[partition]
 	for s.reserveMemory(request) {
 		// Reserving memory may have changed the table, so a leaf is created only
@@ -186,7 +190,7 @@ func (s *Store) prepareLeaf(partition keyspace.Partition, hash keyspace.Hash, re
 }
 
 // removeEntry removes the entry in target, which view describes. It invalidates l.
-func (s *Store) removeEntry(l *leaf, hash keyspace.Hash, target slot, view *entryView) {
+func (s *segment) removeEntry(l *leaf, hash keyspace.Hash, target slot, view *entryView) {
 	t, cell := s.partitions[l.partition].live, target.getCell()
 	lock := &s.locks[getTag(hash)]
 	lock.beginWrite()

@@ -1,33 +1,29 @@
 package store
 
 import (
+	"cmp"
 	"os"
-
-	"golang.org/x/sys/unix"
+	"slices"
 )
 
 // ReleasePage lowers the memory limit by one page for good, evicting if necessary,
 // and returns the page's size. It returns 0 once a quarter of the pages and a further extraBytes
 // are released, or if the operating system cannot take a page back.
 func (s *Store) ReleasePage(extraBytes int64) (releasedBytes int) {
-	pageBytes := 1 << s.pageShift
-	if s.arena.releasedPageCount >= s.pageCount/4+int(extraBytes>>s.pageShift) || pageBytes < os.Getpagesize() {
+	largest := slices.MaxFunc(s.segments, func(a, b *segment) int { return cmp.Compare(a.arena.grantedPageCount, b.arena.grantedPageCount) })
+	pageBytes := 1 << largest.pageShift
+	if s.pool.releasedCount >= s.pool.pageCount/4+int(extraBytes)/pageBytes || pageBytes < os.Getpagesize() {
 		return 0
 	}
-	for moveCount := 0; s.arena.freePageCount <= s.reservePageCount; {
-		if !s.reclaimMemory(&moveCount) && !s.evictEntry(false) {
+	for isTaken := s.pool.takePages(1) == 1; !isTaken; {
+		if !largest.freeSparePage(true) {
 			return 0
 		}
+		if isTaken = largest.removeLastPage(); !isTaken {
+			s.readers.waitUntilIdle()
+			largest.arena.retiredShards = 0
+		}
 	}
-	pageIndex := s.arena.takeFreePage()
-	// A reader that follows a stale cell ID into the page reads zeros.
-	memory := s.mappings[0][pageIndex*pageBytes:][:pageBytes]
-	adviseSmallPages(memory)
-	if err := unix.Madvise(memory, unix.MADV_DONTNEED); err != nil {
-		s.arena.pushFreePage(int32(pageIndex))
-		return 0
-	}
-	s.arena.releasedPageCount++
-	s.updateResidentBytes()
+	s.pool.releasedCount++
 	return pageBytes
 }

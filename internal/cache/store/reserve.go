@@ -24,7 +24,7 @@ type allocation struct {
 	evictionCount, moveCount int
 }
 
-func (s *Store) countMissingPages(request *allocation) int {
+func (s *segment) countMissingPages(request *allocation) int {
 	return s.arena.countMissingPages(request.plan.class, 1) +
 		s.arena.countMissingPages(chunkClass, request.plan.chunkCount) +
 		s.arena.countMissingPages(leafClass, request.leafCount)
@@ -32,16 +32,18 @@ func (s *Store) countMissingPages(request *allocation) int {
 
 // reserveMemory frees memory until the cells of request can be allocated, and
 // reports whether they can. It may move or evict any entry, except that it does
-// not evict Store.pinned.
+// not evict segment.pinned.
 //
 // Evictions free cells of arbitrary classes, so thousands may be necessary to
 // free one page. A reserve of free pages spreads them over later calls.
-func (s *Store) reserveMemory(request *allocation) bool {
+func (s *segment) reserveMemory(request *allocation) bool {
 	chunkedBytes := request.plan.chunkCount * s.chunkBytes
-	if chunkedBytes > s.pageCount<<s.pageShift/4*3 {
+	if chunkedBytes > 0 && chunkedBytes > s.countReachablePages()<<s.pageShift/4*3 {
+		s.recordShortage(request)
 		return false // it would evict almost everything, and might still not fit
 	}
 	s.freeDroppedBuckets(droppedBucketsPerPut)
+	s.acquirePages(s.countMissingPages(request))
 	isLarge, minFreePageCount := chunkedBytes >= largeValueBytes, 0
 	if isLarge {
 		minFreePageCount = s.reservePageCount / 4 // for the requests that do not give up
@@ -66,6 +68,9 @@ func (s *Store) reserveMemory(request *allocation) bool {
 		if s.reclaimMemory(&request.moveCount) {
 			continue
 		}
+		if request.evictionCount == 0 {
+			s.recordShortage(request)
+		}
 		if request.isSpeculative && request.evictionCount >= evictionsBeforeReserve*(1+request.plan.chunkCount) {
 			return false
 		}
@@ -77,6 +82,6 @@ func (s *Store) reserveMemory(request *allocation) bool {
 }
 
 // reclaimMemory performs one step that frees memory without an eviction, and reports whether there was one.
-func (s *Store) reclaimMemory(moveCount *int) bool {
+func (s *segment) reclaimMemory(moveCount *int) bool {
 	return s.arena.collectRetiredPages() || s.compactPage(moveCount) || s.freeDroppedBuckets(droppedBucketsPerPut)
 }

@@ -37,6 +37,10 @@ func (s *Store) Scan(partition keyspace.Partition, cursor keyspace.Hash, tier wi
 	if t == nil {
 		return destination, math.MaxUint64, true
 	}
+	return t.segment.scanTable(t, cursor, tier, maxBytes, destination)
+}
+
+func (s *segment) scanTable(t *table, cursor keyspace.Hash, tier wire.Tier, maxBytes int, destination []byte) (_ []byte, next keyspace.Hash, isLast bool) {
 	output := scanOutput{data: destination}
 	meanEntryBytes := int(t.liveBytes/max(t.entryCount, 1)) + maxEncodingOverhead/2
 	nextPosition := getPosition(cursor)
@@ -64,7 +68,7 @@ func (s *Store) Scan(partition keyspace.Partition, cursor keyspace.Hash, tier wi
 }
 
 // listTier is listSlots for the entries of tier.
-func (s *Store) listTier(l *leaf, tier wire.Tier) []leafEntry {
+func (s *segment) listTier(l *leaf, tier wire.Tier) []leafEntry {
 	if tier == wire.TierAll {
 		return s.listSlots(l, frequencyTombstone)
 	}
@@ -129,7 +133,7 @@ type scanOutput struct {
 }
 
 // appendEntries appends all of entries, or none if output would exceed maxBytes.
-func (s *Store) appendEntries(output *scanOutput, entries []leafEntry, maxBytes int) (isAppended bool) {
+func (s *segment) appendEntries(output *scanOutput, entries []leafEntry, maxBytes int) (isAppended bool) {
 	data, start := output.data, len(output.data)-output.size
 	var view entryView
 	s.prefetchEntries(entries, math.MaxInt)
@@ -152,7 +156,7 @@ func (s *Store) appendEntries(output *scanOutput, entries []leafEntry, maxBytes 
 	return true
 }
 
-func (s *Store) appendEntry(destination []byte, view *entryView) []byte {
+func (s *segment) appendEntry(destination []byte, view *entryView) []byte {
 	entry := keyspace.Entry{Key: view.getKey(), Version: view.version, Kind: view.kind}
 	if view.chunkCount == 0 {
 		entry.Value = getBytes(unsafe.Add(view.key, view.keySize), view.valueSize)

@@ -9,7 +9,7 @@ import (
 
 func TestScanCursorSurvivesGrowthAndAChangeOfStore(t *testing.T) {
 	const stableCount = 5000
-	donors := [2]*Store{newTestStore(t, 8<<20, 1), newTestStore(t, 256<<20, 1)}
+	donors := [2]*testStore{newTestStore(t, 8<<20, 1), newTestStore(t, 256<<20, 1)}
 	for _, donor := range donors {
 		putRange(donor, 0, stableCount, 20, PutSpeculative)
 	}

@@ -1,11 +1,13 @@
 // Package store holds a cache node's entries outside the Go heap.
 //
-// One goroutine, the writer, calls Put, Scan, Drop, ReleasePage and Close. Any goroutine may
-// call GetBatch, Prefetch, Prefault and GetStats. A key's hash must be keyspace.HashKey of
+// Each partition is in one segment (segment.go), which has one writer at a time. Put, Presplit, Scan and
+// Drop may run concurrently for the partitions of different segments. Any goroutine may call GetBatch,
+// Prefetch, Prefault, GetVersionFloor and GetStats. Every other method excludes all writers. A key's hash must be keyspace.HashKey of
 // it and its partition must be PartitionCount.LocateKey of it: the store
 // recomputes both instead of storing them.
 //
-// Memory is one mapping, divided into pages of equal cells (arena.go). A cell
+// The segments draw on one memory limit (pool.go, rebalance.go).
+// A segment is one mapping, divided into pages of equal cells (arena.go). A cell
 // holds an entry or a chunk of a large value (entry.go), or a leaf of a
 // partition's index (leaf.go, table.go).
 //
@@ -22,6 +24,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"unsafe"
@@ -32,16 +35,29 @@ import (
 // The range of Options.MemoryLimit.
 const (
 	MinMemoryLimit = 2 << 20
-	MaxMemoryLimit = 64 << 30
+	MaxMemoryLimit = 2 << 40
 )
+
+// MaxSegmentBytes is the most that one segment, and so one partition, can hold.
+const MaxSegmentBytes = (maxSegmentPages + 1) << maxPageShift
+
+// ComputeMinSegmentCount returns the segments that memoryLimit needs. Several have room for twice their share.
+func ComputeMinSegmentCount(memoryLimit int64) int {
+	if memoryLimit <= MaxSegmentBytes {
+		return 1
+	}
+	return int((2*memoryLimit + MaxSegmentBytes - 1) / MaxSegmentBytes)
+}
 
 const cacheLineBytes = 64
 
-// Options configures a Store. Both fields are required.
+// Options configures a Store.
 type Options struct {
 	// MemoryLimit bounds entries, index and metadata together, in bytes.
 	MemoryLimit    int64
 	PartitionCount keyspace.PartitionCount
+	// SegmentCount is the number of concurrent writers. 0 selects ComputeMinSegmentCount.
+	SegmentCount int
 }
 
 // Stats describes a Store's contents.
@@ -50,7 +66,7 @@ type Stats struct {
 	// LiveBytes is the total size of keys and values.
 	LiveBytes int64
 	// ResidentBytes is the memory in use, at most Options.MemoryLimit. Freed
-	// memory is reused and not returned to the operating system.
+	// memory is reused, and returned to the operating system only for another segment.
 	ResidentBytes int64
 	EvictionCount int64
 	// RejectionCount counts the entries that were not created for lack of memory.
@@ -59,40 +75,34 @@ type Stats struct {
 
 // Store is a memory-bounded map from keys to versioned entries.
 type Store struct {
+	common
+	// fixedBytes is the memory that does not depend on the entries.
+	fixedBytes   int
+	discardSweep discardSweep
+}
+
+// common is the state that the segments share.
+type common struct {
 	// Constant after New.
-	geometry
-	partitions     []partitionRoot
-	partitionCount keyspace.PartitionCount
-	hashKey        func([]byte) keyspace.Hash // tests replace it to force collisions
+	segments          []*segment
+	partitions        []partitionRoot
+	partitionCount    keyspace.PartitionCount
+	hashKey           func([]byte) keyspace.Hash // tests replace it to force collisions
+	maxDirectoryBytes int
 
 	familyFloors atomic.Pointer[familyFloors]
 
 	readers readerRegistry
-	locks   [tagCount]sequenceLock
-	_       [cacheLineBytes]byte
 	// readCount counts lookups, with one addition per batch.
 	readCount atomic.Uint64
 	_         [cacheLineBytes]byte
 
-	// prefaultedBytes is the prefix of the pages that Prefault has passed.
-	prefaultedBytes atomic.Int64
-
-	// Written by the writer, and read by GetStats.
-	entryCount, liveBytes, residentBytes, evictionCount, rejectionCount atomic.Int64
-
-	// Private to the writer.
-	arena          arena
-	policy         policy
-	tables         []*table // the live tables, in sweep order
-	dropped        []*table // a stack of tables whose cells are yet to be freed
-	discardSweep   discardSweep
-	directoryBytes int
-	pinned         cellID      // the entry that Put is replacing; eviction skips it
-	scratch        []leafEntry // the result of collectEntries
+	pool           pagePool
+	directoryBytes atomic.Int64
 }
 
-// New returns an empty Store. It reserves address space; memory becomes
-// resident as entries are added.
+// New returns an empty Store whose partitions are all in the first segment. It reserves
+// address space; memory becomes resident as entries are added.
 func New(options Options) (*Store, error) {
 	if options.MemoryLimit < MinMemoryLimit || options.MemoryLimit > MaxMemoryLimit {
 		return nil, fmt.Errorf("memory limit is %d bytes, expected %d to %d", options.MemoryLimit, MinMemoryLimit, MaxMemoryLimit)
@@ -100,20 +110,36 @@ func New(options Options) (*Store, error) {
 	if err := options.PartitionCount.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Store{
-		partitions:     make([]partitionRoot, options.PartitionCount),
-		partitionCount: options.PartitionCount,
-		hashKey:        keyspace.HashKey,
-		pinned:         noCell,
+	limit, partitionCount, minSegmentCount := int(options.MemoryLimit), int(options.PartitionCount), ComputeMinSegmentCount(options.MemoryLimit)
+	segmentCount := cmp.Or(options.SegmentCount, minSegmentCount)
+	if segmentCount < minSegmentCount || segmentCount > limit/MinMemoryLimit {
+		return nil, fmt.Errorf("segment count is %d, expected %d to %d for a limit of %d bytes", segmentCount, minSegmentCount, limit/MinMemoryLimit, limit)
 	}
-	fixedBytes := int(unsafe.Sizeof(*s)) + len(s.partitions)*int(unsafe.Sizeof(partitionRoot{})) + writerHeapBytes
-	s.geometry = planGeometry(int(options.MemoryLimit), len(s.partitions), fixedBytes)
-	if err := s.mapMemory(); err != nil {
-		return nil, fmt.Errorf("map memory for a limit of %d bytes: %w", options.MemoryLimit, err)
+	s, g := new(Store), planGeometry(limit, partitionCount, segmentCount)
+	s.partitions, s.partitionCount, s.hashKey = make([]partitionRoot, partitionCount), options.PartitionCount, keyspace.HashKey
+	s.maxDirectoryBytes = limit/g.leafBytes*16 + min(partitionCount, limit/g.leafBytes/2)*tableBytes
+	s.fixedBytes = int(unsafe.Sizeof(*s)) + partitionCount*int(unsafe.Sizeof(partitionRoot{})) +
+		segmentCount*(int(unsafe.Sizeof(segment{}))+writerHeapBytes+guardBytes+g.pageCount*pageMetadataBytes)
+	s.pool.initialize((limit-s.fixedBytes-s.maxDirectoryBytes-segmentCount*g.historyBytes)>>g.pageShift, g.pageShift, segmentCount)
+	for range segmentCount {
+		if err := s.addSegment(g); err != nil {
+			s.Close()
+			return nil, fmt.Errorf("map memory for a limit of %d bytes: %w", options.MemoryLimit, err)
+		}
 	}
-	s.arena.initialize(&s.geometry, &s.readers)
-	s.updateResidentBytes()
+	for index := range s.partitions {
+		s.partitions[index].segment = s.segments[0]
+	}
 	return s, nil
+}
+
+// AssignPartition makes the segment at segmentIndex hold partition, which must have no entries.
+func (s *Store) AssignPartition(partition keyspace.Partition, segmentIndex int) {
+	root := &s.partitions[partition]
+	if root.live != nil {
+		panic(fmt.Sprintf("store: partition %d moves to segment %d with %d entries, expected a Drop first", partition, segmentIndex, root.live.entryCount))
+	}
+	root.segment = s.segments[segmentIndex]
 }
 
 // Close waits for the reads in progress and releases the memory. Afterwards the
@@ -123,39 +149,34 @@ func (s *Store) Close() {
 		return
 	}
 	s.readers.waitUntilIdle()
-	clear(s.partitions)
-	s.tables, s.dropped = nil, nil
-	s.unmapMemory()
-	s.entryCount.Store(0)
-	s.liveBytes.Store(0)
-	s.residentBytes.Store(0)
+	for index := range s.partitions {
+		s.partitions[index].live = nil
+		s.partitions[index].directory.Store(nil)
+	}
+	for _, closed := range s.segments {
+		closed.close()
+	}
 }
 
-// GetStats returns the current statistics. Concurrently with the writer, the
+// GetStats returns the current statistics. Concurrently with a writer, the
 // fields may be from different instants.
-func (s *Store) GetStats() Stats {
-	return Stats{
-		EntryCount:     s.entryCount.Load(),
-		LiveBytes:      s.liveBytes.Load(),
-		ResidentBytes:  s.residentBytes.Load(),
-		EvictionCount:  s.evictionCount.Load(),
-		RejectionCount: s.rejectionCount.Load(),
+func (s *Store) GetStats() (stats Stats) {
+	if !s.readers.isClosed.Load() {
+		stats.ResidentBytes = int64(s.fixedBytes) + min(s.directoryBytes.Load(), int64(s.maxDirectoryBytes))
 	}
+	for _, counted := range s.segments {
+		stats.EntryCount += counted.entryCount.Load()
+		stats.LiveBytes += counted.liveBytes.Load()
+		stats.ResidentBytes += counted.residentBytes.Load()
+		stats.EvictionCount += counted.evictionCount.Load()
+		stats.RejectionCount += counted.rejectionCount.Load()
+	}
+	return stats
 }
 
-func (s *Store) updateResidentBytes() {
-	pageBytes := s.getResidentPageBytes(max(s.arena.touchedPageCount, int(s.prefaultedBytes.Load()>>s.pageShift)))
-	size := s.fixedBytes + pageBytes - s.arena.releasedPageCount<<s.pageShift + min(s.directoryBytes, s.directoryBudget)
-	if s.policy.hasHistory {
-		size += len(s.history)
+func (c *common) countEntries() (entryCount int64) {
+	for _, counted := range c.segments {
+		entryCount += counted.entryCount.Load()
 	}
-	storeRelease(&s.residentBytes, int64(size))
-}
-
-// addUsage adjusts the counters of a live table and of the Store.
-func (s *Store) addUsage(t *table, entryCount, liveBytes int64) {
-	t.entryCount += entryCount
-	t.liveBytes += liveBytes
-	addRelease(&s.entryCount, entryCount)
-	addRelease(&s.liveBytes, liveBytes)
+	return entryCount
 }

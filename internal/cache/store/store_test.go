@@ -11,9 +11,11 @@ import (
 
 func TestNewRejectsInvalidOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"memory limit is 0 bytes":           {PartitionCount: 1},
-		"memory limit is 68719476737 bytes": {MemoryLimit: MaxMemoryLimit + 1, PartitionCount: 1},
-		"partition count is 3":              {MemoryLimit: MinMemoryLimit, PartitionCount: 3},
+		"memory limit is 0 bytes":             {PartitionCount: 1},
+		"memory limit is 2199023255553 bytes": {MemoryLimit: MaxMemoryLimit + 1, PartitionCount: 1},
+		"segment count is 2, expected 1 to 1": {MemoryLimit: MinMemoryLimit, PartitionCount: 1, SegmentCount: 2},
+		"segment count is 2, expected 32 to":  {MemoryLimit: 1 << 40, PartitionCount: 1, SegmentCount: 2},
+		"partition count is 3":                {MemoryLimit: MinMemoryLimit, PartitionCount: 3},
 	} {
 		if _, err := New(options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("New(%+v) error = %v, expected %q", options, err, expected)
@@ -23,7 +25,7 @@ func TestNewRejectsInvalidOptions(t *testing.T) {
 
 // Each page size has its own size classes and chunk size.
 func TestEverySizeRoundTripsAtEveryPageSize(t *testing.T) {
-	for _, limit := range []int64{4 << 20, 16 << 20, 64 << 20, 256 << 20, MaxMemoryLimit} {
+	for _, limit := range []int64{4 << 20, 16 << 20, 64 << 20, 256 << 20, MaxSegmentBytes, MaxMemoryLimit} {
 		s := newTestStore(t, limit, keyspace.SlotCount)
 		version := keyspace.Version(0)
 		for _, keySize := range []int{0, longFormKeySize - 1, longFormKeySize, keyspace.MaxKeyBytes} {

@@ -32,8 +32,10 @@ func getFirstHash(target position) keyspace.Hash {
 // directory maps the first depth bits of a position to a leaf, as in extendible
 // hashing. A leaf of a smaller depth has several consecutive elements.
 type directory struct {
-	depth  uint8
-	leaves []atomic.Uint32
+	// segment holds the leaves and their entries.
+	segment *segment
+	depth   uint8
+	leaves  []atomic.Uint32
 }
 
 func (d *directory) getIndex(target uint64) uint64 { return target >> ((positionBits - d.depth) & 63) }
@@ -48,7 +50,7 @@ func (d *directory) getLeafID(target position) cellID { return cellID(d.getEleme
 type table struct {
 	*directory
 	partition             keyspace.Partition
-	sweepIndex            int // in Store.tables
+	sweepIndex            int // in segment.tables
 	leafCount             int
 	entryCount, liveBytes int64
 
@@ -71,8 +73,9 @@ type partitionRoot struct {
 	epoch     atomic.Uint64
 	directory atomic.Pointer[directory] // nil if the partition has no entries
 
-	// Private to the writer.
-	live, dropped *table
+	// Private to the writers. segment gets the partition's entries.
+	segment *segment
+	live    *table
 }
 
 // advanceEpoch invalidates the reads that may have seen an unlinked leaf.
@@ -82,7 +85,7 @@ func (r *partitionRoot) advanceEpoch() {
 }
 
 // findLeaf returns the live leaf for hash, or nil if the partition has none.
-func (s *Store) findLeaf(root *partitionRoot, hash keyspace.Hash) *leaf {
+func (s *segment) findLeaf(root *partitionRoot, hash keyspace.Hash) *leaf {
 	d := root.directory.Load()
 	if d == nil {
 		return nil
@@ -92,7 +95,7 @@ func (s *Store) findLeaf(root *partitionRoot, hash keyspace.Hash) *leaf {
 
 // linkLeaves points the directory elements of each leaf to it. The leaves that
 // they replace may be freed afterwards.
-func (s *Store) linkLeaves(t *table, ids ...cellID) {
+func (s *segment) linkLeaves(t *table, ids ...cellID) {
 	for _, id := range ids {
 		l := s.getLeaf(id)
 		for index := t.getIndex(uint64(l.firstPosition)); index < t.getIndex(l.getEnd()); index++ {
@@ -103,11 +106,11 @@ func (s *Store) linkLeaves(t *table, ids ...cellID) {
 }
 
 // createTable requires memory for one leaf.
-func (s *Store) createTable(partition keyspace.Partition) {
-	t := &table{directory: &directory{leaves: make([]atomic.Uint32, 1)}, partition: partition, sweepIndex: len(s.tables), leafCount: 1}
+func (s *segment) createTable(partition keyspace.Partition) {
+	t := &table{directory: &directory{segment: s, leaves: make([]atomic.Uint32, 1)}, partition: partition, sweepIndex: len(s.tables), leafCount: 1}
 	t.leaves[0].Store(uint32(s.allocateLeaf(leafHeader{partition: partition})))
 	s.tables = append(s.tables, t)
-	s.directoryBytes += tableBytes + directoryElementBytes
+	s.directoryBytes.Add(int64(tableBytes + directoryElementBytes))
 	root := &s.partitions[partition]
 	root.live = t
 	root.directory.Store(t.directory)
@@ -115,13 +118,13 @@ func (s *Store) createTable(partition keyspace.Partition) {
 }
 
 // detachTable makes a live table's partition empty. It frees no cell.
-func (s *Store) detachTable(t *table) {
+func (s *segment) detachTable(t *table) {
 	root := &s.partitions[t.partition]
 	root.live = nil
 	root.directory.Store(nil)
 	root.advanceEpoch()
 	s.addUsage(t, -t.entryCount, -t.liveBytes)
-	s.directoryBytes -= tableBytes + len(t.leaves)*directoryElementBytes
+	s.directoryBytes.Add(-int64(tableBytes + len(t.leaves)*directoryElementBytes))
 
 	lastIndex := len(s.tables) - 1
 	last := s.tables[lastIndex]
@@ -130,33 +133,33 @@ func (s *Store) detachTable(t *table) {
 }
 
 // canSplitLeaf reports whether the directory has, or can get, one more bit for l.
-func (s *Store) canSplitLeaf(t *table, l *leaf) bool {
+func (s *segment) canSplitLeaf(t *table, l *leaf) bool {
 	if l.depth < t.depth {
 		return true
 	}
 	// A transfer in hash order needs a sparse directory for a while, and so do
 	// keys chosen to collide. Those must not stop other partitions from growing.
-	budget := s.directoryBudget
+	limit := s.maxDirectoryBytes
 	if len(t.leaves) > t.leafCount*maxDenseRatio {
-		budget /= 2
+		limit /= 2
 	}
-	return s.directoryBytes+len(t.leaves)*directoryElementBytes <= budget
+	return int(s.directoryBytes.Load())+len(t.leaves)*directoryElementBytes <= limit
 }
 
-func (s *Store) doubleDirectory(t *table) {
+func (s *segment) doubleDirectory(t *table) {
 	leaves := make([]uint32, 2*len(t.leaves))
 	for index := range leaves {
 		leaves[index] = t.leaves[index/2].Load()
 	}
-	s.directoryBytes += len(t.leaves) * directoryElementBytes
+	s.directoryBytes.Add(int64(len(t.leaves) * directoryElementBytes))
 	// The elements are not shared yet, so they were written without atomic
 	// stores. atomic.Uint32 has the layout of uint32.
-	t.directory = &directory{depth: t.depth + 1, leaves: unsafe.Slice((*atomic.Uint32)(unsafe.Pointer(&leaves[0])), len(leaves))}
+	t.directory = &directory{segment: s, depth: t.depth + 1, leaves: unsafe.Slice((*atomic.Uint32)(unsafe.Pointer(&leaves[0])), len(leaves))}
 	s.partitions[t.partition].directory.Store(t.directory)
 }
 
 // splitLeaf replaces l with two leaves. It requires canSplitLeaf and memory for both.
-func (s *Store) splitLeaf(t *table, l *leaf) {
+func (s *segment) splitLeaf(t *table, l *leaf) {
 	if l.depth == t.depth {
 		s.doubleDirectory(t)
 	}
@@ -175,7 +178,7 @@ func (s *Store) splitLeaf(t *table, l *leaf) {
 }
 
 // shrinkTable frees the leaves that a removal from l made unnecessary.
-func (s *Store) shrinkTable(t *table, l *leaf) {
+func (s *segment) shrinkTable(t *table, l *leaf) {
 	for l.depth > 0 && int(l.entryCount) <= s.maxLeafEntries/4 {
 		sibling := s.getLeaf(t.getLeafID(l.firstPosition ^ position(l.getSpan())))
 		if sibling.depth != l.depth || int(l.entryCount+sibling.entryCount) > s.maxLeafEntries/2 {
@@ -191,7 +194,7 @@ func (s *Store) shrinkTable(t *table, l *leaf) {
 }
 
 // mergeLeaves moves the entries of source into its sibling, destination.
-func (s *Store) mergeLeaves(t *table, destination, source *leaf) {
+func (s *segment) mergeLeaves(t *table, destination, source *leaf) {
 	destinationID, sourceID := t.getLeafID(destination.firstPosition), t.getLeafID(source.firstPosition)
 	for _, entry := range s.collectEntries(source, 0) {
 		lock := &s.locks[getTag(entry.hash)]

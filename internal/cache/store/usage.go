@@ -104,11 +104,11 @@ func (s slot) recordReplacement(oldKind, newKind keyspace.Kind) {
 
 // locateHistory returns the element of the eviction history for hash, and the
 // fingerprint that the element holds if that key was evicted lately.
-func (s *Store) locateHistory(hash keyspace.Hash) (*uint8, uint8) {
+func (s *segment) locateHistory(hash keyspace.Hash) (*uint8, uint8) {
 	return &s.history[uint64(hash>>32)*uint64(len(s.history))>>32], getTag(hash)
 }
 
-func (s *Store) recordEviction(hash keyspace.Hash, state usage) {
+func (s *segment) recordEviction(hash keyspace.Hash, state usage) {
 	addRelease(&s.evictionCount, 1)
 	if state != frequencyNeverRead && state != frequencyTombstone {
 		element, fingerprint := s.locateHistory(hash)
@@ -117,7 +117,7 @@ func (s *Store) recordEviction(hash keyspace.Hash, state usage) {
 }
 
 // getInitialUsage returns the usage of a new entry, and advances aging.
-func (s *Store) getInitialUsage(hash keyspace.Hash, kind keyspace.Kind, mode PutMode) usage {
+func (s *segment) getInitialUsage(hash keyspace.Hash, kind keyspace.Kind, mode PutMode) usage {
 	unread := frequencyNeverRead
 	if kind == keyspace.KindAbsent {
 		unread = frequencyTombstone

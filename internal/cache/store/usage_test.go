@@ -10,7 +10,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-func deleteKey(s *Store, index int) {
+func deleteKey(s *testStore, index int) {
 	putEntry(s, &keyspace.Entry{Key: makeKey(index), Version: 2, Kind: keyspace.KindAbsent}, PutSpeculative)
 }
 
@@ -49,7 +49,7 @@ func TestFrequentlyReadTombstoneSurvivesChurn(t *testing.T) {
 
 // measureHotScan applies readsPerEntry reads per entry at Zipf exponent 1, with a write per 40 reads. The hottest
 // key is first. It returns the percentages of those reads and of the entries that a hot scan then covers.
-func measureHotScan(t testing.TB, s *Store, first, readsPerEntry int) (readPercent, entryPercent float64) {
+func measureHotScan(t testing.TB, s *testStore, first, readsPerEntry int) (readPercent, entryPercent float64) {
 	entryCount, random := int(s.GetStats().EntryCount), rand.New(rand.NewPCG(1, uint64(first)))
 	logRange := math.Log(float64(entryCount + 1))
 	for readIndex := range entryCount * readsPerEntry {

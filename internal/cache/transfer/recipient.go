@@ -296,7 +296,7 @@ func (r *Recipient) decodeChunk(request *chunkRequest, chunk *chunkBuffer) {
 	var err error
 	work := func() {
 		err = chunk.decodeEntries(partition, keyspace.PartitionCount(len(r.byPartition)))
-		r.Store.Prefault()
+		r.Store.Prefault(partition)
 	}
 	done := func() {
 		r.decodingBytes -= size
