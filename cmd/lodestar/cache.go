@@ -158,7 +158,7 @@ func makeCacheOptions(process *daemon.Process, member wire.Member, plan cache.Me
 	return cache.Options{
 		Member: member, PartitionCount: fleet.GetPartitionCount(), Shard: fleet.GetShard(),
 		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog), Admissions: fleet.ListRPCAddresses(pki.RoleAdmission),
-		Memory: plan, MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
+		Memory: plan, WorkerCount: plan.ComputeWorkerCount(runtime.GOMAXPROCS(0)), MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
 		RequestTimeout: fleet.Cache.RequestTimeout.Duration, TransferRate: int64(fleet.Cache.TransferRate),
 		FS: vfs.Default, DataDirectory: process.DataDirectory, Logger: process.Logger, Registerer: process.Registry,
 	}

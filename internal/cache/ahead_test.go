@@ -30,7 +30,7 @@ func TestRecordBelowEvictedVersionCreatesNoEntry(t *testing.T) {
 	for _, maxCount := range []int{0, 100} {
 		f := startFleet(t, 1)
 		owner := f.nodes["r0-0"]
-		owner.ahead.MaxCount = maxCount
+		owner.partitions.getWorker(&owner.partitions.byID[pricePartition]).ahead.MaxCount = maxCount
 		f.stopRecords("r0-0")
 		for range 3 {
 			f.write(catalogKey)

@@ -59,7 +59,7 @@ func TestRepeatedChangesOfOneKeyDoNotGrowRestoredStore(t *testing.T) {
 		f.run(6 * time.Second)
 		node := f.startNode("r0-0", f.nodes["r0-0"].disk)
 		f.waitUntil(5*time.Second, "the restored node", node.isWarm)
-		return node.store.GetStats().ResidentBytes
+		return node.partitions.store.GetStats().ResidentBytes
 	}
 	if actual, expected := measureRestoredBytes(100), measureRestoredBytes(1); actual != expected {
 		t.Fatalf("resident bytes = %d after 100 writes, expected %d as after one", actual, expected)

@@ -44,10 +44,10 @@ func startBulkNode(b *testing.B) (n *Node) {
 		b.Fatal(err)
 	}
 	b.Cleanup(n.Close)
-	for index := range n.partitions {
-		n.partitions[index].SetState(coverage.StateVisible)
-		filter, _ := existence.New(int(3**bulkItemCount) / len(n.partitions)).AppendBinary(nil) // never fails
-		if err := n.filters.InstallPart(keyspace.Partition(index), filter, slices.Values([]keyspace.Hash{})); err != nil {
+	for index := range n.partitions.byID {
+		n.partitions.byID[index].SetState(coverage.StateVisible)
+		filter, _ := existence.New(int(3**bulkItemCount) / len(n.partitions.byID)).AppendBinary(nil) // never fails
+		if err := n.partitions.filters.InstallPart(keyspace.Partition(index), filter, slices.Values([]keyspace.Hash{})); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -75,17 +75,17 @@ func BenchmarkBulk(b *testing.B) {
 		record.Value = slices.Grow(record.Value, base.CatalogBytes)[:base.GetValueSize(familyIndex)]
 	}
 
-	for index := range n.partitions {
-		p := &n.partitions[index]
+	for index := range n.partitions.byID {
+		p := &n.partitions.byID[index]
 		installData := func() {
-			if err := n.installEntries(p, data, false, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
+			if err := n.partitions.installEntries(p, data, false, fill.Observation{ValidAt: clock.Never}, fence.NewSet(0, 0)); err != nil {
 				b.Fatal(err)
 			}
 			data = data[:0]
 		}
 		for key := range items.ListKeysByHash(p.ID, base.Items) {
 			buildEntry(key.GetFamilyIndex(), key.GetItem())
-			n.filters.GetFilter(p.ID).Add(keyspace.HashKey(record.Key))
+			n.partitions.filters.GetFilter(p.ID).Add(keyspace.HashKey(record.Key))
 			if data = wire.AppendEntry(data, &record.Entry); len(data) > transfer.MaxChunkBytes {
 				addTime(installData)
 			}
@@ -97,7 +97,7 @@ func BenchmarkBulk(b *testing.B) {
 	for partition := range keyspace.Partition(bulkPartitionCount) {
 		for cursor, isLast := keyspace.Hash(0), false; !isLast; {
 			addTime(func() {
-				data, cursor, isLast = n.store.Scan(partition, cursor, wire.TierAll, transfer.MaxChunkBytes, data[:0])
+				data, cursor, isLast = n.partitions.store.Scan(partition, cursor, wire.TierAll, transfer.MaxChunkBytes, data[:0])
 			})
 		}
 	}
@@ -118,7 +118,7 @@ func BenchmarkBulk(b *testing.B) {
 		}
 	}
 	reportTime(uint64(record.Index), "replay-ns/record")
-	if entryCount := n.store.GetStats().EntryCount; uint64(entryCount) != keyCount {
+	if entryCount := n.partitions.store.GetStats().EntryCount; uint64(entryCount) != keyCount {
 		b.Fatalf("the node has %d entries, expected %d", entryCount, keyCount)
 	}
 }

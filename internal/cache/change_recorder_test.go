@@ -94,7 +94,7 @@ func TestHalfFullChangeBufferIsWrittenBetweenRounds(t *testing.T) {
 
 func TestChangesInvalidateAnEvictedEntryOfTheSnapshot(t *testing.T) {
 	f, node := startFleetWithSnapshot(t)
-	node.store.Drop(pricePartition)
+	node.partitions.store.Drop(pricePartition)
 	f.writeUnseen(priceKey)
 	f.run(100 * time.Millisecond)
 	node.saveNow()
@@ -112,10 +112,10 @@ func TestChangesCreateNoEntryThatTheFenceRejected(t *testing.T) {
 	f.writeUnseen(priceKey)
 	f.run(100 * time.Millisecond)
 	node.process.Do(func() {
-		p := &node.partitions[pricePartition]
+		p := &node.partitions.byID[pricePartition]
 		o := fill.Observation{Entry: late.Entry, Hash: keyspace.HashKey(late.Key), WrittenAt: late.Index, AsOf: late.Index, ValidAt: clock.Never}
 		o.Kind, o.Value = keyspace.KindValue, []byte("v1")
-		node.install(p, &o, p.RegisterFence(), store.PutSpeculative)
+		node.partitions.Install(p, &o, p.RegisterFence(), store.PutSpeculative)
 	})
 	node.saveNow()
 	node = node.restartWithoutLog()
@@ -129,7 +129,7 @@ func TestChangesEndBeforeAHeldInvalidation(t *testing.T) {
 	f.write(priceKey)
 	f.run(time.Second)
 	node.saveNow()
-	node.store.Drop(pricePartition)
+	node.partitions.store.Drop(pricePartition)
 	f.backend.originLatency = 500 * time.Millisecond
 	node.get(priceKey)
 	f.run(time.Millisecond)

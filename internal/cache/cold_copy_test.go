@@ -52,10 +52,10 @@ func TestSuccessorCopiesRefilledOwnerBeforeItTakesOver(t *testing.T) {
 	f.startNode("r1-0", vfs.NewMem())
 	f.assign(0, 1)
 	f.waitUntil(5*time.Second, "the successor can take over", func() bool {
-		transfer := f.nodes["r0-1"].recipient.GetTransfer(pricePartition)
+		transfer := f.nodes["r0-1"].warmer.recipient.GetTransfer(pricePartition)
 		return transfer != nil && transfer.HasNoWarmDonor()
 	})
-	if entryCount := f.nodes["r0-1"].store.GetStats().EntryCount; entryCount != refilledKeyCount {
+	if entryCount := f.nodes["r0-1"].partitions.store.GetStats().EntryCount; entryCount != refilledKeyCount {
 		t.Fatalf("entry count = %d, expected %d", entryCount, refilledKeyCount)
 	}
 	f.assign(1, placement.NoNode)

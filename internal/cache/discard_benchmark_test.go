@@ -15,18 +15,18 @@ func BenchmarkDiscardFamily(b *testing.B) {
 		entry := keyspace.Entry{Kind: keyspace.KindValue, Version: dataset.BaseVersion, Value: make([]byte, valueSize)}
 		for item := range *bulkItemCount {
 			entry.Key = dataset.AppendKey(entry.Key[:0], familyIndex, item)
-			n.installRecord(n.locateKey(entry.Key), keyspace.HashKey(entry.Key), &entry, 0)
+			n.partitions.InstallRecord(n.partitions.locateKey(entry.Key), keyspace.HashKey(entry.Key), &entry, 0)
 		}
 	}
-	b.ReportMetric(float64(n.store.GetStats().EntryCount), "entries")
+	b.ReportMetric(float64(n.partitions.store.GetStats().EntryCount), "entries")
 	for _, family := range []string{"empty", "price"} {
 		startedAt := time.Now()
-		for index := range n.partitions {
-			n.discardFamily(&n.partitions[index], &keyspace.Record{Entry: keyspace.Entry{Key: []byte(family), Version: dataset.BaseVersion + 1}, Index: 1})
+		for index := range n.partitions.byID {
+			n.partitions.discardFamily(&n.partitions.byID[index], &keyspace.Record{Entry: keyspace.Entry{Key: []byte(family), Version: dataset.BaseVersion + 1}, Index: 1})
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds(), "s/"+family)
 		stepCount := 1
-		for n.store.SweepDiscarded() {
+		for n.partitions.store.SweepDiscarded() {
 			stepCount++
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds()*1000/float64(stepCount), "ms/"+family+"-sweep-step")

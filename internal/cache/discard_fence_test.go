@@ -64,7 +64,7 @@ func TestDiscardRejectsLateAcknowledgement(t *testing.T) {
 func TestDiscardedValueDoesNotReachChangeFile(t *testing.T) {
 	f := startFleet(t, 1)
 	owner := f.nodes["r0-0"]
-	p := &owner.partitions[pricePartition]
+	p := &owner.partitions.byID[pricePartition]
 	f.writeUnseen(priceKey)
 	row, guard := f.backend.rows[priceKey], p.RegisterFence()
 	f.truncateFamily("price")
@@ -72,8 +72,8 @@ func TestDiscardedValueDoesNotReachChangeFile(t *testing.T) {
 	owner.process.Do(func() {
 		late := fill.Observation{Entry: row.Entry, Hash: keyspace.HashKey(row.Key), WrittenAt: row.Index, AsOf: row.Index}
 		unswept := keyspace.Entry{Key: row.Key, Version: row.Version, Kind: keyspace.KindInvalidated}
-		owner.store.Put(p.ID, late.Hash, &unswept, store.PutDemanded)
-		owner.install(p, &late, guard, store.PutDemanded)
+		owner.partitions.store.Put(p.ID, late.Hash, &unswept, store.PutDemanded)
+		owner.partitions.Install(p, &late, guard, store.PutDemanded)
 	})
 	f.run(6 * time.Second)
 	restarted := f.startNode("r0-0", owner.disk)
@@ -85,9 +85,9 @@ func TestSnapshotLoadsNoDiscardedEntry(t *testing.T) {
 	f := startFleet(t, 1)
 	f.write(priceKey)
 	node := f.restartOnSlowDisk(f.exportPrice(f.backend.getHead()))
-	node.process.Do(func() { node.store.DiscardFamily([]byte("price"), discardVersion) })
+	node.process.Do(func() { node.partitions.store.DiscardFamily([]byte("price"), discardVersion) })
 	node.waitUntilLoaded()
-	if entryCount := node.store.GetStats().EntryCount; entryCount != 0 {
+	if entryCount := node.partitions.store.GetStats().EntryCount; entryCount != 0 {
 		t.Fatalf("entry count = %d, expected 0", entryCount)
 	}
 }
@@ -122,7 +122,7 @@ func TestTransferContinuesAcrossFamilyDiscards(t *testing.T) {
 		f.run(700 * time.Millisecond)
 		f.truncateFamily("banner")
 	}
-	if entryCount := node.store.GetStats().EntryCount; !node.isWarm() || entryCount != keyCount {
+	if entryCount := node.partitions.store.GetStats().EntryCount; !node.isWarm() || entryCount != keyCount {
 		t.Fatalf("isWarm = %v with %d entries, expected true with %d", node.isWarm(), entryCount, keyCount)
 	}
 }
@@ -135,7 +135,7 @@ func TestFamilyDiscardDropsFilterInFlight(t *testing.T) {
 	f.stopRecords("r1-0")
 	f.truncateFamily("price")
 	f.run(500 * time.Millisecond)
-	if node.filters.GetFilter(pricePartition) != nil {
+	if node.partitions.filters.GetFilter(pricePartition) != nil {
 		t.Fatal("the node installed a filter that precedes the discard")
 	}
 }

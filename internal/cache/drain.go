@@ -30,7 +30,7 @@ func (n *Node) BeginDrain() {
 
 // IsDrained reports whether the client connections should close now.
 func (n *Node) IsDrained() bool {
-	m, elapsed := &n.membership, n.env.Now().Sub(n.drainStartedAt)
+	m, elapsed := n.membership, n.env.Now().Sub(n.drainStartedAt)
 	isListedAlive := m.region != nil && m.self != placement.NoNode && n.GetPlacement().Nodes[m.self].IsAlive
 	isAnnouncing := isListedAlive && n.log.IsSourceSupplyingHeads() && elapsed < announcementTimeout
 	return !isAnnouncing && (!n.snapshots.IsWriting() || elapsed >= finalSnapshotTimeout)

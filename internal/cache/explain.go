@@ -19,22 +19,22 @@ import (
 // connection that leads nowhere, so it sends and installs nothing.
 func (n *Node) ExplainKey(request *status.ExplainRequest) status.KeyView {
 	now, key := n.env.Now(), request.Key
-	p := n.locateKey(key)
+	p := n.partitions.locateKey(key)
 	view := n.describePartition(p, key)
 	view.Slot, view.Lookup = int(keyspace.GetSlot(key)), status.Lookups[wire.FetchMiss]
 	if !n.isStarted {
 		view.Steps = []status.Step{{Action: status.ActionWait, Reason: fill.ReasonStarting}}
 		return view
 	}
-	local, isResident := n.observeLocal(p, keyspace.HashKey(key), key)
+	local, isResident := n.partitions.ObserveLocal(p, keyspace.HashKey(key), key)
 	if isResident {
 		view.Entry = &status.Entry{Version: uint64(local.Version), Exists: local.Kind == keyspace.KindValue, ValueBytes: len(local.Value)}
-		view.AllowsStale = n.canServeStale(&local, now)
+		view.AllowsStale = n.responder.canServeStale(&local, now)
 	}
 	recorder := new(replyRecorder)
 	w := fill.Waiter{ReceivedAt: now, Deadline: now, MinValidAt: n.env.GetStepDetector().GetSteppedAt(), Conn: recorder}
-	lookup, _ := n.classifyLookup(&w, key)
-	if view.Lookup = status.Lookups[lookup]; n.answerFromMemory(&w, key, 0) {
+	lookup, _ := n.server.classifyLookup(&w, key)
+	if view.Lookup = status.Lookups[lookup]; n.reads.answerFromMemory(&w, key, 0) {
 		reason := fmt.Sprintf("version %d is in memory, and was current %v ago", recorder.version, recorder.age.Round(time.Millisecond))
 		if isResident && local.Version == 0 {
 			reason = "the key is known to be absent, and has never been written"

@@ -98,14 +98,14 @@ func (f *testFleet) restartOnSlowDisk(disk vfs.FS) *testNode {
 
 func (n *testNode) waitUntilLoaded() {
 	n.fleet.Helper()
-	n.fleet.waitUntil(time.Second, "the snapshots are loaded", func() bool { return n.isStarted && n.countPartitions(coverage.StateLoading) == 0 })
+	n.fleet.waitUntil(time.Second, "the snapshots are loaded", func() bool { return n.isStarted && n.partitions.countPartitions(coverage.StateLoading) == 0 })
 }
 
 // waitForChunkRequest returns as soon as the node has requested a chunk of pricePartition in this pass.
 func (n *testNode) waitForChunkRequest(isHotPass bool) {
 	n.fleet.Helper()
 	n.fleet.waitUntil(time.Second, "a chunk request", func() bool {
-		return n.recipient.GetFences(pricePartition) != nil && n.recipient.GetTransfer(pricePartition).IsHotPass() == isHotPass
+		return n.warmer.recipient.GetFences(pricePartition) != nil && n.warmer.recipient.GetTransfer(pricePartition).IsHotPass() == isHotPass
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 // evictAll empties the store, as eviction may at any time.
 func (n *testNode) evictAll() {
 	for partition := range keyspace.Partition(testPartitionCount) {
-		n.store.Drop(partition)
+		n.partitions.store.Drop(partition)
 	}
 }
 

@@ -75,11 +75,11 @@ func TestTransferSlowerThanRetentionDoesNotRestart(t *testing.T) {
 	node, startedAt := f.startNode("r0-0", vfs.NewMem()), f.world.GetElapsed()
 	for step := 0; !node.isWarm(); step++ {
 		elapsed := f.world.GetElapsed() - startedAt
-		if elapsed > 5*time.Minute || node.recipient.CountRequests() > int(testPartitionCount) || f.nodes["r1-0"].donor.CountRequests() > int(testPartitionCount) {
-			t.Fatalf("after %v the node has %d requests, expected it warm or at most one for each partition", elapsed, node.recipient.CountRequests())
+		if elapsed > 5*time.Minute || node.warmer.recipient.CountRequests() > int(testPartitionCount) || f.nodes["r1-0"].warmer.donor.CountRequests() > int(testPartitionCount) {
+			t.Fatalf("after %v the node has %d requests, expected it warm or at most one for each partition", elapsed, node.warmer.recipient.CountRequests())
 		}
-		for index := range node.partitions {
-			if elapsed <= retention && node.partitions[index].IsWarm {
+		for index := range node.partitions.byID {
+			if elapsed <= retention && node.partitions.byID[index].IsWarm {
 				t.Fatalf("partition %d is warm after %v, expected more than the retention", index, elapsed)
 			}
 		}
@@ -99,9 +99,9 @@ const collidingHash keyspace.Hash = 0x1234_5678_9abc_def0
 
 func TestCollidingKeysKeepTheirOwnEntries(t *testing.T) {
 	owner := startFleet(t, 1).nodes["r0-0"]
-	p, other := &owner.partitions[pricePartition], keyspace.Entry{Key: []byte(catalogKey), Value: []byte("other"), Version: 5, Kind: keyspace.KindValue}
+	p, other := &owner.partitions.byID[pricePartition], keyspace.Entry{Key: []byte(catalogKey), Value: []byte("other"), Version: 5, Kind: keyspace.KindValue}
 	sharedHash := keyspace.HashKey(other.Key)
-	owner.installRecord(p, sharedHash, &other, 1)
+	owner.partitions.InstallRecord(p, sharedHash, &other, 1)
 	owner.fills.Join(&fill.Waiter{Required: 100, ReadCount: 1}, other.Key)
 	otherFill := owner.fills.Find(p.ID, other.Key)
 	for index, change := range []keyspace.Entry{
@@ -110,9 +110,9 @@ func TestCollidingKeysKeepTheirOwnEntries(t *testing.T) {
 		{Version: 9, Kind: keyspace.KindValue, Value: make([]byte, keyspace.MaxValueBytes+1)}, // evicts the key
 	} {
 		change.Key = []byte(priceKey)
-		owner.installRecord(p, sharedHash, &change, keyspace.Index(index+2))
+		owner.partitions.InstallRecord(p, sharedHash, &change, keyspace.Index(index+2))
 		lookups := []store.Lookup{{Key: change.Key, Hash: sharedHash, Partition: p.ID}, {Key: other.Key, Hash: sharedHash, Partition: p.ID}}
-		owner.store.GetBatch(lookups, make([]byte, 0, 100))
+		owner.partitions.store.GetBatch(lookups, make([]byte, 0, 100))
 		if expectedKind := []keyspace.Kind{keyspace.KindValue, keyspace.KindInvalidated, 0}[index]; lookups[0].Kind != expectedKind {
 			t.Fatalf("after version %d the changed key has kind %d, expected %d", change.Version, lookups[0].Kind, expectedKind)
 		}

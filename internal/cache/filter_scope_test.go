@@ -64,10 +64,10 @@ func TestFirstWriteAfterAGapReachesAFilterThatLacksTheEntry(t *testing.T) {
 	node.get(priceKey).expectValue(1, false)
 	sample, err := os.ReadFile("testdata/scoped_filter.bin")
 	f.requireNoError(err)
-	f.requireNoError(node.filters.InstallPart(pricePartition, sample, slices.Values([]keyspace.Hash{})))
+	f.requireNoError(node.partitions.filters.InstallPart(pricePartition, sample, slices.Values([]keyspace.Hash{})))
 	f.write(priceKey)
 	f.run(time.Second)
-	if !node.filters.GetFilter(pricePartition).MayContain(keyspace.HashKey([]byte(priceKey))) {
+	if !node.partitions.filters.GetFilter(pricePartition).MayContain(keyspace.HashKey([]byte(priceKey))) {
 		t.Fatal("the filter lacks the written key, expected it to have it")
 	}
 }

@@ -20,21 +20,21 @@ func TestFilterLearnsAKeyWhoseEntryPredatesIt(t *testing.T) {
 	for name, residentVersion := range map[string]keyspace.Version{"never written": 0, "ahead of its record": 1} {
 		t.Run(name, func(t *testing.T) {
 			f, owner := startFleetWithFilters(t)
-			p := &owner.partitions[pricePartition]
+			p := &owner.partitions.byID[pricePartition]
 			// As during a restore, the entry arrives before the filter does.
-			filter := owner.filters.EncodeFilter(p.ID)
-			owner.filters.DropFilter(p.ID)
+			filter := owner.partitions.filters.EncodeFilter(p.ID)
+			owner.partitions.filters.DropFilter(p.ID)
 			owner.process.Do(func() {
 				entry := keyspace.Entry{Key: []byte(priceKey), Version: residentVersion, Kind: keyspace.KindAbsent}
 				o := fill.Observation{Entry: entry, Hash: keyspace.HashKey(entry.Key), ValidAt: clock.Never}
-				owner.install(p, &o, p.RegisterFence(), store.PutDemanded)
+				owner.partitions.Install(p, &o, p.RegisterFence(), store.PutDemanded)
 			})
-			if err := owner.filters.InstallPart(p.ID, filter, slices.Values([]keyspace.Hash{})); err != nil {
+			if err := owner.partitions.filters.InstallPart(p.ID, filter, slices.Values([]keyspace.Hash{})); err != nil {
 				t.Fatal(err)
 			}
 			f.write(priceKey)
 			f.run(time.Second)
-			owner.store.Drop(pricePartition)
+			owner.partitions.store.Drop(pricePartition)
 			owner.get(priceKey).expectValue(1, false)
 		})
 	}
@@ -58,10 +58,10 @@ func TestGrownFilterSurvivesASnapshotAndATransferInParts(t *testing.T) {
 	f.memoryLimit = 1 << 30
 	f.waitUntil(time.Second, "the donor", f.startNode("r1-0", disk).isWarm)
 	node := f.startNode("r0-0", vfs.NewMem())
-	f.waitUntil(2*time.Second, "the first part", func() bool { return node.filters.GetNextPart(pricePartition) > 0 })
+	f.waitUntil(2*time.Second, "the first part", func() bool { return node.partitions.filters.GetNextPart(pricePartition) > 0 })
 	for _, phase := range []string{"incomplete", "complete"} {
 		for index := range keyCount {
-			if filter := node.filters.GetFilter(pricePartition); filter != nil && !filter.MayContain(keyspace.HashKey([]byte(getKey(index)))) {
+			if filter := node.partitions.filters.GetFilter(pricePartition); filter != nil && !filter.MayContain(keyspace.HashKey([]byte(getKey(index)))) {
 				t.Fatalf("the %s filter excludes key %d", phase, index)
 			}
 		}

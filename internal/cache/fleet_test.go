@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -29,13 +30,18 @@ const (
 	catalogKey                                 = "catalog:{1}"
 )
 
+var defaultWorkerCount = flag.Int("workers", 2, "worker count of the nodes, unless a test sets it")
+
 var backendAddress = rpc.Address{Region: "r0", HostPort: "backend"}
 
 // testFleet is real cache nodes around a mockBackend, on virtual time. Region rN
 // has the nodes rN-0, which owns every partition, and rN-1, which owns none.
 type testFleet struct {
 	*testing.T
-	memoryLimit  int64
+	memoryLimit int64
+	workerCount int
+	// editPlan, unless nil, changes the memory of the nodes that start.
+	editPlan     func(*MemoryPlan)
 	world        *rpctest.World
 	backend      *mockBackend
 	nodes        map[string]*testNode
@@ -55,7 +61,7 @@ type testNode struct {
 
 func startFleet(t *testing.T, regionCount int) *testFleet {
 	t.Helper()
-	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20}
+	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20, workerCount: *defaultWorkerCount}
 	layout := &placement.Map{Epoch: 1, PartitionCount: testPartitionCount}
 	for index := range regionCount {
 		region := fmt.Sprintf("r%d", index)
@@ -85,15 +91,19 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
+	node.process.UsesGoroutines = true
 	plan, err := PlanMemory(max(f.memoryLimit, ExecutableBytes+27<<20))
 	if err != nil {
 		f.Fatal(err)
+	}
+	if f.editPlan != nil {
+		f.editPlan(&plan)
 	}
 	node.process.Do(func() {
 		node.Node, err = New(node.process, Options{
 			Member: member, PartitionCount: testPartitionCount,
 			Origin: backendAddress, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{cmp.Or(f.admission, backendAddress)},
-			Memory: plan, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
+			Memory: plan, WorkerCount: f.workerCount, MinParallelRecords: 2, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 			OnFatal: func(err error) { f.Fatal(err) },
 		})
@@ -193,7 +203,7 @@ func (n *testNode) setPrice() *call {
 }
 
 func (n *testNode) isWarm() bool {
-	return n.IsReady() && n.recipient.CountTransfers() == 0 && n.countPartitions(coverage.StateVisible) == int(testPartitionCount)
+	return n.IsReady() && n.warmer.recipient.CountTransfers() == 0 && n.partitions.countPartitions(coverage.StateVisible) == int(testPartitionCount)
 }
 
 func (c *call) wait() *call {

@@ -90,7 +90,7 @@ func TestVersionAheadOfDonorsLogRaisesFloor(t *testing.T) {
 	donor, successor := f.nodes["r0-0"], f.nodes["r0-1"]
 	f.stopRecords("r0-0", "r0-1", "r1-0")
 	f.assign(0, 1)
-	f.waitUntil(time.Second, "the successor follows", func() bool { return successor.recipient.CountTransfers() > 0 })
+	f.waitUntil(time.Second, "the successor follows", func() bool { return successor.warmer.recipient.CountTransfers() > 0 })
 	donor.setPrice().expectStatus(frontend.StatusOK)
 	f.waitUntil(time.Second, "warm", successor.isWarm)
 	successor.get(priceKey).expectFresh(2, frontend.SourceLocal)
@@ -216,7 +216,7 @@ func TestDonorsFilterLearnsKeysWrittenDuringItsTransfer(t *testing.T) {
 	node.waitForChunkRequest(true)
 	f.stopRecords("r1-0")
 	f.writeUnseen(priceKey)
-	f.waitUntil(time.Second, "the filter", func() bool { return node.filters.GetFilter(pricePartition) != nil })
+	f.waitUntil(time.Second, "the filter", func() bool { return node.partitions.filters.GetFilter(pricePartition) != nil })
 	f.stopRecords()
 	node.get(priceKey).expectValue(1, false)
 }

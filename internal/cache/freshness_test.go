@@ -137,7 +137,7 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 	for _, threadCount := range []int{1, 2} {
 		runtime.GOMAXPROCS(threadCount)
 		owner := startFleet(t, 1).nodes["r0-0"]
-		p, key := &owner.partitions[pricePartition], []byte(priceKey)
+		p, key := &owner.partitions.byID[pricePartition], []byte(priceKey)
 		start := p.GetProof()
 		// The reads' instants outrun the node's clock, and an expired lease would withdraw every hit.
 		owner.lease.Renew(owner.fleet.backend.logID, math.MaxInt64/2)
@@ -145,7 +145,7 @@ func TestProofIsLoadedBeforeEntry(t *testing.T) {
 		var writer sync.WaitGroup
 		writer.Go(func() {
 			for version := keyspace.Version(1); version == 1 || !isFinished.Load(); version++ {
-				owner.installRecord(p, keyspace.HashKey(key), &keyspace.Entry{Key: key, Version: version, Kind: keyspace.KindValue}, keyspace.Index(version))
+				owner.partitions.InstallRecord(p, keyspace.HashKey(key), &keyspace.Entry{Key: key, Version: version, Kind: keyspace.KindValue}, keyspace.Index(version))
 				p.RaiseProof(start + clock.Instant(version)*step)
 				runtime.Gosched()
 			}

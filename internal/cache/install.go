@@ -12,23 +12,31 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// install is the only path into the store (I3). Everything that the node learns
+// Install is the only path into the store (I3). Everything that the node learns
 // about a key passes through it: records, fetch replies, write acknowledgements,
 // transfer chunks and snapshots.
 //
 // It always raises the partition's floor and the key's fences, and replaces an
 // older resident entry or copy. It creates an entry only if guard or the fence
 // of the key's fill admits the observation.
-func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.Fence, mode store.PutMode) {
-	n.lease.CloseExpiredHits()
+//
+// In a parallel section it changes only p. A key that needs more, because it has a fill or
+// a copy or grows a filter, is installed after the section. Once that is true of a key, it stays
+// true until then, so the key's observations keep their order.
+func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard fence.Fence, mode store.PutMode) {
+	f := s.fills.Find(p.ID, o.Key)
+	if s.pool.IsParallel() && (f != nil || s.hotCopies.Get(o.Hash, o.Key) != nil || s.filters.NeedsGrowth(p.ID, o.Hash)) {
+		s.postponeInstall(p, *o, guard, mode)
+		return
+	}
+	s.lease.CloseExpiredHits()
 	isCovered := guard.Epoch == p.Epoch && guard.Check(o.Version, o.AsOf) == fence.Admitted
-	f := n.fills.Find(p.ID, o.Key)
-	if floor := n.store.GetVersionFloor(o.Key); o.Version < floor {
+	if floor := s.store.GetVersionFloor(o.Key); o.Version < floor {
 		// The origin has discarded the value (I7), so no entry, file, copy or waiter may get it.
 		o = new(*o)
 		o.Kind, o.Value = keyspace.KindInvalidated, nil
 		if f != nil {
-			f.Fence.Raise(floor, n.discardedThrough)
+			f.Fence.Raise(floor, s.discardedThrough)
 		}
 	}
 	isFillAnswer := f != nil && o.Kind != keyspace.KindInvalidated && f.Fence.Check(o.Version, o.AsOf) == fence.Admitted
@@ -43,18 +51,19 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 	if o.IsReplayed {
 		p.Floor = max(p.Floor, o.WrittenAt)
 	} else {
-		n.ahead.RaiseFloor(p, o.Hash, o.Version, o.WrittenAt)
+		s.getWorker(p).ahead.RaiseFloor(p, o.Hash, o.Version, o.WrittenAt)
 	}
 	if f != nil {
+		s.pool.RequireSerial("changes a fill")
 		f.Fence.Raise(o.Version, o.WrittenAt)
 	}
-	if fences := n.recipient.GetFences(p.ID); fences != nil {
+	if fences := s.recipient.GetFences(p.ID); fences != nil {
 		fences.Raise(o.Hash, o.Version, o.WrittenAt)
 	}
-	if fences := n.scan.GetFences(p.ID); fences != nil {
+	if fences := s.scan.GetFences(p.ID); fences != nil {
 		fences.Raise(o.Hash, o.Version, o.WrittenAt)
 	}
-	hadCopy := n.hotCopies.Invalidate(o.Hash, o.Key, o.Version)
+	hadCopy := s.hotCopies.Invalidate(o.Hash, o.Key, o.Version)
 
 	if p.GetState() != coverage.StateUnfollowed {
 		if !isCovered || o.Kind == keyspace.KindInvalidated {
@@ -63,56 +72,61 @@ func (n *Node) install(p *coverage.Partition, o *fill.Observation, guard fence.F
 		if uint64(o.WrittenAt) > p.WrittenAt.Load() {
 			p.WrittenAt.Store(uint64(o.WrittenAt))
 		}
-		result, previous := n.store.Exchange(p.ID, o.Hash, &o.Entry, mode)
+		result, previous := s.store.Exchange(p.ID, o.Hash, &o.Entry, mode)
 		// The filter has the key of an older written version, or will when that
 		// version's record is replayed. Skipping it saves a cache miss. With an external
 		// database, a key that was never written has a version too after a gap.
-		isInFilter := 0 < previous && previous < o.Version && !n.log.GetID().NeedsProgress()
+		isInFilter := 0 < previous && previous < o.Version && !s.log.GetID().NeedsProgress()
 		if o.Version > 0 && !isInFilter {
-			n.filters.AddKey(p.ID, o.Hash)
+			s.filters.AddKey(p.ID, o.Hash)
 		}
-		n.snapshots.RecordChange(p.ID, &o.Entry, result == store.PutStored)
+		s.snapshots.RecordChange(p.ID, &o.Entry, result == store.PutStored)
 	}
 	if hadCopy && !isFillAnswer && o.Kind != keyspace.KindInvalidated {
 		// The copy was the highest version that the node had seen, so o now is (I5).
-		n.storeCopy(p, &fill.Answer{Observation: *o})
+		s.StoreCopy(p, &fill.Answer{Observation: *o})
 	}
 	if isFillAnswer {
-		n.fills.Offer(f, o)
+		s.fills.Offer(f, o)
 	} else if f != nil && o.Kind != keyspace.KindInvalidated {
-		n.fills.ReleaseInvalidation(f)
+		s.fills.ReleaseInvalidation(f)
 	}
 }
 
-// installRecord applies one log record.
-func (n *Node) installRecord(p *coverage.Partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index) {
+func (s *partitionSet) postponeInstall(p *coverage.Partition, o fill.Observation, guard fence.Fence, mode store.PutMode) {
+	s.pool.Postpone(p.ID, func() { s.Install(p, &o, guard, mode) })
+}
+
+// InstallRecord applies one log record.
+func (s *partitionSet) InstallRecord(p *coverage.Partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index) {
 	o := fill.Observation{
 		Entry: *entry, Hash: hash, WrittenAt: index, AsOf: index,
 		ValidAt: clock.Never, Source: frontend.SourcePeer, IsReplayed: true,
 	}
-	n.install(p, &o, n.ahead.RegisterRecordFence(p, hash, index), store.PutSpeculative)
+	s.Install(p, &o, s.getWorker(p).ahead.RegisterRecordFence(p, hash, index), store.PutSpeculative)
 }
 
 // installBatch installs entries that share the evidence in template. Those that have
 // a frequency are in demand, and may evict others.
-func (n *Node) installBatch(p *coverage.Partition, batch *transfer.Batch, template fill.Observation, fences *fence.Set) {
+func (s *partitionSet) installBatch(p *coverage.Partition, batch *transfer.Batch, template fill.Observation, fences *fence.Set) {
 	if !batch.MayRepeatKeys {
-		n.store.Presplit(p.ID, batch.FirstHash, batch.LastHash, batch.CountEntries())
+		s.store.Presplit(p.ID, batch.FirstHash, batch.LastHash, batch.CountEntries())
 	}
 	o := template
 	for index := range batch.CountEntries() {
 		var frequency wire.Frequency
 		o.Hash, frequency = batch.GetEntry(index, &o.Entry)
-		n.install(p, &o, fences.GetFence(o.Hash), store.GetCopyMode(frequency))
+		s.Install(p, &o, fences.GetFence(o.Hash), store.GetCopyMode(frequency))
 	}
 }
 
 // installEntries is installBatch for a packed sequence of entries. After an error it has installed nothing.
-func (n *Node) installEntries(p *coverage.Partition, entries []byte, mayRepeatKeys bool, template fill.Observation, fences *fence.Set) error {
-	err := n.batch.Parse(entries, p.ID, n.options.PartitionCount)
+func (s *partitionSet) installEntries(p *coverage.Partition, entries []byte, mayRepeatKeys bool, template fill.Observation, fences *fence.Set) error {
+	batch := &s.getWorker(p).batch
+	err := batch.Parse(entries, p.ID, s.options.PartitionCount)
 	if err == nil {
-		n.batch.MayRepeatKeys = mayRepeatKeys
-		n.installBatch(p, &n.batch, template, fences)
+		batch.MayRepeatKeys = mayRepeatKeys
+		s.installBatch(p, batch, template, fences)
 	}
 	return err
 }

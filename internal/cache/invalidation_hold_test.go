@@ -25,7 +25,7 @@ func startHold(f *testFleet, key string, originLatency time.Duration) *call {
 
 func (n *testNode) waitForHold() {
 	n.fleet.Helper()
-	n.fleet.waitUntil(10*time.Millisecond, "an invalidation is held", func() bool { return n.partitions[pricePartition].HeldFrom > 0 })
+	n.fleet.waitUntil(10*time.Millisecond, "an invalidation is held", func() bool { return n.partitions.byID[pricePartition].HeldFrom > 0 })
 }
 
 func TestInvalidationOfResidentEntryIsNotHeld(t *testing.T) {
@@ -51,7 +51,7 @@ func TestHeldInvalidationIsAppliedWhenItsFillIsRefused(t *testing.T) {
 func TestHeldInvalidationHoldsBackProofBriefly(t *testing.T) {
 	f := startFleet(t, 1)
 	startHold(f, priceKey, 800*time.Millisecond)
-	heldAt, p := f.nodes["r0-0"].process.Now(), &f.nodes["r0-0"].partitions[pricePartition]
+	heldAt, p := f.nodes["r0-0"].process.Now(), &f.nodes["r0-0"].partitions.byID[pricePartition]
 	f.run(200 * time.Millisecond)
 	duringHold := p.GetProof().Sub(heldAt)
 	f.run(200 * time.Millisecond)
@@ -76,14 +76,14 @@ func TestChunkEntryReleasesHeldInvalidation(t *testing.T) {
 	f := startFleetWithProduct(t, 2)
 	node := f.startNode("r0-0", vfs.NewMem())
 	node.waitForChunkRequest(false)
-	fences := node.recipient.GetFences(pricePartition)
+	fences := node.warmer.recipient.GetFences(pricePartition)
 	f.stopRecords("r1-0")
 	f.write(catalogKey) // the fill's floor passes the chunk's
 	f.run(10 * time.Millisecond)
 	node.get(priceKey)
 	f.writeUnseen(priceKey)
 	node.waitForHold()
-	f.waitUntil(time.Second, "the chunk", func() bool { return node.recipient.GetFences(pricePartition) != fences })
+	f.waitUntil(time.Second, "the chunk", func() bool { return node.warmer.recipient.GetFences(pricePartition) != fences })
 	node.getPriceStrictly().expectNotReplaced()
 }
 
@@ -115,7 +115,7 @@ func TestExtendedHoldKeepsOtherKeysFresh(t *testing.T) {
 	for range 100 {
 		f.run(50 * time.Millisecond)
 		f.nodes["r0-0"].get(priceKey)
-		if age := f.nodes["r0-0"].process.Now().Sub(f.nodes["r0-0"].partitions[pricePartition].GetProof()); age > 1350*time.Millisecond {
+		if age := f.nodes["r0-0"].process.Now().Sub(f.nodes["r0-0"].partitions.byID[pricePartition].GetProof()); age > 1350*time.Millisecond {
 			t.Fatalf("the proof is %v old, expected at most 1.35s", age)
 		}
 		f.nodes["r0-0"].get(catalogKey).expectFresh(1, frontend.SourceLocal)
@@ -129,7 +129,7 @@ func TestCopyOfAnEarlierInvalidationDoesNotExtendAHold(t *testing.T) {
 	// A transfer's chunk does this if its donor has the key as invalidated.
 	node.fills.Find(pricePartition, []byte(priceKey)).Fence.Raise(1, 1)
 	f.run(270 * time.Millisecond)
-	if heldFrom := node.partitions[pricePartition].HeldFrom; heldFrom != 0 {
+	if heldFrom := node.partitions.byID[pricePartition].HeldFrom; heldFrom != 0 {
 		t.Fatalf("record %d is held after 270 ms, expected none", heldFrom)
 	}
 	read.expectFresh(2, frontend.SourceOrigin)

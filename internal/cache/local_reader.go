@@ -20,10 +20,10 @@ const (
 
 // localReader is the hit path. It runs concurrently with the node's turns.
 type localReader struct {
-	node     *Node
-	hits     prometheus.Counter
-	lookups  [localBatchSize]store.Lookup
-	isProved [localBatchSize]bool
+	partitions *partitionSet
+	hits       prometheus.Counter
+	lookups    [localBatchSize]store.Lookup
+	isProved   [localBatchSize]bool
 	// steppedAt is the last step of the wall clock before this call.
 	steppedAt clock.Instant
 	// evidence is that of each lookup during ReadLocalWithEvidence.
@@ -38,13 +38,8 @@ type localReader struct {
 	batchSize int
 }
 
-// NewLocalReader implements frontend.Node.
-func (n *Node) NewLocalReader() frontend.LocalReader {
-	return n.newLocalReader(n.metrics.readsBySource[frontend.SourceLocal])
-}
-
-func (n *Node) newLocalReader(hits prometheus.Counter) *localReader {
-	return &localReader{node: n, hits: hits, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
+func (s *partitionSet) newLocalReader(hits prometheus.Counter) *localReader {
+	return &localReader{partitions: s, hits: hits, buffer: make([]byte, 0, localBufferBytes), batchSize: localBatchSize}
 }
 
 // ReadLocal implements frontend.LocalReader. A turn may run between its stages.
@@ -61,11 +56,11 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 	if len(keys) == 0 {
 		return 0
 	}
-	n := r.node
-	logID := n.logID.Load()
+	s := r.partitions
+	logID := s.logID.Load()
 	lookups := r.checkProofs(receivedAt, keys)
 	for index := range lookups {
-		p := &n.partitions[lookups[index].Partition]
+		p := &s.byID[lookups[index].Partition]
 		r.evidence[index] = frontend.Evidence{AsOf: keyspace.Index(p.AsOf.Load()), Age: max(receivedAt.Sub(p.GetKeyProof(keys[index])), 0)}
 		r.isProved[index] = r.isProved[index] && r.evidence[index].Age < freshness.Bound
 	}
@@ -75,10 +70,10 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 		result.Evidence = r.evidence[index]
 		result.Evidence.LogID = keyspace.LogID(logID)
 		if r.isProved[index] && result.Version > 0 {
-			result.Evidence.WrittenAt = keyspace.Index(n.partitions[lookups[index].Partition].WrittenAt.Load())
+			result.Evidence.WrittenAt = keyspace.Index(s.byID[lookups[index].Partition].WrittenAt.Load())
 		}
 	}
-	if logID == 0 || n.logID.Load() != logID {
+	if logID == 0 || s.logID.Load() != logID {
 		clear(results[:count])
 	}
 	return count
@@ -88,7 +83,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 func (r *localReader) answerLookups(receivedAt clock.Instant, lookups []store.Lookup, results []frontend.Result) int {
 	lookups = r.readEntries(lookups)
 	hitCount := r.buildResults(receivedAt, lookups, results)
-	hitCount -= r.node.lease.DiscardUnleasedHits(receivedAt, results[:len(lookups)])
+	hitCount -= r.partitions.lease.DiscardUnleasedHits(receivedAt, results[:len(lookups)])
 	r.hits.Add(float64(hitCount))
 	return len(lookups)
 }
@@ -104,16 +99,16 @@ func (r *localReader) ReadLocalInto(receivedAt clock.Instant, key, destination [
 
 // checkProofs returns the lookups of a prefix of keys. I4: it precedes readEntries.
 func (r *localReader) checkProofs(receivedAt clock.Instant, keys [][]byte) []store.Lookup {
-	n := r.node
-	r.steppedAt = n.env.GetStepDetector().DetectStep()
+	s := r.partitions
+	r.steppedAt = s.env.GetStepDetector().DetectStep()
 	lookups := r.lookups[:min(len(keys), r.batchSize)]
 	for index := range lookups {
 		lookup, key := &lookups[index], keys[index]
-		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), n.options.PartitionCount.LocateKey(key)
+		lookup.Key, lookup.Hash, lookup.Partition = key, keyspace.HashKey(key), s.options.PartitionCount.LocateKey(key)
 	}
 	// A short loop overlaps its cache misses. GetProof is inlined, and suffices unless a family lags.
 	for index := range lookups {
-		p := &n.partitions[lookups[index].Partition]
+		p := &s.byID[lookups[index].Partition]
 		r.isProved[index] = r.isFresh(p.GetProof(), receivedAt) || r.isFresh(p.GetKeyProof(keys[index]), receivedAt)
 	}
 	return lookups
@@ -126,14 +121,14 @@ func (r *localReader) isFresh(validAt, receivedAt clock.Instant) bool {
 // readEntries returns the prefix of lookups that it has read from the store.
 func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
 	if r.callerBuffer != nil {
-		count, _ := r.node.store.GetBatch(lookups, r.callerBuffer)
+		count, _ := r.partitions.store.GetBatch(lookups, r.callerBuffer)
 		return lookups[:count]
 	}
 	buffer := r.buffer
 	if r.largeBuffer != nil {
 		buffer = r.largeBuffer
 	}
-	count, buffer := r.node.store.GetBatch(lookups, buffer)
+	count, buffer := r.partitions.store.GetBatch(lookups, buffer)
 	if r.largeBuffer = nil; len(lookups[0].Value) > localBufferBytes {
 		r.largeBuffer = buffer
 	}
@@ -143,21 +138,21 @@ func (r *localReader) readEntries(lookups []store.Lookup) []store.Lookup {
 
 // buildResults answers each lookup from its entry, a hot copy or the existence filter, if any may.
 func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Lookup, results []frontend.Result) (hitCount int) {
-	n := r.node
+	s := r.partitions
 	for index := range lookups {
 		lookup := &lookups[index]
 		kind, version, value := lookup.Kind, lookup.Version, lookup.Value
 		if !r.isProved[index] {
 			kind = 0
-			held := n.hotCopies.Get(lookup.Hash, lookup.Key)
+			held := s.hotCopies.Get(lookup.Hash, lookup.Key)
 			// If a proof has arrived, a later lookup of this key may have read the
 			// store before this copy was made, and would be the lower version (I5).
-			if held != nil && receivedAt < held.RefreshAt && held.ValidAt >= r.steppedAt && !freshness.IsFresh(n.partitions[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
+			if held != nil && receivedAt < held.RefreshAt && held.ValidAt >= r.steppedAt && !freshness.IsFresh(s.byID[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
 				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
 			}
 		} else if kind == 0 {
-			if absence, isAbsent := n.findAbsence(&n.partitions[lookup.Partition], lookup.Hash, lookup.Key); isAbsent {
+			if absence, isAbsent := s.findAbsence(&s.byID[lookup.Partition], lookup.Hash, lookup.Key); isAbsent {
 				kind, version, value = keyspace.KindAbsent, absence.Version, nil
 			}
 		}
@@ -174,14 +169,14 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 }
 
 // findAbsence reports whether the partition's existence filter excludes the key.
-func (n *Node) findAbsence(p *coverage.Partition, hash keyspace.Hash, key []byte) (absence existence.Absence, isAbsent bool) {
-	filter := n.filters.GetFilter(p.ID)
+func (s *partitionSet) findAbsence(p *coverage.Partition, hash keyspace.Hash, key []byte) (absence existence.Absence, isAbsent bool) {
+	filter := s.filters.GetFilter(p.ID)
 	switch {
 	case filter == nil || filter.MayContain(hash):
 		return absence, false
 	case filter.Scope == nil:
 		// Only the simulated origin's filters cover every key. Of any other, the families are unknown.
-		logID := keyspace.LogID(n.logID.Load())
+		logID := keyspace.LogID(s.logID.Load())
 		return absence, logID != 0 && !logID.NeedsProgress()
 	default:
 		// The evidence of an answer has the partition's WrittenAt.
@@ -190,14 +185,14 @@ func (n *Node) findAbsence(p *coverage.Partition, hash keyspace.Hash, key []byte
 	}
 }
 
-// observeLocal returns what the partition's entries say about key, fresh or not.
+// ObserveLocal returns what the partition's entries say about key, fresh or not.
 // It runs in a turn, and the value is valid until its next call.
-func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (fill.Observation, bool) {
+func (s *partitionSet) ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (fill.Observation, bool) {
 	if p.GetState() != coverage.StateVisible {
 		return fill.Observation{}, false
 	}
 	lookups := [1]store.Lookup{{Key: key, Hash: hash, Partition: p.ID}}
-	_, n.lookupBuffer = n.store.GetBatch(lookups[:], n.lookupBuffer)
+	_, s.lookupBuffer = s.store.GetBatch(lookups[:], s.lookupBuffer)
 	lookup := &lookups[0]
 	// The store keeps no offsets, so the floor and the applied index stand in for them.
 	o := fill.Observation{Entry: keyspace.Entry{Key: key}, Hash: hash, ValidAt: p.GetKeyProof(key)}
@@ -206,7 +201,7 @@ func (n *Node) observeLocal(p *coverage.Partition, hash keyspace.Hash, key []byt
 		o.Kind, o.Version, o.Value = lookup.Kind, lookup.Version, lookup.Value
 		o.WrittenAt, o.AsOf = p.GetFloor(), p.GetApplied()
 	case 0:
-		absence, isAbsent := n.findAbsence(p, hash, key)
+		absence, isAbsent := s.findAbsence(p, hash, key)
 		if !isAbsent {
 			return fill.Observation{}, false
 		}

@@ -16,7 +16,7 @@ import (
 // copy is made after both have read the store.
 func TestHotCopyDoesNotPrecedeOlderEntryInOneBatch(t *testing.T) {
 	owner := startFleetWithProduct(t, 1).nodes["r0-0"]
-	p, key := &owner.partitions[pricePartition], []byte(priceKey)
+	p, key := &owner.partitions.byID[pricePartition], []byte(priceKey)
 	reader, receivedAt := owner.NewLocalReader().(*localReader), p.GetProof()
 
 	p.EndProof()
@@ -24,7 +24,7 @@ func TestHotCopyDoesNotPrecedeOlderEntryInOneBatch(t *testing.T) {
 	p.RaiseProof(receivedAt)
 	reader.isProved[1] = true
 	lookups = reader.readEntries(lookups)
-	owner.hotCopies.Put(lookups[0].Hash, hotkey.Copy{
+	owner.partitions.hotCopies.Put(lookups[0].Hash, hotkey.Copy{
 		Entry: keyspace.Entry{Key: key, Kind: keyspace.KindValue, Version: lookups[0].Version + 1}, ValidAt: receivedAt, RefreshAt: receivedAt + 1,
 	})
 	var results [2]frontend.Result

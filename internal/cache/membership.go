@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
+	"sync/atomic"
 
-	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -16,23 +15,17 @@ import (
 	"example.com/lodestar/internal/placement"
 )
 
-const (
-	heartbeatInterval = 250 * time.Millisecond
-	// unassignedHeartbeatCount is how many heartbeats show that the log has no map
-	// of the node's region: a replica answers each with its map, if it has one.
-	unassignedHeartbeatCount = 4
-	// writeIntervalPerNode spaces each node's batches of writes, so that the origin
-	// receives at most 8,000 per second from a fleet of any size.
-	writeIntervalPerNode = 125 * time.Microsecond
-)
-
 // ErrNameTaken ends the error of a node whose name the map gives to another address.
 var ErrNameTaken = errors.New("stop that node, or give this one a unique --name")
 
-// membership is the node's view of the placement map.
+// membership is the node's view of the placement map, and its links to the other nodes. It implements fill.Topology.
 type membership struct {
-	mapLogID keyspace.LogID
-	self     placement.NodeIndex
+	*services
+	placement atomic.Pointer[placement.Map]
+	// connectPeer opens a link whose messages the node handles.
+	connectPeer func(rpc.Address) *fill.Peer
+	mapLogID    keyspace.LogID
+	self        placement.NodeIndex
 	// region is nil until a map assigns this node's region.
 	region *placement.Region
 	// peers is indexed like the map's nodes. The elements with this node's address are nil.
@@ -51,111 +44,41 @@ type membership struct {
 	onLeft func()
 }
 
-// Leave asks the controller to move this node's partitions to other nodes, and
-// calls onLeft, in turns, while the map shows that it owns none.
-func (n *Node) Leave(onLeft func()) { n.env.Do(func() { n.membership.onLeft = onLeft }) }
+// GetPlacement returns the latest map that assigns this node's region, or nil. It may run outside the turns.
+func (m *membership) GetPlacement() *placement.Map { return m.placement.Load() }
 
 // getOwner returns the owner of a partition in region, or nil if that is this node or none.
-func (n *Node) getOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
-	return n.membership.owners.GetInRegion(region, id)
-}
-
-func (n *Node) sendHeartbeat() {
-	m := &n.membership
-	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
-	heartbeat.AliveEpoch, heartbeat.EarlierLeases = n.lease.GetAliveEpoch(n.log.GetID()), n.lease.SampleEarlierLeases(n.log.GetID())
-	hasMap := m.region != nil && m.mapLogID == n.log.GetID()
-	if hasMap {
-		heartbeat.MapEpoch = n.GetPlacement().Epoch
-		for index := range n.partitions {
-			p := &n.partitions[index]
-			canTakeOver := p.IsWarm || n.isWarming(p) && n.recipient.GetTransfer(p.ID).HasNoWarmDonor()
-			if canTakeOver && p.GetState() == coverage.StateVisible && m.region.Successors[index] == m.self {
-				heartbeat.WarmPartitions = append(heartbeat.WarmPartitions, p.ID)
-			}
-		}
-	}
-	n.log.SendHeartbeat(&heartbeat)
-	if m.unansweredHeartbeatCount++; hasMap || !n.log.IsSourceSupplyingHeads() {
-		m.unansweredHeartbeatCount = 0
-	}
-	// A node that has only failed to receive the map may own partitions in it.
-	isUnassigned := m.unansweredHeartbeatCount > unassignedHeartbeatCount
-	if m.onLeft != nil && (isUnassigned || hasMap && (m.self == placement.NoNode || !slices.Contains(m.region.Owners, m.self))) {
-		m.onLeft()
-	}
+func (m *membership) getOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
+	return m.owners.GetInRegion(region, id)
 }
 
 // confirmName revokes the former holders' leases, and asks a random witness while the log does not renew this node's.
-func (n *Node) confirmName() {
-	n.lease.SendRevocations()
-	if !n.isStarted || !n.lease.NeedsConfirmation() {
+func (m *membership) confirmName() {
+	m.lease.SendRevocations()
+	if !m.isStarted || !m.lease.NeedsConfirmation() {
 		return
 	}
-	for _, index := range n.env.Random().Perm(len(n.membership.peers)) {
-		if peer := n.membership.peers[index]; peer != nil && n.lease.QueryWitness(n.GetPlacement().Nodes[index].Member, peer.Link) {
+	for _, index := range m.env.Random().Perm(len(m.peers)) {
+		if peer := m.peers[index]; peer != nil && m.lease.QueryWitness(m.GetPlacement().Nodes[index].Member, peer.Link) {
 			return
 		}
 	}
 }
 
-func (n *Node) handlePlacement(message *wire.Placement) {
-	m, next := &n.membership, new(placement.Map)
-	if err := wire.Decode(message.Map, next); err != nil {
-		n.options.Logger.Error("a log replica sent a malformed placement map", "error", err)
-		return
-	}
-	if next.PartitionCount != n.options.PartitionCount {
-		n.options.OnFatal(fmt.Errorf("partition count is %d on this node and %d in the log", n.options.PartitionCount, next.PartitionCount))
-		return
-	}
-	if next.Shard != n.options.Shard {
-		n.options.OnFatal(fmt.Errorf("this node is configured for %v, and its log replicas serve %v", n.options.Shard, next.Shard))
-		return
-	}
-	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
-		return
-	}
-	n.lease.ObserveMap(message.LogID, next)
-	if !n.lease.IsHeld() && n.log.GetID() != 0 {
-		n.log.QueryHead()
-	}
-	if conflict := n.checkName(next); conflict != nil {
-		n.handleNameConflict(conflict)
-		return
-	}
-	n.membership.nameConflict = nil
-	region := next.FindRegion(n.options.Member.Region)
-	if region == nil {
-		return
-	}
-	m.mapLogID, m.region, m.self = message.LogID, region, next.FindNode(n.options.Member.Name)
-	previous := n.placement.Swap(next)
-	n.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
-	n.connectNodes(previous, next.Nodes)
-	m.owners = routing.NewOwners(next, region.Name, m.peers)
-	n.connectOtherOwners(next)
-	n.followPlacement()
-	if n.isDraining {
-		n.sendHeartbeat() // With the epoch that lists the node as dead, it shortens the name's lease.
-	}
-}
-
 // connectNodes keeps a link to every other node, so that failover needs no dial.
 // In a large fleet most of them connect in the background, or when first needed.
-func (n *Node) connectNodes(previous *placement.Map, nodes []placement.Node) {
-	m := &n.membership
+func (m *membership) connectNodes(previous *placement.Map, nodes []placement.Node) {
 	previousPeers := m.peers
 	unused := make(map[wire.Member]*fill.Peer, len(previousPeers))
 	for index, p := range previousPeers {
 		unused[previous.Nodes[index].Member] = p
 	}
 	m.peers = make([]*fill.Peer, len(nodes))
-	for _, index := range listDialOrder(nodes, n.options.Member.Region, n.env.Random()) {
+	for _, index := range listDialOrder(nodes, m.options.Member.Region, m.env.Random()) {
 		node := nodes[index].Member
 		// The map may list a dead node at this node's address.
-		if m.peers[index] = unused[node]; m.peers[index] == nil && node.RPCAddr != n.options.Member.RPCAddr {
-			m.peers[index] = n.connectPeer(rpc.Address{Region: node.Region, HostPort: node.RPCAddr})
+		if m.peers[index] = unused[node]; m.peers[index] == nil && node.RPCAddr != m.options.Member.RPCAddr {
+			m.peers[index] = m.connectPeer(rpc.Address{Region: node.Region, HostPort: node.RPCAddr})
 		}
 		delete(unused, node)
 	}
@@ -188,54 +111,22 @@ func (m *membership) isAssigned(index int) bool {
 
 // connectOtherOwners dials the live nodes that hold this node's partitions, which
 // are its donors and answer its misses.
-func (n *Node) connectOtherOwners(current *placement.Map) {
-	for index := range n.partitions {
-		if !n.membership.isAssigned(index) {
+func (m *membership) connectOtherOwners(current *placement.Map) {
+	for index := range int(m.options.PartitionCount) {
+		if !m.isAssigned(index) {
 			continue
 		}
 		for _, region := range current.Regions {
-			if owner := n.getOwner(&region, keyspace.Partition(index)); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
+			if owner := m.getOwner(&region, keyspace.Partition(index)); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
 				owner.Link.DialNow()
 			}
 		}
 	}
 }
 
-// followPlacement follows the partitions of which this node is the owner or the
-// successor, and drops the others. It restores each from the files that it had at its start.
-func (n *Node) followPlacement() {
-	m := &n.membership
-	if m.region == nil || n.log.GetID() == 0 {
-		return
-	}
-	isChanged, needsLoad, isServing := false, !m.hasFollowed, n.servesAnyPartition()
-	for index := range n.partitions {
-		p := &n.partitions[index]
-		isAssigned := m.isAssigned(index)
-		if isAssigned && p.GetState() == coverage.StateUnfollowed {
-			state := coverage.StateVisible
-			if n.snapshots.MayHaveUnusedFiles(p.ID) {
-				state, needsLoad, p.RestoresWhileServing = coverage.StateLoading, true, isServing
-			}
-			n.followPartition(p, state)
-			isChanged = true
-		} else if !isAssigned && p.GetState() != coverage.StateUnfollowed {
-			n.dropPartition(p)
-			isChanged = true
-		}
-	}
-	if isChanged && m.hasFollowed {
-		n.subscribe()
-	}
-	if m.hasFollowed = true; needsLoad {
-		n.snapshots.Load(diskHost{n}, n.startReplay)
-		n.scheduleTick()
-	}
-}
-
 // checkName returns an error if current gives this node's name to another address.
-func (n *Node) checkName(current *placement.Map) error {
-	own := n.options.Member
+func (m *membership) checkName(current *placement.Map) error {
+	own := m.options.Member
 	index := current.FindNode(own.Name)
 	if index == placement.NoNode || current.Nodes[index].RPCAddr == own.RPCAddr {
 		return nil
@@ -246,38 +137,62 @@ func (n *Node) checkName(current *placement.Map) error {
 
 // handleNameConflict stops a displaced node. One that has never had the name waits,
 // because the holder may be its own earlier process.
-func (n *Node) handleNameConflict(conflict error) {
-	if n.membership.region != nil && n.lease.HasBeenListed() {
-		n.options.OnFatal(conflict)
+func (m *membership) handleNameConflict(conflict error) {
+	if m.region != nil && m.lease.HasBeenListed() {
+		m.options.OnFatal(conflict)
 		return
 	}
-	if n.membership.nameConflict == nil {
-		n.options.Logger.Warn("waiting for this node's name", "cause", conflict)
+	if m.nameConflict == nil {
+		m.options.Logger.Warn("waiting for this node's name", "cause", conflict)
 	}
-	n.membership.nameConflict = conflict
+	m.nameConflict = conflict
 }
 
-func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
-	p, group := new(fill.Peer), n.membership.peerLinks
-	if slices.Contains(n.options.Admissions, address) {
-		group = rpc.NewLinkGroup(n.env) // The links of a group share one batch interval.
-	}
-	p.Link = group.NewLink(address, rpc.LinkCallbacks{
-		OnMessage: func(message wire.Message) {
-			switch message := message.(type) {
-			case *wire.FetchReply:
-				n.fills.HandleReply(message)
-			case *wire.NameConfirmation:
-				n.lease.HandleConfirmation(message)
-			case *wire.TransferChunk:
-				n.recipient.HandleChunk(message)
+func (m *membership) countOwnedPartitions() (ownedCount int) {
+	if m.region != nil && m.self != placement.NoNode {
+		for _, owner := range m.region.Owners {
+			if owner == m.self {
+				ownedCount++
 			}
-		},
-		ReceiveBudget: n.receiveBudget,
-		OnDisconnect: func() {
-			n.fills.AbandonFetches(p)
-			n.recipient.AbandonRequests(p.Link)
-		},
+		}
+	}
+	return ownedCount
+}
+
+func (m *membership) hasOtherLiveOwner(id keyspace.Partition) bool {
+	current := m.GetPlacement()
+	return slices.ContainsFunc(current.Regions, func(region placement.Region) bool {
+		return m.getOwner(&region, id) != nil && current.Nodes[region.Owners[id]].IsAlive
 	})
-	return p
+}
+
+func (m *membership) GetPeerName(p *fill.Peer) string {
+	return m.GetPlacement().Nodes[slices.Index(m.peers, p)].Name
+}
+
+func (m *membership) SelectRelay(spread uint64, isUsable func(*fill.Peer) bool) (remote *fill.Peer) {
+	peers := m.peers
+	for offset := range peers {
+		switch p := peers[(spread+uint64(offset))%uint64(len(peers))]; {
+		case !isUsable(p):
+		case p.Link.GetAddress().Region == m.options.Member.Region:
+			return p
+		case remote == nil:
+			remote = p
+		}
+	}
+	return remote
+}
+
+// listPeerLinks yields the node's own region first. Each node starts at its own index, which spreads the pings.
+func (m *membership) listPeerLinks(yield func(*rpc.Link) bool) {
+	peers := m.peers
+	for _, isSameRegion := range []bool{true, false} {
+		for offset := range peers {
+			p := peers[(int(m.self)+offset)%len(peers)]
+			if p != nil && (p.Link.GetAddress().Region == m.options.Member.Region) == isSameRegion && !yield(p.Link) {
+				return
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/config"
 )
 
@@ -13,6 +14,10 @@ const (
 	fillBytes = 1 << 10
 	// idlePeerBytes is the heap and stack of the two TLS connections with one other node.
 	idlePeerBytes = 64 << 10
+	// minWorkerBytes is the least share of the store per worker, of which its partly used pages take about 2%.
+	minWorkerBytes = 64 << 20
+	// maxCoreWorkerCount leaves two partitions to each worker of a typical node.
+	maxCoreWorkerCount = 16
 )
 
 // MemoryPlan divides a limit on resident memory among its users.
@@ -67,3 +72,8 @@ func (p *MemoryPlan) ReserveForPeers(peerCount int) {
 
 // ReserveForTLS sets TLSBytes, for a node whose clients use TLS. It follows ReserveForPeers.
 func (p *MemoryPlan) ReserveForTLS() { p.TLSBytes = p.StoreBytes / 4 }
+
+// ComputeWorkerCount returns one worker per thread, as far as the store has memory for them. A store that needs more segments gets as many workers.
+func (p *MemoryPlan) ComputeWorkerCount(threadCount int) int {
+	return max(min(threadCount, maxCoreWorkerCount, int(p.StoreBytes/minWorkerBytes)), store.ComputeMinSegmentCount(p.StoreBytes))
+}

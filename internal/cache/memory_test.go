@@ -29,3 +29,18 @@ func TestStoreAcceptsItsPartOfTheLargestMemory(t *testing.T) {
 		t.Errorf("PlanMemory = %+v, %v, expected at most %d bytes for the store", plan, err, store.MaxMemoryLimit)
 	}
 }
+
+func TestWorkerCountFollowsThreadsAndMemory(t *testing.T) {
+	for _, test := range []struct {
+		limitBytes                 int64
+		threadCount, expectedCount int
+	}{
+		{config.MinCacheMemory, 8, 1}, {256 << 20, 8, 2}, {4 << 30, 1, 1}, {4 << 30, 8, 8}, {4 << 30, 96, 16},
+		{64 << 30, 1, 1}, {1 << 40, 1, 32}, {config.MaxCacheMemory, 8, 63},
+	} {
+		plan, err := PlanMemory(test.limitBytes)
+		if workerCount := plan.ComputeWorkerCount(test.threadCount); err != nil || workerCount != test.expectedCount {
+			t.Errorf("%+v: worker count = %d with error %v", test, workerCount, err)
+		}
+	}
+}

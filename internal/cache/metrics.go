@@ -28,6 +28,9 @@ type metrics struct {
 	transferReceivedBytes, transferSentBytes                 prometheus.Counter
 	snapshotRounds, snapshotWriteErrors, snapshotLoadErrors  prometheus.Counter
 
+	// peerFetches is not exported. It paces the transfers.
+	peerFetches prometheus.Counter
+
 	restoringPartitions, warmingPartitions, warmPartitions prometheus.Gauge
 	proofAge, logLag, entryCount, storeBytes, fillCount    prometheus.Gauge
 	transferSendRate, transferReceiveRate                  prometheus.Gauge
@@ -68,6 +71,8 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		writeDuration:      newLatencyHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
 		transferQueueDelay: newLatencyHistogram("transfer_queue_delay_seconds", "Samples of the delay of timers and pings, by which bulk transfers are paced."),
 
+		peerFetches: prometheus.NewCounter(prometheus.CounterOpts{}),
+
 		limitedMisses:         newCounter("misses_limited_total", "Misses that the node refused by itself, while admission was refusing."),
 		originFetches:         newCounter("origin_fetches_total", "Fetches sent to admission."),
 		logGaps:               newCounter("log_gaps_total", "Gaps in the log that the node has met."),
@@ -99,24 +104,11 @@ func (n *Node) CountRefusals(code frontend.RefusalCode, readCount, writeCount in
 	n.metrics.refusalsByCode[code].Add(uint64(readCount + writeCount))
 }
 
-// countFreshRead counts a read that a turn answers. The hit path counts its own, and reads no clock for that.
-func (n *Node) countFreshRead(request *frontend.Request, source frontend.Source) {
-	n.metrics.readsBySource[source].Inc()
-	n.metrics.readWait.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
-}
-
-func (n *Node) countWrite(request *frontend.Request, status frontend.Status) {
-	n.metrics.writesByStatus[status].Inc()
-	if status == frontend.StatusOK {
-		n.metrics.writeDuration.Observe(n.env.Now().Sub(request.ReceivedAt).Seconds())
-	}
-}
-
 func (n *Node) updateGauges() {
 	var restoringCount, warmingCount, warmCount float64
 	oldestProof, leastApplied := n.env.Now(), n.log.GetHead()
-	for index := range n.partitions {
-		p := &n.partitions[index]
+	for index := range n.partitions.byID {
+		p := &n.partitions.byID[index]
 		switch {
 		case p.GetState() == coverage.StateUnfollowed:
 			continue
@@ -129,7 +121,7 @@ func (n *Node) updateGauges() {
 		}
 		oldestProof, leastApplied = min(oldestProof, p.GetProof()), min(leastApplied, max(p.Start, p.GetApplied()))
 	}
-	m, stats := n.metrics, n.store.GetStats()
+	m, stats := n.metrics, n.partitions.store.GetStats()
 	m.restoringPartitions.Set(restoringCount)
 	m.warmingPartitions.Set(warmingCount)
 	m.warmPartitions.Set(warmCount)
@@ -142,6 +134,6 @@ func (n *Node) updateGauges() {
 	m.entryCount.Set(float64(stats.EntryCount))
 	m.storeBytes.Set(float64(stats.ResidentBytes))
 	m.fillCount.Set(float64(n.fills.GetCount()))
-	m.transferSendRate.Set(n.pacing.Send.GetActiveRate())
-	m.transferReceiveRate.Set(n.pacing.Receive.GetActiveRate())
+	m.transferSendRate.Set(n.warmer.pacing.Send.GetActiveRate())
+	m.transferReceiveRate.Set(n.warmer.pacing.Receive.GetActiveRate())
 }

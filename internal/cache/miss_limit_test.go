@@ -241,7 +241,7 @@ func TestUrgentFillAsksAllRegionsAtOnce(t *testing.T) {
 		f.writeUnseen(priceKey)
 		f.run(time.Second)
 		node := f.nodes["r0-0"]
-		node.locateKey([]byte(priceKey)).IsWarm = false
+		node.partitions.locateKey([]byte(priceKey)).IsWarm = false
 		var last *call
 		for range readCount {
 			last = node.get(priceKey)

@@ -1,32 +1,27 @@
 // Package cache is a cache node. It owns invariants I3 (install.go), I4
 // (proof.go), I5 and I7 (log_host.go).
 //
-// The node is a state machine on an rpc.Env. Only the hit path (local_reader.go)
-// runs outside its turns; it reads the store and the fields of atomic type.
+// The node is a state machine on an rpc.Env. Within a turn, its workers do bulk work in parallel (workers.go).
+// Only the hit path (local_reader.go) runs outside the turns; it reads the store and the fields of atomic type.
 package cache
 
 import (
+	"cmp"
 	"fmt"
-	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
-	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/freshness"
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/lease"
 	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/cache/persist"
 	"example.com/lodestar/internal/cache/scanclient"
 	"example.com/lodestar/internal/cache/store"
-	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/writelink"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 )
@@ -37,105 +32,100 @@ const (
 	tickInterval = flow.WheelResolution
 	// hotDecayInterval is the half-life of the read counts of hot keys.
 	hotDecayInterval = 500 * time.Millisecond
-	// aheadVersionBytes is an upper estimate of the heap of one key in each generation of coverage.AheadVersions.
-	aheadVersionBytes = 2 * 40
 )
 
-// Node is a cache node. It implements frontend.Node and rpc.Handler.
+// Node is a cache node. It passes events to its parts, and decides what concerns them
+// all: placement, readiness and draining. It implements frontend.Node and rpc.Handler.
 type Node struct {
-	env     rpc.Env
-	options Options
-	metrics *metrics
+	*services
+	membership *membership
+	partitions *partitionSet
+	fills      *fill.Manager
+	responder  *responder
+	reads      *readHandler
+	writes     *writeHandler
+	server     *peerServer
+	warmer     *warmer
+	restorer   *restorer
+	snapshots  *persist.Writer
 
-	store      *store.Store
-	partitions []coverage.Partition
-	ahead      coverage.AheadVersions
-	hotCopies  hotkey.Table
-	placement  atomic.Pointer[placement.Map]
-	isReady    atomic.Bool
-	// logID is the keyspace.LogID of the partitions' indexes, or 0 while that changes.
-	logID   atomic.Uint64
-	shedder flow.Shedder
-
-	// isStarted is set once the node has a head read after its start (I5), a map,
-	// the lease of its name and its links. Until then, requests wait in earlyRequests,
-	// as do the reads whose answer found the lease expired.
-	isStarted       bool
-	earlyRequests   flow.DeadlineQueue[*frontend.Request]
-	isDraining      bool
-	drainStartedAt  clock.Instant
-	isTickScheduled atomic.Bool
-	// batch is scratch space of installEntries.
-	batch         transfer.Batch
-	lookupBuffer  []byte
-	warmUpSamples []warmUpSample
-
-	// discardedThrough is the last record of the last gap at the origin that was counted.
-	discardedThrough keyspace.Index
-
-	log         logconsumer.Consumer
-	membership  membership
-	lease       *lease.Lease
-	fills       *fill.Manager
-	admissions  []*fill.Peer
-	strictReads flow.DeadlineQueue[strictRead]
-	readOutage  outage
-	writeOutage outage
-	// warming is read outside the turns. It is nil while no partition is warming.
-	warming   atomic.Pointer[frontend.PartitionSet]
-	origin    *writelink.Link
-	server    peerServer
-	filters   *filters.Set
-	recipient *transfer.Recipient
-	donor     *transfer.Donor
-	pacing    *transfer.Pacing
-	snapshots *persist.Writer
-	scan      *scanclient.Client
+	admissions []*fill.Peer
 	// receiveBudget is that of the links to nodes and admission. The log's input never waits for it.
 	receiveBudget *rpc.ReceiveBudget
-	// hasSnapshotGap is set once a snapshot outside the log has been counted as a gap.
-	hasSnapshotGap bool
+
+	isDraining     bool
+	drainStartedAt clock.Instant
 }
 
 // New starts a node. It must be called in a turn of env.
 func New(env rpc.Env, options Options) (*Node, error) {
+	options.WorkerCount = cmp.Or(options.WorkerCount, 1)
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	entries, err := store.New(store.Options{MemoryLimit: options.Memory.StoreBytes, PartitionCount: options.PartitionCount})
+	entries, err := store.New(store.Options{MemoryLimit: options.Memory.StoreBytes, PartitionCount: options.PartitionCount, SegmentCount: options.WorkerCount})
 	if err != nil {
 		return nil, fmt.Errorf("create the store: %w", err)
 	}
-	n := &Node{env: env, options: options, store: entries, membership: membership{peerLinks: rpc.NewLinkGroup(env)}}
-	n.partitions = coverage.NewPartitions(options.PartitionCount, &n.log)
-	n.receiveBudget = rpc.NewReceiveBudget(2 * options.Memory.PeerBytes)
-	n.ahead.MaxCount = options.Memory.PeerBytes / aheadVersionBytes
-	n.metrics = newMetrics(options.Registerer, entries)
-	transferHost{n}.connect()
-	n.snapshots = n.newSnapshotWriter()
-	n.scan = n.newScanClient()
-	n.origin = writelink.New(env, rpc.NewLinkGroup(env), options.Origin, n.options.RequestTimeout, writelink.Callbacks{OnSequenced: n.acknowledgeWrite, OnFailure: n.failWrite})
-	for _, address := range options.Admissions {
-		n.admissions = append(n.admissions, n.connectPeer(address))
-	}
-	n.fills = n.newFillManager()
+	n := &Node{services: &services{env: env, options: options, metrics: newMetrics(options.Registerer, entries)}}
+	n.onTick, n.receiveBudget = n.tick, rpc.NewReceiveBudget(2*options.Memory.PeerBytes)
+	n.createParts(entries)
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
 	n.log.Start(env, logHost{n}, logconsumer.Options{Replicas: options.Logs, Region: options.Member.Region, Logger: options.Logger})
 	env.After(maxAcceptDelay, n.acceptClients)
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
-	rpc.Repeat(env, heartbeatInterval, n.confirmName)
+	rpc.Repeat(env, heartbeatInterval, n.membership.confirmName)
 	rpc.Repeat(env, hotDecayInterval, func() {
-		n.hotCopies.Decay(env.Now().Add(-freshness.Bound))
-		n.sampleWarmUp()
+		n.partitions.hotCopies.Decay(env.Now().Add(-freshness.Bound))
+		n.warmer.sampleWarmUp()
 	})
+	if options.WorkerCount > 1 {
+		n.partitions.rebalanceMemory()
+	}
 	return n, nil
 }
 
+func (n *Node) createParts(entries *store.Store) {
+	shared, o := n.services, &n.options
+	partitions := newPartitionSet(shared, entries)
+	n.partitions, n.responder = partitions, &responder{services: shared}
+	n.membership = &membership{services: shared, peerLinks: rpc.NewLinkGroup(n.env), connectPeer: n.connectPeer}
+	n.writes = &writeHandler{services: shared, partitions: partitions, responder: n.responder}
+	n.writes.origin = writelink.New(n.env, rpc.NewLinkGroup(n.env), o.Origin, o.RequestTimeout, writelink.Callbacks{OnSequenced: n.writes.acknowledgeWrite, OnFailure: n.writes.failWrite})
+	for _, address := range o.Admissions {
+		n.admissions = append(n.admissions, n.connectPeer(address))
+	}
+	n.fills = n.newFillManager()
+	n.reads = &readHandler{services: shared, partitions: partitions, fills: n.fills, responder: n.responder}
+	n.server = &peerServer{services: shared, partitions: partitions, fills: n.fills, responder: n.responder, reads: n.reads}
+	n.warmer = &warmer{services: shared, membership: n.membership, partitions: partitions, fills: n.fills, checkReady: n.CheckReady}
+	n.restorer = &restorer{services: shared, membership: n.membership, partitions: partitions, fills: n.fills, warmer: n.warmer}
+	n.snapshots = n.restorer.newSnapshotWriter()
+	n.warmer.snapshots = n.snapshots
+	n.warmer.connect(n.receiveBudget)
+	partitions.fills, partitions.recipient, partitions.scan, partitions.snapshots = n.fills, n.warmer.recipient, n.warmer.scan, n.snapshots
+}
+
+func (n *Node) newFillManager() *fill.Manager {
+	o, m, s := &n.options, n.metrics, n.partitions
+	return fill.NewManager(n.env, &n.log, fill.Options{
+		Entries: s, Responder: n.responder, Topology: n.membership, ScheduleTick: n.scheduleTick,
+		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: s.byID, Store: s.store, HotCopies: &s.hotCopies,
+		Owners: &n.membership.owners, PeerLinks: n.membership.peerLinks,
+		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout,
+		MaxFillCount: o.Memory.MaxFillCount, MaxWaiterCount: o.Memory.MaxWaiterCount, PeerBytes: o.Memory.PeerBytes,
+		Metrics: fill.Metrics{
+			RejectedByFence: m.fillsRejectedByFence, RejectedByFloor: m.fillsRejectedByFloor, Expired: m.fillsExpired,
+			OriginFetches: m.originFetches, LimitedMisses: m.limitedMisses,
+		},
+	})
+}
+
 // Close releases the store. The node's turns and its readers must have stopped.
-func (n *Node) Close() { n.store.Close() }
+func (n *Node) Close() { n.partitions.store.Close() }
 
 // GetPlacement implements frontend.Node.
-func (n *Node) GetPlacement() *placement.Map { return n.placement.Load() }
+func (n *Node) GetPlacement() *placement.Map { return n.membership.GetPlacement() }
 
 // GetMember implements frontend.Node.
 func (n *Node) GetMember() wire.Member { return n.options.Member }
@@ -159,7 +149,7 @@ func (n *Node) Submit(requests ...*frontend.Request) {
 				queuedAt, isShed = readyAt, n.shouldShed(readyAt)
 			}
 			if isShed {
-				n.refuseRequest(request, fill.ReasonOverloaded)
+				n.responder.refuseRequest(request, fill.ReasonOverloaded)
 			} else {
 				n.startRequest(request)
 			}
@@ -178,59 +168,25 @@ func (n *Node) startRequest(request *frontend.Request) {
 	n.scheduleTick()
 	switch {
 	case !n.options.Shard.ContainsKey(request.Key):
-		n.refuseRequest(request, fill.ReasonWrongShard)
+		n.responder.refuseRequest(request, fill.ReasonWrongShard)
 	case !n.isStarted:
-		n.postponeRequest(request)
+		n.responder.postponeRequest(request)
 	case n.lease.IsNameInUse(request.ReceivedAt):
-		n.refuseRequest(request, fill.ReasonNameInUse)
+		n.responder.refuseRequest(request, fill.ReasonNameInUse)
 	case n.hasFloorOfOtherLog(request):
-		n.refuseRequest(request, fill.ReasonLogReplaced)
+		n.responder.refuseRequest(request, fill.ReasonLogReplaced)
 	case request.IsFailover && !n.shedder.HasSpareCapacity(n.env.Now()):
-		n.refuseRequest(request, fill.ReasonOverloaded)
+		n.responder.refuseRequest(request, fill.ReasonOverloaded)
 	case request.Operation == frontend.OperationRead:
-		n.startClientRead(request)
+		n.reads.startClientRead(request)
 	default:
-		n.startWrite(request)
-	}
-}
-
-// postponeRequest holds request until the node has started and has its lease, or until the deadline.
-func (n *Node) postponeRequest(request *frontend.Request) {
-	if n.earlyRequests.GetCount() >= n.options.Memory.MaxWaiterCount {
-		n.refusePostponedRequest(request)
-		return
-	}
-	n.earlyRequests.Push(request, n.getDeadline(request))
-	n.scheduleTick()
-}
-
-func (n *Node) refusePostponedRequest(request *frontend.Request) {
-	if n.isStarted {
-		n.refuseRequest(request, fill.ReasonNameExpired)
-	} else {
-		request.Done(n.makeRefusal(fill.ReasonStarting, 0))
-	}
-}
-
-func (n *Node) refuseRequest(request *frontend.Request, reason string) {
-	if request.Operation == frontend.OperationRead {
-		n.refuseWaiter(&fill.Waiter{Request: request}, n.makeRefusal(reason, 0), nil)
-	} else {
-		n.completeWrite(request, n.makeRefusal(reason, 0))
+		n.writes.startWrite(request)
 	}
 }
 
 func (n *Node) startEarlyRequests() {
 	if n.isStarted {
-		n.earlyRequests.TakeAll(n.startRequest)
-	}
-}
-
-func (n *Node) scheduleTick() {
-	if !n.isTickScheduled.Load() {
-		n.isTickScheduled.Store(true)
-		dueAt := n.env.Now().Add(tickInterval)
-		n.env.After(tickInterval, func() { n.tick(dueAt) })
+		n.responder.earlyRequests.TakeAll(n.startRequest)
 	}
 }
 
@@ -242,31 +198,68 @@ func (n *Node) tick(dueAt clock.Instant) {
 	if !n.isStarted {
 		n.updateReadiness()
 	}
-	n.earlyRequests.TakeExpired(now, n.refusePostponedRequest)
-	n.tickStrictReads()
-	n.publishWarmingPartitions()
+	n.responder.earlyRequests.TakeExpired(now, n.responder.refusePostponedRequest)
+	n.reads.tickStrictReads()
+	n.warmer.publishWarmingPartitions()
 	n.fills.Tick()
-	n.origin.HandleTick(now)
-	n.server.parkedLookups.TakeExpired(now, n.continueLookup)
-	n.donor.ServeRequests()
-	n.requestChunks()
-	pendingCount := n.earlyRequests.GetCount() + n.strictReads.GetCount() + n.fills.GetCount() + n.origin.GetPendingCount() +
-		n.server.parkedLookups.GetCount() + n.donor.CountRequests() + n.recipient.CountTransfers()
+	n.writes.origin.HandleTick(now)
+	n.server.parkedLookups.TakeExpired(now, n.server.continueLookup)
+	n.warmer.donor.ServeRequests()
+	n.warmer.requestChunks()
+	pendingCount := n.responder.earlyRequests.GetCount() + n.reads.strictReads.GetCount() + n.fills.GetCount() + n.writes.origin.GetPendingCount() +
+		n.server.parkedLookups.GetCount() + n.warmer.donor.CountRequests() + n.warmer.recipient.CountTransfers()
 	if pendingCount > 0 {
 		n.scheduleTick()
 	}
 }
 
-// locateKey returns the partition of key.
-func (n *Node) locateKey(key []byte) *coverage.Partition {
-	return &n.partitions[n.options.PartitionCount.LocateKey(key)]
+// HandleMessage implements rpc.Handler.
+func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Fetch:
+		n.server.handleFetch(conn, message)
+	case *wire.NameQuery:
+		n.lease.HandleQuery(conn, message)
+	case *wire.NameRevocation:
+		n.lease.HandleRevocation(message)
+	case *wire.TransferRequest:
+		n.warmer.donor.HandleRequest(conn, message)
+		n.scheduleTick()
+	default:
+		n.options.Logger.Warn("closed a connection that sent a message for another role", "message_type", message.Type())
+		conn.Close()
+	}
 }
 
-// makeOffset returns index as an offset of the current log.
-func (n *Node) makeOffset(index keyspace.Index) keyspace.Offset {
-	return keyspace.Offset{LogID: n.log.GetID(), Index: index}
+// HandleClose implements rpc.Handler. The requests of conn end by themselves.
+func (n *Node) HandleClose(conn rpc.Conn, _ error) {
+	n.responder.backlog.removeConn(conn)
+	n.warmer.chunkBacklog.removeConn(conn)
 }
 
-func (n *Node) hasFloorOfOtherLog(request *frontend.Request) bool {
-	return request.Floor != keyspace.Offset{} && request.Floor.LogID != n.log.GetID()
+// NewLocalReader implements frontend.Node.
+func (n *Node) NewLocalReader() frontend.LocalReader {
+	return n.partitions.newLocalReader(n.metrics.readsBySource[frontend.SourceLocal])
+}
+
+// GetScanClient returns the receiver of the origin's scans. Its methods run in turns.
+func (n *Node) GetScanClient() *scanclient.Client { return n.warmer.scan }
+
+// AnswerFetches implements rpc.FetchServer.
+func (n *Node) AnswerFetches(receivedAt clock.Instant, messages []wire.Message, output rpc.Output) []wire.Message {
+	return n.server.answerFetches(receivedAt, messages, output)
+}
+
+// GetWarmingPartitions implements frontend.Node.
+func (n *Node) GetWarmingPartitions() frontend.PartitionSet { return n.warmer.getWarmingPartitions() }
+
+// ShrinkStore moves byteCount of the store's memory to the heap's share, or as much as the store can release.
+func (n *Node) ShrinkStore(byteCount int64) {
+	for byteCount > 0 {
+		releasedBytes := n.partitions.releaseStoreMemory(n.options.Memory.TLSBytes)
+		if releasedBytes == 0 {
+			return
+		}
+		byteCount -= int64(releasedBytes)
+	}
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// Options configures a Node. Every field but MaxStaleByFamily is required.
+// Options configures a Node. A field is required unless it says otherwise.
 type Options struct {
 	Member         wire.Member
 	PartitionCount keyspace.PartitionCount
@@ -30,6 +31,10 @@ type Options struct {
 	Admissions []rpc.Address
 
 	Memory MemoryPlan
+	// WorkerCount is the number of cores that bulk work uses, or 0 for one. See MemoryPlan.ComputeWorkerCount.
+	WorkerCount int
+	// MinParallelRecords, unless 0, replaces the least number of log records that several workers share.
+	MinParallelRecords int
 	// MaxStaleByFamily holds the families that allow marked-stale replies, with their greatest age.
 	MaxStaleByFamily map[string]time.Duration
 	// OnHeapGrowth, unless nil, reports memory that has moved from Memory.StoreBytes to Memory.HeapBytes.
@@ -61,6 +66,8 @@ func (o *Options) validate() error {
 		return errors.New("at least one log replica and one admission server are required")
 	case o.RequestTimeout < config.MinRequestTimeout:
 		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, config.MinRequestTimeout)
+	case o.WorkerCount < 1 || o.WorkerCount > workerpool.MaxWorkerCount:
+		return fmt.Errorf("worker count is %d, expected 1 to %d", o.WorkerCount, workerpool.MaxWorkerCount)
 	case o.TransferRate < config.MinTransferRate:
 		return fmt.Errorf("transfer rate is %d bytes/s, expected at least %d", o.TransferRate, config.MinTransferRate)
 	default:

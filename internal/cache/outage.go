@@ -33,13 +33,13 @@ func (o *outage) recordRefusal(now clock.Instant) time.Duration {
 // retry-after. That grows during an outage, as does the number of operations that
 // clients retry. At a fixed retry-after their load would grow without bound, and
 // all of them would be accepted at once when the outage ends.
-func (n *Node) getRetryJitter(reason string) time.Duration {
+func (r *responder) getRetryJitter(reason string) time.Duration {
 	var duration time.Duration
 	switch reason {
 	case fill.ReasonNoOrigin:
-		duration = n.writeOutage.recordRefusal(n.env.Now())
+		duration = r.writeOutage.recordRefusal(r.env.Now())
 	case fill.ReasonNoHead, fill.ReasonNoAdmission, fill.ReasonNameExpired:
-		duration = n.readOutage.recordRefusal(n.env.Now())
+		duration = r.readOutage.recordRefusal(r.env.Now())
 	}
 	return min(2*defaultRetryAfter+duration/2, maxOutageRetryAfter-defaultRetryAfter)
 }

@@ -20,17 +20,17 @@ type peerReader struct {
 	reply          wire.FetchReply
 }
 
-// AnswerFetches implements rpc.FetchServer. It answers hits only while the tick runs, which
+// answerFetches answers hits only while the tick runs, which
 // measures the queue of fetches, and finds spare capacity. A fetch in a turn starts the tick.
-func (n *Node) AnswerFetches(receivedAt clock.Instant, messages []wire.Message, output rpc.Output) []wire.Message {
-	if !n.IsReady() || !n.isTickScheduled.Load() || !n.shedder.HasSpareCapacity(receivedAt) {
+func (s *peerServer) answerFetches(receivedAt clock.Instant, messages []wire.Message, output rpc.Output) []wire.Message {
+	if !s.isReady.Load() || !s.isTickScheduled.Load() || !s.shedder.HasSpareCapacity(receivedAt) {
 		return messages
 	}
-	r, _ := n.server.readers.Get().(*peerReader)
+	r, _ := s.readers.Get().(*peerReader)
 	if r == nil {
-		r = &peerReader{localReader: n.newLocalReader(n.server.fetchCount)}
+		r = &peerReader{localReader: s.partitions.newLocalReader(s.metrics.peerFetches)}
 	}
-	defer n.server.readers.Put(r)
+	defer s.readers.Put(r)
 	r.collectKeys(messages)
 	for start := 0; start < len(r.keys) && output.GetBufferedBytes() < idlePeerBytes; {
 		count := r.ReadLocalWithEvidence(receivedAt, r.keys[start:], r.results[:])

@@ -4,14 +4,14 @@ import "example.com/lodestar/internal/cache/coverage"
 
 // publishProofs reveals the partitions whose replay is complete, and advances the
 // proof of each visible one. It runs after the records were applied (I4).
-func (n *Node) publishProofs() {
-	commonProofs := n.log.GetProofs(n.log.GetThrough())
-	for index := range n.partitions {
-		p := &n.partitions[index]
+func (s *partitionSet) publishProofs() {
+	commonProofs := s.log.GetProofs(s.log.GetThrough())
+	for index := range s.byID {
+		p := &s.byID[index]
 		if p.GetState() == coverage.StateReplaying && p.GetApplied() >= p.HiddenUntil {
 			p.SetState(coverage.StateVisible)
 			if !p.IsWarm {
-				n.startTransfer(p)
+				s.startTransfer(p)
 			}
 		}
 		if p.GetState() != coverage.StateVisible {
@@ -19,8 +19,8 @@ func (n *Node) publishProofs() {
 		}
 		p.AsOf.Store(uint64(p.GetCompleteThrough()))
 		proofs := commonProofs
-		if completeThrough := p.GetCompleteThrough(); completeThrough != n.log.GetThrough() {
-			proofs = n.log.GetProofs(completeThrough)
+		if completeThrough := p.GetCompleteThrough(); completeThrough != s.log.GetThrough() {
+			proofs = s.log.GetProofs(completeThrough)
 		}
 		p.RaiseProof(proofs.Complete)
 		p.RaisePartialProof(proofs.Partial, proofs.LaggingFamilies)

@@ -5,10 +5,20 @@ import (
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/freshness"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 )
+
+// readHandler answers the reads that the hit path has not, from memory or by a fill.
+type readHandler struct {
+	*services
+	partitions  *partitionSet
+	fills       *fill.Manager
+	responder   *responder
+	strictReads flow.DeadlineQueue[strictRead]
+}
 
 // strictRead waits for the reply to a head query that was sent after it arrived.
 type strictRead struct {
@@ -17,34 +27,34 @@ type strictRead struct {
 	timeoutReason string
 }
 
-func (n *Node) startClientRead(request *frontend.Request) {
+func (h *readHandler) startClientRead(request *frontend.Request) {
 	w := fill.Waiter{
-		ReceivedAt: request.ReceivedAt, Deadline: n.getDeadline(request), Request: request, ReadCount: 1, Required: request.Floor.Index,
-		IsLowPriority: request.IsLowPriority || request.Session.IsLowPriority(), MinValidAt: n.env.GetStepDetector().GetSteppedAt(),
+		ReceivedAt: request.ReceivedAt, Deadline: h.getDeadline(request), Request: request, ReadCount: 1, Required: request.Floor.Index,
+		IsLowPriority: request.IsLowPriority || request.Session.IsLowPriority(), MinValidAt: h.env.GetStepDetector().GetSteppedAt(),
 	}
-	if !request.IsStrict && n.answerFromMemory(&w, request.Key, request.MinVersion) {
+	if !request.IsStrict && h.answerFromMemory(&w, request.Key, request.MinVersion) {
 		return
 	}
 	switch {
 	case !request.IsStrict && request.MinVersion == 0:
-		n.fills.Join(&w, request.Key)
-	case n.strictReads.GetCount()+n.fills.GetWaiterCount() >= n.options.Memory.MaxWaiterCount:
-		n.refuseWaiter(&w, n.makeRefusal(fill.ReasonOverloaded, 0), nil)
+		h.fills.Join(&w, request.Key)
+	case h.strictReads.GetCount()+h.fills.GetWaiterCount() >= h.options.Memory.MaxWaiterCount:
+		h.responder.RefuseWaiter(&w, h.responder.MakeRefusal(fill.ReasonOverloaded, 0), nil)
 	default:
 		// Every version that a client has seen is sequenced, so a strict read
 		// also finds MinVersion or shows that it does not exist.
-		n.strictReads.Push(strictRead{Waiter: w, firstQueryID: n.log.RequestStrictHead(), timeoutReason: fill.ReasonNoHead}, w.Deadline)
+		h.strictReads.Push(strictRead{Waiter: w, firstQueryID: h.log.RequestStrictHead(), timeoutReason: fill.ReasonNoHead}, w.Deadline)
 	}
 }
 
 // answerFromMemory answers w from the store or a hot copy, and reports whether it did.
-func (n *Node) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.Version) bool {
-	p, hash := n.locateKey(key), keyspace.HashKey(key)
-	if o, isResident := n.observeLocal(p, hash, key); isResident && w.CanAccept(&o) && o.Version >= minVersion {
-		n.answerWaiter(w, &fill.Answer{Observation: o})
+func (h *readHandler) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.Version) bool {
+	p, hash := h.partitions.locateKey(key), keyspace.HashKey(key)
+	if o, isResident := h.partitions.ObserveLocal(p, hash, key); isResident && w.CanAccept(&o) && o.Version >= minVersion {
+		h.responder.AnswerWaiter(w, &fill.Answer{Observation: o})
 		return true
 	}
-	held := n.hotCopies.Get(hash, key)
+	held := h.partitions.hotCopies.Get(hash, key)
 	if held == nil {
 		return false
 	}
@@ -52,43 +62,43 @@ func (n *Node) answerFromMemory(w *fill.Waiter, key []byte, minVersion keyspace.
 	if !w.CanAccept(&o) || o.Version < minVersion {
 		return false
 	}
-	n.answerWaiter(w, &fill.Answer{Observation: o, IsValueOwned: true})
-	if n.env.Now() >= held.RefreshAt && w.Request != nil {
-		n.fills.RefreshCopy(held.Key, copyRefreshAge) // Done may have recycled key.
+	h.responder.AnswerWaiter(w, &fill.Answer{Observation: o, IsValueOwned: true})
+	if h.env.Now() >= held.RefreshAt && w.Request != nil {
+		h.fills.RefreshCopy(held.Key, copyRefreshAge) // Done may have recycled key.
 	}
 	return true
 }
 
 // startStrictReads continues the strict reads that reply covers. Those of a lagging family wait for a later one.
-func (n *Node) startStrictReads(reply *wire.HeadReply) {
-	n.strictReads.TakeWhile(func(read strictRead) bool { return reply.ID >= read.firstQueryID }, func(read strictRead) {
-		if n.hasFloorOfOtherLog(read.Request) {
-			n.refuseRequest(read.Request, fill.ReasonLogReplaced)
+func (h *readHandler) startStrictReads(reply *wire.HeadReply) {
+	h.strictReads.TakeWhile(func(read strictRead) bool { return reply.ID >= read.firstQueryID }, func(read strictRead) {
+		if h.hasFloorOfOtherLog(read.Request) {
+			h.responder.refuseRequest(read.Request, fill.ReasonLogReplaced)
 			return
 		}
 		if slices.Contains(reply.LaggingFamilies, string(keyspace.GetFamily(read.Request.Key))) {
-			n.deferStrictRead(read)
+			h.deferStrictRead(read)
 			return
 		}
 		read.Required = max(read.Required, reply.Head.Index)
-		if !n.answerFromMemory(&read.Waiter, read.Request.Key, 0) {
-			n.fills.Join(&read.Waiter, read.Request.Key)
+		if !h.answerFromMemory(&read.Waiter, read.Request.Key, 0) {
+			h.fills.Join(&read.Waiter, read.Request.Key)
 		}
 	})
 }
 
 // deferStrictRead makes read wait for the next head, unless plain reads of its family are already refused.
-func (n *Node) deferStrictRead(read strictRead) {
-	if key := read.Request.Key; n.locateKey(key).IsFamilyLagging(key, n.env.Now()) {
-		n.refuseWaiter(&read.Waiter, n.makeRefusal(fill.ReasonFamilyLagging, 0), nil)
+func (h *readHandler) deferStrictRead(read strictRead) {
+	if key := read.Request.Key; h.partitions.locateKey(key).IsFamilyLagging(key, h.env.Now()) {
+		h.responder.RefuseWaiter(&read.Waiter, h.responder.MakeRefusal(fill.ReasonFamilyLagging, 0), nil)
 		return
 	}
 	read.timeoutReason = fill.ReasonFamilyLagging
-	n.strictReads.Push(read, read.Deadline)
+	h.strictReads.Push(read, read.Deadline)
 }
 
-func (n *Node) tickStrictReads() {
-	n.strictReads.TakeExpired(n.env.Now(), func(read strictRead) {
-		n.refuseWaiter(&read.Waiter, n.makeRefusal(read.timeoutReason, 0), nil)
+func (h *readHandler) tickStrictReads() {
+	h.strictReads.TakeExpired(h.env.Now(), func(read strictRead) {
+		h.responder.RefuseWaiter(&read.Waiter, h.responder.MakeRefusal(read.timeoutReason, 0), nil)
 	})
 }

@@ -39,7 +39,7 @@ func (n *Node) CheckReady() error {
 		return n.lease.Check()
 	case !n.isStarted || n.options.OpenClientPort != nil:
 		return errConnecting
-	case n.isAwaitingRestore():
+	case n.restorer.isAwaitingRestore():
 		return errRestoring
 	default:
 		return nil
@@ -57,7 +57,7 @@ func (n *Node) updateReadiness() {
 	}
 	err := n.CheckReady()
 	if err == nil && !n.isReady.Load() {
-		n.publishWarmingPartitions() // Clients would otherwise take a node that is cold for warm.
+		n.warmer.publishWarmingPartitions() // Clients would otherwise take a node that is cold for warm.
 	}
 	if isReady := err == nil; n.isReady.Swap(isReady) != isReady {
 		n.options.Logger.Info("readiness changed", "is_ready", isReady, "cause", err)
@@ -65,7 +65,7 @@ func (n *Node) updateReadiness() {
 }
 
 func (n *Node) hasStartingLink() bool {
-	isStarting := n.origin.GetState() == rpc.LinkStarting
+	isStarting := n.writes.origin.GetState() == rpc.LinkStarting
 	for _, peers := range [][]*fill.Peer{n.admissions, n.membership.peers} {
 		for _, p := range peers {
 			isStarting = isStarting || p != nil && p.Link.GetState() == rpc.LinkStarting

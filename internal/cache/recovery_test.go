@@ -217,7 +217,7 @@ func TestSuccessorWarmsBeforeItOwns(t *testing.T) {
 	}
 	f.assign(1, placement.NoNode)
 	f.expectCatalogIsLocal(next)
-	if entryCount := previous.store.GetStats().EntryCount; !hasLeft || entryCount != 0 {
+	if entryCount := previous.partitions.store.GetStats().EntryCount; !hasLeft || entryCount != 0 {
 		t.Fatalf("hasLeft = %v with %d entries, expected true and 0", hasLeft, entryCount)
 	}
 	f.write(makeKey(0))
@@ -246,7 +246,7 @@ func TestExistenceFilterAnswersAbsentKeysAndFollowsLog(t *testing.T) {
 	f.writeUnseen(priceKey) // between the export and the start
 	f.waitUntil(time.Second, "the restored node", f.startNode("r0-0", disk).isWarm)
 	cold := f.startNode("r1-0", vfs.NewMem())
-	f.waitUntil(time.Second, "a request for the filter", func() bool { return cold.recipient.CountRequests() > 0 })
+	f.waitUntil(time.Second, "a request for the filter", func() bool { return cold.warmer.recipient.CountRequests() > 0 })
 	f.backend.withoutRecords = []string{"r0-0"}
 	f.run(25 * time.Millisecond)
 	f.writeUnseen(catalogKey) // the donor's filter lacks it

@@ -32,7 +32,7 @@ func TestNodesWithOneAddressKeepTheirLinksAcrossMaps(t *testing.T) {
 		dead.Name, dead.IsAlive = "r0-dead", false
 		return append(nodes, dead)
 	})
-	m := &f.nodes["r0-0"].membership
+	m := f.nodes["r0-0"].membership
 	livePeer, deadPeer := m.peers[1], m.peers[2]
 	f.publishNodes(func(nodes []placement.Node) []placement.Node { return nodes })
 	if m.peers[1] != livePeer || m.peers[2] != deadPeer {

@@ -49,7 +49,7 @@ func leaveGap(request *wire.ScanRequest, chunk *wire.ScanChunk) {
 func (n *testNode) renewScan() (progress status.NodeScan) {
 	n.process.Do(func() {
 		var err error
-		progress, err = n.scan.RenewScan(status.WarmRequest{ScanID: 1})
+		progress, err = n.warmer.scan.RenewScan(status.WarmRequest{ScanID: 1})
 		n.fleet.requireNoError(err)
 	})
 	return progress

@@ -30,7 +30,7 @@ func TestForwardedKeyOfAnotherShardStartsNoFill(t *testing.T) {
 	owner := f.nodes["r0-0"]
 	owner.options.Shard = firstShard
 	f.nodes["r0-1"].get(priceKey).wait()
-	if _, isResident := owner.observeLocal(owner.locateKey([]byte(priceKey)), keyspace.HashKey([]byte(priceKey)), []byte(priceKey)); isResident {
+	if _, isResident := owner.partitions.ObserveLocal(owner.partitions.locateKey([]byte(priceKey)), keyspace.HashKey([]byte(priceKey)), []byte(priceKey)); isResident {
 		t.Error("the owner holds a key of another shard")
 	}
 }

@@ -43,16 +43,17 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 			t.Fatal(err)
 		}
 		for partition := range keyspace.Partition(testPartitionCount) {
-			if hasFiles[partition] && !node.partitions[partition].IsWarm {
+			if hasFiles[partition] && !node.partitions.byID[partition].IsWarm {
 				t.Fatalf("partition %d has a file during its transfer, expected none", partition)
 			}
 		}
 		f.expectCounter(node.metrics.snapshotRounds, 0)
 		f.run(100 * time.Millisecond)
 	}
-	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate / 2)
+	expectedDuration := itemCount * valueBytes * time.Second / persist.FirstSnapshotRate / time.Duration(f.workerCount)
+	f.run(expectedDuration / 2)
 	f.expectCounter(node.metrics.snapshotRounds, 0)
-	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate)
+	f.run(expectedDuration)
 	if testutil.ToFloat64(node.metrics.snapshotRounds) == 0 {
 		t.Fatal("no snapshot is complete, expected one")
 	}

@@ -19,8 +19,8 @@ import (
 
 // setTransferRate changes the node's limit as a donor, also for transfers in progress.
 func (n *testNode) setTransferRate(rate int64) {
-	n.pacing.MaxSendRate = rate
-	n.pacing.RestartSendRate()
+	n.warmer.pacing.MaxSendRate = rate
+	n.warmer.pacing.RestartSendRate()
 }
 
 func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
@@ -48,8 +48,8 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			runTransfer := func(duration time.Duration) {
 				for range duration / time.Millisecond {
 					node.process.Do(func() {
-						node.pacing.MarkUsed()
-						for _, controller := range []*flow.SpareRate{&node.pacing.Send, &node.pacing.Receive} {
+						node.warmer.pacing.MarkUsed()
+						for _, controller := range []*flow.SpareRate{&node.warmer.pacing.Send, &node.warmer.pacing.Receive} {
 							if controller.GetWait(node.process.Now()) == 0 {
 								controller.ChargeBytes(node.process.Now(), transfer.MaxChunkBytes)
 							}
@@ -65,11 +65,11 @@ func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 			addedDelay = 20 * time.Millisecond
 			runTransfer(500 * time.Millisecond)
 			const maxSendRate, maxReceiveRate = 10 << 20, 24 << 20
-			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate > maxSendRate || receiveRate > maxReceiveRate) {
+			if sendRate, receiveRate := node.warmer.pacing.Send.GetRate(), node.warmer.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate > maxSendRate || receiveRate > maxReceiveRate) {
 				t.Fatalf("the rates are %.0f and %.0f after 500ms, expected at most %d and %d", sendRate, receiveRate, maxSendRate, maxReceiveRate)
 			}
 			runTransfer(3500 * time.Millisecond)
-			if sendRate, receiveRate := node.pacing.Send.GetRate(), node.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate > maxReceiveRate) {
+			if sendRate, receiveRate := node.warmer.pacing.Send.GetRate(), node.warmer.pacing.Receive.GetRate(); test.isExpectedAtMinimum && (sendRate != transfer.MinRate || receiveRate > maxReceiveRate) {
 				t.Fatalf("the rates are %.0f and %.0f after 4s, expected the minimum and at most %d", sendRate, receiveRate, maxReceiveRate)
 			}
 			// A slow recipient accepts a longer queue.

@@ -32,7 +32,7 @@ func TestTransferFinishesAlthoughItsDonorKeepsStalling(t *testing.T) {
 			node := f.startNode("r0-0", vfs.NewMem())
 			for step := 0; !node.isWarm(); step++ {
 				if step == 300 {
-					t.Fatalf("the node has %d of 40 entries, and the donor has queued %d requests", node.store.GetStats().EntryCount, donor.donor.CountRequests())
+					t.Fatalf("the node has %d of 40 entries, and the donor has queued %d requests", node.partitions.store.GetStats().EntryCount, donor.warmer.donor.CountRequests())
 				}
 				f.run(700 * time.Millisecond)
 				donor.process.Pause()
@@ -81,7 +81,7 @@ func startFleetWithReads(t *testing.T) *testFleet {
 
 func TestTransferAndSnapshotKeepEveryFrequency(t *testing.T) {
 	f := startFleetWithReads(t)
-	expected := listFrequencies(f.nodes["r1-0"].store)
+	expected := listFrequencies(f.nodes["r1-0"].partitions.store)
 	if len(expected) != catalogSize/2 || expected[makeKey(0)] < 8 {
 		t.Fatalf("the donor has %d read entries and key 0 at frequency %d, expected %d and at least 8", len(expected), expected[makeKey(0)], catalogSize/2)
 	}
@@ -89,7 +89,7 @@ func TestTransferAndSnapshotKeepEveryFrequency(t *testing.T) {
 	for _, source := range []string{"transfer", "snapshot"} {
 		node := f.startNode("r0-0", disk)
 		f.waitUntil(2*time.Second, "warm", node.isWarm)
-		if frequencies := listFrequencies(node.store); !maps.Equal(frequencies, expected) {
+		if frequencies := listFrequencies(node.partitions.store); !maps.Equal(frequencies, expected) {
 			t.Fatalf("after the %s, the frequencies are %v, expected %v", source, frequencies, expected)
 		}
 		if receivedBytes := testutil.ToFloat64(node.metrics.transferReceivedBytes); (receivedBytes > 0) != (source == "transfer") {
@@ -128,8 +128,8 @@ func TestChunksAreCompressed(t *testing.T) {
 	f.run(time.Second)
 	node := f.startNode("r0-0", vfs.NewMem())
 	f.waitUntil(2*time.Second, "warm", node.isWarm)
-	liveBytes, receivedBytes := node.store.GetStats().LiveBytes, testutil.ToFloat64(node.metrics.transferReceivedBytes)
-	if liveBytes != f.nodes["r1-0"].store.GetStats().LiveBytes || receivedBytes > itemCount*valueBytes/2 {
+	liveBytes, receivedBytes := node.partitions.store.GetStats().LiveBytes, testutil.ToFloat64(node.metrics.transferReceivedBytes)
+	if liveBytes != f.nodes["r1-0"].partitions.store.GetStats().LiveBytes || receivedBytes > itemCount*valueBytes/2 {
 		t.Errorf("%.0f bytes on the wire gave %d bytes of entries", receivedBytes, liveBytes)
 	}
 }
@@ -165,7 +165,7 @@ func TestChunkIsFencedWhileItIsDecoded(t *testing.T) {
 // The fences of an abandoned request no longer see records.
 func TestChunkIsDiscardedIfItsRequestEndsWhileItIsDecoded(t *testing.T) {
 	f, node := startNodeThatDecodesSlowly(t)
-	node.process.Do(func() { node.recipient.StopTransfer(pricePartition) })
+	node.process.Do(func() { node.warmer.recipient.StopTransfer(pricePartition) })
 	f.writeUnseen(priceKey)
 	f.run(time.Second)
 	node.get(priceKey).expectValue(f.backend.rows[priceKey].Version, false)
@@ -191,7 +191,7 @@ func TestRecipientRarelyPingsADonorThatKeepsItWaiting(t *testing.T) {
 		}
 	}
 	f.run(duration)
-	if node.recipient.CountRequests() == 0 || pingCount == 0 || pingCount > maxPingCount {
-		t.Fatalf("%d pings in %v with %d requests waiting, expected 1 to %d", pingCount, duration, node.recipient.CountRequests(), maxPingCount)
+	if node.warmer.recipient.CountRequests() == 0 || pingCount == 0 || pingCount > maxPingCount {
+		t.Fatalf("%d pings in %v with %d requests waiting, expected 1 to %d", pingCount, duration, node.warmer.recipient.CountRequests(), maxPingCount)
 	}
 }

@@ -9,42 +9,39 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-func (n *Node) startWrite(request *frontend.Request) {
-	deadline, memory := n.getDeadline(request), &n.options.Memory
+// writeHandler sends the clients' writes to the origin in order, and installs what it acknowledges.
+type writeHandler struct {
+	*services
+	partitions *partitionSet
+	responder  *responder
+	origin     *writelink.Link
+}
+
+func (h *writeHandler) startWrite(request *frontend.Request) {
+	deadline, memory := h.getDeadline(request), &h.options.Memory
 	switch {
-	case n.env.Now() >= deadline || n.origin.GetPendingCount() >= memory.MaxWaiterCount || n.origin.GetUnsentBytes() > memory.PeerBytes:
-		n.completeWrite(request, n.makeRefusal(fill.ReasonOverloaded, 0))
-	case !n.lease.CanAnswerKey(request.Key):
-		n.completeWrite(request, n.makeRefusal(fill.ReasonNameExpired, 0))
+	case h.env.Now() >= deadline || h.origin.GetPendingCount() >= memory.MaxWaiterCount || h.origin.GetUnsentBytes() > memory.PeerBytes:
+		h.responder.completeWrite(request, h.responder.MakeRefusal(fill.ReasonOverloaded, 0))
+	case !h.lease.CanAnswerKey(request.Key):
+		h.responder.completeWrite(request, h.responder.MakeRefusal(fill.ReasonNameExpired, 0))
 	default:
-		n.origin.StartWrite(request, deadline)
+		h.origin.StartWrite(request, deadline)
 	}
 }
 
-func (n *Node) failWrite(request *frontend.Request, result frontend.Result) {
+func (h *writeHandler) failWrite(request *frontend.Request, result frontend.Result) {
 	if result.Status == frontend.StatusRefused {
-		result = n.makeRefusal(result.Reason, result.RetryAfter)
+		result = h.responder.MakeRefusal(result.Reason, result.RetryAfter)
 	}
-	n.completeWrite(request, result)
+	h.responder.completeWrite(request, result)
 }
 
-func (n *Node) completeWrite(request *frontend.Request, result frontend.Result) {
-	if result.Status == frontend.StatusOK && !n.lease.CanAnswerKey(request.Key) {
-		result = frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonNameExpired}
-	}
-	if result.Status == frontend.StatusRefused {
-		n.metrics.refusalsByCode[result.Code].Add(1)
-	}
-	n.countWrite(request, result.Status)
-	request.Done(result)
-}
-
-func (n *Node) acknowledgeWrite(write writelink.Write, reply *wire.WriteReply) {
+func (h *writeHandler) acknowledgeWrite(write writelink.Write, reply *wire.WriteReply) {
 	request := write.Request
-	if reply.WrittenAt.LogID != n.log.GetID() {
+	if reply.WrittenAt.LogID != h.log.GetID() {
 		// The node cannot raise its floor to another log's offset, so it must not
 		// return the version (I5).
-		n.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonLogReplaced})
+		h.responder.completeWrite(request, frontend.Result{Status: frontend.StatusUnknown, Reason: fill.ReasonLogReplaced})
 		return
 	}
 	o := fill.Observation{
@@ -55,14 +52,14 @@ func (n *Node) acknowledgeWrite(write writelink.Write, reply *wire.WriteReply) {
 	if request.Operation == frontend.OperationDelete {
 		o.Kind, o.Value = keyspace.KindAbsent, nil
 	}
-	p := n.locateKey(request.Key)
-	if reply.IsRewritten || reply.IsInvalidation && n.fills.Find(p.ID, request.Key) == nil {
+	p := h.partitions.locateKey(request.Key)
+	if reply.IsRewritten || reply.IsInvalidation && h.partitions.fills.Find(p.ID, request.Key) == nil {
 		o.Kind, o.Value = keyspace.KindInvalidated, nil
 	}
-	n.install(p, &o, p.RegisterFence(), store.PutSpeculative)
+	h.partitions.Install(p, &o, p.RegisterFence(), store.PutSpeculative)
 	writtenKind, value := write.GetWrittenState(reply)
-	n.completeWrite(request, frontend.Result{
+	h.responder.completeWrite(request, frontend.Result{
 		Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, WrittenKind: writtenKind, Value: value,
-		Evidence: frontend.Evidence{LogID: n.log.GetID(), WrittenAt: o.WrittenAt, AsOf: o.AsOf, Age: o.GetAge(request.ReceivedAt)},
+		Evidence: frontend.Evidence{LogID: h.log.GetID(), WrittenAt: o.WrittenAt, AsOf: o.AsOf, Age: o.GetAge(request.ReceivedAt)},
 	})
 }

@@ -65,9 +65,9 @@ func TestFilterLearnsKeysOfWriteBurst(t *testing.T) {
 	f.writeBurst(-burstKeyCount)
 	f.run(50 * time.Millisecond)
 	f.stopRecords()
-	keyCount := f.runBurstsUntil("the node has a filter", true, func() bool { return node.filters.GetFilter(pricePartition) != nil })
+	keyCount := f.runBurstsUntil("the node has a filter", true, func() bool { return node.partitions.filters.GetFilter(pricePartition) != nil })
 	for index := -burstKeyCount; index < keyCount; index++ {
-		if key := fmt.Append(nil, priceKey, index); !node.filters.GetFilter(pricePartition).MayContain(keyspace.HashKey(key)) {
+		if key := fmt.Append(nil, priceKey, index); !node.partitions.filters.GetFilter(pricePartition).MayContain(keyspace.HashKey(key)) {
 			t.Fatalf("the filter excludes %s, which was written", key)
 		}
 	}

@@ -7,7 +7,7 @@ const (
 	// MinCacheMemory is the smallest cache.memory, in bytes.
 	MinCacheMemory = 60 << 20
 	// MaxCacheMemory is the largest cache.memory whose part for entries the store can address.
-	MaxCacheMemory = 65 << 30
+	MaxCacheMemory = 2 << 40
 	// MaxBudget is the largest budget, in key reads per second.
 	MaxBudget = 100_000_000
 	// MinGatewayMemory is the smallest gateway.memory, in bytes.

@@ -100,7 +100,7 @@ func TestLoadNamesTheWrongSettingAndItsLine(t *testing.T) {
 		{`"10.0.0.2"`, `"10.0.0.256"`, `:15: admission.servers[1].host is "10.0.0.256"`},
 		{"1200", "0", ":4: origin.budget is 0, expected at least 1"},
 		{"1200", "100000001", ":4: origin.budget is 100000001, expected at least 1 and at most 100000000"},
-		{`"1GiB"`, `"128GiB"`, ":19: cache.memory is 137438953472, expected at least 60MiB and at most 65GiB"},
+		{`"1GiB"`, `"4096GiB"`, ":19: cache.memory is 4398046511104, expected at least 60MiB and at most 2048GiB"},
 		{"1200", "1200\nBUDGET = 5", ":5: origin.budget is already set on line 4"},
 		{"1200", "1200\nbudget = 5", ":5: origin.budget"},
 		{"1200", "", ":4: "},

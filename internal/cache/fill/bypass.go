@@ -37,7 +37,7 @@ func (m *Manager) getStaleEntry(f *Fill) *Observation {
 // node fetches the key instead. A forwarded fill is refused, because its sender can bypass this node.
 func (m *Manager) planRelay(f *Fill) step {
 	if !f.demand.isForwarded && !f.route.hasRelayed {
-		if relay := m.host.SelectRelay(uint64(f.hash)+uint64(f.startedAt), func(p *Peer) bool { return m.canQueryPeer(f, p) }); relay != nil {
+		if relay := m.options.Topology.SelectRelay(uint64(f.hash)+uint64(f.startedAt), func(p *Peer) bool { return m.canQueryPeer(f, p) }); relay != nil {
 			return step{kind: stepRelay, target: relay}
 		}
 	}

@@ -92,7 +92,7 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 
 // getAdmissionInterval returns the least time between batches to an admission server.
 func (m *Manager) getAdmissionInterval() time.Duration {
-	interval := time.Duration(len(m.host.GetPlacement().Nodes)) * admissionIntervalPerNode
+	interval := time.Duration(len(m.options.Topology.GetPlacement().Nodes)) * admissionIntervalPerNode
 	if m.env.Now() < m.overload.normal.refusingUntil {
 		return 2 * interval
 	}
@@ -150,7 +150,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		m.recordFetchHit(sent)
 	}
 	if fetched != nil {
-		m.host.Install(f.partition.Partition, fetched, f.Fence, store.PutDemanded)
+		m.options.Entries.Install(f.partition.Partition, fetched, f.Fence, store.PutDemanded)
 	}
 	switch {
 	case f.state == stateFinished:
@@ -163,7 +163,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		if fetched != nil && f.Fence.Check(fetched.Version, fetched.AsOf) != fence.Admitted {
 			fetched = nil // installing it released a later invalidation
 		}
-		refusal := m.host.MakeRefusal(reply.Reason, reply.RetryAfter)
+		refusal := m.options.Responder.MakeRefusal(reply.Reason, reply.RetryAfter)
 		if sent.Mode == wire.FetchOrigin {
 			m.recordAdmissionRefusal(sent, refusal)
 		}

@@ -98,7 +98,7 @@ func (m *Manager) startFill(p *partition, key []byte) *Fill {
 	m.setState(f, stateStarted)
 	f.timer.Value = f
 	m.wakeFillBy(f, m.env.Now().Add(m.options.RequestTimeout))
-	m.host.ScheduleTick()
+	m.options.ScheduleTick()
 	return f
 }
 
@@ -121,7 +121,7 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 		limit := m.overload.selectLimit(m.env.Now(), key, w.IsLowPriority)
 		isLimited := limit.isInForce(m.env.Now()) && m.isMissingEverywhere(p, hash, key)
 		if isLimited && !limit.admitMiss(m.env.Now(), hash, missCount) {
-			m.host.RefuseWaiter(w, m.issueLimitRefusal(limit), nil)
+			m.options.Responder.RefuseWaiter(w, m.issueLimitRefusal(limit), nil)
 			return
 		}
 		if canWait {
@@ -132,7 +132,7 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 		}
 	}
 	if f == nil || !canWait {
-		m.host.RefuseWaiter(w, m.host.MakeRefusal(ReasonOverloaded, 0), nil)
+		m.options.Responder.RefuseWaiter(w, m.options.Responder.MakeRefusal(ReasonOverloaded, 0), nil)
 		return
 	}
 	m.options.HotCopies.CountRead(f.hash)
@@ -169,7 +169,7 @@ func (m *Manager) answerWaiters(f *Fill, a *Answer) {
 	m.removeWaiters(f, func(w *Waiter) bool {
 		canAccept := w.CanAccept(&a.Observation)
 		if canAccept {
-			m.host.AnswerWaiter(w, a)
+			m.options.Responder.AnswerWaiter(w, a)
 		}
 		return canAccept
 	})
@@ -180,7 +180,7 @@ func (m *Manager) answerWaiters(f *Fill, a *Answer) {
 func (m *Manager) Offer(f *Fill, o *Observation) {
 	a := Answer{Observation: *o}
 	if f.isRefresh || m.options.HotCopies.IsHot(f.hash) {
-		m.host.StoreCopy(f.partition.Partition, &a)
+		m.options.Entries.StoreCopy(f.partition.Partition, &a)
 	}
 	m.answerWaiters(f, &a)
 	// The resident entry counts as current through the applied index only once
@@ -188,7 +188,7 @@ func (m *Manager) Offer(f *Fill, o *Observation) {
 	m.ReleaseInvalidation(f)
 	if len(f.waiters) > 0 {
 		// The partition's proof may show freshness where the value's age does not.
-		if local, isResident := m.host.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
+		if local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
 			local.Source = o.Source
 			m.answerWaiters(f, &Answer{Observation: local})
 		}
@@ -202,7 +202,7 @@ func (m *Manager) Offer(f *Fill, o *Observation) {
 // fetched is nil, or an admitted entry that came with a refusal.
 func (m *Manager) refuseWaiters(f *Fill, limit clock.Instant, refusal frontend.Result, fetched *Observation) {
 	var lastKnown *Answer
-	if local, isResident := m.host.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
+	if local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
 		lastKnown = &Answer{Observation: local}
 	} else if fetched = cmp.Or(fetched, m.getStaleEntry(f)); fetched != nil {
 		lastKnown = &Answer{Observation: *fetched}
@@ -210,7 +210,7 @@ func (m *Manager) refuseWaiters(f *Fill, limit clock.Instant, refusal frontend.R
 	m.removeWaiters(f, func(w *Waiter) bool {
 		isDue := w.Deadline <= limit
 		if isDue {
-			m.host.RefuseWaiter(w, refusal, lastKnown)
+			m.options.Responder.RefuseWaiter(w, refusal, lastKnown)
 		}
 		return isDue
 	})

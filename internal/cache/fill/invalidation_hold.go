@@ -44,7 +44,7 @@ func (m *Manager) HoldInvalidation(id keyspace.Partition, record *keyspace.Recor
 	if f.held == nil {
 		// A resident entry is reported as current through the applied index,
 		// so its invalidation cannot wait.
-		if _, isResident := m.host.ObserveLocal(p.Partition, f.hash, f.key); isResident {
+		if _, isResident := m.options.Entries.ObserveLocal(p.Partition, f.hash, f.key); isResident {
 			return false
 		}
 		proofs := m.log.GetProofs(record.Index - 1)
@@ -78,7 +78,7 @@ func (m *Manager) ReleaseInvalidation(f *Fill) {
 	}
 	f.held = nil
 	p.setHolders(slices.DeleteFunc(p.holders, func(holder *Fill) bool { return holder == f }))
-	m.host.InstallRecord(p.Partition, f.hash, &keyspace.Entry{Key: f.key, Version: held.version, Kind: keyspace.KindInvalidated}, held.lastIndex)
+	m.options.Entries.InstallRecord(p.Partition, f.hash, &keyspace.Entry{Key: f.key, Version: held.version, Kind: keyspace.KindInvalidated}, held.lastIndex)
 }
 
 // ReleaseInvalidations applies every invalidation that the fills of a partition hold.

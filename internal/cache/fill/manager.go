@@ -24,22 +24,26 @@ import (
 // ReplyMargin is the part of a timeout that is left for the tick and the reply.
 const ReplyMargin = 3 * flow.WheelResolution
 
-// Host is the node, which holds the entries and the one install path (I3).
-type Host interface {
+// Entries holds the node's entries, and the one install path (I3).
+type Entries interface {
 	// ObserveLocal returns what the entries say about key. The value is valid until its next call.
 	ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (Observation, bool)
 	// Install and InstallRecord raise the fence of the key's fill, and Offer it what that admits.
 	Install(p *coverage.Partition, o *Observation, guard fence.Fence, mode store.PutMode)
 	InstallRecord(p *coverage.Partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index)
 	StoreCopy(p *coverage.Partition, a *Answer)
+}
 
+// Responder ends the reads that wait.
+type Responder interface {
 	AnswerWaiter(w *Waiter, a *Answer)
 	// RefuseWaiter may return lastKnown, unless it is nil, marked-stale.
 	RefuseWaiter(w *Waiter, refusal frontend.Result, lastKnown *Answer)
 	MakeRefusal(reason string, retryAfter time.Duration) frontend.Result
+}
 
-	// ScheduleTick follows the start of a fill.
-	ScheduleTick()
+// Topology describes the other nodes.
+type Topology interface {
 	GetPlacement() *placement.Map
 	GetPeerName(p *Peer) string
 	// SelectRelay returns a usable node, of this region if there is one, or nil. spread selects among them.
@@ -48,6 +52,12 @@ type Host interface {
 
 // Options configures a Manager.
 type Options struct {
+	Entries   Entries
+	Responder Responder
+	Topology  Topology
+	// ScheduleTick follows the start of a fill.
+	ScheduleTick func()
+
 	Region         string
 	PartitionCount keyspace.PartitionCount
 	Partitions     []coverage.Partition
@@ -73,10 +83,9 @@ type Metrics struct {
 	OriginFetches, LimitedMisses              prometheus.Counter
 }
 
-// Manager holds a node's fills. Its methods run in turns.
+// Manager holds a node's fills. Its methods run in turns. A parallel section may call Find, and HoldInvalidation for a key without a fill.
 type Manager struct {
 	env        rpc.Env
-	host       Host
 	log        *logconsumer.Consumer
 	options    Options
 	partitions []partition
@@ -115,9 +124,9 @@ func (p *partition) setHolders(holders []*Fill) {
 	}
 }
 
-// NewManager returns a manager. The host calls Tick every flow.WheelResolution while GetCount is above 0.
-func NewManager(env rpc.Env, host Host, log *logconsumer.Consumer, options Options) *Manager {
-	m := &Manager{env: env, host: host, log: log, options: options, partitions: make([]partition, len(options.Partitions))}
+// NewManager returns a manager. The node calls Tick every flow.WheelResolution while GetCount is above 0.
+func NewManager(env rpc.Env, log *logconsumer.Consumer, options Options) *Manager {
+	m := &Manager{env: env, log: log, options: options, partitions: make([]partition, len(options.Partitions))}
 	for index := range m.partitions {
 		m.partitions[index].Partition = &options.Partitions[index]
 	}
@@ -138,7 +147,7 @@ func (m *Manager) GetWaiterCount() int { return m.waiterCount }
 func (m *Manager) RefuseAll(reason string) {
 	for _, f := range m.timers.ListValues() {
 		if f.state.isActive() {
-			m.refuseWaiters(f, f.demand.lastDeadline, m.host.MakeRefusal(reason, 0), nil)
+			m.refuseWaiters(f, f.demand.lastDeadline, m.options.Responder.MakeRefusal(reason, 0), nil)
 			m.finishFill(f)
 		}
 	}

@@ -235,9 +235,9 @@ func (m *Manager) limitAllWaits() {
 // makeTimeoutRefusal returns the refusal for the waiters of f whose deadline has passed.
 func (m *Manager) makeTimeoutRefusal(f *Fill) frontend.Result {
 	if m.overload.getPriority(f.demand.isLowPriority).isOverBudget(m.env.Now()) {
-		return m.host.MakeRefusal(frontend.ReasonOverBudget, 0)
+		return m.options.Responder.MakeRefusal(frontend.ReasonOverBudget, 0)
 	}
-	return m.host.MakeRefusal(ReasonTimeout, 0)
+	return m.options.Responder.MakeRefusal(ReasonTimeout, 0)
 }
 
 // recordFetchHit pays the miss limit for a fetch that has found its key.
@@ -258,7 +258,7 @@ func (m *Manager) recordFetchHit(sent *fetch) {
 func (m *Manager) issueLimitRefusal(limit *missLimit) frontend.Result {
 	m.options.Metrics.LimitedMisses.Inc()
 	mean := limit.getMeanRetryAfter()
-	return m.host.MakeRefusal(limit.refusal.Reason, mean/2+time.Duration(m.env.Random().Int64N(int64(mean))))
+	return m.options.Responder.MakeRefusal(limit.refusal.Reason, mean/2+time.Duration(m.env.Random().Int64N(int64(mean))))
 }
 
 // refuseExcessFetch refuses f if its fetch from admission is past the limit, and reports whether it did.
@@ -269,7 +269,7 @@ func (m *Manager) refuseExcessFetch(f *Fill) bool {
 	}
 	// A slow origin must leave room for forwards and lookups.
 	if fetchCount >= m.options.MaxFillCount*3/4 {
-		m.refuseFill(f, m.host.MakeRefusal(ReasonSlowOrigin, 0), nil)
+		m.refuseFill(f, m.options.Responder.MakeRefusal(ReasonSlowOrigin, 0), nil)
 		return true
 	}
 	limit := m.overload.selectLimit(m.env.Now(), f.key, f.demand.isLowPriority)

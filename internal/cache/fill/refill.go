@@ -65,7 +65,7 @@ func (m *Manager) isMissingEverywhere(p *partition, hash keyspace.Hash, key []by
 			return false
 		}
 	}
-	_, isResident := m.host.ObserveLocal(p.Partition, hash, key)
+	_, isResident := m.options.Entries.ObserveLocal(p.Partition, hash, key)
 	return !isResident
 }
 

@@ -114,7 +114,7 @@ func (m *Manager) advanceFill(f *Fill) {
 		return
 	}
 	now, p := m.env.Now(), f.partition
-	local, isResident := m.host.ObserveLocal(p.Partition, f.hash, f.key)
+	local, isResident := m.options.Entries.ObserveLocal(p.Partition, f.hash, f.key)
 	if isResident && len(f.waiters) > 0 {
 		m.answerWaiters(f, &Answer{Observation: local})
 	}
@@ -145,7 +145,7 @@ func (m *Manager) takeStep(f *Fill, next step) bool {
 		f.route.hasRelayed = next.kind == stepRelay
 		// An owner that is slow has not failed, so its load does not move to other regions (I9).
 		if !m.queryOwner(f, next.target, wire.FetchForward) {
-			m.refuseFill(f, m.host.MakeRefusal(ReasonOverloaded, 0), nil)
+			m.refuseFill(f, m.options.Responder.MakeRefusal(ReasonOverloaded, 0), nil)
 		}
 	case stepLookUpNearest:
 		return m.queryOwner(f, next.target, wire.FetchLookup)
@@ -160,10 +160,10 @@ func (m *Manager) takeStep(f *Fill, next step) bool {
 		if m.rounds.TakeRetry(m.env.Now()) {
 			m.restartRoute(f, roundInterval)
 		} else {
-			m.refuseFill(f, m.host.MakeRefusal(next.reason, 0), nil)
+			m.refuseFill(f, m.options.Responder.MakeRefusal(next.reason, 0), nil)
 		}
 	case stepRefuse:
-		m.refuseFill(f, m.host.MakeRefusal(next.reason, 0), nil)
+		m.refuseFill(f, m.options.Responder.MakeRefusal(next.reason, 0), nil)
 	}
 	return true
 }
@@ -293,7 +293,7 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 // of spending budget. A fleet of one region has no other copy to answer from, so
 // each restart would refuse the node's keys for as long as the snapshots take to load.
 func (m *Manager) shouldAwaitRestore(f *Fill) bool {
-	return len(m.host.GetPlacement().Regions) > 1 || f.partition.GetState() != coverage.StateLoading || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
+	return len(m.options.Topology.GetPlacement().Regions) > 1 || f.partition.GetState() != coverage.StateLoading || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
 }
 
 // canQueryPeer reports whether candidate is responsive and has not been asked in this round.

@@ -14,11 +14,11 @@ func (m *Manager) TraceRoute(isResident bool, request *status.ExplainRequest) (s
 	for {
 		switch next := m.planStep(f, isResident); next.kind {
 		case stepForward:
-			return append(steps, status.Step{Action: status.ActionForward, Target: m.host.GetPeerName(next.target), Reason: "that node owns the key in this region"})
+			return append(steps, status.Step{Action: status.ActionForward, Target: m.options.Topology.GetPeerName(next.target), Reason: "that node owns the key in this region"})
 		case stepRelay:
-			return append(steps, status.Step{Action: status.ActionForward, Target: m.host.GetPeerName(next.target), Reason: "this node reaches no admission server"})
+			return append(steps, status.Step{Action: status.ActionForward, Target: m.options.Topology.GetPeerName(next.target), Reason: "this node reaches no admission server"})
 		case stepLookUpNearest, stepLookUpAll:
-			name := m.host.GetPeerName(next.target)
+			name := m.options.Topology.GetPeerName(next.target)
 			lookup := findLookupStatus(request.Lookups[name])
 			steps = append(steps, status.Step{Action: status.ActionLookUp, Target: name, Reason: "it answers " + string(status.Lookups[lookup])})
 			if lookup == wire.FetchHit {

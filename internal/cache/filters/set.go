@@ -19,7 +19,8 @@ type Limits struct {
 	BorrowMemory func() int
 }
 
-// Set has at most one filter per partition. GetFilter is safe for concurrent use.
+// Set has at most one filter per partition. GetFilter is safe for concurrent use. The workers of
+// different partitions may call NeedsGrowth concurrently, and AddKey where that reports false.
 type Set struct {
 	filters   []atomic.Pointer[existence.Filter]
 	limits    Limits
@@ -69,22 +70,34 @@ func (s *Set) AddKey(partition keyspace.Partition, hash keyspace.Hash) {
 	if filter == nil || filter.IsComplete() && filter.MayContain(hash) {
 		return
 	}
-	if growthBytes := filter.GetGrowthBytes(); growthBytes > 0 && filter.IsComplete() {
+	if growthBytes := s.getGrowthBytes(filter); growthBytes > 0 {
 		s.growFilter(filter, growthBytes)
 	}
 	filter.Add(hash)
 }
 
+// NeedsGrowth reports whether AddKey would take memory from all partitions' limit.
+func (s *Set) NeedsGrowth(partition keyspace.Partition, hash keyspace.Hash) bool {
+	filter := s.GetFilter(partition)
+	return filter != nil && s.getGrowthBytes(filter) > 0 && !filter.MayContain(hash)
+}
+
+// getGrowthBytes returns 0 unless filter is complete, full and below Limits.GrownBytes.
+func (s *Set) getGrowthBytes(filter *existence.Filter) int {
+	if growthBytes := filter.GetGrowthBytes(); growthBytes > 0 && filter.IsComplete() && filter.GetBytes()+growthBytes <= s.limits.GrownBytes {
+		return growthBytes
+	}
+	return 0
+}
+
 // growFilter borrows once per call, which spreads the evictions over many keys.
 func (s *Set) growFilter(filter *existence.Filter, growthBytes int) {
-	switch {
-	case filter.GetBytes()+growthBytes > s.limits.GrownBytes:
-	case !s.hasRoom(growthBytes):
+	if !s.hasRoom(growthBytes) {
 		s.borrowMemory()
-	default:
-		filter.Grow()
-		s.usedBytes += int64(growthBytes)
+		return
 	}
+	filter.Grow()
+	s.usedBytes += int64(growthBytes)
 }
 
 func (s *Set) hasRoom(size int) bool { return s.usedBytes+int64(size) <= s.limits.TotalBytes }

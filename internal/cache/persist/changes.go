@@ -46,7 +46,7 @@ func (c *changeRecorder) setFile(file snapshot.ChangeFile, snapshotBytes int) {
 	c.file, c.maxFileBytes = file, int64(snapshotBytes/changeShareDivisor+MinChangeBytes)
 }
 
-// RecordChange records one install. A version that was not stored becomes an
+// RecordChange records one install, also in a section of the workers. A version that was not stored becomes an
 // invalidation, because the snapshot may hold an older one that was since evicted.
 func (w *Writer) RecordChange(id keyspace.Partition, installed *keyspace.Entry, isStored bool) {
 	c := &w.partitions[id].changes

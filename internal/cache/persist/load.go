@@ -7,9 +7,13 @@ import (
 	"io/fs"
 	"slices"
 
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
 )
+
+// blocksPerTask makes a task of a worker about as large as a chunk of a transfer.
+const blocksPerTask = 4
 
 // ErrSkipped ends the load of a partition without a report.
 var ErrSkipped = errors.New("the partition's files are not needed")
@@ -20,13 +24,14 @@ type Loader interface {
 	IsLoading(id keyspace.Partition) bool
 	// BeginLoad precedes the entries of a snapshot whose changes end at through.
 	BeginLoad(id keyspace.Partition, header snapshot.Header, through keyspace.Index, filter []byte) error
-	// LoadEntries installs entries, after which the partition is current through this index. A change may repeat keys.
+	// LoadEntries installs entries, after which the partition is current through this index. A change may
+	// repeat keys. It runs in a section of the workers.
 	LoadEntries(id keyspace.Partition, entries []byte, through keyspace.Index, isChange bool) error
 	// CompleteLoad follows the last entry of a snapshot that holds the whole partition.
 	CompleteLoad(id keyspace.Partition)
 }
 
-// load is the progress of Load. If a file turns out to be corrupt, the blocks that
+// load reads one partition after another. If a file turns out to be corrupt, the blocks that
 // were verified stay, and donors supply the rest.
 type load struct {
 	*Writer
@@ -37,20 +42,21 @@ type load struct {
 	index         int
 	reader        *snapshot.Reader
 	through       keyspace.Index
-	buffer        []byte
+	buffers       [blocksPerTask][]byte
 	snapshotBytes int
 	// blockErr is what ended the blocks: io.EOF if all were installed.
 	blockErr error
 }
 
-// Load passes the files of each loading partition to loader, one at a time, and then calls done.
+// Load passes the files of each loading partition to loader, and then calls done.
 // A call during a load has no effect, because that one also loads the partitions that were gained since.
 func (w *Writer) Load(loader Loader, done func()) {
 	w.updateChangeBufferLimit()
-	if w.isLoading {
+	if w.loadCount > 0 {
 		return
 	}
-	w.isLoading = true
+	// With several workers, half of the loads read their files while the others install.
+	w.loadCount = 2*w.options.Workers.CountWorkers() - 1
 	var hasFiles map[keyspace.Partition]bool
 	runOnDisk(w.env, func() (err error) {
 		hasFiles, err = snapshot.ListPartitions(w.options.FS, w.options.Directory)
@@ -60,19 +66,22 @@ func (w *Writer) Load(loader Loader, done func()) {
 			p := &w.partitions[index]
 			p.mayHaveUnusedFiles = p.mayHaveUnusedFiles && (err != nil || hasFiles[p.id]) // Opening them reports the error.
 		}
-		l := &load{Writer: w, loader: loader, done: done}
-		l.openNext()
+		for range w.loadCount {
+			l := &load{Writer: w, loader: loader, done: done}
+			l.openNext()
+		}
 	})
 }
 
 func (l *load) getID() keyspace.Partition { return keyspace.Partition(l.index) }
 
 func (l *load) openNext() {
-	l.snapshotBytes, l.buffer = 0, nil
+	l.snapshotBytes, l.buffers = 0, [blocksPerTask][]byte{}
 	l.index = slices.IndexFunc(l.partitions, func(p partitionFiles) bool { return p.mayHaveUnusedFiles && l.loader.IsLoading(p.id) })
 	if l.index < 0 {
-		l.isLoading = false
-		l.done()
+		if l.loadCount--; l.loadCount == 0 {
+			l.done()
+		}
 		return
 	}
 	l.partitions[l.index].mayHaveUnusedFiles = false
@@ -106,56 +115,90 @@ func (l *load) begin(through keyspace.Index) {
 		return
 	}
 	l.through = header.Offset.Index
-	l.loadBlock()
+	l.loadBlocks()
 }
 
-func (l *load) loadBlock() {
-	runOnDisk(l.env, func() (err error) {
-		l.buffer, err = l.reader.ReadBlock(l.buffer)
-		return err
-	}, func(err error) {
-		if !l.loader.IsLoading(l.getID()) {
+// submitInstall has the partition's worker call install, and then calls done, unless the partition has stopped loading.
+func (l *load) submitInstall(install, done func()) {
+	isLoading := func() bool { return l.loader.IsLoading(l.getID()) }
+	l.options.Workers.Submit(workerpool.Task{Partition: l.getID(), Start: isLoading, Run: install, Done: func() {
+		if isLoading() {
+			done()
+		} else {
 			l.finish(nil)
-			return
 		}
-		if err == nil {
-			err = l.loader.LoadEntries(l.getID(), l.buffer, l.through, false)
-		}
-		l.snapshotBytes += len(l.buffer)
-		if err == nil {
-			l.loadBlock()
-			return
-		}
-		l.blockErr, l.buffer = err, make([]byte, snapshotBlockBytes)
-		l.loadChange()
+	}})
+}
+
+func (l *load) loadBlocks() {
+	var blocks [][]byte
+	l.env.Go(func() { blocks = l.readBlocks() }, func() {
+		l.submitInstall(func() { l.installBlocks(blocks) }, func() {
+			if l.blockErr == nil {
+				l.loadBlocks()
+				return
+			}
+			l.buffers = [blocksPerTask][]byte{make([]byte, snapshotBlockBytes)}
+			l.loadChange()
+		})
 	})
+}
+
+// readBlocks runs outside the turns.
+func (l *load) readBlocks() [][]byte {
+	count := 0
+	for size := 0; count < blocksPerTask && size < blocksPerTask*snapshotBlockBytes; count++ {
+		if l.buffers[count], l.blockErr = l.reader.ReadBlock(l.buffers[count]); l.blockErr != nil {
+			break
+		}
+		size += len(l.buffers[count])
+	}
+	l.options.Store.Prefault(l.getID())
+	return l.buffers[:count]
+}
+
+func (l *load) installBlocks(blocks [][]byte) {
+	for _, block := range blocks {
+		l.snapshotBytes += len(block)
+		if err := l.loader.LoadEntries(l.getID(), block, l.through, false); err != nil {
+			l.blockErr = err
+			return
+		}
+	}
 }
 
 func (l *load) loadChange() {
 	var change snapshot.Change
 	var isValid bool
-	l.env.Go(func() { change, isValid = l.reader.Changes.Read(l.buffer) }, func() {
+	var err error
+	install := func() {
+		if isValid {
+			err = l.loader.LoadEntries(l.getID(), change.Entries, change.Through, true)
+		}
+	}
+	done := func() {
 		switch {
-		case !l.loader.IsLoading(l.getID()):
-			l.finish(nil)
+		case err != nil:
+			l.finish(err)
 		case isValid:
-			if err := l.loader.LoadEntries(l.getID(), change.Entries, change.Through, true); err != nil {
-				l.finish(err)
-				return
-			}
 			l.through = change.Through
 			l.loadChange()
 		case !errors.Is(l.blockErr, io.EOF):
 			l.finish(l.blockErr)
 		default:
-			if l.reader.Header.IsComplete {
-				l.loader.CompleteLoad(l.getID())
-				l.startRecording(&l.partitions[l.index], l.through)
-				l.partitions[l.index].changes.setFile(l.reader.Changes, l.snapshotBytes)
-			}
-			l.finish(nil)
+			l.complete()
 		}
-	})
+	}
+	l.env.Go(func() { change, isValid = l.reader.Changes.Read(l.buffers[0]) }, func() { l.submitInstall(install, done) })
+}
+
+func (l *load) complete() {
+	if l.reader.Header.IsComplete {
+		l.loader.CompleteLoad(l.getID())
+		l.startRecording(&l.partitions[l.index], l.through)
+		l.partitions[l.index].changes.setFile(l.reader.Changes, l.snapshotBytes)
+	}
+	l.finish(nil)
 }
 
 func (l *load) finish(err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
@@ -22,6 +23,7 @@ type Options struct {
 	FS             vfs.FS
 	Directory      string
 	Store          *store.Store
+	Workers        *workerpool.Pool
 	PartitionCount keyspace.PartitionCount
 	// MaxChangeBytes bounds the unwritten changes of all partitions.
 	MaxChangeBytes                  int
@@ -58,7 +60,7 @@ const (
 	roundRepeating
 )
 
-// Writer writes in rounds. A round brings the files of each visible partition up to
+// Writer writes in rounds, one partition per worker at a time. A round brings the files of each visible partition up to
 // date, and removes those of unfollowed ones, unless they may still be loaded. Its methods run in turns.
 type Writer struct {
 	env        rpc.Env
@@ -66,11 +68,16 @@ type Writer struct {
 	options    Options
 	partitions []partitionFiles
 
-	createdAt            clock.Instant
-	isStarted, isLoading bool
+	createdAt clock.Instant
+	isStarted bool
+	// loadCount partitions are being loaded, or are about to be.
+	loadCount int
 
 	round roundState
-	// hasSkipped and firstSnapshotTime, the time spent on first snapshots, describe the round in progress.
+	// The round in progress writes writeCount partitions at once. It continues at nextIndex unless it has met roundErr.
+	writeCount, nextIndex int
+	roundErr              error
+	// hasSkipped and firstSnapshotTime, the time that a worker has spent on first snapshots, describe that round too.
 	hasSkipped        bool
 	firstSnapshotTime time.Duration
 	// maxChangeBufferBytes bounds the unwritten changes of one partition.

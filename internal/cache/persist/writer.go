@@ -1,8 +1,10 @@
 package persist
 
 import (
+	"cmp"
 	"time"
 
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
@@ -15,10 +17,10 @@ const (
 	maxSnapshotInterval = time.Minute
 	// snapshotBlockBytes bounds the time for which one scan and its write delay reads.
 	snapshotBlockBytes = 64 << 10
-	// rewriteRate, in bytes per second, leaves the disk to other processes, and the
+	// rewriteRate, in bytes per second and worker, leaves the disk to other processes, and the
 	// core of a small machine to reads.
 	rewriteRate = 32 << 20
-	// FirstSnapshotRate applies after a transfer. The donors still hold that data, and
+	// FirstSnapshotRate replaces it after a transfer. The donors still hold that data, and
 	// the nodes of a whole region may write theirs at once, to disks that they share.
 	FirstSnapshotRate = 8 << 20
 	// The pause after a block is at least busyPauseFactor times what the block took,
@@ -69,7 +71,10 @@ func (w *Writer) RequestRound() {
 			p := &w.partitions[index]
 			p.hasNoFiles = !hasFiles[p.id]
 		}
-		w.snapshotFrom(0)
+		w.writeCount, w.nextIndex, w.roundErr = w.options.Workers.CountWorkers(), 0, nil
+		for range w.writeCount {
+			w.saveNextPartition()
+		}
 	})
 }
 
@@ -87,38 +92,43 @@ func (w *Writer) finishSnapshot(err error) {
 	}
 }
 
-// snapshotFrom continues the round with the partition at index.
-func (w *Writer) snapshotFrom(index int) {
-	if index == len(w.partitions) {
-		w.finishSnapshot(nil)
-		return
+// saveNextPartition continues one of the round's concurrent writes, or ends it.
+func (w *Writer) saveNextPartition() {
+	if w.nextIndex < len(w.partitions) && w.roundErr == nil {
+		w.nextIndex++
+		w.savePartition(&w.partitions[w.nextIndex-1])
+	} else if w.writeCount--; w.writeCount == 0 {
+		w.finishSnapshot(w.roundErr)
 	}
-	p := &w.partitions[index]
+}
+
+// savePartition brings the files of p up to date, and then calls saveNextPartition.
+func (w *Writer) savePartition(p *partitionFiles) {
 	done := func(err error) {
-		if err != nil {
-			w.finishSnapshot(err)
+		if w.roundErr = cmp.Or(w.roundErr, err); err != nil {
+			w.saveNextPartition()
 		} else {
-			w.env.After(snapshotPartitionPause, func() { w.snapshotFrom(index + 1) })
+			w.env.After(snapshotPartitionPause, w.saveNextPartition)
 		}
 	}
 	switch view := w.host.GetPartition(p.id); {
 	case p.isWritingFiles:
-		w.env.After(flow.WheelResolution, func() { w.snapshotFrom(index) })
+		w.env.After(flow.WheelResolution, func() { w.savePartition(p) })
 	case view.IsReceiving:
 		// The file would be incomplete, and writing it would slow the transfer.
 		w.hasSkipped = true
-		w.snapshotFrom(index + 1)
+		w.saveNextPartition()
 	case p.changes.isTransferred && w.firstSnapshotTime > w.GetRoundInterval():
 		// The changes of the partitions that have files are due. The next round continues here.
 		w.hasSkipped = true
 		w.setRound(roundRepeating)
-		w.snapshotFrom(index + 1)
+		w.saveNextPartition()
 	case view.IsVisible && w.canAppendChanges(p):
 		w.appendChanges(p, true, done)
 	case p.changes.isTransferred:
 		startedAt := w.env.Now()
 		w.writeSnapshot(p, FirstSnapshotRate, func(err error) {
-			w.firstSnapshotTime += w.env.Now().Sub(startedAt)
+			w.firstSnapshotTime += w.env.Now().Sub(startedAt) / time.Duration(w.options.Workers.CountWorkers())
 			done(err)
 		})
 	case view.IsVisible:
@@ -127,7 +137,7 @@ func (w *Writer) snapshotFrom(index int) {
 		p.mayHaveUnusedFiles = false
 		runOnDisk(w.env, func() error { return snapshot.Remove(w.options.FS, w.options.Directory, p.id) }, done)
 	default:
-		w.snapshotFrom(index + 1)
+		w.saveNextPartition()
 	}
 }
 
@@ -160,6 +170,22 @@ func (w *Writer) writeSnapshot(p *partitionFiles, rate int, onDone func(error)) 
 	var isLast bool
 	blocks := flow.NewTokenBucket(snapshotBlockBytes*time.Second/time.Duration(rate), 1)
 	var step func(error)
+	// The coverage can also end while the scan waits for its worker. The next step then discards the file.
+	scanBlock := workerpool.Task{
+		Partition: p.id,
+		Run: func() {
+			block, cursor, isLast = w.options.Store.Scan(p.id, cursor, wire.TierAll, snapshotBlockBytes, block[:0])
+		},
+		Done: func() {
+			snapshotBytes += len(block)
+			startedAt := w.env.Now()
+			blocks.AddTokens(startedAt, -float64(len(block))/snapshotBlockBytes)
+			runOnDisk(w.env, func() error { return writer.WriteBlock(block) }, func(err error) {
+				busyPause := min(busyPauseFactor*w.env.Now().Sub(startedAt), maxBusyPause)
+				w.env.After(max(blocks.GetWait(w.env.Now()), busyPause), func() { step(err) })
+			})
+		},
+	}
 	step = func(err error) {
 		switch {
 		case writer == nil:
@@ -169,14 +195,7 @@ func (w *Writer) writeSnapshot(p *partitionFiles, rate int, onDone func(error)) 
 		case isLast:
 			runOnDisk(w.env, writer.Commit, done)
 		default:
-			block, cursor, isLast = w.options.Store.Scan(p.id, cursor, wire.TierAll, snapshotBlockBytes, block[:0])
-			snapshotBytes += len(block)
-			startedAt := w.env.Now()
-			blocks.AddTokens(startedAt, -float64(len(block))/snapshotBlockBytes)
-			runOnDisk(w.env, func() error { return writer.WriteBlock(block) }, func(err error) {
-				busyPause := min(busyPauseFactor*w.env.Now().Sub(startedAt), maxBusyPause)
-				w.env.After(max(blocks.GetWait(w.env.Now()), busyPause), func() { step(err) })
-			})
+			w.options.Workers.Submit(scanBlock)
 		}
 	}
 	runOnDisk(w.env, func() (err error) {

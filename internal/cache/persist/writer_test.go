@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
@@ -34,7 +35,7 @@ func TestSlowFirstSnapshotsLetEarlierPartitionsAppendChanges(t *testing.T) {
 	defer entries.Close()
 	world, rounds := rpctest.NewWorld(1), prometheus.NewCounter(prometheus.CounterOpts{})
 	process := world.Start(rpc.Address{})
-	w := NewWriter(process, warmHost{}, Options{FS: vfs.NewMem(), Directory: "data", Store: entries, PartitionCount: testPartitionCount, MaxChangeBytes: 1 << 20, Rounds: rounds})
+	w := NewWriter(process, warmHost{}, Options{FS: vfs.NewMem(), Directory: "data", Store: entries, Workers: workerpool.New(process, 1, testPartitionCount), PartitionCount: testPartitionCount, MaxChangeBytes: 1 << 20, Rounds: rounds})
 	waitUntil := func(description string, condition func() bool) {
 		t.Helper()
 		if !world.RunUntil(time.Second, condition) {

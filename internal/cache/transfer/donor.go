@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/format/wire"
@@ -24,9 +25,9 @@ const (
 	maxChunkDuration = 20 * time.Millisecond
 	// minPacedChunkBytes lets a partition reach the lowest configurable rate, 1 KiB/s, at a round trip of 250 ms.
 	minPacedChunkBytes = 256
-	// maxChunksPerTurn bounds the time for which a donor delays other events.
-	maxChunksPerTurn  = 2
-	maxQueuedRequests = 1024
+	// maxSectionsPerTurn bounds the time for which a donor delays other events. A section has one chunk per worker.
+	maxSectionsPerTurn = 2
+	maxQueuedRequests  = 1024
 	// donorLogTimeout is how long a request waits for the log to reach its required index. It exceeds any hold of an invalidation.
 	donorLogTimeout = freshness.Bound
 )
@@ -36,11 +37,12 @@ type DonorOptions struct {
 	Store   *store.Store
 	Filters *filters.Set
 	Pacing  *Pacing
+	Workers *workerpool.Pool
 	// DescribePartition returns whether the node can donate a partition, and the evidence of its entries.
 	DescribePartition func(keyspace.Partition, wire.ScanID) (wire.TransferStatus, wire.Evidence)
 	// CanSendChunk bounds the output to all recipients.
 	CanSendChunk func(rpc.Conn) bool
-	// MaxUnsentBytes bounds the chunks that are being compressed.
+	// MaxUnsentBytes bounds the chunks that are being filled or compressed.
 	MaxUnsentBytes int
 	SentBytes      prometheus.Counter
 }
@@ -88,11 +90,11 @@ func (d *Donor) HandleRequest(conn rpc.Conn, request *wire.TransferRequest) {
 	d.DeferRequests()
 }
 
-// DeferRequests serves the queue once, at the end of this turn.
+// DeferRequests serves the queue once, together with the requests of the turns that are now waiting.
 func (d *Donor) DeferRequests() {
 	if len(d.queue) > 0 && !d.isDeferred {
 		d.isDeferred = true
-		d.env.Defer(func() {
+		d.env.DeferBatch(func() {
 			d.isDeferred = false
 			d.ServeRequests()
 		})
@@ -105,9 +107,26 @@ func (d *Donor) ServeRequests() {
 		return
 	}
 	d.Pacing.MarkUsed()
-	now, pacer := d.env.Now(), &d.Pacing.Send
-	sentCount, hasReadyRequest := 0, false
-	waiting := d.queue[:0]
+	hasReadyRequest := true
+	for sectionCount := 0; hasReadyRequest && sectionCount < maxSectionsPerTurn; sectionCount++ {
+		var tasks []workerpool.Task
+		tasks, hasReadyRequest = d.takeRequests()
+		d.Workers.RunTasks(tasks...)
+	}
+	if hasReadyRequest && !d.isTimerSet {
+		d.isTimerSet = true
+		d.env.After(d.Pacing.Send.GetWait(d.env.Now()), func() {
+			d.isTimerSet = false
+			d.ServeRequests()
+		})
+	}
+}
+
+// takeRequests refuses the requests that the node cannot serve, and returns at most one task
+// per worker for the others. It reports whether any that it leaves waits only for its turn.
+func (d *Donor) takeRequests() (tasks []workerpool.Task, hasReadyRequest bool) {
+	var busyWorkers workerpool.Set
+	now, waiting := d.env.Now(), d.queue[:0]
 	for _, request := range d.queue {
 		status, evidence := d.DescribePartition(request.Partition, request.ScanID)
 		isBehind := evidence.AsOf < request.Required.Index
@@ -121,39 +140,44 @@ func (d *Donor) ServeRequests() {
 		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
 			waiting = append(waiting, request)
 			continue
-		case pacer.GetWait(now) > 0 || sentCount == maxChunksPerTurn:
+		case d.Pacing.Send.GetWait(now) > 0 || (d.compressingCount+len(tasks))*chunkBufferBytes > d.MaxUnsentBytes || !d.Workers.AddWorker(&busyWorkers, request.Partition):
 			hasReadyRequest = true
 			waiting = append(waiting, request)
 			continue
 		default:
-			sentCount++
 			chunk.Status, chunk.Evidence, chunk.Wait = wire.TransferOK, evidence, now.Sub(request.receivedAt)
-			d.sendChunk(acquireChunkBuffer(&chunk), &request)
+			tasks = append(tasks, d.planChunk(acquireChunkBuffer(&chunk), request))
 			continue
 		}
 		request.conn.Send(&chunk)
 	}
 	clear(d.queue[len(waiting):])
 	d.queue = waiting
-	if hasReadyRequest && !d.isTimerSet {
-		d.isTimerSet = true
-		d.env.After(pacer.GetWait(now), func() {
-			d.isTimerSet = false
-			d.ServeRequests()
-		})
+	return tasks, hasReadyRequest
+}
+
+// planChunk charges the rate for a full chunk at once, so that one section does not exceed it either.
+func (d *Donor) planChunk(chunk *chunkBuffer, request queuedRequest) workerpool.Task {
+	ratio := d.compression.getExpectedRatio()
+	pacedBytes := int(d.Pacing.Send.GetRate() * maxChunkDuration.Seconds() * ratio)
+	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), max(pacedBytes, minPacedChunkBytes))
+	chargedBytes := int(float64(maxBytes) / ratio)
+	d.Pacing.Send.ChargeBytes(d.env.Now(), chargedBytes)
+	return workerpool.Task{
+		Partition: request.Partition,
+		Run:       func() { d.fillChunk(chunk, &request, maxBytes) },
+		Done:      func() { d.sendChunk(chunk, request.conn, chargedBytes) },
 	}
 }
 
-// sendChunk completes chunk, and sends it in this turn or, after compressing it, in a later one.
-func (d *Donor) sendChunk(chunk *chunkBuffer, request *queuedRequest) {
-	d.fillChunk(chunk, request)
-	conn := request.conn
+// sendChunk sends chunk in this turn or, after compressing it, in a later one.
+func (d *Donor) sendChunk(chunk *chunkBuffer, conn rpc.Conn, chargedBytes int) {
 	if !d.compression.shouldCompress(len(chunk.Entries)) {
-		d.finishChunk(chunk, conn, 0)
+		d.finishChunk(chunk, conn, chargedBytes)
 		return
 	}
 	expectedBytes := int(float64(len(chunk.Entries))/d.compression.getExpectedRatio()) + len(chunk.Filter)
-	d.Pacing.Send.ChargeBytes(d.env.Now(), expectedBytes)
+	d.Pacing.Send.ChargeBytes(d.env.Now(), expectedBytes-chargedBytes)
 	d.compressingCount++
 	d.env.Go(chunk.compressEntries, func() {
 		d.compressingCount--
@@ -173,10 +197,8 @@ func (d *Donor) finishChunk(chunk *chunkBuffer, conn rpc.Conn, chargedBytes int)
 	chunk.release()
 }
 
-// fillChunk adds the entries and the part of the filter that request asks for.
-func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest) {
-	pacedBytes := int(d.Pacing.Send.GetRate() * maxChunkDuration.Seconds() * d.compression.getExpectedRatio())
-	maxBytes := min(MaxChunkBytes, int(request.MaxBytes), max(pacedBytes, minPacedChunkBytes))
+// fillChunk adds the entries and the part of the filter that request asks for. It runs in a section of the workers.
+func (d *Donor) fillChunk(chunk *chunkBuffer, request *queuedRequest, maxBytes int) {
 	chunk.plain, chunk.NextCursor, chunk.IsLast = d.Store.Scan(request.Partition, request.Cursor, request.Tier, maxBytes, chunk.plain[:0])
 	chunk.Entries = chunk.plain
 	if filter := d.Filters.GetFilter(request.Partition); filter != nil {

@@ -28,9 +28,11 @@ type Owner struct {
 
 // donorState is what a donor's chunks have shown since the transfers began.
 type donorState struct {
-	link          *rpc.Link
-	requestCount  int
-	baseRoundTrip time.Duration
+	link *rpc.Link
+	// links starts with link.
+	links                       []*donorLink
+	requestCount, receivedBytes int
+	baseRoundTrip               time.Duration
 	// wait is the time that the chunk received at receivedAt spent in the donor's queue.
 	wait       time.Duration
 	receivedAt clock.Instant
@@ -58,7 +60,7 @@ type donorTable map[*rpc.Link]*donorState
 
 func (donors donorTable) getState(link *rpc.Link) *donorState {
 	if donors[link] == nil {
-		donors[link] = &donorState{link: link, baseRoundTrip: math.MaxInt64}
+		donors[link] = &donorState{link: link, links: []*donorLink{{Link: link}}, baseRoundTrip: math.MaxInt64}
 	}
 	return donors[link]
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/filters"
 	"example.com/lodestar/internal/cache/store"
+	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
@@ -51,7 +52,7 @@ type Host interface {
 	GetRequiredScan(partition keyspace.Partition) wire.ScanID
 	// RegisterFences returns fences at the partition's floor, and that floor.
 	RegisterFences(partition keyspace.Partition) (*fence.Set, keyspace.Offset)
-	// InstallBatch installs entries whose evidence fences admits.
+	// InstallBatch installs entries whose evidence fences admits. It runs in a section of the workers.
 	InstallBatch(partition keyspace.Partition, batch *Batch, evidence wire.Evidence, fences *fence.Set)
 	// HandleTransferEnd reports the end of a transfer that was not stopped.
 	HandleTransferEnd(partition keyspace.Partition, outcome Outcome)
@@ -65,6 +66,9 @@ type RecipientOptions struct {
 	Store   *store.Store
 	Filters *filters.Set
 	Pacing  *Pacing
+	Workers *workerpool.Pool
+	// ReceiveBudget is that of the links to the owners.
+	ReceiveBudget *rpc.ReceiveBudget
 	// MaxBytes bounds the chunks in the memory of this node, and those that one donor holds for it.
 	MaxBytes      int
 	ReceivedBytes prometheus.Counter
@@ -85,6 +89,8 @@ type Recipient struct {
 	donors        donorTable
 	// activeDonorCount donors have a request in flight.
 	activeDonorCount int
+	// addedLinks are the connections that only the current transfers use.
+	addedLinks []*rpc.Link
 	// decodingBytes is the memory of the chunks that have arrived and are not yet installed.
 	decodingBytes int
 }
@@ -93,6 +99,7 @@ type chunkRequest struct {
 	id       uint64
 	transfer *Transfer
 	donor    *donorState
+	link     *donorLink
 	// coldCopy is nil unless the donor is known to be cold.
 	coldCopy *coldCopy
 	logID    keyspace.LogID
@@ -100,7 +107,11 @@ type chunkRequest struct {
 	sentAt   clock.Instant
 	// reservedBytes is the request's part of the window.
 	reservedBytes int
+	// isInstalled is set in the turn that ends the request. Its own entries do not raise its fences.
+	isInstalled bool
 }
+
+func (c *chunkRequest) isPending() bool { return c.transfer.request == c }
 
 // NewRecipient returns a recipient without transfers.
 func NewRecipient(env rpc.Env, partitionCount keyspace.PartitionCount, options RecipientOptions) *Recipient {
@@ -123,7 +134,7 @@ func (r *Recipient) GetLinkDelay() time.Duration { return r.window.linkDelay }
 
 // GetFences returns the fences of the partition's chunk in flight, or nil.
 func (r *Recipient) GetFences(partition keyspace.Partition) *fence.Set {
-	if t := r.byPartition[partition]; t != nil && t.request != nil {
+	if t := r.byPartition[partition]; t != nil && t.request != nil && !t.request.isInstalled {
 		return t.request.fences
 	}
 	return nil
@@ -151,8 +162,8 @@ func (r *Recipient) StopTransfer(partition keyspace.Partition) {
 
 // AbandonChunk ends the partition's request in flight, if it has one. Its transfer repeats it.
 func (r *Recipient) AbandonChunk(partition keyspace.Partition) {
-	if r.GetFences(partition) != nil {
-		r.endRequest(r.byPartition[partition].request)
+	if t := r.byPartition[partition]; t != nil && t.request != nil {
+		r.endRequest(t.request)
 	}
 }
 
@@ -164,6 +175,7 @@ func (r *Recipient) finishTransfer(t *Transfer, outcome Outcome) {
 
 func (r *Recipient) endRequest(request *chunkRequest) {
 	request.transfer.request = nil
+	request.link.requestCount--
 	request.donor.requestCount--
 	if request.donor.requestCount == 0 {
 		r.activeDonorCount--
@@ -175,7 +187,7 @@ func (r *Recipient) endRequest(request *chunkRequest) {
 // AbandonRequests ends the requests on link, so that other donors resume them.
 func (r *Recipient) AbandonRequests(link *rpc.Link) {
 	for _, request := range slices.Clone(r.requests) {
-		if request.donor.link == link {
+		if request.link.Link == link || request.donor.link == link {
 			r.endRequest(request)
 		}
 	}
@@ -187,7 +199,7 @@ func (r *Recipient) RequestChunks() {
 		return
 	}
 	for _, request := range slices.Clone(r.requests) {
-		link := request.donor.link
+		link := request.link.Link
 		// No read waits for a chunk, so it needs no ping of its own.
 		link.ProbeForRequest(clock.Never)
 		// A brief stall is common on a busy node, and abandoning a request wastes its chunk.
@@ -205,7 +217,11 @@ func (r *Recipient) RequestChunks() {
 		}
 	}
 	r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool { return t.phase == phaseEnded })
-	if len(r.transfers) == 0 && r.hasReceived {
+	if len(r.transfers) > 0 {
+		return
+	}
+	r.closeAddedLinks()
+	if r.hasReceived {
 		r.hasReceived = false
 		r.Host.HandleAllReceived()
 	}
@@ -243,13 +259,14 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)
 	fences.LimitToRange(cursor)
-	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, coldCopy: cold, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
+	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, link: donor.selectLink(), coldCopy: cold, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
 	r.requests = append(r.requests, t.request)
 	if donor.requestCount == 0 {
 		r.activeDonorCount++
 	}
 	donor.requestCount++
-	donor.link.Send(&wire.TransferRequest{
+	t.request.link.requestCount++
+	t.request.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: cursor, Tier: tier,
 		MaxBytes: uint32(chunkBytes), MaxFilterBytes: uint32(filterBytes), FilterCursor: uint32(r.Filters.GetNextPart(t.partition)),
 		ScanID: r.Host.GetRequiredScan(t.partition), AcceptsCold: cold != nil,
@@ -284,6 +301,8 @@ func (r *Recipient) HandleChunk(message *wire.TransferChunk) {
 	r.Pacing.Receive.ChargeBytes(r.env.Now(), size-t.expectedBytes)
 	r.ReceivedBytes.Add(float64(size))
 	t.expectedBytes = len(message.Entries)
+	request.donor.receivedBytes += size
+	r.addLink(request.donor)
 	chunk := acquireChunkBuffer(message)
 	chunk.copyContent()
 	r.decodeChunk(request, chunk)
@@ -298,25 +317,33 @@ func (r *Recipient) decodeChunk(request *chunkRequest, chunk *chunkBuffer) {
 		err = chunk.decodeEntries(partition, keyspace.PartitionCount(len(r.byPartition)))
 		r.Store.Prefault(partition)
 	}
-	done := func() {
-		r.decodingBytes -= size
-		if request.transfer.request == request {
-			r.completeRequest(request, chunk, err)
-		}
-		chunk.release()
-		r.RequestChunks()
+	install := workerpool.Task{
+		Partition: partition,
+		Start: func() bool {
+			request.isInstalled = request.isPending() && chunk.Status == wire.TransferOK && r.acceptChunk(request, chunk, err)
+			return request.isInstalled
+		},
+		Run: func() { r.Host.InstallBatch(partition, &chunk.batch, chunk.Evidence, request.fences) },
+		Done: func() {
+			r.decodingBytes -= size
+			if request.isPending() {
+				r.completeRequest(request, chunk)
+			}
+			chunk.release()
+			r.RequestChunks()
+		},
 	}
 	r.decodingBytes += size
 	if len(chunk.Entries) > 0 && r.decodingBytes <= r.MaxBytes {
-		r.env.Go(work, done)
+		r.env.Go(work, func() { r.Workers.Submit(install) })
 		return
 	}
 	work()
-	done()
+	r.Workers.RunTasks(install)
 }
 
-// completeRequest installs a decoded chunk, and advances its transfer.
-func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, decodeErr error) {
+// completeRequest advances the transfer of a chunk that was installed or unusable.
+func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer) {
 	t, now := request.transfer, r.env.Now()
 	r.endRequest(request)
 	switch {
@@ -327,9 +354,12 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, d
 			t.addColdCopy(request.donor.link)
 		}
 		return
-	case chunk.Status != wire.TransferOK || !r.installChunk(request, chunk, decodeErr):
+	case !request.isInstalled:
 		t.failedDonor, t.retryAt = request.donor.link, now.Add(busyRetryDelay)
 	default:
+		if lastHash := request.fences.GetLastHash(); lastHash < math.MaxUint64 && (chunk.IsLast || chunk.NextCursor > lastHash) {
+			chunk.NextCursor, chunk.IsLast = lastHash+1, false // The fences have rejected the rest.
+		}
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
@@ -348,8 +378,8 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer, d
 	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *Transfer) bool { return other == t }), t)
 }
 
-// installChunk reports whether the chunk was usable. err is that of its decoding.
-func (r *Recipient) installChunk(request *chunkRequest, chunk *chunkBuffer, err error) bool {
+// acceptChunk installs the part of the filter, and reports whether the entries are usable. err is that of its decoding.
+func (r *Recipient) acceptChunk(request *chunkRequest, chunk *chunkBuffer, err error) bool {
 	if chunk.Evidence.LogID != request.logID || !request.fences.CanAdmit(chunk.Evidence.AsOf) {
 		return false
 	}
@@ -360,10 +390,6 @@ func (r *Recipient) installChunk(request *chunkRequest, chunk *chunkBuffer, err 
 	if err != nil {
 		r.Logger.Error("a donor sent a malformed chunk", "donor", request.donor.link.GetAddress(), "error", err)
 		return false
-	}
-	r.Host.InstallBatch(partition, &chunk.batch, chunk.Evidence, request.fences)
-	if lastHash := request.fences.GetLastHash(); lastHash < math.MaxUint64 && (chunk.IsLast || chunk.NextCursor > lastHash) {
-		chunk.NextCursor, chunk.IsLast = lastHash+1, false // The fences have rejected the rest.
 	}
 	return true
 }

@@ -27,6 +27,12 @@ type Env interface {
 	// Defer runs callback at the end of this turn. A turn delivers the
 	// messages of one socket read, or hundreds of them, so Defer is the place to flush a batch.
 	Defer(callback func())
+	// DeferBatch is Defer, except that the turns which are already waiting may run first.
+	// Under load, callback thereby handles the work of several turns at once.
+	DeferBatch(callback func())
+	// RunParallel calls task for each index below count, concurrently and in any order, within this
+	// turn. A task must not block, and may call no method of the Env but Now and GetStepDetector.
+	RunParallel(count int, task func(index int))
 	// Go runs work, which may block, outside the turns, and then runs done in
 	// a turn. Calls may run concurrently and finish in any order.
 	Go(work, done func())

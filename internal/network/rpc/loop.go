@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -41,6 +42,8 @@ type Loop struct {
 
 	// requestMutex precedes mutex, so that any other turn waits for one turn of requests at most.
 	requestMutex sync.Mutex
+	// waitingCount turns wait for mutex.
+	waitingCount atomic.Int64
 
 	mutex     sync.Mutex // held during a turn; guards the fields below
 	isClosed  bool
@@ -48,6 +51,9 @@ type Loop struct {
 	random    *rand.Rand
 	deferred  DeferQueue
 	unflushed []*socket
+	// batched holds the callbacks of DeferBatch until turnsBeforeBatch further turns have run.
+	batched          DeferQueue
+	turnsBeforeBatch int64
 }
 
 // NewLoop returns a running loop.
@@ -65,7 +71,11 @@ func NewLoop(dial DialFunc, logger *slog.Logger) *Loop {
 // in a turn ends the process.
 func (l *Loop) Do(callback func()) {
 	defer exitOnPanic()
-	l.mutex.Lock()
+	if !l.mutex.TryLock() {
+		l.waitingCount.Add(1)
+		l.mutex.Lock()
+		l.waitingCount.Add(-1)
+	}
 	if !l.isClosed {
 		l.steps.DetectStep()
 		l.now = clock.Now()
@@ -94,6 +104,11 @@ func (l *Loop) DoRequest(callback func()) {
 
 func (l *Loop) finishTurn() {
 	l.deferred.Run()
+	for len(l.batched) > 0 && l.turnsBeforeBatch == 0 {
+		l.deferred, l.batched = l.batched, l.deferred
+		l.deferred.Run()
+	}
+	l.turnsBeforeBatch--
 	for _, s := range l.unflushed {
 		s.flush()
 	}
@@ -112,6 +127,17 @@ func (l *Loop) Random() *rand.Rand { return l.random }
 
 // Defer implements Env.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+
+// DeferBatch implements Env.
+func (l *Loop) DeferBatch(callback func()) {
+	if len(l.batched) == 0 {
+		l.turnsBeforeBatch = l.waitingCount.Load()
+	}
+	l.batched = append(l.batched, callback)
+}
+
+// RunParallel implements Env.
+func (l *Loop) RunParallel(count int, task func(index int)) { RunOnGoroutines(count, task) }
 
 // After implements Env.
 func (l *Loop) After(delay time.Duration, callback func()) {

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -167,5 +169,43 @@ func BenchmarkRoundTrips(b *testing.B) {
 			})
 			<-done
 		})
+	}
+}
+
+func TestDeferBatchFollowsTheTurnsThatWereWaiting(t *testing.T) {
+	const waitingCount = 5
+	loop, _ := startLoop(t)
+	turnCount, results := 0, make(chan int, 2)
+	loop.Do(func() {
+		for range waitingCount {
+			go loop.Do(func() { turnCount++ })
+		}
+		for loop.CountWaitingTurns() < waitingCount {
+			runtime.Gosched()
+		}
+		loop.DeferBatch(func() {
+			results <- turnCount
+			loop.DeferBatch(func() { results <- turnCount })
+		})
+	})
+	if first, second := receive(t, results), receive(t, results); first != waitingCount || second != waitingCount {
+		t.Fatalf("the callbacks followed %d and %d turns, expected %d", first, second, waitingCount)
+	}
+}
+
+func TestRunParallelOverlapsItsTasksAndWaitsForAll(t *testing.T) {
+	loop, _ := startLoop(t)
+	var started sync.WaitGroup
+	runCounts := make([]int, 4)
+	started.Add(len(runCounts))
+	loop.Do(func() {
+		loop.RunParallel(len(runCounts), func(index int) {
+			started.Done()
+			started.Wait()
+			runCounts[index]++
+		})
+	})
+	if expected := []int{1, 1, 1, 1}; !slices.Equal(runCounts, expected) {
+		t.Fatalf("runCounts = %v, expected %v", runCounts, expected)
 	}
 }

@@ -51,7 +51,10 @@ type config struct {
 	RetentionBytes          int64
 	TailBytes               int
 
-	Memory                   cache.MemoryPlan
+	Memory cache.MemoryPlan
+	// Workers is each node's count. Several share every batch of records, and wait BatchDelay for a full section.
+	Workers                  int
+	BatchDelay               time.Duration
 	TransferRate             int64
 	RequestTimeout, MaxStale time.Duration
 
@@ -129,6 +132,7 @@ func drawConfig(seed uint64) config {
 	c.HasScans = drawBool(r, 0.25)
 	c.HasDiscards = drawBool(r, 0.1)
 	c.ReusesAddresses = drawBool(r, 0.2)
+	c.Workers, c.BatchDelay = choose(r, 1, 1, 2, 3), choose(r, 0, 500*time.Microsecond, 5*millisecond)
 	return c
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/cache"
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
@@ -107,12 +108,16 @@ func (f *fleet) startAdmission(p *process) {
 func (f *fleet) startCacheNode(p *process) {
 	m := p.machine
 	n := &cacheNode{server: f.newServer(p), observer: observer{fetches: map[uint64]observedFetch{}, fetchEndCounts: map[history.Key]int{}}}
+	memory, workerCount := f.Memory, max(f.Workers, 1)
+	if workerCount > 1 {
+		memory.StoreBytes, p.BatchDelay = max(memory.StoreBytes, int64(workerCount)*store.MinMemoryLimit), f.BatchDelay
+	}
 	p.Do(func() {
 		var err error
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
 			Member: m.getMember(), PartitionCount: f.Partitions, Shard: m.shard.Shard,
 			Origin: m.shard.origin.address, Logs: listAddresses(m.shard.replicas), Admissions: listAddresses(m.shard.admissions),
-			Memory: f.Memory, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: f.MaxStale},
+			Memory: memory, WorkerCount: workerCount, MinParallelRecords: 2, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: f.MaxStale},
 			RequestTimeout: f.RequestTimeout, TransferRate: f.TransferRate,
 			FS: p.openDisk(), DataDirectory: dataDirectory, Logger: f.newLogger(m), Registerer: p.registry,
 			OnFatal: func(cause error) { f.exitProcess(p, cause) },

@@ -25,6 +25,10 @@ type Process struct {
 	ClockDrift float64
 	// CPU, if set, runs the turns that timers and messages start. Otherwise they take no time.
 	CPU *CPU
+	// BatchDelay is how long DeferBatch waits for other turns. At 0 it is Defer.
+	BatchDelay time.Duration
+	// UsesGoroutines makes RunParallel concurrent, for the race detector. Otherwise it draws an order.
+	UsesGoroutines bool
 	// VersionLimit is the rpc.Endpoint.VersionLimit of the process's later connections.
 	VersionLimit wire.Version
 
@@ -122,6 +126,26 @@ func (p *Process) Random() *rand.Rand { return p.world.random }
 
 // Defer implements rpc.Env.
 func (p *Process) Defer(callback func()) { p.deferred = append(p.deferred, callback) }
+
+// DeferBatch implements rpc.Env.
+func (p *Process) DeferBatch(callback func()) {
+	if p.BatchDelay == 0 {
+		p.Defer(callback)
+	} else {
+		p.Schedule(p.BatchDelay, callback)
+	}
+}
+
+// RunParallel implements rpc.Env.
+func (p *Process) RunParallel(count int, task func(index int)) {
+	if p.UsesGoroutines {
+		rpc.RunOnGoroutines(count, task)
+		return
+	}
+	for _, index := range p.world.random.Perm(count) {
+		task(index)
+	}
+}
 
 // After implements rpc.Env.
 func (p *Process) After(delay time.Duration, callback func()) {

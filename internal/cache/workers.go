@@ -1,0 +1,63 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestar/internal/cache/coverage"
+	"example.com/lodestar/internal/cache/transfer"
+	"example.com/lodestar/internal/keyspace"
+)
+
+const (
+	// aheadVersionBytes is an upper estimate of the heap of one key in each generation of coverage.AheadVersions.
+	aheadVersionBytes = 2 * 40
+	// The store's memory is rebalanced every rebalanceInterval, or every rebalanceStepInterval while more has to move.
+	rebalanceInterval     = 20 * time.Millisecond
+	rebalanceStepInterval = time.Millisecond
+)
+
+// worker is the state that the partitions of one worker share. They also share the store's segment
+// of the same index. Their fences, filters, transfers and unwritten changes are each partition's own.
+type worker struct {
+	ahead coverage.AheadVersions
+	// batch is scratch space of installEntries, and records of applyRecordsInParallel.
+	batch   transfer.Batch
+	records []*keyspace.Record
+}
+
+func (s *partitionSet) getWorker(p *coverage.Partition) *worker {
+	return &s.workers[s.pool.GetWorkerIndex(p.ID)]
+}
+
+// assignWorker gives an unfollowed partition to the worker that has the fewest. Nothing on disk or in a message depends on the choice.
+func (s *partitionSet) assignWorker(p *coverage.Partition) {
+	counts := make([]int, len(s.workers))
+	for index := 0; index < len(s.byID) && len(counts) > 1; index++ {
+		if other := &s.byID[index]; other.GetState() != coverage.StateUnfollowed {
+			counts[s.pool.GetWorkerIndex(other.ID)]++
+		}
+	}
+	index := slices.Index(counts, slices.Min(counts))
+	s.pool.AssignPartition(p.ID, index)
+	s.store.AssignPartition(p.ID, index)
+}
+
+// rebalanceMemory keeps moving the store's memory to the workers that need it.
+func (s *partitionSet) rebalanceMemory() {
+	delay := rebalanceInterval
+	if s.store.Rebalance() {
+		delay = rebalanceStepInterval
+	}
+	s.env.After(delay, s.rebalanceMemory)
+}
+
+// releaseStoreMemory moves a page of the store's memory to the heap's share. extraBytes is that of store.ReleasePage.
+func (s *partitionSet) releaseStoreMemory(extraBytes int64) int {
+	s.pool.RequireSerial("shrinks the store")
+	releasedBytes := s.store.ReleasePage(extraBytes)
+	if s.options.OnHeapGrowth != nil {
+		s.options.OnHeapGrowth(int64(releasedBytes))
+	}
+	return releasedBytes
+}
