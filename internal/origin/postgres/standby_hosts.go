@@ -22,11 +22,12 @@ const (
 	unlistedProbeInterval = 2 * time.Second
 )
 
-// receiverQuery derives the name that sendersQuery shows for this server. conninfo does not quote its values, and libpq fixes their order.
+// receiverQuery derives the name that sendersQuery shows for this server. A receiver lists its parameters in conninfo
+// unquoted and in libpq's order. After a change of timeline, conninfo is primary_conninfo as it was written instead.
 const receiverQuery = `
 SELECT pg_is_in_recovery() AS isStandby, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver, received_tli AS timeline, flushed_lsn - '0/0' AS flushedLSN,
 	coalesce(nullif(current_setting('primary_slot_name'), ''), (regexp_match(conninfo, ' application_name=(.*) fallback_application_name='))[1],
-		nullif(current_setting('cluster_name'), ''), 'walreceiver')::name AS name
+		btrim((regexp_match(conninfo, '\mapplication_name\s*=\s*(''[^'']*''|[^\s&]+)'))[1], ''''), nullif(current_setting('cluster_name'), ''), 'walreceiver')::name AS name
 FROM (SELECT) single LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 var errUnpromotableHost = errors.New("a standby in url is promotable: remove it from url or from unpromotable_standbys")

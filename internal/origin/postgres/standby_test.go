@@ -91,8 +91,9 @@ func (f *testFleet) listServers(servers ...*postgrestest.Server) {
 	f.expectValue("price:{1}", "1.00")
 }
 
-func (f *testFleet) attachStandby(standby, primary *postgrestest.Server) {
-	f.executeAt(standby, "ALTER SYSTEM SET primary_conninfo = '"+primary.GetURL()+"'")
+// attachStandby makes standby stream from primary under name.
+func (f *testFleet) attachStandby(standby, primary *postgrestest.Server, name string) {
+	f.executeAt(standby, "ALTER SYSTEM SET primary_conninfo = 'host="+getSocketDirectory(primary)+" user=postgres application_name = ''"+name+"'' sslmode=disable'")
 	f.executeAt(standby, "SELECT pg_reload_conf()")
 }
 
@@ -282,15 +283,18 @@ func TestSwitchoverNeedsEveryOtherStandbyAndNoCommand(t *testing.T) {
 			proxy := f.startProxy()
 			f.start(priceTable).expectValue("price:{1}", "1.00")
 			successor, other := f.startNamedStandby("second", false), f.startNamedStandby("third", false)
+			f.attachStandby(other, f.server, "third one")
+			f.waitForStandbyCount("third one", 1)
+			f.withdrawStandby("third")
 			if isListed {
 				f.listServers(f.server, successor, other)
 			}
 			f.requireNoError(f.server.Stop("fast"))
 			f.promoteStandby(successor)
 			proxy.target.Store(successor)
-			f.waitForStatus(`"third": it is not streaming`)
+			f.waitForStatus(`"third one": it is not streaming`)
 			f.expectNoProgress()
-			f.attachStandby(other, successor)
+			f.attachStandby(other, successor, "third one")
 			f.expectValue("price:{1}", "7.00")
 			f.expectProgressFor(time.Second)
 			f.promoteStandby(other)

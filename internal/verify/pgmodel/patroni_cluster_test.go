@@ -155,7 +155,7 @@ func (c *patroniCluster) startProgram(logName, program string, arguments ...stri
 	requireNoError(c.t, err)
 	defer output.Close()
 	command := exec.CommandContext(c.t.Context(), program, arguments...)
-	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = c.directory, output, output, &syscall.SysProcAttr{Credential: c.credential}
+	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = c.directory, output, output, &syscall.SysProcAttr{Credential: c.credential, Setpgid: true}
 	command.Env = []string{"PATH=/usr/bin:/bin", "HOME=" + c.directory}
 	requireNoError(c.t, command.Start())
 	c.t.Cleanup(func() { _ = command.Wait() }) // The context kills it.

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9/logging"
+
 	"example.com/lodestar/internal/clock"
 )
 
@@ -263,6 +265,7 @@ func TestPatroni(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the failovers take minutes")
 	}
+	logging.Disable()
 	type fault = func(*patroniRun, *patroniNode)
 	executable := findExecutable(t)
 	for name, test := range map[string]struct {
