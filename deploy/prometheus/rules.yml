@@ -157,6 +157,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The origin decodes no progress marker, so no read can be proved fresh."
+      - alert: LodestarPostgresStandbyMissing
+        expr: lodestar_postgres_missing_standbys > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "A promotable standby acknowledges no marker, so reads are refused until it returns or is withdrawn."
 
       # Security
       - alert: LodestarCertificateExpiring

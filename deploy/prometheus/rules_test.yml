@@ -289,6 +289,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The origin decodes no progress marker, so no read can be proved fresh."}
 
+  - name: a standby that reconnects is not missing
+    interval: 5s
+    input_series:
+      - {series: 'lodestar_postgres_missing_standbys{}', values: 0x11 1 0x11 1x24}
+    alert_rule_test:
+      - {alertname: LodestarPostgresStandbyMissing, eval_time: 1m}
+      - alertname: LodestarPostgresStandbyMissing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A promotable standby acknowledges no marker, so reads are refused until it returns or is withdrawn."}
+
   - name: a snapshot error names its operation
     interval: 1m
     input_series:
