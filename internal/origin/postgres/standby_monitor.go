@@ -37,6 +37,8 @@ type standbyMonitor struct {
 	requestMarker func()
 	// listingDemand and probeDemand start runListings' and runProbes' next round.
 	listingDemand, probeDemand chan struct{}
+	// recordedAt belongs to applyListing. It is when the set last saw a listing, on a clock that counts suspensions.
+	recordedAt clock.Instant
 
 	mutex                         sync.Mutex // guards the fields below
 	listing                       *senderListing
@@ -128,6 +130,10 @@ func (m *standbyMonitor) applyListing(listing *senderListing) (hasAdvanced, isAw
 	err := m.lineage.applyChange(func(l *lineage) {
 		// Until its first marker, the server may have another history, whose standbys do not matter.
 		if policy := m.getPolicy(); l.followed == m.primary.serverIdentity {
+			if clock.Now().Sub(m.recordedAt) > evidenceTimeout || m.recordedAt == 0 {
+				l.standbys.recordUnobservedSlots(m.primary.serverIdentity, listing)
+			}
+			m.recordedAt = clock.Now()
 			l.standbys.recordPrimary(m.primary.serverIdentity, m.primary.endpoint.formatHost())
 			l.standbys.recordListing(listing, policy)
 			acknowledged, requirements = listing.FlushedLSN, l.standbys.listProgress(listing, policy)

@@ -17,7 +17,9 @@ const sendersStatement = "senders"
 // and a backup or an archiver reports no replay position. A role without pg_read_all_stats sees neither that nor the state.
 // A standby that outlived a restore can report a position that this server has not sent.
 const sendersQuery = `
-SELECT json_build_object('flushedLSN', pg_current_wal_flush_lsn() - '0/0', 'senders', json_agg(json_build_object(
+SELECT json_build_object('flushedLSN', pg_current_wal_flush_lsn() - '0/0',
+	'slots', (SELECT json_agg(json_build_object('name', slot_name, 'isIdle', NOT active) ORDER BY slot_name) FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary),
+	'senders', json_agg(json_build_object(
 	'id', (extract(epoch FROM activity.backend_start) * 1000000)::int8, 'name', coalesce(slot.slot_name::text, activity.application_name),
 	'applicationName', activity.application_name, 'hasSlot', slot.slot_name IS NOT NULL, 'isHidden', sender.state IS NULL, 'flushedLSN', least(coalesce(sender.flush_lsn, '0/0'), sender.sent_lsn) - '0/0') ORDER BY sender.pid))
 FROM pg_stat_get_wal_senders() sender CROSS JOIN pg_stat_get_activity(sender.pid) activity
@@ -87,6 +89,21 @@ func (s walSenders) getFlushedLSN(count int) pglogrepl.LSN {
 type senderListing struct {
 	FlushedLSN pglogrepl.LSN
 	Senders    walSenders
+	Slots      []physicalSlot
+}
+
+type physicalSlot struct {
+	Name   string
+	IsIdle bool
+}
+
+func (l *senderListing) listIdleSlots() (names []string) {
+	for _, slot := range l.Slots {
+		if slot.IsIdle {
+			names = append(names, slot.Name)
+		}
+	}
+	return names
 }
 
 func (l *senderListing) selectSenders(name string) walSenders {

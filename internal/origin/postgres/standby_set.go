@@ -22,6 +22,8 @@ type standbySet struct {
 	members             []standbyMember
 	// hosts lacks the hosts of url that the origin has never identified. No marker counts while there is one.
 	hosts []listedHost
+	// slots are the names of the physical slots in the last listing.
+	slots []string
 }
 
 // standbyMember stands for the standbys that have one name on the primary.
@@ -58,6 +60,7 @@ func codeStandbySet(c *wire.Codec, set *standbySet) {
 		wire.Bool(c, &host.isPromotable)
 		wire.Slice(c, &host.senderIDs, wire.Int)
 	})
+	wire.Slice(c, &set.slots, wire.String)
 }
 
 func (s *standbySet) findMember(name string) *standbyMember {
@@ -120,9 +123,26 @@ func (s *standbySet) recordPrimary(server serverIdentity, address string) {
 	s.setHost(listedHost{address: address})
 }
 
+// recordUnobservedSlots is called before recordPrimary, if listing follows a time without listings. A new idle slot may be that of a standby
+// which caught up and was promoted meanwhile. A successor's slots prove nothing, since it may have made one for the former primary.
+func (s *standbySet) recordUnobservedSlots(server serverIdentity, listing *senderListing) {
+	if s.timeline != (timelineFloor{}) && s.timeline != (timelineFloor{server.SystemID, server.Timeline}) {
+		return
+	}
+	for _, name := range listing.listIdleSlots() {
+		if !slices.Contains(s.slots, name) && s.findMember(name) == nil {
+			s.members = append(s.members, standbyMember{name: name, count: 1})
+		}
+	}
+}
+
 // recordListing adds the standbys that have caught up, and forgets what policy no longer names.
 func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy) {
 	s.hosts = slices.DeleteFunc(s.hosts, func(host listedHost) bool { return !slices.Contains(policy.hosts, host.address) })
+	s.slots = nil
+	for _, slot := range listing.Slots {
+		s.slots = append(s.slots, slot.Name)
+	}
 	for _, name := range slices.Concat(policy.promotable, listing.listNames()) {
 		if s.findMember(name) == nil {
 			s.members = append(s.members, standbyMember{name: name, count: 1})

@@ -14,8 +14,6 @@ import (
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-const idleSlotsQuery = "SELECT ARRAY(SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active AND NOT temporary) AS names"
-
 // checkStandbyPrivilege asks for the grant even without a standby, because the first one would otherwise stop all reads.
 func checkStandbyPrivilege(ctx context.Context, conn *pgconn.PgConn, settings *config.Postgres, role string, problems *mapping.Problems) error {
 	hasPrivilege, err := queryText(ctx, conn, "SELECT pg_has_role('pg_read_all_stats', 'USAGE')")
@@ -54,16 +52,14 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	if err != nil {
 		return nil, err
 	}
-	var idleSlots struct{ Names []string }
-	if len(silentHosts) == 0 { // Such a slot may be a silent host's.
-		if err := queryObject(ctx, conn, &idleSlots, idleSlotsQuery); err != nil {
-			return nil, err
-		}
+	names := listing.listNames()
+	if len(silentHosts) == 0 { // An idle slot may be a silent host's.
+		names = append(names, listing.listIdleSlots()...)
 	}
 	for _, address := range silentHosts {
 		notes = append(notes, fmt.Sprintf("Host %s of url does not reply. Unless it is withdrawn or a former primary, reads are refused until it streams from the primary.", address))
 	}
-	found, err := classifyNames(slices.Concat(listing.listNames(), idleSlots.Names), listedNames, listing, policy)
+	found, err := classifyNames(names, listedNames, listing, policy)
 	return append(notes, found...), err
 }
 

@@ -154,6 +154,27 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 	}
 }
 
+func TestSlotStopsProgressOnlyIfItAppearedWhileTheOriginWasDown(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("SELECT pg_create_physical_replication_slot('backup', true)")
+	f.expectProgressFor(time.Second)
+	f.restartOriginAt(f.server)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOrigin()
+	f.execute("SELECT pg_create_physical_replication_slot('unseen', true)")
+	standby, err := f.server.StartStandby("primary_slot_name = unseen")
+	f.requireNoError(err)
+	t.Cleanup(func() { f.requireNoError(standby.Close()) })
+	f.promoteStandby(standby)
+	f.startOrigin()
+	f.expectNoProgress()
+	f.waitForStatus(`"unseen"`)
+	f.withdrawStandby("unseen")
+	f.restartOriginAt(f.server)
+	f.expectValue("price:{1}", "1.00")
+}
+
 // The WAL sender of a standby that is cut off keeps running.
 func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
@@ -395,10 +416,10 @@ func TestReconnectedStandbyCountsOnce(t *testing.T) {
 		listing       senderListing
 		expectedCount int
 	}{
-		{senderListing{100, walSenders{{ID: 1, FlushedLSN: 100}}}, 1},
-		{senderListing{200, walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 200}}}, 1},
-		{senderListing{300, walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 300}}}, 1},
-		{senderListing{400, walSenders{{ID: 1, FlushedLSN: 250}, {ID: 2, FlushedLSN: 400}}}, 2},
+		{senderListing{FlushedLSN: 100, Senders: walSenders{{ID: 1, FlushedLSN: 100}}}, 1},
+		{senderListing{FlushedLSN: 200, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 200}}}, 1},
+		{senderListing{FlushedLSN: 300, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 300}}}, 1},
+		{senderListing{FlushedLSN: 400, Senders: walSenders{{ID: 1, FlushedLSN: 250}, {ID: 2, FlushedLSN: 400}}}, 2},
 	} {
 		test.listing.adoptSenders(previous)
 		previous = test.listing.Senders
