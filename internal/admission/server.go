@@ -75,8 +75,8 @@ type Server struct {
 	originLatency time.Duration
 	// permitShortageAt is when a queued lease last found no permit.
 	permitShortageAt clock.Instant
-	// budgetCheckpoint outlives the session, so that an origin on a restored directory can recover a lower budget.
-	budgetCheckpoint wire.BudgetCheckpoint
+	// knownBudget outlives the session, so that an origin on a restored directory can recover a lower budget.
+	knownBudget wire.BudgetState
 
 	leases  leaseTable
 	queue   *queue

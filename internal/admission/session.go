@@ -53,7 +53,7 @@ func (s *Server) maintainSession() {
 func (s *Server) sendShareQuery() {
 	s.origin.Send(&wire.ShareQuery{
 		ServerIndex: s.options.ServerIndex, ServerCount: s.options.ServerCount, Epoch: s.session.epoch,
-		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(), Checkpoint: s.budgetCheckpoint,
+		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(), Budget: s.knownBudget,
 	})
 }
 
@@ -65,7 +65,7 @@ func (s *Server) handleOriginMessage(message wire.Message) {
 		}
 		s.permits.setShares(s.env.Now(), message.Shares)
 		s.session.epoch, s.session.hasActivePeer = message.Epoch, message.HasActivePeer
-		s.budgetCheckpoint = message.Checkpoint
+		s.knownBudget.Merge(message.Budget)
 		if message.SuspendedRunID != 0 {
 			s.suspendSession(message.SuspendedRunID)
 		}

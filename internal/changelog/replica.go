@@ -42,6 +42,8 @@ type Replica struct {
 	publishers   []*client
 	mapFollowers []*client
 	gateways     gatewayList
+	// knownBudget lets an origin on a restored directory recover a lower budget.
+	knownBudget wire.BudgetState
 }
 
 // client is the state of one connection from the origin or a cache node.
@@ -102,6 +104,10 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 		r.heads.awaitHead(func() { r.sendHead(c, 0, nil) })
 	case *wire.ProgressReply:
 		r.heads.handleProgressReply(message)
+	case *wire.BudgetState:
+		if r.knownBudget.Merge(*message); message.FleetBudget == 0 {
+			conn.Send(&r.knownBudget)
+		}
 	case *wire.Subscribe:
 		r.delivery.handleSubscribe(r.getClient(conn), message)
 	case *wire.Publish:

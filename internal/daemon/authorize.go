@@ -29,7 +29,7 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 	case *wire.Subscribe, *wire.Heartbeat, *wire.PlacementQuery:
 		return sender == pki.RoleCache && receiver == pki.RoleLog
 	case *wire.BudgetState:
-		return receiver == pki.RoleOrigin && sender == pki.RoleOrigin
+		return receiver == pki.RoleOrigin && (sender == pki.RoleOrigin || sender.ServesKeys()) || sender == pki.RoleOrigin && receiver == pki.RoleLog
 	case *wire.ScanRequest:
 		return sender == pki.RoleCache && receiver == pki.RoleOrigin
 	case *wire.OriginRead, *wire.ShareQuery, *wire.PermitLoan:

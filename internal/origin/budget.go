@@ -26,10 +26,6 @@ type budgetState struct {
 	changeCount int
 	// record is that of the last lowering, or nil if this run has needed none.
 	record *budgetRecord
-	// startOffset is the last commit of the earlier runs.
-	startOffset keyspace.Offset
-	// isSetByOperator is true once this run has accepted a call of SetBudget.
-	isSetByOperator bool
 }
 
 // budgetRecord is committed after a lowering is saved. Once the log has it, a restored copy with the higher budget does not start.
@@ -41,28 +37,7 @@ type budgetRecord struct {
 func (s *Server) requestBudgetRecord() {
 	record := new(budgetRecord)
 	s.budget.record = record
-	s.writer.requestRecord(func() {
-		record.index = s.publisher.committed
-		s.shares.checkpoint.Committed.Index = record.index
-		s.shares.sendStates()
-	})
-}
-
-// recoverLowering applies the lower budget of an admission server's checkpoint, if a restore of the
-// origin's directory together with the log has lost it. No share may be granted to that server while isPending.
-func (s *Server) recoverLowering(checkpoint *wire.BudgetCheckpoint) (isPending bool) {
-	b, state := &s.budget, checkpoint.State
-	isRestored := checkpoint.Committed.LogID == b.startOffset.LogID && checkpoint.Committed.Index > b.startOffset.Index
-	isSuperseded := b.isSetByOperator || state.ConfiguredBudget != b.settings.configuredBudget
-	if !isRestored || isSuperseded || s.options.Shard.GetPart(state.FleetBudget) >= b.settings.budget {
-		return false
-	}
-	if !b.isSaving && !s.drain.isStarted {
-		s.options.Logger.Warn("the origin and the log were restored from a copy; applying the lower budget that an admission server has kept",
-			"start_offset", b.startOffset, "earlier_commit", checkpoint.Committed)
-		s.changeBudget(state.FleetBudget, state.Revision, func(error) {}) // An error ends the server.
-	}
-	return true
+	s.writer.requestRecord(func() { record.index = s.publisher.committed })
 }
 
 // isBudgetAwaitingLog is true for any unverified store: a raise of an outdated copy's budget may be a lowering of the current one.
@@ -97,7 +72,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
 	if previous.configuredBudget == current.configuredBudget {
 		current.budgetHistory = previous.budgetHistory
-	} else if previous.configuredBudget != 0 && len(s.options.Peers) > 0 {
+	} else if previous.configuredBudget != 0 {
 		current.configuredRevision = s.newRevision(&previous)
 	}
 	isOverridden := previous.configuredBudget == current.configuredBudget && previous.budget != current.budget
@@ -126,7 +101,6 @@ func (s *Server) SetBudget(fleetBudget int, done func(error)) {
 	case s.budget.isSaving:
 		s.env.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
 	default:
-		s.budget.isSetByOperator = true
 		s.changeBudget(fleetBudget, s.newRevision(&s.budget.settings), done)
 	}
 }
@@ -135,7 +109,7 @@ func (s *Server) SetBudget(fleetBudget int, done func(error)) {
 func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)) {
 	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
 	next.budget, next.ceiling = budget, max(budget, next.ceiling)
-	next.recordChange(s.options.Shard, fleetBudget, revision)
+	next.fleetBudget, next.revision = fleetBudget, revision
 	s.saveSettings(next, func(err error) {
 		if err == nil {
 			s.applyBudgetChange(next)
@@ -150,6 +124,7 @@ func (s *Server) applyBudgetChange(next settings) {
 		s.requestBudgetRecord()
 	}
 	s.applySettings(next, max(next.budget, s.options.Budget))
+	s.exchange.announceChange()
 }
 
 func (s *Server) saveSettings(next settings, done func(error)) {
@@ -169,7 +144,7 @@ func (s *Server) applySettings(next settings, budgetInForce int) {
 	s.budget.settings, s.budget.isAwaitingConfirmations = next, next.budget < budgetInForce
 	s.budget.changeCount++
 	s.enforceBudget(budgetInForce)
-	s.shares.checkpoint.State = next.getFleetState(s.options.Shard)
+	s.shares.budget = next.getFleetState(s.options.Shard)
 	s.shares.resizeShares(next.budget)
 	if s.external != nil {
 		s.external.SetBudget(next.budget) // Reads of a higher budget may still be queued in it.

@@ -30,6 +30,8 @@ const (
 type replica struct {
 	link     *rpc.Link
 	isLeader bool
+	// hasReportedBudget applies to the current connection.
+	hasReportedBudget bool
 	// sent is the last index that was sent since rewoundAt.
 	sent      keyspace.Index
 	rewoundAt clock.Instant
@@ -65,9 +67,9 @@ func newPublisher(server *Server, outbox Outbox) *publisher {
 	for _, address := range server.options.Logs {
 		r := new(replica)
 		r.link = rpc.NewLink(server.env, address, rpc.LinkCallbacks{
-			OnConnect:    func() { p.queryReplica(r) },
+			OnConnect:    func() { p.handleConnect(r) },
 			OnMessage:    func(message wire.Message) { p.handleMessage(r, message) },
-			OnDisconnect: func() { r.isLeader, r.connectionCount = false, r.connectionCount+1 },
+			OnDisconnect: func() { r.isLeader, r.hasReportedBudget, r.connectionCount = false, false, r.connectionCount+1 },
 		})
 		p.replicas = append(p.replicas, r)
 	}
@@ -110,6 +112,13 @@ func (p *publisher) findBatchAfter(index keyspace.Index) int {
 	return sort.Search(len(p.batches), func(position int) bool { return p.batches[position].Last > index })
 }
 
+func (p *publisher) handleConnect(r *replica) {
+	if r.link.GetVersion() >= wire.Version4 {
+		r.link.Send(new(wire.BudgetState))
+	}
+	p.queryReplica(r)
+}
+
 // queryReplica asks for the head until one is verified, and then for the replica's state.
 func (p *publisher) queryReplica(r *replica) {
 	switch {
@@ -130,6 +139,9 @@ func (p *publisher) handleMessage(r *replica, message wire.Message) {
 		}
 	case *wire.PublishState:
 		p.handleState(r, message)
+	case *wire.BudgetState:
+		p.server.ReportBudget(*message)
+		r.hasReportedBudget = r.link.Send(new(p.server.GetKnownBudget()))
 	case *wire.ProgressQuery:
 		p.handleProgressQuery(r, message.ID)
 	}

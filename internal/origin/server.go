@@ -32,7 +32,7 @@ type Options struct {
 	Logs []rpc.Address
 	// Peers lists the origins of the other shards.
 	Peers []rpc.Address
-	// StartWallTime is the wall-clock time of NewServer. It only orders changes of the budget among shards.
+	// StartWallTime is the wall-clock time of NewServer. It only orders changes of the budget.
 	StartWallTime time.Time
 	// Budget is the fleet's number of read permits, of which the server takes Shard's part. A value
 	// from SetBudget overrides it, also after a restart, until a run starts with a different Budget.
@@ -99,7 +99,7 @@ type Server struct {
 	scanner     *scanner.Scanner
 	borrower    borrower
 	budget      budgetState
-	peers       *budgetPeers
+	exchange    *budgetExchange
 	startedAt   clock.Instant
 	drain       drain
 	writerConns connSet
@@ -124,7 +124,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 		return nil, err
 	}
 	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
-	s.startedAt, s.peers = env.Now(), newBudgetPeers(s)
+	s.startedAt, s.exchange = env.Now(), newBudgetExchange(s)
 	if s.shares.resumableRunID, err = s.startRun(); err != nil {
 		return nil, fmt.Errorf("load the origin's settings: %w", err)
 	}
@@ -132,8 +132,6 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.borrower = borrower{server: s}
 	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.borrower, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
 	s.publisher = newPublisher(s, outbox)
-	s.budget.startOffset = keyspace.Offset{LogID: s.publisher.logID, Index: s.publisher.committed}
-	s.shares.checkpoint.Committed = s.budget.startOffset
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
@@ -193,10 +191,9 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.PermitLoan:
 		s.borrower.handleLoan(conn, message)
 	case *wire.BudgetState:
-		s.peers.handleState(message)
-		conn.Send(s.peers.buildState())
+		s.exchange.handleHolderState(conn, message)
 	case *wire.ShareQuery:
-		if s.CheckReady() == nil && !s.recoverLowering(&message.Checkpoint) && !s.peers.isBudgetUnknown() {
+		if s.ReportBudget(message.Budget); s.CheckReady() == nil && !s.exchange.isBudgetUnknown() {
 			s.shares.handleQuery(conn, message)
 		}
 	default:
@@ -210,6 +207,7 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 func (s *Server) HandleClose(conn rpc.Conn, _ error) {
 	s.shares.removeSession(conn)
 	s.writerConns.remove(conn)
+	s.exchange.holders.remove(conn)
 }
 
 func (s *Server) handleTick() {
@@ -218,7 +216,7 @@ func (s *Server) handleTick() {
 	s.reader.replyToWaitingReads()
 	s.shares.handleTick()
 	s.borrower.handleTick()
-	s.peers.handleTick()
+	s.exchange.handleTick()
 	s.advanceLowering()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))
 	s.metrics.sequencedIndex.Set(float64(s.publisher.sequenced))

@@ -53,26 +53,20 @@ func (s *settings) Code(c *wire.Codec) {
 
 // getFleetState returns the budget of all shards together, whether it was configured or set at run time.
 func (s *settings) getFleetState(shard keyspace.Shard) wire.BudgetState {
-	state := wire.BudgetState{Revision: s.revision, FleetBudget: s.budget, ConfiguredBudget: s.configuredBudget}
+	state := wire.BudgetState{Revision: max(s.revision, s.configuredRevision), FleetBudget: s.budget, ConfiguredBudget: s.configuredBudget}
 	if shard.GetCount() > 1 {
 		state.FleetBudget = cmp.Or(s.fleetBudget, s.configuredBudget)
 	}
 	return state
 }
 
-// budgetHistory relates the budget to those of other shards. It is zero in a fleet of one shard.
+// budgetHistory orders the budget against those that other processes report. Release 774188c keeps none in a fleet of one shard.
 type budgetHistory struct {
 	// fleetBudget was set at revision. Both are 0 while the configured budget applies.
 	fleetBudget int
 	revision    uint64
 	// configuredRevision is that of the last change of the configured budget, or 0.
 	configuredRevision uint64
-}
-
-func (h *budgetHistory) recordChange(shard keyspace.Shard, fleetBudget int, revision uint64) {
-	if shard.GetCount() > 1 {
-		h.fleetBudget, h.revision = fleetBudget, revision
-	}
 }
 
 // getNextRevision uses the time to order two changes of which no origin has seen both.
@@ -106,6 +100,6 @@ func SetStoredBudget(store SettingsStore, shard keyspace.Shard, configuredBudget
 	}
 	stored.budget, stored.configuredBudget = shard.GetPart(fleetBudget), configuredBudget
 	stored.ceiling = max(stored.ceiling, stored.budget)
-	stored.recordChange(shard, fleetBudget, stored.getNextRevision(now))
+	stored.fleetBudget, stored.revision = fleetBudget, stored.getNextRevision(now)
 	return store.SaveSettings(wire.Append(nil, &stored))
 }

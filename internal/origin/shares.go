@@ -64,8 +64,8 @@ type shareTable struct {
 	resumableRunID, suspendedRunID uint64
 	// resumeTicksLeft is positive while more holders are expected to resume.
 	resumeTicksLeft int
-	// checkpoint is sent with each state.
-	checkpoint wire.BudgetCheckpoint
+	// budget is sent with each state.
+	budget wire.BudgetState
 }
 
 // resizeShares divides budget among the shares, and tells every session.
@@ -235,7 +235,7 @@ func (t *shareTable) sendState(receiver *session) {
 	receiver.sentEpoch++
 	receiver.needsState = false
 	receiver.loan.revokePermits()
-	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID, Checkpoint: t.checkpoint}
+	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID, Budget: t.budget}
 	for index := range t.shares {
 		current := &t.shares[index]
 		isHeld := current.holder == receiver && current.recallEpoch == 0

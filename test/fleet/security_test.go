@@ -30,13 +30,14 @@ var roleRequests = map[pki.Role][]struct {
 	senders []pki.Role
 }{
 	pki.RoleOrigin: {
-		{&wire.BudgetState{}, []pki.Role{pki.RoleOrigin}},
+		{&wire.BudgetState{}, []pki.Role{pki.RoleOrigin, pki.RoleCache, pki.RoleGateway}},
 		{&wire.Write{Key: []byte("intruder")}, []pki.Role{pki.RoleCache, pki.RoleGateway}},
 		{&wire.OriginRead{}, []pki.Role{pki.RoleAdmission}},
 		{&wire.ShareQuery{}, []pki.Role{pki.RoleAdmission}},
 	},
 	pki.RoleLog: {
 		{&wire.Publish{}, []pki.Role{pki.RoleOrigin}},
+		{&wire.BudgetState{}, []pki.Role{pki.RoleOrigin}},
 		{&wire.HeadQuery{}, []pki.Role{pki.RoleOrigin, pki.RoleCache, pki.RoleGateway}},
 		{&wire.GatewayHeartbeat{}, []pki.Role{pki.RoleGateway}},
 		{&wire.Subscribe{}, []pki.Role{pki.RoleCache}},

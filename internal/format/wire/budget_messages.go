@@ -2,13 +2,25 @@ package wire
 
 import "example.com/lodestar/internal/keyspace"
 
-// BudgetState carries the last budget that an operator set, between the origins of
-// two shards (I6). An origin that does not know it accepts no connection from another origin.
+// BudgetState is the last budget that an operator set. Each process that is connected to an origin keeps it, and reports it on
+// each new connection (I6). A log replica reports it in answer to the zero state. Before Version4, only origins exchange this message.
 type BudgetState struct {
-	// Revision orders the changes of the budget. It is 0 if none overrides ConfiguredBudget.
+	// Revision orders the changes of the budget, also across restores and logs. It is 0 before the first change.
 	Revision uint64
 	// FleetBudget and ConfiguredBudget are for all shards together.
 	FleetBudget, ConfiguredBudget int
+}
+
+// Supersedes reports whether m is later than kept. Of two budgets at one revision, the lower one is.
+func (m *BudgetState) Supersedes(kept BudgetState) bool {
+	return m.FleetBudget > 0 && (kept.FleetBudget == 0 || m.Revision > kept.Revision || m.Revision == kept.Revision && m.FleetBudget < kept.FleetBudget)
+}
+
+// Merge replaces m with next, if that supersedes it.
+func (m *BudgetState) Merge(next BudgetState) {
+	if next.Supersedes(*m) {
+		*m = next
+	}
 }
 
 // Type implements Message.
@@ -21,16 +33,8 @@ func (m *BudgetState) Code(c *Codec) {
 	Int(c, &m.ConfiguredBudget)
 }
 
-// BudgetCheckpoint is an origin's budget as an admission server keeps it between sessions. A run of the
-// origin that starts before Committed has a restored directory, whose budget is older than this one (I6).
-type BudgetCheckpoint struct {
-	State BudgetState
-	// Committed is durable in the origin. It passes each lowering once that has a record.
-	Committed keyspace.Offset
-}
-
-// Code implements Coder.
-func (b *BudgetCheckpoint) Code(c *Codec) {
-	b.State.Code(c)
-	Offset(c, &b.Committed)
+// codeSessionBudget codes the state within a message of an admission server's session. The offset that follows it is no longer used.
+func codeSessionBudget(c *Codec, state *BudgetState) {
+	state.Code(c)
+	Offset(c, new(keyspace.Offset))
 }

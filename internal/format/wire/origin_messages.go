@@ -169,8 +169,8 @@ type ShareQuery struct {
 	// SuspendedRunID, unless 0, is that of the ShareState that suspended the
 	// sender's previous session. SuspendedShares has a bit for each share of it.
 	SuspendedRunID, SuspendedShares uint64
-	// Checkpoint is that of the last ShareState of any session.
-	Checkpoint BudgetCheckpoint
+	// Budget is the latest that the sender knows.
+	Budget BudgetState
 }
 
 // Type implements Message.
@@ -183,7 +183,7 @@ func (m *ShareQuery) Code(c *Codec) {
 	Int(c, &m.Epoch)
 	Int(c, &m.SuspendedRunID)
 	Int(c, &m.SuspendedShares)
-	m.Checkpoint.Code(c)
+	codeSessionBudget(c, &m.Budget)
 }
 
 // Share describes one share to one session.
@@ -215,7 +215,8 @@ type ShareState struct {
 	// SuspendedRunID, unless 0, identifies an origin that is about to exit. The
 	// receiver sends no further read on this connection.
 	SuspendedRunID uint64
-	Checkpoint     BudgetCheckpoint
+	// Budget is the latest that the sender knows.
+	Budget BudgetState
 }
 
 // Type implements Message.
@@ -231,7 +232,7 @@ func (m *ShareState) Code(c *Codec) {
 	})
 	Bool(c, &m.HasActivePeer)
 	Int(c, &m.SuspendedRunID)
-	m.Checkpoint.Code(c)
+	codeSessionBudget(c, &m.Budget)
 }
 
 // OriginRead reads one key with one permit of a share that the session holds.

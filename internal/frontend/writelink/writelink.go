@@ -77,13 +77,15 @@ type Link struct {
 	state state
 	// holdEndsAt is the end of every state but stateSending.
 	holdEndsAt clock.Instant
+	// knownBudget lets an origin on a restored directory recover a lower budget.
+	knownBudget wire.BudgetState
 }
 
 // New starts connecting to origin, in group.
 func New(env rpc.Env, group *rpc.LinkGroup, origin rpc.Address, requestTimeout time.Duration, callbacks Callbacks) *Link {
 	l := &Link{env: env, callbacks: callbacks}
 	l.Guard = &Guard{requestTimeout: requestTimeout, advancedAt: env.Now(), unknownUntil: map[*frontend.Session]clock.Instant{}}
-	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnConnect: l.sendTrial, OnMessage: l.handleReply, OnDisconnect: l.handleDisconnect})
+	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnConnect: l.handleConnect, OnMessage: l.handleMessage, OnDisconnect: l.handleDisconnect})
 	l.FollowClock()
 	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, func() {
 		l.Guard.advance(env.Now())
@@ -183,11 +185,23 @@ func (l *Link) abandonWrite(write Write, reason string) {
 	l.callbacks.OnFailure(write.Request, frontend.Result{Status: frontend.StatusUnknown, Reason: reason})
 }
 
-func (l *Link) handleReply(message wire.Message) {
-	reply, isWriteReply := message.(*wire.WriteReply)
-	if !isWriteReply {
-		return
+func (l *Link) handleConnect() {
+	if l.GetVersion() >= wire.Version4 {
+		l.Send(&l.knownBudget)
 	}
+	l.sendTrial()
+}
+
+func (l *Link) handleMessage(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.WriteReply:
+		l.handleReply(message)
+	case *wire.BudgetState:
+		l.knownBudget.Merge(*message)
+	}
+}
+
+func (l *Link) handleReply(reply *wire.WriteReply) {
 	if reply.IsClosing {
 		l.awaitExit()
 	}

@@ -52,7 +52,10 @@ func (f *fixture) startOrigin(answer func(byte) *wire.WriteReply) {
 func (*fixture) HandleClose(rpc.Conn, error) {}
 
 func (f *fixture) HandleMessage(conn rpc.Conn, message wire.Message) {
-	request := message.(*wire.Write)
+	request, isWrite := message.(*wire.Write)
+	if !isWrite {
+		return
+	}
 	reply := f.answer(request.Key[0])
 	if reply == nil || reply.Status == wire.WriteSequenced {
 		f.appliedKeys += string(request.Key)

@@ -73,6 +73,8 @@ type backend struct {
 
 	// misplacedRowLogTimes maps the name of a table to the time.Time of its last warning.
 	misplacedRowLogTimes sync.Map
+	// slotRecord is what the database last had. It is nil until a session has claimed the slot.
+	slotRecord atomic.Pointer[slotRecord]
 	// session is nil while there is none.
 	session atomic.Pointer[session]
 	// mappings replaces config.Tables.
@@ -136,6 +138,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	ctx, stop := context.WithCancel(env.GetContext())
 	o := &Origin{Host: b.host, backend: b, stop: stop}
 	o.goroutines.Go(func() { b.monitorSlot(ctx) })
+	o.goroutines.Go(func() { b.recordBudgets(ctx) })
 	o.goroutines.Go(func() { b.pruneStore(ctx) })
 	o.goroutines.Go(func() {
 		if err := b.runSessions(ctx); errors.Is(err, errStore) {

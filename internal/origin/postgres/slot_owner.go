@@ -58,7 +58,7 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 			return fmt.Errorf("%w: %w", errStore, err)
 		}
 	}
-	return nil
+	return s.exchangeBudget(s.ctx, control, &stored)
 }
 
 // releaseSlot lets the next fleet that starts take the slot, also if a tool such as Patroni creates it again.

@@ -87,7 +87,8 @@ func TestSettingsOfFormatVersion2Load(t *testing.T) {
 	requireNoError(t, h.origin.database.SaveSettings(sample))
 	peer := h.startPeer(wire.BudgetState{})
 	h.restartAndExpectPermits(100)
-	if expected := (wire.BudgetState{Revision: 1_800_000_000_000, FleetBudget: 200, ConfiguredBudget: 1200}); peer.received != expected {
+	// The sample is of one of two shards, whose part this origin takes for the whole.
+	if expected := (wire.BudgetState{Revision: 1_800_000_000_000, FleetBudget: 100, ConfiguredBudget: 1200}); peer.received != expected {
 		t.Errorf("the origin sent %+v, expected %+v", peer.received, expected)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 )
 
 func (h *harness) confirmBudget(budget int) {
@@ -24,8 +25,16 @@ func (h *harness) restoreAfterLowering() *client {
 	c := h.startClient().joinShares(0, 1)
 	h.confirmBudget(100)
 	h.stopOrigin()
-	h.fs, h.log.head = oldDisk, oldHead
+	h.restoreBackup(oldDisk, oldHead)
 	return c
+}
+
+// restoreBackup replaces the stopped origin's directory and the log, whose replicas then know no budget.
+func (h *harness) restoreBackup(disk *vfs.MemFS, head keyspace.Offset) {
+	h.fs, h.log.head, h.log.appended = disk.CrashClone(vfs.CrashCloneCfg{}), head, head.Index
+	for _, replica := range h.replicas {
+		replica.knownBudget = wire.BudgetState{}
+	}
 }
 
 func (c *client) expectPermitCount(expected int) {
@@ -51,7 +60,7 @@ func TestRestoredOriginRecoversALoweredBudgetFromAdmission(t *testing.T) {
 	h.startClient().joinShares(0, 1).expectPermitCount(100)
 }
 
-func TestCheckpointDoesNotUndoARaise(t *testing.T) {
+func TestKeptBudgetDoesNotUndoARaise(t *testing.T) {
 	for name, raiseBudget := range map[string]func(*harness){
 		"SetBudget": func(h *harness) {
 			h.startOrigin()
@@ -83,12 +92,5 @@ func TestCheckpointDoesNotUndoARaise(t *testing.T) {
 		h.startOrigin()
 		c.query = query
 		c.expectPermitCount(200)
-	})
-	t.Run("another log", func(t *testing.T) {
-		h := startHarness(t, nil)
-		c := h.restoreAfterLowering()
-		c.query.Checkpoint.Committed.LogID++
-		h.startOrigin()
-		c.expectPermitCount(h.options.Budget)
 	})
 }

@@ -107,8 +107,10 @@ func (e delayedEnv) Go(work, done func()) {
 
 func (h *harness) startOrigin() {
 	h.process, h.options.FS = h.world.Start(originAddress), h.fs
+	options := h.options
+	options.StartedAt = options.StartedAt.Add(h.world.GetElapsed())
 	var err error
-	h.origin, err = Start(delayedEnv{h.process}, h.options)
+	h.origin, err = Start(delayedEnv{h.process}, options)
 	requireNoError(h.t, err)
 	h.process.Listen(h.origin)
 }
@@ -193,7 +195,7 @@ func (c *client) applyShareState(state *wire.ShareState) {
 		previous := c.shares
 		c.shares, c.query.Epoch = state.Shares, state.Epoch
 		if state.Epoch != 0 {
-			c.query.Checkpoint = state.Checkpoint
+			c.query.Budget.Merge(state.Budget)
 		}
 		c.onShareState(previous)
 		c.sendQuery()

@@ -32,7 +32,8 @@ type mockReplica struct {
 	env        rpc.Env
 	publishers []rpc.Conn
 	// isLeader is this replica's belief, which is stale while it is paused.
-	isLeader bool
+	isLeader    bool
+	knownBudget wire.BudgetState
 }
 
 // setLeader discards the uncommitted records. A nil leader starts an election.
@@ -63,6 +64,10 @@ func (r *mockReplica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.HeadQuery:
 		if r.log.leader != nil {
 			conn.Send(&wire.HeadReply{ID: message.ID, Head: r.log.head})
+		}
+	case *wire.BudgetState:
+		if r.knownBudget.Merge(*message); message.FleetBudget == 0 {
+			conn.Send(&r.knownBudget)
 		}
 	case *wire.Publish:
 		if len(r.publishers) == 0 || r.publishers[len(r.publishers)-1] != conn {
