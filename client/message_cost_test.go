@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/router"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func (c *Client) getStatistics() (statistics router.Statistics) {
@@ -149,6 +150,7 @@ func (f *virtualFleet) countBatches(clients []*Client, keys []string) (counts []
 }
 
 func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
+	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 4)
 		fleet.enablePacing()
@@ -163,6 +165,7 @@ func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
 }
 
 func TestHedgesOfASlowRegionAddFewMessages(t *testing.T) {
+	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 64)
 		keys := fleet.putKeys(2000)

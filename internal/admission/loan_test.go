@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/scanner"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func (*readOnlyBackend) EstimateRows(string) (uint64, error) { return 0, nil }
@@ -37,6 +38,7 @@ func (f *testFleet) startScan(rowsPerSecond int, duration time.Duration) {
 }
 
 func TestScanUsesTheBudgetThatMissesLeaveOrATwentieth(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const budget, duration = 2000, 10 * time.Second
 	for _, test := range []struct{ missShare, minScanShare, maxScanShare float64 }{{0, 0.9, 1}, {0.5, 0.4, 0.5}, {0.9, 0.03, 0.1}, {2, 0.04, 0.05}} {
 		t.Run(fmt.Sprint("misses=", test.missShare), func(t *testing.T) {

@@ -121,6 +121,7 @@ func TestBrokenFamilyLimitsOnlyItsOwnMisses(t *testing.T) {
 }
 
 func TestRetryAfterCoversLocalRefusals(t *testing.T) {
+	testsize.SkipIfShort(t)
 	_, node := startOverloadedFleet(t, 1)
 	var retryAfters []time.Duration
 	for item := range 1000 {
@@ -161,6 +162,7 @@ func TestMissLimitEndsWithTheOverload(t *testing.T) {
 }
 
 func TestLowPriorityMissesAreLimited(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
 	node, crawler := f.nodes["r0-0"], &frontend.Session{AbsentMissScore: frontend.MaxAbsentMissScore}

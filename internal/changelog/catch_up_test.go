@@ -108,6 +108,7 @@ func startSlowCatchUp(t *testing.T) *testCluster {
 }
 
 func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
+	testsize.SkipIfShort(t)
 	c := startSlowCatchUp(t)
 	consumer := c.startConsumer(0)
 	consumer.subscribe(0, listPartitions(1))

@@ -26,6 +26,7 @@ import (
 	"example.com/lodestar/internal/frontend/resp"
 	"example.com/lodestar/internal/network/transport"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -170,6 +171,7 @@ func (s *keyServer) expectNewClientsAreServed() {
 }
 
 func TestFullPoolCanWriteOnEachConnection(t *testing.T) {
+	testsize.SkipIfShort(t)
 	s := startKeyServer(t, math.MaxInt)
 	expectNativeWrite, pool := s.connectNative(), s.fillRESPPort()
 	if len(pool) < 200 {
@@ -201,6 +203,7 @@ func TestFullPoolCanWriteOnEachConnection(t *testing.T) {
 }
 
 func TestFullPoolLeavesRoomForTheLargestValue(t *testing.T) {
+	testsize.SkipIfShort(t)
 	s := startKeyServer(t, math.MaxInt)
 	expectNativeWrite, pool := s.connectNative(), s.fillRESPPort()
 	for range 7 {
@@ -226,6 +229,7 @@ func TestFullPoolLeavesRoomForTheLargestValue(t *testing.T) {
 }
 
 func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
+	testsize.SkipIfShort(t)
 	s := startKeyServer(t, math.MaxInt)
 	s.connect(s.respAddress).expectOK(authCommand) // The loops have reserved their buffers after this.
 	idleAvailableBytes, idleUsedBytes := s.budget.GetAvailableConnectionBytes(), s.budget.GetUsedBytes()
@@ -282,12 +286,14 @@ func (s *keyServer) expectBusyPoolReachesMaxClients() {
 
 // OpenSSL sends records of the full size from the start.
 func TestPoolThatHasSentFullTLSRecordsKeepsNoClientOut(t *testing.T) {
+	testsize.SkipIfShort(t)
 	s := startKeyServer(t, math.MaxInt)
 	s.clientConfig.DynamicRecordSizingDisabled = true
 	s.expectBusyPoolReachesMaxClients()
 }
 
 func TestPoolThatHasSentGrowingTLSRecordsKeepsNoClientOut(t *testing.T) {
+	testsize.SkipIfShort(t)
 	startKeyServer(t, math.MaxInt).expectBusyPoolReachesMaxClients()
 }
 
@@ -301,6 +307,7 @@ func waitUntil(t *testing.T, description string, isMet func() bool) {
 }
 
 func TestUnauthenticatedConnectionsAreEvictedFirst(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, maxPortCount := range []int{20, 300} {
 		s := startKeyServer(t, maxPortCount)
 		established := s.connect(s.respAddress)

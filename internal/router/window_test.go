@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // slowLink answers the requests of a fixture's first socket in order, repliesPerTick at a time.
@@ -69,6 +70,7 @@ func newSlowLink(valueBytes, repliesPerTick int) *slowLink {
 }
 
 func TestRepliesToExpiredReadsDoNotOutlastASpike(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const repliesPerSecond = 1000
 	for _, valueBytes := range []int{100, 4 << 10, 64 << 10} {
 		for _, readsPerTick := range []int{20, 50, 100} {

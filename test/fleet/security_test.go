@@ -22,6 +22,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/security/secrets"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // roleRequests lists, for each role, the requests that it serves and who may send them.
@@ -359,6 +360,7 @@ func TestCertificatesAndPasswordsRotateUnderLoad(t *testing.T) {
 }
 
 func TestIdleConnectionIsClosedAndItsSlotIsFreed(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	d := newDeployment(t)
 	token, node := d.addCredential("app", "read"), d.listCacheNodes()[0]

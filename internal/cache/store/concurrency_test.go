@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/prefetch"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // getStableEntry returns the only valid content of a key at a version. Pairs of
@@ -79,6 +80,7 @@ func startReaders(t *testing.T, read func(random *rand.Rand, buffer []byte)) (st
 // pages around the stable keys, which they may not evict. The second case has
 // few tags, so unrelated keys match, and leaves that are smaller than a page.
 func TestReadersNeverMissOrTearResidentEntries(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for partitionCount, hashMask := range map[keyspace.PartitionCount]keyspace.Hash{2: ^keyspace.Hash(0), 128: ^keyspace.Hash(0xf0)} {
 		s := newTestStore(t, MinMemoryLimit, partitionCount)
 		s.hashKey = func(key []byte) keyspace.Hash { return keyspace.HashKey(key) & hashMask }

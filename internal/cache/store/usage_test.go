@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func deleteKey(s *testStore, index int) {
@@ -15,6 +16,7 @@ func deleteKey(s *testStore, index int) {
 }
 
 func TestTombstonesDoNotDisplaceValues(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const liveCount = 20000
 	for _, readCount := range []int{0, 1} {
 		s := newTestStore(t, 4<<20, 4)
@@ -69,6 +71,7 @@ func measureHotScan(t testing.TB, s *testStore, first, readsPerEntry int) (readP
 }
 
 func TestHotScanFollowsPopularityInAStoreThatNeverEvicts(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const entryCount = 8000
 	s := newTestStore(t, 8<<20, 1)
 	putRange(s, 0, entryCount, 0, PutSpeculative)

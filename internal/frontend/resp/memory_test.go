@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var largestValue = strings.Repeat("v", keyspace.MaxValueBytes)
@@ -62,6 +63,7 @@ func TestInputAtTheLimitsIsAccepted(t *testing.T) {
 
 // The reply would be 4 GiB. The client reads part of it and disconnects.
 func TestLargestReplyIsStreamed(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t, smallestBudgetBytes)
 	f.node.SetHolding(true)
 	client := f.connect()

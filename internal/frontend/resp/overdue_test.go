@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // observedConnection publishes, after each turn that leaves commands waiting for memory, how many it has started.
@@ -224,6 +225,7 @@ func startScriptedConnection(input string) (*frontendtest.Node, multiplex.Handle
 }
 
 func TestOverdueWindowOutlastsAStallAndEndsWithFurtherTurns(t *testing.T) {
+	testsize.SkipIfShort(t)
 	node, handler := startScriptedConnection("GET " + strings.Join(makeKeys(100000), "\r\nGET ") + "\r\n")
 	for range 100 {
 		handler.ServeStream()

@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const pageKeyCount = 24
@@ -126,6 +127,7 @@ func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 
 // The client reads late, so the server builds a backlog, and the misses wake it while it works that off.
 func TestBacklogOfHitsAndMissesIsAnsweredInOrder(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t, 4*defaultBudgetBytes)
 	keys := makeKeys(1000)
 	var pipeline string

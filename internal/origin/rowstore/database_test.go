@@ -232,6 +232,7 @@ func TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {
 
 // Pebble writes no manifest at a start that has no batch to flush.
 func TestStoreOpensAfterAnInterruptedStartAndARollback(t *testing.T) {
+	testsize.SkipIfShort(t)
 	disk := createKilledStore(t)
 	var mutex sync.Mutex // guards crashedDisks
 	var crashedDisks []*vfs.MemFS

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // A copy over an earlier copy was interrupted inside the WAL, before it replaced the checksum file.
@@ -120,6 +122,7 @@ func requireFinishedCopyIsCompleteOrRefused(t *testing.T, source, target *vfs.Me
 
 // The earlier copy has 1 row, and the source 3. Only the log can show that the earlier copy is outdated.
 func TestUnfinishedCopyIsRefusedOrEqualsOneOfItsSources(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, isUpgraded := range []bool{false, true} {
 		source := vfs.NewCrashableMem()
 		createTestStore(t, source)

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -307,6 +308,7 @@ func TestRowWaitsUntilItIsSequenced(t *testing.T) {
 }
 
 func TestLargeRowsStayWithinTheBuffer(t *testing.T) {
+	testsize.SkipIfShort(t)
 	o := startOrigin(t)
 	o.valueBytes = 200 << 10
 	s := o.newStream()
