@@ -22,6 +22,7 @@ var recoveryFlags struct {
 	Cores        int             `default:"1" help:"Cores of the sender, and of the recipient."`
 	TransferRate config.ByteSize `default:"16GiB" help:"The donor's cache.transfer_rate. The default does not limit it, as Valkey has no limit."`
 	RegionRTT    time.Duration   `name:"region-rtt" help:"Round trip between Lodestar's donor and recipient."`
+	FromDisk     bool            `help:"Lodestar's recipient keeps its snapshots, and loads those instead."`
 	Peer         bool            `default:"true" negatable:"" help:"Measure Valkey too."`
 }
 
@@ -88,8 +89,10 @@ func (r *recovery) makeFigures(elapsed, senderCPU, recipientCPU time.Duration) [
 
 func (r *recovery) measureLodestar(ctx context.Context, fleet *harness.Fleet) ([]harness.Figure, error) {
 	donor, recipient := fleet.GetServer("cache-r0-0"), fleet.GetServer("cache-r1-0")
-	if err := recipient.WipeDisk(); err != nil {
-		return nil, err
+	if !recoveryFlags.FromDisk {
+		if err := recipient.WipeDisk(); err != nil {
+			return nil, err
+		}
 	}
 	initialCPU := donor.GetCPUTime()
 	elapsed, err := restartUntilWarm(ctx, fleet, recipient)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -34,10 +35,11 @@ const bulkPartitionCount keyspace.PartitionCount = 32
 func startBulkNode(b *testing.B) (n *Node) {
 	plan, err := PlanMemory(4 << 30)
 	process := rpctest.NewWorld(1).Start(backendAddress)
+	process.UsesGoroutines = true
 	if process.Do(func() {
 		n, err = New(process, Options{
 			PartitionCount: bulkPartitionCount, Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
-			Memory: plan, RequestTimeout: time.Second, TransferRate: config.MinTransferRate,
+			Memory: plan, WorkerCount: plan.ComputeWorkerCount(runtime.GOMAXPROCS(0)), RequestTimeout: time.Second, TransferRate: config.MinTransferRate,
 			FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})
 	}); err != nil {
@@ -45,6 +47,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	}
 	b.Cleanup(n.Close)
 	for index := range n.partitions.byID {
+		n.partitions.assignWorker(&n.partitions.byID[index])
 		n.partitions.byID[index].SetState(coverage.StateVisible)
 		filter, _ := existence.New(int(3**bulkItemCount) / len(n.partitions.byID)).AppendBinary(nil) // never fails
 		if err := n.partitions.filters.InstallPart(keyspace.Partition(index), filter, slices.Values([]keyspace.Hash{})); err != nil {
@@ -54,7 +57,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	return n
 }
 
-// BenchmarkBulk times the loop's part of a transfer and of a replay. Run it with -benchtime 1x.
+// BenchmarkBulk times the loop's part of a transfer on one core, and a replay on the cores of -cpu. Run it with -benchtime 1x.
 func BenchmarkBulk(b *testing.B) {
 	base := dataset.Dataset{Items: *bulkItemCount, PriceBytes: 32, StockBytes: 16, CatalogBytes: 256}
 	n, items, keyCount := startBulkNode(b), dataset.NewPartitionIndex(bulkPartitionCount), 3*base.Items
