@@ -30,7 +30,7 @@ if ! dpkg --status "${debian_packages[@]}" >/dev/null 2>&1; then
 fi
 
 # The tests of the PostgreSQL origin start servers of their own.
-export LODESTAR_OLDEST_POSTGRES_VERSION=14 LODESTAR_POSTGRES_VERSION=18
+export LODESTAR_OLDEST_POSTGRES_VERSION=15 LODESTAR_POSTGRES_VERSION=18
 LODESTAR_POSTGRES_PATH=$(.ci/install-postgres "$LODESTAR_OLDEST_POSTGRES_VERSION" "$LODESTAR_POSTGRES_VERSION")
 export LODESTAR_POSTGRES_PATH
 

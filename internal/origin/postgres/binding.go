@@ -39,7 +39,7 @@ type bindingTable struct {
 func sendsAddedDefaults(version string) bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // A prerelease has no minor version.
-	return major >= 17 || major == 16 && minor >= 2 || major == 15 && minor >= 6 || major == 14 && minor >= 11
+	return major >= 17 || major == 16 && minor >= 2 || major == 15 && minor >= 6
 }
 
 // setRelation serves streamed transactions too: pgoutput describes a relation again whenever its view of it has changed.

@@ -168,7 +168,7 @@ func TestPartitionWhoseDetachIsPending(t *testing.T) {
 
 // The parent's row filter omits the change, and with it the description of the table.
 func TestTemporaryParentWithARowFilterIsAGap(t *testing.T) {
-	f := newFleetAtLeast(t, 15, productsSchema+"; CREATE TABLE parent (LIKE products INCLUDING ALL) PARTITION BY RANGE (id)").start(priceTable)
+	f := newFleet(t, productsSchema+"; CREATE TABLE parent (LIKE products INCLUDING ALL) PARTITION BY RANGE (id)").start(priceTable)
 	f.execute("ALTER PUBLICATION lodestar ADD TABLE parent WHERE (id > 1)")
 	f.expectValue("price:{1}", "1.00")
 	f.execute("ALTER TABLE parent ATTACH PARTITION products DEFAULT; UPDATE products SET price = 7 WHERE id = 1; ALTER TABLE parent DETACH PARTITION products")

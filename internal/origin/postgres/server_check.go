@@ -9,8 +9,8 @@ import (
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-// minServerVersion is the first major version whose pgoutput sends logical messages.
-const minServerVersion = 14
+// minServerVersion is the oldest major version that pgx supports.
+const minServerVersion = 15
 
 // walLimitStatement cannot run in a transaction.
 const walLimitStatement = "ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'"
@@ -46,12 +46,22 @@ func getMajorVersion(conn *pgconn.PgConn) (version int) {
 	return version
 }
 
+// checkServerVersion precedes the queries that an older server would reject with a less clear error.
+func checkServerVersion(version int) error {
+	if version < minServerVersion {
+		return fmt.Errorf("PostgreSQL's major version is %d, expected at least %d: upgrade the server", version, minServerVersion)
+	}
+	return nil
+}
+
 // checkServer returns the problems that concern no particular table.
 func checkServer(ctx context.Context, conn *pgconn.PgConn, slot string) (server serverFacts, problems mapping.Problems, _ error) {
+	if err := checkServerVersion(getMajorVersion(conn)); err != nil {
+		return server, nil, err
+	}
 	if err := queryObject(ctx, conn, &server, serverQuery, slot); err != nil {
 		return server, nil, fmt.Errorf("read the server's settings: %w", err)
 	}
-	problems.Require(getMajorVersion(conn) >= minServerVersion, "", "the server's version is %d, expected at least %d", getMajorVersion(conn), minServerVersion)
 	problems.Require(server.WALLevel == "logical", "",
 		"wal_level is %s, expected logical: run ALTER SYSTEM SET wal_level = logical, and restart the server", server.WALLevel)
 	problems.Require(server.HasWALSenders, "", "max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server")

@@ -170,3 +170,10 @@ func TestSettingsAreCheckedWithoutShowingAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsupportedServerVersionIsNamed(t *testing.T) {
+	const expected = "major version is 14, expected at least 15"
+	if err := checkServerVersion(postgrestest.OldestVersion - 1); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}

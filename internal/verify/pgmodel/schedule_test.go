@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed      = flag.Uint64("seed", 1, "first seed")
 	scheduleCount  = flag.Uint64("schedules", 12, "number of consecutive seeds")
-	versionList    = flag.String("versions", "14,18", "major versions of PostgreSQL; a seed modulo their number selects one")
+	versionList    = flag.String("versions", "15,18", "major versions of PostgreSQL; a seed modulo their number selects one")
 	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
 	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
 	ignoresStalls  = flag.Bool("ignore-stalls", false, "fail on a refused read of an undisturbed table even if the machine has stalled")

@@ -191,6 +191,6 @@ FROM pg_type t WHERE t.oid = ANY (ARRAY(
 
 const publicationQuery = `
 SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot AS isComplete, to_jsonb(p) ->> 'pubgencols' = 's' AS hasGeneratedColumns,
-	r.oid IS NOT NULL AS hasTable, coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL AS isFiltered,
+	r.oid IS NOT NULL AS hasTable, prqual IS NOT NULL OR prattrs IS NOT NULL AS isFiltered,
 	ROW(p.oid, p.xmin, r.oid)::text AS definition
 FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = root.id WHERE pubname = $5::name`

@@ -18,7 +18,7 @@ import (
 )
 
 // OldestVersion is the oldest major version that Lodestar supports.
-const OldestVersion = 14
+const OldestVersion = 15
 
 // Server is one database cluster.
 type Server struct {
