@@ -111,7 +111,7 @@ func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
 	}
 	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
 	isWrittenKey := t.write != nil && bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))
-	if last := &row.newTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.text != nil || last.isUnchanged) {
+	if last := &row.newTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.text != nil || last.isUnchanged || last.isSkipped) {
 		t.write.hasDecodedValue.Store(true)
 	}
 	switch {
@@ -135,7 +135,7 @@ const (
 	valueKnown valueState = iota
 	// valueOmitted: the new tuple omits an unchanged TOAST value that the old one lacks too.
 	valueOmitted
-	// valueUnconverted: a column is in a binary format that the origin cannot convert, or its NULL may stand for a default.
+	// valueUnconverted: a column was skipped, is in a binary format that the origin cannot convert, or its NULL may stand for a default.
 	valueUnconverted
 )
 

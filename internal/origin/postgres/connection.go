@@ -31,6 +31,7 @@ const (
 	codeUniqueViolation       = "23505"
 	classInvalidAuthorization = "28"
 	codeInsufficientPrivilege = "42501"
+	codeUndefinedFunction     = "42883"
 	codeTooManyConnections    = "53300"
 	codeSlotInvalidated       = "55000"
 	codeObjectInUse           = "55006"
@@ -93,6 +94,7 @@ func parseURL(c *config.Postgres, serverURL, applicationName string, settings ma
 	maps.Copy(parsed.RuntimeParams, sessionSettings)
 	maps.Copy(parsed.RuntimeParams, settings)
 	parsed.RuntimeParams["application_name"] = applicationName
+	parsed.BuildFrontend = buildLimitedFrontend
 	parsed.ConnectTimeout = cmp.Or(parsed.ConnectTimeout, defaultHostTimeout)
 	parsed.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		return errors.Join(restoreSettings(ctx, conn, settings), disableTransactionTimeout(ctx, conn))

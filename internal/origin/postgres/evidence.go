@@ -86,7 +86,7 @@ func awaitEvent(ctx context.Context, event chan struct{}, deadline time.Time) er
 // It reads the catalogs after the rows, in the same transaction. DDL that the query saw cannot
 // be undone without a trace by then, because the transaction still holds the query's locks.
 func (c *catalogReader) queryRows(ctx context.Context, f *mapping.Family, query mapping.Statement, visit func(texts [][]byte)) error {
-	return c.queryColumns(ctx, f, query, 0, func(columns [][]byte) { visit(columns[:len(f.Fields)]) })
+	return c.queryColumns(ctx, f, query, 0, func(columns [][]byte) { visit(f.GetTexts(columns)) })
 }
 
 // queryRowsInSnapshot is queryRows that also returns the query's snapshot, which is nil if there is no row.
@@ -95,7 +95,7 @@ func (c *catalogReader) queryRowsInSnapshot(ctx context.Context, f *mapping.Fami
 	var text []byte
 	err := c.queryColumns(ctx, f, query, 1, func(columns [][]byte) {
 		text = append(text, columns[len(columns)-1]...)
-		visit(columns[:len(f.Fields)])
+		visit(f.GetTexts(columns))
 	})
 	if err != nil || text == nil {
 		return nil, err
@@ -124,6 +124,9 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	remaining, err := results.ReadAll()
 	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnusableIndexMessage) {
 		return fmt.Errorf("%w: %s: %s", errSchemaChanged, f.TableName, mapping.UnusableIndexMessage)
+	}
+	if hasCode(err, codeUndefinedFunction) { // A column has another type.
+		return fmt.Errorf("%w: %w", errSchemaChanged, err)
 	}
 	if err != nil {
 		return err

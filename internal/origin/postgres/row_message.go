@@ -12,18 +12,20 @@ import (
 // newTupleType precedes the new row in a message.
 const newTupleType = 'N'
 
-// tupleColumn is one column of a decoded row. text is nil for NULL, and for an unchanged TOAST value.
+// tupleColumn is one column of a decoded row. text is nil for NULL, for an unchanged TOAST value, and for a skipped one.
 type tupleColumn struct {
 	text        []byte
 	isUnchanged bool
 	// isBinary is set if text is in PostgreSQL's binary format instead.
 	isBinary bool
+	// isSkipped is set if messageLimiter has removed the value.
+	isSkipped bool
 }
 
-// getText also returns nil for a binary value that field cannot convert, and then false.
+// getText also returns nil for a skipped value, or a binary one that field cannot convert, and then false.
 func (c *tupleColumn) getText(field *mapping.Field) (text []byte, isConverted bool) {
 	if !c.isBinary {
-		return c.text, true
+		return c.text, !c.isSkipped
 	}
 	text = field.ConvertBinary(c.text)
 	return text, text != nil
@@ -91,6 +93,8 @@ func (r *messageReader) appendTuple(tuple []tupleColumn) []tupleColumn {
 			tuple = append(tuple, tupleColumn{})
 		case pglogrepl.TupleDataTypeToast:
 			tuple = append(tuple, tupleColumn{isUnchanged: true})
+		case skippedTupleType:
+			tuple = append(tuple, tupleColumn{isSkipped: true})
 		default:
 			r.data, r.isMalformed = nil, true
 			return tuple

@@ -74,7 +74,9 @@ func (f *countedFleet) startFleet(executable string, mappings []map[string]any) 
 		requireNoError(f.t, errors.Join(f.client.close(), f.close(context.WithoutCancel(f.t.Context()))))
 	})
 	f.settings["partitions"], f.originSettings["budget"] = 4, countedBudget
-	f.postgresSettings["url"], f.postgresSettings["standby_url"] = f.primary.GetURLFor("lodestar"), f.standby.GetURLFor("lodestar")
+	socketDirectories := filepath.Dir(f.primary.GetDataDirectory()) + "," + filepath.Dir(f.standby.GetDataDirectory())
+	f.postgresSettings["url"] = "postgres://lodestar@/postgres?target_session_attrs=primary&host=" + socketDirectories
+	f.postgresSettings["standby_url"] = f.standby.GetURLFor("lodestar")
 	requireNoError(f.t, f.writeConfig(mappings))
 	f.requireCommand("postgres-setup", "--apply", "--admin-url", f.primary.GetURL())
 	f.requireCommand("init")

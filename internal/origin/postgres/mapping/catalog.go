@@ -176,7 +176,7 @@ const nextTypesQuery = `SELECT unnest((SELECT ` + typeParts + ` FROM pg_type t W
 
 // A label's xmin shows a rename that was reverted.
 const typesQuery = `
-SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementID, typarray::int8 AS arrayID, typtypmod AS modifier, typname AS name, typdelim AS delimiter,
+SELECT t.oid::int8 AS id, typbasetype::int8 AS baseID, typelem::int8 AS elementID, typarray::int8 AS arrayID, typtypmod AS modifier, typname AS name, typdelim AS delimiter, typlen < 0 AS hasVariableSize,
 	` + typeParts + `::int8[] AS partIDs,
 	ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::int8[] AS attributeIDs,
 	(SELECT proname FROM pg_proc WHERE oid = typoutput) AS output, (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typoutput) AS isImmutable,

@@ -24,12 +24,13 @@ func ComputeRowDigest(texts [][]byte) RowDigest {
 }
 
 // BuildPageDigests is BuildPage with NULL for the Fields, which only describe their source, followed by the row's RowDigest in hexadecimal.
+// That of a row with a large value is zero, which matches no row.
 func (f *Family) BuildPageDigests(lastKey []string, rowCount int) Statement {
-	s, _ := f.buildPageRows(lastKey, rowCount)
+	s := f.buildPageRows(lastKey, rowCount)
 	encoded := joinFormatted(f.Fields, " || ", func(_ int, field Field) string {
 		// Unlike a cast to text, concat uses the type's output function.
 		return fmt.Sprintf("convert_to(concat(num_nulls(found.%[1]s), found.%[1]s), 'UTF8') || decode('00', 'hex')", QuoteIdentifier(field.Name))
 	})
-	s.Text = f.buildDescribed("described.*, encode(sha256("+encoded+"), 'hex')", s.Text) + f.buildKeyOrder("found")
+	s.Text = f.buildDescribed("described.*, CASE WHEN "+f.buildLargeValueCheck()+" THEN repeat('0', 64) ELSE encode(sha256("+encoded+"), 'hex') END", s.Text) + f.buildKeyOrder("found")
 	return s
 }

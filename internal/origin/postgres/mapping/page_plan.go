@@ -18,7 +18,7 @@ var ErrUnboundedPlan = errors.New("the plan of a page sorts the table, expected 
 
 // BuildPagePlan returns the query whose one value CountPageOverhead takes. The plan depends on no row count.
 func (f *Family) BuildPagePlan(lastKey []string) Statement {
-	s, _ := f.buildPageRows(lastKey, 1)
+	s := f.buildPageRows(lastKey, 1)
 	s.Text = "EXPLAIN (COSTS false, FORMAT JSON) " + s.Text
 	return s
 }

@@ -19,7 +19,7 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 	names, limit := f.template.Columns, f.buildGuardedLimit(len(keys))
 	if len(keys) == 1 && len(names) > 1 {
 		// The server plans and locks only the partition of this key.
-		s.Text = f.buildDescribed("*", f.buildHiddenSelect(f.buildKeyCondition(f.addKey(&s, keys[0])))+f.buildKeyOrder("target")+limit)
+		s.Text = f.buildResult(f.buildHiddenSelect(f.buildKeyCondition(f.addKey(&s, keys[0]))) + f.buildKeyOrder("target") + limit)
 		return s
 	}
 	arrays := joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
@@ -31,7 +31,7 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 	})
 	if len(names) == 1 {
 		// The server plans and locks only the partitions of these keys.
-		s.Text = f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays)) + f.buildKeyOrder("target") + limit
+		s.Text = f.buildResult(f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays)) + f.buildKeyOrder("target") + limit)
 		return s
 	}
 	requested := make([]string, len(names))
@@ -40,7 +40,7 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 	}
 	// The LIMIT keeps the planner from making the probe a join, for which that may read the whole table.
 	probe := f.buildHiddenSelect(f.buildKeyCondition(requested)) + f.buildKeyOrder("target") + " LIMIT 1"
-	s.Text = f.buildDescribed("*", fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), probe, limit))
+	s.Text = f.buildResult(fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), probe, limit))
 	return s
 }
 
@@ -56,7 +56,7 @@ func (f *Family) buildHiddenSelect(condition string) string {
 }
 
 // buildDescribed selects columns from rowsQuery as "found", and from the table without any row as "described".
-// The columns of a UNION do not name their table, so such a query has the Fields again, as NULLs that do.
+// An expression, or a column of a UNION, does not name its table, so a query has the Fields again, as NULLs that do.
 func (f *Family) buildDescribed(columns, rowsQuery string) string {
 	return fmt.Sprintf("SELECT %s FROM (%s) found LEFT JOIN (SELECT %s FROM ONLY %s WHERE false) described ON false",
 		columns, rowsQuery, QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
@@ -85,10 +85,8 @@ func buildUsableIndexCondition(tableID string, index *Index) string {
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
 // It reads those, and the overhead that CountPageOverhead finds in its plan.
 func (f *Family) BuildPage(lastKey []string, rowCount int) Statement {
-	s, isUnion := f.buildPageRows(lastKey, rowCount)
-	if isUnion {
-		s.Text = f.buildDescribed("*", s.Text) + f.buildKeyOrder("found")
-	}
+	s := f.buildPageRows(lastKey, rowCount)
+	s.Text = f.buildResult(s.Text) + f.buildKeyOrder("found")
 	return s
 }
 
@@ -108,7 +106,7 @@ func (f *Family) buildKeyOrder(alias string) string {
 	})
 }
 
-func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement, isUnion bool) {
+func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement) {
 	order, hasKey := f.buildKeyOrder("target"), "("+QuoteIdentifiers(f.template.Columns)+") IS NOT NULL"
 	conditions := []string{"true"}
 	if lastKey != nil {
@@ -127,7 +125,7 @@ func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement, isU
 		s.Text = "SELECT * FROM ((" + ranges + ")) AS target"
 	}
 	s.Text += order + f.buildGuardedLimit(rowCount)
-	return s, len(conditions) > 1
+	return s
 }
 
 // buildSuccessorConditions returns the disjoint ranges of the key's index that follow key. A row

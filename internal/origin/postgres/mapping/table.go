@@ -91,7 +91,7 @@ type Type struct {
 	AttributeIDs []uint32
 	// Output names the output function. IsImmutable is set if its result depends on the value alone.
 	Name, Output, Delimiter, Definition string
-	IsImmutable                         bool
+	IsImmutable, HasVariableSize        bool
 	// Labels is keyed by name.
 	Labels map[string]Label
 }

@@ -19,6 +19,9 @@ import (
 // OutputSettings make a value's text the same whether it is decoded, read or exported. A session with any settings reads that text as the same value.
 var OutputSettings = map[string]string{"datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC", "extra_float_digits": "3", "bytea_output": "hex"}
 
+// typeBytea is the OID of that built-in type.
+const typeBytea = 17
+
 // pairedSurrogatesPattern matches a JSON string in which each escaped surrogate is part of a pair.
 var pairedSurrogatesPattern = regexp.MustCompile(`^(?i:[^\\]|\\[^u]|\\u[^d]|\\ud[0-7]|\\ud[89ab]..\\ud[c-f])*$`)
 
@@ -30,6 +33,8 @@ func (f *Family) BuildWrite(texts [][]byte) origin.Write {
 	write, last := origin.Write{Key: f.BuildKey(texts)}, len(texts)-1
 	switch {
 	case write.Key == nil:
+	case slices.ContainsFunc(texts, func(text []byte) bool { return string(text) == SkippedText }):
+		write.IsInvalidation = true
 	case f.isJSON():
 		write.Value = f.buildObject(texts)
 	case texts[last] == nil:

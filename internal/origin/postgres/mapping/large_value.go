@@ -1,0 +1,60 @@
+package mapping
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+const (
+	// MaxRowBytes is the size of a row's Fields past which its value is taken to exceed
+	// keyspace.MaxValueBytes. It allows for forms that are longer than the value, such as bytea's text.
+	MaxRowBytes = 8 * keyspace.MaxValueBytes
+	// SkippedText stands for a text that was too large to receive. No text contains a zero byte.
+	SkippedText = "\x00"
+)
+
+// buildSizeCheck returns an expression that is true if the field, in the FROM item "found", is stored with over MaxRowBytes. It does
+// not read the value. Only text and bytea show their size before compression. It is empty if the field's type has a fixed size.
+func (f *Field) buildSizeCheck() string {
+	function := "pg_column_size"
+	if !f.baseType.HasVariableSize {
+		return ""
+	} else if f.baseType.isText() || f.baseType.ID == typeBytea {
+		function = "octet_length"
+	}
+	return fmt.Sprintf("%s(found.%s) > %d", function, QuoteIdentifier(f.Name), MaxRowBytes)
+}
+
+func (f *Family) buildLargeValueCheck() string {
+	checks := []string{"false"}
+	for _, field := range f.GetValueFields() {
+		if check := field.buildSizeCheck(); check != "" {
+			checks = append(checks, check)
+		}
+	}
+	return strings.Join(checks, " OR ")
+}
+
+// buildResult returns a query whose rows GetTexts takes. It leaves a large value in the
+// server, because to read and send that could outlast the timeout of the other rows' query.
+func (f *Family) buildResult(rowsQuery string) string {
+	columns := joinFormatted(f.Fields, ", ", func(index int, field Field) string {
+		column := "found." + QuoteIdentifier(field.Name)
+		if check := field.buildSizeCheck(); check != "" && index >= len(f.template.Columns) {
+			return "CASE WHEN " + check + " THEN NULL ELSE " + column + " END"
+		}
+		return column
+	})
+	return f.buildDescribed(columns+", "+f.buildLargeValueCheck()+", described.*", rowsQuery)
+}
+
+// GetTexts returns the texts of the Fields in a row of BuildLookup or BuildPage. It modifies columns.
+func (f *Family) GetTexts(columns [][]byte) [][]byte {
+	texts := columns[:len(f.Fields)]
+	if string(columns[len(texts)]) == "t" {
+		texts[len(texts)-1] = []byte(SkippedText)
+	}
+	return texts
+}
