@@ -142,7 +142,7 @@ func fenceByReadOnly(r *stepRun) error {
 // If the URL lists both servers, the former primary then restarts, and takes writes.
 func failOver(r *stepRun) error {
 	former := r.cluster.primary.Load()
-	if err := r.crashAndPromote(); err != nil || r.cluster.sessionAttributes == "" || !r.isOnlyStep || r.options.IsFirstRelease {
+	if err := r.crashAndPromote(); err != nil || r.cluster.sessionAttributes == "" || !r.isOnlyStep {
 		return err
 	}
 	return r.restartFormerPrimary(former)
@@ -354,7 +354,7 @@ func restoreBeforeNested(r *stepRun) error {
 
 // withdrawStandby lets reads continue while the standby is stopped. An enclosing step may have stopped an origin, which then keeps the standby.
 func (r *stepRun) withdrawStandby() {
-	if !r.cluster.isFenced && !r.options.IsFirstRelease {
+	if !r.cluster.isFenced {
 		r.recordOutcome("withdraw the standby", r.fleet.runCommand(r.ctx, "standby", "withdraw", "standby"))
 	}
 }
@@ -474,7 +474,7 @@ func stallConnections(r *stepRun) error {
 
 // dropConnections closes one of Lodestar's connections, or silently discards all its further bytes.
 func dropConnections(r *stepRun) error {
-	isSilent := r.random.IntN(2) == 0 && !r.options.IsFirstRelease
+	isSilent := r.random.IntN(2) == 0
 	if links := r.cluster.listLinks(); len(links) > 0 {
 		index := r.random.IntN(len(links))
 		r.logger.Info("dropping a connection", "index", index, "is_silent", isSilent)

@@ -19,12 +19,10 @@ func (r *stepRun) applyMappings() error {
 	if err := r.writeConfig(); err != nil {
 		return err
 	}
-	if !r.options.IsFirstRelease {
-		err := r.fleet.runCommand(r.ctx, "reload")
-		r.recordOutcome("reload", err)
-		if err == nil || r.isOnlyStep {
-			return err
-		}
+	err := r.fleet.runCommand(r.ctx, "reload")
+	r.recordOutcome("reload", err)
+	if err == nil || r.isOnlyStep {
+		return err
 	}
 	origins := r.fleet.listProcesses(pki.RoleOrigin)
 	return errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...))

@@ -33,9 +33,6 @@ func (s *schedule) runAndCheck(p plan) error {
 
 // expectImpacts marks the tables that p must leave readable, and returns the keys that it must leave cached.
 func (s *schedule) expectImpacts(p plan) (keptKeys []string) {
-	if s.options.IsFirstRelease {
-		return nil
-	}
 	for index, t := range s.tables {
 		highest := p.getImpact(index)
 		t.isUndisturbed.Store(highest == impactNone)

@@ -52,9 +52,6 @@ const (
 type Options struct {
 	// Executable is the absolute path of lodestar.
 	Executable string
-	// IsFirstRelease limits the schedule to the settings and promises of the first release: mappings without
-	// writes and columns, keys of one column, no reload or warm, one node, no isolation of tables, and no detection of a silent connection.
-	IsFirstRelease bool
 	// Template is from NewTemplate.
 	Template *postgrestest.Server
 	// Directory receives the fleet's data, the logs of all processes, and the trace in steps.log.
@@ -109,9 +106,6 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 		}
 	}
 	steps = steps.removeActions(options.Without)
-	if options.IsFirstRelease {
-		steps = steps.removeActions([]string{"warm", "warm-empty-fleet", "return-former-primary"})
-	}
 	trace, err := os.Create(filepath.Join(options.Directory, "steps.log"))
 	if err != nil {
 		return err
@@ -137,11 +131,7 @@ func RunSchedule(ctx context.Context, options Options) (err error) {
 func (s *schedule) start() error {
 	random := rand.New(rand.NewPCG(s.options.Seed, setupStream))
 	s.cluster = &cluster{topology: drawTopology(random, s.options.Template.Version)}
-	s.cluster.copiesSlot = s.cluster.copiesSlot && !s.options.IsFirstRelease
-	s.cluster.isFenced = s.options.Seed%3 == 0 && !s.options.IsFirstRelease
-	if s.options.IsFirstRelease && s.cluster.sessionAttributes != "" {
-		s.cluster.sessionAttributes = "primary"
-	}
+	s.cluster.isFenced = s.options.Seed%3 == 0
 	s.logger.Info("starting", "version", s.options.Template.Version, "topology", fmt.Sprintf("%+v", s.cluster.topology))
 	if err := s.cluster.start(s.ctx, s.options.Template); err != nil {
 		return err
@@ -173,9 +163,6 @@ func (s *schedule) start() error {
 
 func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	l := drawLayout(rand.New(rand.NewPCG(s.options.Seed, layoutStream)))
-	if s.options.IsFirstRelease {
-		l = minimalLayout
-	}
 	s.options.Statistics.addCheckCount(fmt.Sprintf("fleets of %+v", l), 1)
 	s.logger.Info("creating the fleet", "layout", fmt.Sprintf("%+v", l))
 	if s.fleet, err = newFleet(s.options.Executable, s.options.Directory, l); err != nil {
@@ -187,7 +174,7 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	s.fleet.postgresSettings["standby_url"] = formatURL(s.cluster.standbyEndpoint.getAddress())
 	if s.cluster.isFenced {
 		s.fleet.postgresSettings["failover"] = "fenced"
-	} else if s.cluster.sessionAttributes == "" && !s.options.IsFirstRelease {
+	} else if s.cluster.sessionAttributes == "" {
 		s.fleet.postgresSettings["promotable_standbys"] = []string{"standby"}
 	}
 	s.client = newClient(s.fleet, &s.oracle, &s.tokenSource)
@@ -196,10 +183,7 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 }
 
 func (s *schedule) createTable(random *rand.Rand, index int) error {
-	schema := drawTableSchema(random, index, !s.options.IsFirstRelease)
-	if s.options.IsFirstRelease {
-		schema.families[1].columns, schema.families[1].hasJSONFormats = []string{"*"}, false
-	}
+	schema := drawTableSchema(random, index)
 	s.options.Statistics.addCheckCount(fmt.Sprintf("tables with %d key columns", len(schema.keyColumns)), 1)
 	t := newTable(schema, s.cluster, &s.oracle, s.fail)
 	s.tables = append(s.tables, t)
@@ -214,7 +198,7 @@ func (s *schedule) writeConfig() error {
 	for _, t := range s.tables {
 		for _, f := range t.families {
 			if !slices.Contains(s.unmappedFamilies, f.name) {
-				mappings = append(mappings, t.buildMapping(f, s.options.IsFirstRelease))
+				mappings = append(mappings, t.buildMapping(f))
 			}
 		}
 	}

@@ -27,7 +27,6 @@ var (
 	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
 	ignoresStalls  = flag.Bool("ignore-stalls", false, "fail on a refused read of an undisturbed table even if the machine has stalled")
 	executablePath = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
-	isFirstRelease = flag.Bool("first-release", false, "use only the settings and promises of the first release")
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -81,7 +80,7 @@ func TestSchedules(t *testing.T) {
 			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
 			requireNoError(t, err)
 			err = RunSchedule(ctx, Options{
-				Executable: executable, IsFirstRelease: *isFirstRelease, Template: template, Directory: directory, Seed: seed,
+				Executable: executable, Template: template, Directory: directory, Seed: seed,
 				Plan: *planText, Without: strings.Split(*withoutList, ","), IgnoresStalls: *ignoresStalls, Statistics: statistics,
 			})
 			if err != nil {

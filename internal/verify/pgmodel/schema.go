@@ -101,7 +101,7 @@ type tableSchema struct {
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func drawTableSchema(random *rand.Rand, index int, allowsCompositeKey bool) *tableSchema {
+func drawTableSchema(random *rand.Rand, index int) *tableSchema {
 	name := fmt.Sprint("t", index)
 	first, second := pickOne(random, firstKeyColumns...), pickOne(random, secondKeyColumns...)
 	t := &tableSchema{
@@ -111,7 +111,7 @@ func drawTableSchema(random *rand.Rand, index int, allowsCompositeKey bool) *tab
 	if t.isPartitioned && random.IntN(3) > 0 {
 		second = dateKeyColumn
 	}
-	if random.IntN(2) == 0 && allowsCompositeKey {
+	if random.IntN(2) == 0 {
 		t.keyColumns[0].formatValue = func(ordinal int) string { return first.formatValue(ordinal / 2) }
 		t.keyColumns = append(t.keyColumns, second)
 	}
@@ -193,7 +193,7 @@ func (f *family) buildKey(keyTexts []string) string {
 }
 
 // buildMapping returns an element of origin.postgres.tables.
-func (t *tableSchema) buildMapping(f family, isFirstRelease bool) map[string]any {
+func (t *tableSchema) buildMapping(f family) map[string]any {
 	mapping := map[string]any{"table": "public." + t.name}
 	if len(t.keyColumns) == 1 {
 		mapping["keys"], mapping["key_column"] = f.buildKey([]string{"*"}), "id"
@@ -202,9 +202,6 @@ func (t *tableSchema) buildMapping(f family, isFirstRelease bool) map[string]any
 	}
 	if f.valueColumn != "" {
 		mapping["value_column"] = f.valueColumn
-	}
-	if isFirstRelease {
-		return mapping
 	}
 	mapping["writes"] = "all"
 	if f.valueColumn == "" {
