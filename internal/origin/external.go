@@ -82,8 +82,13 @@ func (s *Server) GetUnsequencedBytes() (size int) {
 	return size
 }
 
-// CheckAvailable is CheckReady, and also fails while an external database is unavailable.
+// CheckAvailable is CheckReady, and also fails while the disk is stalled or an external database is unavailable.
 func (s *Server) CheckAvailable() error {
+	if s.options.CheckDisk != nil {
+		if err := s.options.CheckDisk(); err != nil {
+			return err
+		}
+	}
 	if s.external == nil {
 		return s.CheckReady()
 	}

@@ -47,6 +47,8 @@ type Options struct {
 
 	Auditor  Auditor
 	Settings SettingsStore
+	// CheckDisk, unless nil, returns an error while the disk is stalled. It must not block.
+	CheckDisk func() error
 	// ScanSource supplies the rows that warm the cache nodes.
 	ScanSource scanner.Source
 	// OnFatal is called at most once, in a turn, with an error after which the

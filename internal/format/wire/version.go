@@ -8,7 +8,7 @@ type Version uint8
 const (
 	// OldestVersion is that of the oldest release that can share a fleet with this one.
 	OldestVersion Version = 3
-	// Version4 adds the origin's epoch.
+	// Version4 adds the origin's epoch, and sends BudgetState to and from log replicas, cache nodes and gateways.
 	Version4      Version = 4
 	LatestVersion         = Version4
 )

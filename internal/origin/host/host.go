@@ -23,7 +23,7 @@ import (
 
 // Options configure any origin.
 type Options struct {
-	// Options configure the server. Start sets Auditor, Settings, StartWallTime and IsInvalidationOnly.
+	// Options configure the server. Start sets Auditor, CheckDisk, Settings, StartWallTime and IsInvalidationOnly.
 	origin.Options
 	FS        vfs.FS
 	Directory string
@@ -33,6 +33,8 @@ type Options struct {
 	StartedAt time.Time
 	// CountKeys, unless nil, supplies status.Origin.KeyCount. It is called in turns, so it must not block.
 	CountKeys func() uint64
+	// OnDiskStall, unless nil, is called outside the turns, every rowstore.DiskCheckInterval while the disk is stalled. It must not block.
+	OnDiskStall func(cause error)
 }
 
 // ExportFunc writes an export of the running origin, and returns its offset.
@@ -59,6 +61,11 @@ type Host struct {
 // outside the turns, and it closes store if it fails.
 func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
 	h := &Host{env: env, fs: options.FS, store: store, export: export, countKeys: options.CountKeys}
+	var disk diskMonitor
+	options.CheckDisk = disk.checkDisk
+	if _, isRealTime := env.(*rpc.Loop); isRealTime { // Pebble's timers would make a simulation depend on the machine.
+		disk.start(store, &options)
+	}
 	env.Do(func() {
 		h.Audit = NewAudit(options.Shard.GetPart(options.Budget), env.Now(), options.StartedAt)
 		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0

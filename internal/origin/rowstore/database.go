@@ -3,6 +3,7 @@ package rowstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,9 @@ type database struct {
 	entries []checksumEntry
 	// checksums is nil until enableWrites.
 	checksums *checksumFile
+	// onDiskStall may be nil. Otherwise enableWrites sets healthChecks.
+	onDiskStall  func(vfs.DiskSlowInfo)
+	healthChecks io.Closer
 }
 
 // openDatabase changes no existing file. isNew is set if checkDirectory has returned ErrNoDatabase.
@@ -63,7 +67,9 @@ func (d *database) enableWrites() (err error) {
 	if d.checksums, err = createChecksumFile(d.fs, d.directory, d.entries); err != nil {
 		return err
 	}
-	if err := d.openPebble(checksumFS{d.fs, d.checksums}, false); err != nil {
+	var fs vfs.FS
+	fs, d.healthChecks = d.addHealthChecks(checksumFS{d.fs, d.checksums})
+	if err := d.openPebble(fs, false); err != nil {
 		return err
 	}
 	manifestName, manifestErr := d.readManifestName()
@@ -100,6 +106,9 @@ func (d *database) Close() error {
 	err := d.closePebble()
 	if d.checksums != nil {
 		err = errors.Join(err, d.checksums.close())
+	}
+	if d.healthChecks != nil {
+		err = errors.Join(err, d.healthChecks.Close())
 	}
 	return errors.Join(err, d.lock.Close())
 }

@@ -21,7 +21,7 @@ import (
 	"example.com/lodestar/internal/origin/host"
 )
 
-func startLoop(b *testing.B) *rpc.Loop {
+func startLoop(b testing.TB) *rpc.Loop {
 	loop := rpc.NewLoop(func(ctx context.Context, _, hostPort string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 	}, discardLogger)
@@ -29,7 +29,7 @@ func startLoop(b *testing.B) *rpc.Loop {
 	return loop
 }
 
-func serveOnLoopback(b *testing.B, loop *rpc.Loop, handler rpc.Handler) rpc.Address {
+func serveOnLoopback(b testing.TB, loop *rpc.Loop, handler rpc.Handler) rpc.Address {
 	listener, err := new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, listener.Close()) })
@@ -37,7 +37,7 @@ func serveOnLoopback(b *testing.B, loop *rpc.Loop, handler rpc.Handler) rpc.Addr
 	return rpc.Address{Region: "r0", HostPort: listener.Addr().String()}
 }
 
-func waitUntilInTurn(b *testing.B, env rpc.Env, condition func() bool) {
+func waitUntilInTurn(b testing.TB, env rpc.Env, condition func() bool) {
 	deadline := time.Now().Add(30 * time.Second)
 	for isMet := false; !isMet; time.Sleep(10 * time.Millisecond) {
 		env.Do(func() { isMet = condition() })
