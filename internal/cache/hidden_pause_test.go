@@ -1,14 +1,12 @@
 package cache
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/testsize"
 )
 
@@ -91,8 +89,9 @@ func TestWallClockStepFailsNoRequestOfAHealthyFleet(t *testing.T) {
 	f.expectOriginReads(0)
 }
 
-// The node is cut off from the log as it resumes, and both of its clocks have omitted the pause.
-func TestPauseThatTheClockOmitsEndsTheProof(t *testing.T) {
+// The node is cut off from the log as it resumes, and both of its clocks have omitted the pause. This pins
+// an assumption of docs/concepts/guarantees.md, and the limits that it states.
+func TestPauseHiddenFromAllClocksKeepsTheProofUntilItExpires(t *testing.T) {
 	const pauseDuration = 5 * time.Second
 	f := startFleetWithProduct(t, 1)
 	owner := f.nodes["r0-0"]
@@ -103,9 +102,9 @@ func TestPauseThatTheClockOmitsEndsTheProof(t *testing.T) {
 	owner.process.StepClock(-pauseDuration)
 	owner.process.DelayTimers(pauseDuration)
 	owner.process.Resume()
-	var symptom error
-	if result := owner.get(priceKey).wait(); result.Status == frontend.StatusOK && result.Version == 1 {
-		symptom = fmt.Errorf("version 1 is served %v after it was replaced", pauseDuration)
-	}
-	knownissue.ExpectFailure(t, symptom)
+	owner.get(priceKey).expectValue(1, false)
+	strict := owner.getPriceStrictly()
+	f.run(1900 * time.Millisecond)
+	strict.expectNotReplaced()
+	owner.get(priceKey).expectNotReplaced()
 }

@@ -15,7 +15,6 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/resp"
-	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/testsize"
 )
 
@@ -139,15 +138,14 @@ func TestDocumentedSettingsNeverResendAPipeline(t *testing.T) {
 	}
 }
 
-// TestDefaultSettingsResendAWrite shows that the documented settings are needed. The server receives
+// TestDefaultSettingsResendAWrite pins an assumption of docs/concepts/guarantees.md. The server receives
 // the same input as from a caller that repeats its write, so it must apply both.
 func TestDefaultSettingsResendAWrite(t *testing.T) {
 	runConcurrently(t, listVariants([]string{"go-redis", "redis-py", "ioredis"}, profileDefault), func(t *testing.T, v variant) {
 		writeCount, err := countWrites(t, v, false, false)
 		if writeCount != 2 {
-			t.Fatalf("write count = %d with error %v, expected 2; update docs/start/clients.md and the README's known issues", writeCount, err)
+			t.Fatalf("write count = %d with error %v, expected 2; update docs/start/clients.md and that assumption", writeCount, err)
 		}
-		knownissue.ExpectFailure(t, fmt.Errorf("one call was applied %d times", writeCount))
 	})
 }
 
