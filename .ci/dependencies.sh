@@ -22,8 +22,8 @@ npm ci --prefix examples/javascript --no-audit --no-fund
 
 # The monitoring tests drive the status page in Chromium, and run the alert rules in Prometheus. The
 # scale scripts need curl, the compatibility tests phpredis, and the stages jq and shellcheck.
-# Installing these needs root on Debian.
-debian_packages=(chromium curl fonts-dejavu-core jq php-cli php-redis prometheus shellcheck)
+# The failover tests run Patroni with etcd. Installing these needs root on Debian.
+debian_packages=(chromium curl etcd-server fonts-dejavu-core jq patroni php-cli php-redis prometheus python3-etcd shellcheck)
 if ! dpkg --status "${debian_packages[@]}" >/dev/null 2>&1; then
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${debian_packages[@]}"

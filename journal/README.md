@@ -33,6 +33,7 @@
 | [postgres-evidence.md](decisions/postgres-evidence.md), [postgres-model-test.md](decisions/postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
 | [shop-trial.md](decisions/shop-trial.md) | A shop through migrations, a repricing and a switchover, and a faster WAL sender |
 | [postgres-isolation.md](decisions/postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
+| [postgres-standby-acknowledgement.md](decisions/postgres-standby-acknowledgement.md) | Replacing the probes of other hosts by the acknowledgement of promotable standbys |
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](decisions/admission.md) | Permits, pacing and what to refuse |
 | [placement.md](decisions/placement.md) | Assigning and moving partitions |

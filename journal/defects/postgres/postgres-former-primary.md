@@ -43,3 +43,5 @@ erased the position that bounded the slot. Both now mark the record as incomplet
 Tests: `TestConfirmedRestoreAdmitsNoFormerPrimary`, and two tests of the slot rule.
 
 The rules about slot positions, and their tests, were later [replaced](postgres-accepted-history.md). `TestDiscontinuityNeedsTheAcceptedRunOrAPromotion` and `TestOldCopyOfALineageAdmitsNoFormerPrimary` test the new rule.
+
+The probing of other hosts was later [replaced](../../decisions/postgres-standby-acknowledgement.md) by the standbys' acknowledgement, which closes the undecidable case by refusing in both runs.
