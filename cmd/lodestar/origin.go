@@ -46,7 +46,7 @@ func (c *originCommand) Run(ctx context.Context) error {
 	server, closeOrigin, err := startOrigin(process, &c.FileFlags, host.Options{
 		Options: origin.Options{
 			Shard: fleet.GetShard(), Logs: fleet.ListRPCAddresses(pki.RoleLog), Budget: fleet.GetWhole().Origin.Budget,
-			Peers:   listOtherOrigins(fleet),
+			Peers: listOtherOrigins(fleet), Address: process.Self.RPCAddr,
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,

@@ -45,7 +45,7 @@ func (f *testFleet) startProductionOrigin() {
 	f.world.Start(logAddress).Listen(idleLog{})
 	backend := &readOnlyBackend{fleet: f}
 	server, err := origin.NewServer(f.origin, backend, origin.Options{
-		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend, Settings: backend, ScanSource: backend,
+		Logs: []rpc.Address{logAddress}, Budget: f.budget, Latency: time.Millisecond, Auditor: backend, Settings: backend, Epochs: backend, ScanSource: backend,
 		OnFatal: func(cause error) { f.tb.Fatal(cause) }, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	if err != nil {
@@ -62,8 +62,8 @@ type idleLog struct{}
 func (idleLog) HandleClose(rpc.Conn, error) {}
 
 func (idleLog) HandleMessage(conn rpc.Conn, message wire.Message) {
-	if query, isQuery := message.(*wire.HeadQuery); isQuery {
-		conn.Send(&wire.HeadReply{ID: query.ID, Head: idleHead})
+	if query, isQuery := message.(*wire.EpochQuery); isQuery {
+		conn.Send(&wire.EpochReply{SentAt: query.SentAt, Head: idleHead})
 		return
 	}
 	conn.Send(&wire.PublishState{Committed: idleHead, IsLeader: true})
@@ -81,6 +81,10 @@ func (*readOnlyBackend) Commit([]origin.Write) ([]origin.Batch, error) {
 }
 
 func (*readOnlyBackend) CommitNoOp() ([]origin.Batch, error) { return nil, nil }
+
+func (*readOnlyBackend) LoadEpoch() (wire.OriginEpoch, error) { return 0, nil }
+
+func (*readOnlyBackend) SaveEpoch(wire.OriginEpoch) error { return errors.ErrUnsupported }
 
 func (*readOnlyBackend) EnableWrites() error { return nil }
 

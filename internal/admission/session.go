@@ -146,11 +146,13 @@ func (s *Server) sendRead(lease *fillLease) {
 	s.lastReadID++
 	s.lastReadAt = lease.sentAt
 	s.reads[s.lastReadID] = lease
+	var minAsOf keyspace.Index
 	for _, w := range lease.waiters {
 		s.leases.extendWait(w)
+		minAsOf = max(minAsOf, w.required.Index)
 	}
 	// A held share implies a connected link, unless the session is suspended.
-	s.origin.Send(&wire.OriginRead{ID: s.lastReadID, Share: lease.share.index, Key: []byte(lease.key)})
+	s.origin.Send(&wire.OriginRead{ID: s.lastReadID, Share: lease.share.index, Key: []byte(lease.key), MinAsOf: minAsOf})
 	s.metrics.originReads.Inc()
 }
 

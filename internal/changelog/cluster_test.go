@@ -60,6 +60,8 @@ type testServer struct {
 	disk      *vfs.MemFS
 	process   *rpctest.Process
 	isRunning bool
+	// versionLimit, unless 0, makes the next process that of an earlier release.
+	versionLimit wire.Version
 }
 
 // newCluster creates a log without starting it. configure may be nil.
@@ -113,6 +115,7 @@ func (c *testCluster) startReplica(rank int) {
 		c.configure(&options)
 	}
 	server.process, server.isRunning = c.Start(c.addresses[rank]), true
+	server.process.VersionLimit = server.versionLimit
 	server.process.Do(func() {
 		var err error
 		server.Replica, err = NewReplica(server.process, options)

@@ -167,8 +167,8 @@ func (f *faultInjector) isRepaired() bool {
 	for _, server := range f.servers {
 		s := server.storage
 		required := s.FindEntry(f.repairIndex - 1)
-		if count := len(s.MembershipChanges); count > 0 {
-			required = max(required, s.MembershipChanges[count-1].Index)
+		if count := len(s.StateChanges); count > 0 {
+			required = max(required, s.StateChanges[count-1].Index)
 		}
 		// An entry written well after required carries a commit index past it.
 		if required += 100; required > s.Applied.Index || required > s.Base.Index && !s.IsReleasable(required) {

@@ -31,9 +31,12 @@ type headService struct {
 	// reads waits for ReadIndex rounds. progress waits for an origin that is also written
 	// directly to report what its database has committed.
 	reads, progress roundQueue
-	// versionFloors is from the ProgressReply with the highest Committed, which is floorsIndex.
+	// versionFloors is from the ProgressReply with the highest Committed that is applied, which is floorsIndex.
+	// The discards of any other reply may never be committed (I10).
 	versionFloors wire.VersionFloors
 	floorsIndex   keyspace.Index
+	// epoch is that of the replies which have confirmed the waiters of progress.
+	epoch wire.OriginEpoch
 }
 
 // headSource starts the rounds of a headService.
@@ -55,7 +58,7 @@ func newHeadService(env rpc.Env, log *storage.Log, source headSource) *headServi
 // awaitHead runs answer once the replica has applied everything that was
 // committed before this call. Without a quorum it never does.
 func (h *headService) awaitHead(answer func()) {
-	h.reads.addWaiter(h.env.Now(), func(wire.LaggingFamilies) { answer() })
+	h.reads.addWaiter(h.env.Now(), func(*wire.ProgressReply) { answer() })
 }
 
 // getLag returns a duration before which every committed entry is known to be applied.
@@ -74,8 +77,11 @@ func (h *headService) awaitHeadAndProgress(answer func(wire.LaggingFamilies)) {
 	}
 	var allLagging wire.LaggingFamilies
 	remainingCount := 2
-	release := func(lagging wire.LaggingFamilies) {
-		allLagging = append(allLagging, lagging...)
+	release := func(reply *wire.ProgressReply) {
+		if reply != nil {
+			allLagging = reply.LaggingFamilies
+			h.recordVersionFloors(reply)
+		}
 		remainingCount--
 		if remainingCount == 0 {
 			answer(allLagging)
@@ -106,13 +112,27 @@ func (h *headService) handleProgressReply(reply *wire.ProgressReply) {
 	if reply.Committed.LogID != h.storage.LogID {
 		return
 	}
+	if h.trackEpoch(); reply.Epoch == h.epoch {
+		h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index), reply)
+	}
+}
+
+func (h *headService) recordVersionFloors(reply *wire.ProgressReply) {
 	if reply.Committed.Index >= h.floorsIndex {
 		h.versionFloors, h.floorsIndex = reply.VersionFloors, reply.Committed.Index
 	}
-	h.progress.confirmRound(reply.ID, uint64(reply.Committed.Index), reply.LaggingFamilies)
+}
+
+// trackEpoch voids the pending replies of an earlier epoch. Its successor would reach their indexes with other records (I10).
+func (h *headService) trackEpoch() {
+	if epoch := h.storage.Applied.Origin.Epoch; epoch != h.epoch {
+		h.epoch = epoch
+		h.progress.repeatRounds()
+	}
 }
 
 func (h *headService) answerQueries() {
+	h.trackEpoch()
 	h.reads.releaseWaiters(h.storage.Applied.Index)
 	h.progress.releaseWaiters(uint64(h.storage.Applied.Head))
 }

@@ -29,7 +29,9 @@ type peer struct {
 	controlConn, entryConn rpc.Conn
 
 	// status is the last one received, or nil.
-	status      *wire.ReplicaStatus
+	status *wire.ReplicaStatus
+	// version is that of the connection of the last status, or 0.
+	version     wire.Version
 	silentTicks int
 	// healthyCount is the number of consecutive statuses that reported health.
 	healthyCount int
@@ -147,7 +149,7 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	if status.IsHealthy {
 		p.healthyCount++
 	}
-	p.status, p.controlConn, p.silentTicks = status, conn, 0
+	p.status, p.version, p.controlConn, p.silentTicks = status, conn.GetVersion(), conn, 0
 	if !status.IsLeader && (status.Term >= r.storage.CurrentTerm || !status.IsVerified) {
 		r.suspectLeader(p.rank)
 	}

@@ -19,12 +19,12 @@ const (
 // handlePublish screens out gaps and duplicates, so that the origin's resends
 // take no disk space. The rule that every replica follows is appliedState.apply.
 func (r *Replica) handlePublish(c *client, publish *wire.Publish) error {
-	r.origin.silentTicks = 0
-	if !c.isPublisher {
-		c.isPublisher, r.publishers = true, append(r.publishers, c)
+	if r.lacksEpochs(c) {
+		return fmt.Errorf("an origin of an earlier release cannot publish in epoch %d: upgrade it", r.storage.Applied.Origin.Epoch)
 	}
-	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.LogID && publish.First.Index <= r.leadership.proposedHead+1 &&
-		max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxBacklogBytes
+	r.recordOriginContact(c)
+	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.LogID && publish.Epoch == r.storage.Applied.Origin.Epoch &&
+		publish.First.Index <= r.leadership.proposedHead+1 && max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxBacklogBytes
 	if publish.Count == 0 || !isAcceptable {
 		r.sendPublishState(c, publish.Count > 0)
 		return nil
@@ -55,7 +55,7 @@ func splitPublish(publish *wire.Publish) ([]storage.Command, error) {
 		}
 		end := len(publish.Records) - len(remainder)
 		if commands == nil || end-start > maxEntryBytes {
-			commands, start = append(commands, storage.Command{Kind: storage.CommandRecords, First: record.Index}), offset
+			commands, start = append(commands, storage.Command{Kind: storage.CommandRecords, First: record.Index, OriginEpoch: publish.Epoch}), offset
 		}
 		last := &commands[len(commands)-1]
 		last.Payload, last.Count, offset = publish.Records[start:end], last.Count+1, end
@@ -72,11 +72,21 @@ func (r *Replica) broadcastPublishState(isRejected bool) {
 	}
 }
 
+// lacksEpochs reports whether c would take the records of the epoch's holder for its own.
+func (r *Replica) lacksEpochs(c *client) bool {
+	return r.storage.Applied.Origin.Epoch > 0 && c.conn.GetVersion() < wire.Version4
+}
+
 func (r *Replica) sendPublishState(c *client, isRejected bool) {
+	if r.lacksEpochs(c) {
+		return
+	}
 	if isRejected {
 		r.metrics.rejectedPublishes.Inc()
 	}
-	c.conn.Send(&wire.PublishState{Committed: r.getOffset(r.storage.Applied.Head), IsLeader: r.isServingLeader(), IsRejected: isRejected})
+	c.conn.Send(&wire.PublishState{
+		Committed: r.getOffset(r.storage.Applied.Head), IsLeader: r.isServingLeader(), IsRejected: isRejected, Holder: r.storage.Applied.Origin.EpochHolder,
+	})
 }
 
 func (r *Replica) requestProgress(round uint64) {

@@ -131,6 +131,7 @@ func (r *raftDriver) saveEntries(message *raftpb.Message) {
 func (r *raftDriver) applyEntries(message *raftpb.Message) {
 	hasRejection := false
 	for _, committed := range message.GetEntries() {
+		previousEpoch := r.storage.Applied.Origin.Epoch
 		entry, isRejected := r.storage.ApplyNextEntry()
 		if entry.GetIndex() != committed.GetIndex() {
 			panic(fmt.Sprintf("applied entry %d, expected %d", entry.GetIndex(), committed.GetIndex()))
@@ -138,6 +139,9 @@ func (r *raftDriver) applyEntries(message *raftpb.Message) {
 		hasRejection = hasRejection || isRejected
 		if entry.Kind == storage.CommandRecords {
 			r.catchUp.writtenBytes, r.catchUp.writtenAt = r.catchUp.writtenBytes+len(entry.GetData()), r.env.Now()
+		}
+		if r.storage.Applied.Origin.Epoch != previousEpoch {
+			r.handleNewEpoch()
 		}
 		if change := entry.ConfChange; change != nil {
 			r.node.ApplyConfChange(change)

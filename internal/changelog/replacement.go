@@ -21,6 +21,7 @@ func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 	r.recovery.isListAnnounced = true
 	for _, p := range r.peers {
 		if previous[p.rank].HostPort != addresses[p.rank].HostPort {
+			p.version = 0
 			p.status = nil // It came from the replaced host.
 		}
 		p.controlLink.SetAddress(addresses[p.rank])

@@ -3,8 +3,8 @@
 // linearizable head queries and commits placement maps.
 //
 // It owns the log's part of I1 (duplicates are dropped and gaps rejected), I4
-// (a head comes from ReadIndex), I7 (a gap is explicit) and all of I8 (a
-// restarted replica does not trust its disk).
+// (a head comes from ReadIndex), I7 (a gap is explicit), I10 (only the origin
+// with the current epoch counts) and all of I8 (a restarted replica does not trust its disk).
 package changelog
 
 import (
@@ -54,6 +54,9 @@ type client struct {
 	isCacheNode   bool
 	isMapFollower bool
 	heartbeatAt   clock.Instant
+	// originRunID is from the last EpochQuery, and originHeardAt is the arrival of that or of a Publish.
+	originRunID   uint64
+	originHeardAt clock.Instant
 
 	reportedMapEpoch, sentMapEpoch uint64
 }
@@ -102,6 +105,10 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.StartupQuery:
 		c := r.getClient(conn)
 		r.heads.awaitHead(func() { r.sendHead(c, 0, nil) })
+	case *wire.EpochQuery:
+		r.handleEpochQuery(r.getClient(conn), message)
+	case *wire.EpochClaim:
+		r.handleEpochClaim(r.getClient(conn), message)
 	case *wire.ProgressReply:
 		r.heads.handleProgressReply(message)
 	case *wire.BudgetState:

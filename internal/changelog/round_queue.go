@@ -30,11 +30,12 @@ type roundWaiter struct {
 	arrivedAt clock.Instant
 	// firstRound is the first round that starts after the waiter's arrival.
 	firstRound, index uint64
-	lagging           wire.LaggingFamilies
-	release           func(wire.LaggingFamilies)
+	// progress is the reply that confirmed a progress round.
+	progress *wire.ProgressReply
+	release  func(*wire.ProgressReply)
 }
 
-func (q *roundQueue) addWaiter(now clock.Instant, release func(wire.LaggingFamilies)) {
+func (q *roundQueue) addWaiter(now clock.Instant, release func(*wire.ProgressReply)) {
 	if len(q.waiters) >= maxHeadQueries {
 		q.removeFirst()
 	}
@@ -42,11 +43,18 @@ func (q *roundQueue) addWaiter(now clock.Instant, release func(wire.LaggingFamil
 	q.rounds.Request()
 }
 
-func (q *roundQueue) confirmRound(round, index uint64, lagging wire.LaggingFamilies) {
+func (q *roundQueue) confirmRound(round, index uint64, progress *wire.ProgressReply) {
 	for q.confirmedCount < len(q.waiters) && q.waiters[q.confirmedCount].firstRound <= round {
 		waiter := &q.waiters[q.confirmedCount]
-		waiter.index, waiter.lagging = index, lagging
+		waiter.index, waiter.progress = index, progress
 		q.confirmedCount++
+	}
+}
+
+// repeatRounds voids every confirmation, and starts a round for the waiters.
+func (q *roundQueue) repeatRounds() {
+	if q.confirmedCount = 0; len(q.waiters) > 0 {
+		q.rounds.Request()
 	}
 }
 
@@ -55,7 +63,7 @@ func (q *roundQueue) releaseWaiters(appliedIndex uint64) {
 		waiter := q.waiters[0]
 		q.removeFirst()
 		q.releasedArrivalAt = waiter.arrivedAt
-		waiter.release(waiter.lagging)
+		waiter.release(waiter.progress)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // connection that it opened to a process of role receiver.
 func maySend(sender, receiver pki.Role, message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Publish, *wire.StartupQuery, *wire.ProgressReply:
+	case *wire.Publish, *wire.StartupQuery, *wire.ProgressReply, *wire.EpochQuery, *wire.EpochClaim:
 		return sender == pki.RoleOrigin && receiver == pki.RoleLog
 	case *wire.RaftMessage, *wire.ReplicaStatus, *wire.Confirmation, *wire.RelayedHeartbeat:
 		return sender == pki.RoleLog && receiver == pki.RoleLog

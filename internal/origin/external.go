@@ -126,6 +126,7 @@ func (p *publisher) handleProgressQuery(r *replica, id uint64) {
 		var err error
 		s.env.Go(func() { progress, err = s.external.AwaitProgress() }, func() {
 			reply.Committed.Index, reply.LaggingFamilies, reply.VersionFloors = progress.Index, progress.LaggingFamilies, progress.VersionFloors
+			reply.Epoch = p.epoch.held
 			// A restarted replica reuses the IDs.
 			if err == nil && r.connectionCount == connectionCount {
 				r.link.Send(&reply)

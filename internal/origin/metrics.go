@@ -12,6 +12,7 @@ type metrics struct {
 	rewinds, takeovers             prometheus.Counter
 	committedIndex, sequencedIndex prometheus.Gauge
 	backlogWrites, sessions        prometheus.Gauge
+	epoch                          prometheus.Gauge
 	commitSeconds                  prometheus.Histogram
 }
 
@@ -36,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		takeovers:       newCounter("share_takeovers_total", "Silent sessions that were closed to grant their shares to others."),
 		committedIndex:  newGauge("committed_index", "Last index that is durable at the origin."),
 		sequencedIndex:  newGauge("sequenced_index", "Last index that is known to be committed in the log."),
+		epoch:           newGauge("epoch", "Epoch that the log has committed for this process, or 0 before it has one."),
 		backlogWrites:   newGauge("backlog_writes", "Writes that are accepted and not yet sequenced."),
 		sessions:        newGauge("sessions", "Open sessions of admission servers."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{

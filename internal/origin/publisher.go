@@ -48,8 +48,11 @@ type publisher struct {
 	server   *Server
 	replicas []*replica
 	logID    keyspace.LogID
-	// hasMatchedHead is set once a linearizable head has matched the outbox, and isVerified once the store is writable too.
-	hasMatchedHead, isVerified bool
+	epoch    epochState
+	// isActivating is set while the store is made writable and the epoch is saved. isVerified is set after the first time.
+	isActivating, isVerified bool
+	// startTrimPoint was sequenced before this run. verifiedHead is the last head that has matched the outbox.
+	startTrimPoint, verifiedHead keyspace.Index
 
 	// trimmed <= sequenced <= committed, the last index that is durable in the backend.
 	trimmed, sequenced, committed keyspace.Index
@@ -60,9 +63,10 @@ type publisher struct {
 	stalledTickCount, leaderlessTickCount int
 }
 
-func newPublisher(server *Server, outbox Outbox) *publisher {
+func newPublisher(server *Server, outbox Outbox, storedEpoch wire.OriginEpoch) *publisher {
 	start := outbox.TrimPoint.Index
-	p := &publisher{server: server, logID: outbox.TrimPoint.LogID, trimmed: start, sequenced: start, committed: start}
+	p := &publisher{server: server, logID: outbox.TrimPoint.LogID, trimmed: start, sequenced: start, committed: start, startTrimPoint: start}
+	p.epoch = epochState{stored: storedEpoch, confirmedAt: clock.Never}
 	p.publishBatches(outbox.Batches)
 	for _, address := range server.options.Logs {
 		r := new(replica)
@@ -102,7 +106,7 @@ func (p *publisher) sendBatches(r *replica) {
 			return
 		}
 		first := keyspace.Offset{LogID: p.logID, Index: batch.First}
-		r.link.Send(&wire.Publish{First: first, Count: uint32(batch.Last - batch.First + 1), Records: batch.Records})
+		r.link.Send(&wire.Publish{First: first, Count: uint32(batch.Last - batch.First + 1), Records: batch.Records, Epoch: p.epoch.held})
 		r.sent = batch.Last
 	}
 }
@@ -119,52 +123,42 @@ func (p *publisher) handleConnect(r *replica) {
 	p.queryReplica(r)
 }
 
-// queryReplica asks for the head until one is verified, and then for the replica's state.
+// queryReplica asks for a linearizable head and, once the server is verified, for the replica's state.
 func (p *publisher) queryReplica(r *replica) {
 	switch {
+	case r.link.GetVersion() >= wire.Version4:
+		r.link.Send(&wire.EpochQuery{RunID: p.getRunID(), SentAt: int64(p.server.env.Now())})
 	case p.isVerified:
-		r.link.Send(&wire.Publish{First: keyspace.Offset{LogID: p.logID, Index: p.sequenced + 1}})
 	case p.logID.NeedsProgress():
 		r.link.Send(&wire.StartupQuery{})
 	default:
 		r.link.Send(&wire.HeadQuery{})
 	}
+	if p.isVerified {
+		p.queryState(r)
+	}
+}
+
+func (p *publisher) queryState(r *replica) {
+	r.link.Send(&wire.Publish{First: keyspace.Offset{LogID: p.logID, Index: p.sequenced + 1}, Epoch: p.epoch.held})
 }
 
 func (p *publisher) handleMessage(r *replica, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.HeadReply:
-		if !p.hasMatchedHead && !p.server.budget.isSaving { // The next tick asks again.
-			p.verifyHead(message.Head)
-		}
+	case *wire.HeadReply: // A log with a replica of 774188c has no epoch.
+		p.handleEpochReply(&wire.EpochReply{Head: message.Head})
+	case *wire.EpochReply:
+		p.handleEpochReply(message)
 	case *wire.PublishState:
 		p.handleState(r, message)
 	case *wire.BudgetState:
 		p.server.ReportBudget(*message)
 		r.hasReportedBudget = r.link.Send(new(p.server.GetKnownBudget()))
 	case *wire.ProgressQuery:
-		p.handleProgressQuery(r, message.ID)
-	}
-}
-
-func (p *publisher) verifyHead(head keyspace.Offset) {
-	err := p.checkLogOffset(head)
-	if err == nil && head.Index < p.sequenced {
-		err = fmt.Errorf("the log's head is %v, but the log had committed index %d: it has lost records, so create a new log", head, p.sequenced)
-	}
-	if err != nil {
-		p.server.fail(err)
-		return
-	}
-	p.hasMatchedHead = true
-	p.server.enableWrites(func() {
-		p.isVerified = true
-		p.server.options.Logger.Info("origin is ready", "head", head, "committed", p.committed)
-		p.advanceSequenced(head.Index)
-		for _, r := range p.replicas {
-			p.queryReplica(r)
+		if p.isVerified {
+			p.handleProgressQuery(r, message.ID)
 		}
-	})
+	}
 }
 
 // checkLogOffset returns an error unless this origin can have published offset.
@@ -184,6 +178,10 @@ func (p *publisher) handleState(r *replica, state *wire.PublishState) {
 	r.isLeader = state.IsLeader
 	if !state.IsLeader && state.Committed.LogID != p.logID {
 		return // a replica that is rejoining from an empty or unrelated disk
+	}
+	if state.Committed.LogID == p.logID && !p.observeHolder(state.Holder) || !p.isVerified {
+		r.isLeader = false
+		return // Committed may count the records of another origin (I10).
 	}
 	if err := p.checkLogOffset(state.Committed); err != nil {
 		p.server.fail(err)
@@ -210,7 +208,7 @@ func (p *publisher) rewindReplica(r *replica) {
 }
 
 func (p *publisher) advanceSequenced(index keyspace.Index) {
-	if index <= p.sequenced {
+	if index <= p.sequenced || !p.isVerified {
 		return
 	}
 	p.sequenced, p.stalledTickCount = index, 0

@@ -41,10 +41,12 @@ type read struct {
 	isSlow bool
 	// asOf is the last commit that had returned when the read arrived. The row is
 	// read later, so it is either the key's version through asOf or a newer one.
-	asOf     keyspace.Index
-	row      Row
-	err      error
-	deadline clock.Instant
+	// The reply waits until minAsOf is sequenced.
+	asOf, minAsOf keyspace.Index
+	arrivedAt     clock.Instant
+	row           Row
+	err           error
+	deadline      clock.Instant
 }
 
 // reader answers each read with the row that was latest on its arrival.
@@ -68,8 +70,13 @@ func (r *reader) handleRead(conn rpc.Conn, request *wire.OriginRead) {
 		env.Defer(r.readRows)
 	}
 	r.pendingCount++
+	committed := r.server.publisher.committed
+	minAsOf := min(request.MinAsOf, committed)
+	if conn.GetVersion() < wire.Version4 { // It does not say what it needs.
+		minAsOf = committed
+	}
 	r.arrived = append(r.arrived, &read{
-		requester: client, key: bytes.Clone(request.Key), asOf: r.server.publisher.committed,
+		requester: client, key: bytes.Clone(request.Key), asOf: committed, minAsOf: minAsOf, arrivedAt: env.Now(),
 		isSlow: env.Random().Float64() < r.server.options.SlowShare,
 	})
 }
@@ -85,7 +92,7 @@ func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
 	case r.pendingCount/maxPendingWindows >= r.server.options.Budget:
 		return errTooManyReads
 	default:
-		return cmp.Or(r.server.checkKey(request.Key), r.server.CheckReady())
+		return cmp.Or(r.server.checkKey(request.Key), r.server.publisher.checkConfirmed())
 	}
 }
 
@@ -140,7 +147,7 @@ func (r *reader) replyToWaitingReads() { r.waiting = slices.DeleteFunc(r.waiting
 // tryReply answers or refuses a read, and reports false if it must wait instead.
 func (r *reader) tryReply(current *read) bool {
 	row := &current.row
-	isSequenced := row.Index <= r.server.publisher.sequenced
+	isSequenced := max(row.Index, current.minAsOf) <= r.server.publisher.sequenced
 	switch {
 	case current.err != nil:
 		if r.server.external == nil && !errors.Is(current.err, ErrReadMemory) { // An external backend logs each cause once.
@@ -157,7 +164,11 @@ func (r *reader) tryReply(current *read) bool {
 		r.server.metrics.answeredReads.Inc()
 		current.conn.Send(&wire.OriginReadReply{
 			ID: current.id, Kind: row.Kind, Version: row.Version, Value: row.Value,
-			Evidence: wire.Evidence{LogID: r.server.publisher.logID, WrittenAt: row.Index, AsOf: max(current.asOf, row.Index)},
+			// A successor could change the key at any index that is not sequenced, or since the last confirmation (I10).
+			Evidence: wire.Evidence{
+				LogID: r.server.publisher.logID, WrittenAt: row.Index, AsOf: min(max(current.asOf, row.Index), r.server.publisher.sequenced),
+				Age: r.server.publisher.getUnconfirmedAge(current.arrivedAt),
+			},
 		})
 	}
 	r.pendingCount--

@@ -1,7 +1,8 @@
 // Package origin serves an authoritative Backend to the fleet. It enforces I1: a
 // write is acknowledged, and a read returns a version, only once that version is
 // durable in the backend and committed in the log. It also enforces the origin's
-// half of I6: each share of the read budget is held by at most one session.
+// half of I6: each share of the read budget is held by at most one session,
+// and of I10: it acts only under an epoch that the log has committed for this run.
 package origin
 
 import (
@@ -28,6 +29,8 @@ const tickInterval = 100 * time.Millisecond
 type Options struct {
 	// Shard holds the keys that the server reads and writes. The backend must be bound to its log.
 	Shard keyspace.Shard
+	// Address is the host:port of the server, which the log records with its epoch.
+	Address string
 	// Logs lists every log replica.
 	Logs []rpc.Address
 	// Peers lists the origins of the other shards.
@@ -47,6 +50,7 @@ type Options struct {
 
 	Auditor  Auditor
 	Settings SettingsStore
+	Epochs   EpochStore
 	// CheckDisk, unless nil, returns an error while the disk is stalled. It must not block.
 	CheckDisk func() error
 	// ScanSource supplies the rows that warm the cache nodes.
@@ -121,6 +125,10 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	if err := outbox.TrimPoint.LogID.CheckShard(options.Shard); err != nil {
 		return nil, fmt.Errorf("the origin's data is not this shard's: %w", err)
 	}
+	storedEpoch, err := options.Epochs.LoadEpoch()
+	if err != nil {
+		return nil, fmt.Errorf("load the origin's epoch: %w", err)
+	}
 	s := &Server{env: env, outbox: backend, options: options, metrics: newMetrics(options.Registerer)}
 	if err := s.setBackend(backend, outbox.TrimPoint.LogID); err != nil {
 		return nil, err
@@ -133,20 +141,27 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.reader = &reader{server: s}
 	s.borrower = borrower{server: s}
 	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.borrower, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
-	s.publisher = newPublisher(s, outbox)
+	s.publisher = newPublisher(s, outbox, storedEpoch)
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
 
-// enableWrites makes the store writable and saves this run's settings. It then calls onSuccess in a turn.
+// enableWrites makes the store writable and saves this run's settings, and epoch unless it is 0. It then calls onSuccess in a turn.
 // It must not overlap a call of saveSettings.
-func (s *Server) enableWrites(onSuccess func()) {
+func (s *Server) enableWrites(epoch wire.OriginEpoch, onSuccess func()) {
 	var err error
 	encoded := wire.Append(nil, &s.budget.settings)
 	s.budget.isSaving = true
+	isWritable := s.publisher.isVerified
 	s.env.Go(func() {
-		if err = s.outbox.EnableWrites(); err == nil {
+		if !isWritable {
+			err = s.outbox.EnableWrites()
+		}
+		if err == nil {
 			err = s.options.Settings.SaveSettings(encoded)
+		}
+		if err == nil && epoch != 0 {
+			err = s.options.Epochs.SaveEpoch(epoch)
 		}
 	}, func() {
 		s.budget.isSaving = false
@@ -163,7 +178,7 @@ var errStarting = errors.New("origin is waiting for the log's head")
 // CheckReady returns an error unless the server accepts requests.
 func (s *Server) CheckReady() error {
 	if s.failure == nil && !s.publisher.isVerified {
-		return errStarting
+		return s.publisher.describeStart()
 	}
 	return s.failure
 }
@@ -195,7 +210,7 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.BudgetState:
 		s.exchange.handleHolderState(conn, message)
 	case *wire.ShareQuery:
-		if s.ReportBudget(message.Budget); s.CheckReady() == nil && !s.exchange.isBudgetUnknown() {
+		if s.ReportBudget(message.Budget); s.mayGrantShares(conn) && !s.exchange.isBudgetUnknown() {
 			s.shares.handleQuery(conn, message)
 		}
 	default:
@@ -203,6 +218,12 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 		conn.Close()
 		s.HandleClose(conn, nil)
 	}
+}
+
+// mayGrantShares admits a new session only under a confirmed epoch (I10). The others keep
+// their shares through an outage of the log, during which their reads are refused.
+func (s *Server) mayGrantShares(conn rpc.Conn) bool {
+	return s.publisher.checkConfirmed() == nil || s.CheckReady() == nil && s.shares.findSession(conn) >= 0
 }
 
 // HandleClose implements rpc.Handler.

@@ -11,7 +11,7 @@ func (s *Server) GetStatus(bool) status.Process {
 	process.Origin = &status.Origin{
 		Budget: s.options.Budget, TargetBudget: s.budget.settings.budget, ConfiguredBudget: s.options.Shard.GetPart(s.budget.settings.configuredBudget),
 		CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
-		IsBudgetAwaitingLog: s.isBudgetAwaitingLog(),
+		IsBudgetAwaitingLog: s.isBudgetAwaitingLog(), Epoch: uint64(s.publisher.epoch.held),
 	}
 	return process
 }

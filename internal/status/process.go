@@ -176,6 +176,8 @@ type Origin struct {
 	RejectedTotal    int64  `json:"rejected_total"`
 	CommittedIndex   uint64 `json:"committed_index"`
 	SequencedIndex   uint64 `json:"sequenced_index"`
+	// Epoch is the one that the log has committed for this process, or 0.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last lowering.
 	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.

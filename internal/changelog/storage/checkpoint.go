@@ -28,19 +28,26 @@ type checkpoint struct {
 	term, vote   uint64
 	base         AppliedState
 	firstSegment SegmentNumber
+	// needsEpochFormat makes an earlier release refuse the directory. It would take a claim for a damaged entry.
+	needsEpochFormat bool
 }
 
 // Code implements wire.Coder.
 func (k *checkpoint) Code(c *wire.Codec) {
 	version := uint8(formatVersion)
+	if k.needsEpochFormat {
+		version = epochFormatVersion
+	}
 	wire.Int(c, &version)
+	k.needsEpochFormat = version == epochFormatVersion
 	wire.Int(c, &k.LogID)
 	wire.Int(c, &k.PartitionCount)
 	wire.Int(c, &k.MemberID)
 	wire.Int(c, &k.term)
 	wire.Int(c, &k.vote)
-	k.base.Code(c)
+	k.base.codeFirstFields(c)
 	wire.Int(c, &k.firstSegment)
+	k.base.codeOrigin(c)
 	if c.IsDecoding() && (k.LogID == 0 || k.PartitionCount.Validate() != nil) {
 		c.Fail("log ID is %d and partition count is %d", k.LogID, k.PartitionCount)
 	}
@@ -60,8 +67,8 @@ func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	if body, err := verifyFrame(data); err == nil && body[0] != formatVersion {
-		return nil, fmt.Errorf("checkpoint format version is %d, expected %d", body[0], formatVersion)
+	if body, err := verifyFrame(data); err == nil && body[0] != formatVersion && body[0] != epochFormatVersion {
+		return nil, fmt.Errorf("checkpoint format version is %d, expected %d or %d", body[0], formatVersion, epochFormatVersion)
 	}
 	stored := new(checkpoint)
 	if err := decodeFrame(data, stored); err != nil {

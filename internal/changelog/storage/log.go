@@ -51,9 +51,11 @@ type Log struct {
 	// limitBytes is the size past which entries are trimmed (measureSpaceLimit).
 	limitBytes          int64
 	hasReportedLowSpace bool
-	// MembershipChanges holds the state after each retained membership change.
-	MembershipChanges []AppliedState
-	firstSegment      SegmentNumber
+	// StateChanges holds the members and the origin after each retained membership change or claim.
+	StateChanges []AppliedState
+	firstSegment SegmentNumber
+	// needsEpochFormat is that of the next checkpoint.
+	needsEpochFormat bool
 	// lastFlaggedSegment is the last one that Open found with needsWatermarkFlag, or at which a flagged checkpoint starts, or 0.
 	lastFlaggedSegment SegmentNumber
 	// hasUnflaggedCheckpoint is set while the checkpoint is that of an earlier release.
@@ -186,6 +188,10 @@ func (s *Log) Save(message *raftpb.Message) error {
 		if err != nil {
 			return err
 		}
+		if entry.Kind == CommandClaim && !s.needsEpochFormat {
+			s.needsEpochFormat = true
+			s.SaveCheckpoint()
+		}
 		// Raft requires that a membership change in the log implies that the
 		// previous one is known to be committed, also after a torn write.
 		position, size := s.Writer.appendFrame(s.LogID, &segmentFrame{
@@ -208,8 +214,9 @@ func (s *Log) SaveHardState() {
 // ResetTo discards all entries and continues from state.
 func (s *Log) ResetTo(state AppliedState) {
 	s.Base, s.Applied, s.Commit = state, state, state.Index
-	s.entries, s.MembershipChanges, s.RetainedBytes = nil, nil, 0
+	s.entries, s.StateChanges, s.RetainedBytes = nil, nil, 0
 	s.tailIndex, s.tailBytes, s.UnappliedBytes = state.Index+1, 0, 0
+	s.needsEpochFormat = s.needsEpochFormat || state.Origin.Epoch != 0
 	s.generation++
 	s.Writer.rotateSegment()
 }
@@ -217,7 +224,7 @@ func (s *Log) ResetTo(state AppliedState) {
 func (s *Log) addEntry(entry *CachedEntry, position diskPosition, size uint32, storedAt clock.Instant) {
 	s.truncateAfter(entry.GetIndex() - 1)
 	s.entries = append(s.entries, EntryInfo{
-		term: entry.GetTerm(), StoredAt: storedAt, hasCommand: entry.Kind != 0, position: position, Size: size, Cached: entry,
+		term: entry.GetTerm(), StoredAt: storedAt, hasCommand: entry.Kind != 0 && entry.Kind != CommandClaim, position: position, Size: size, Cached: entry,
 	})
 	s.countEntryBytes(int(size))
 }
@@ -246,8 +253,8 @@ func (s *Log) ApplyNextEntry() (entry *CachedEntry, isRejected bool) {
 	isRejected = s.Applied.Apply(entry)
 	info.Head = s.Applied.Head
 	s.UnappliedBytes -= int(info.Size)
-	if entry.ConfChange != nil {
-		s.MembershipChanges = append(s.MembershipChanges, AppliedState{LogPosition: s.Applied.LogPosition, Members: s.Applied.Members})
+	if entry.ConfChange != nil || entry.Kind == CommandClaim {
+		s.StateChanges = append(s.StateChanges, AppliedState{LogPosition: s.Applied.LogPosition, Members: s.Applied.Members, Origin: s.Applied.Origin})
 	}
 	for s.tailBytes > s.options.TailBytes && s.IsReleasable(s.tailIndex) {
 		s.shrinkTail()

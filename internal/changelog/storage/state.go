@@ -84,6 +84,8 @@ type commandKind uint8
 const (
 	CommandRecords commandKind = iota + 1
 	CommandPlacement
+	// CommandClaim needs wire.Version4 at every replica, as does all that follows from it.
+	CommandClaim
 )
 
 // Command is the data of a normal Raft entry.
@@ -94,6 +96,9 @@ type Command struct {
 	Epoch uint64         // commandPlacement
 	// Payload is a sequence of records or an encoded placement.Map.
 	Payload []byte
+	// OriginEpoch is that of the records' publisher.
+	OriginEpoch wire.OriginEpoch
+	Claim       *wire.EpochClaim
 }
 
 // Code implements wire.Coder.
@@ -105,10 +110,18 @@ func (m *Command) Code(c *wire.Codec) {
 		wire.Int(c, &m.Count)
 	case CommandPlacement:
 		wire.Int(c, &m.Epoch)
+	case CommandClaim:
+		if c.IsDecoding() {
+			m.Claim = new(wire.EpochClaim)
+		}
+		m.Claim.Code(c)
 	default:
 		c.Fail("command kind %d is unknown", m.Kind)
 	}
 	wire.Bytes(c, &m.Payload)
+	if m.OriginEpoch != 0 || c.HasUnreadBytes() {
+		wire.Int(c, &m.OriginEpoch)
+	}
 }
 
 // GetLastRecord returns the index of the command's last record.
@@ -124,10 +137,23 @@ type AppliedState struct {
 	// after its index. That spares keeping the map of every trim point.
 	MapEpoch   uint64
 	EncodedMap []byte
+	Origin     OriginState
 }
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. A state of epoch 0 has the encoding of 774188c.
 func (s *AppliedState) Code(c *wire.Codec) {
+	s.codeFirstFields(c)
+	s.codeOrigin(c)
+}
+
+// codeOrigin must code the last field of its value.
+func (s *AppliedState) codeOrigin(c *wire.Codec) {
+	if s.Origin.Epoch != 0 || c.HasUnreadBytes() {
+		s.Origin.Code(c)
+	}
+}
+
+func (s *AppliedState) codeFirstFields(c *wire.Codec) {
 	wire.Int(c, &s.Term)
 	wire.Int(c, &s.Index)
 	wire.Int(c, &s.Head)
@@ -140,7 +166,7 @@ func (s *AppliedState) Code(c *wire.Codec) {
 }
 
 // Apply applies the next committed entry. It drops duplicate records and
-// reports whether it rejected records that would leave a gap.
+// reports whether it rejected records that would leave a gap or are of another epoch.
 func (s *AppliedState) Apply(entry *CachedEntry) (isRejected bool) {
 	s.LogPosition = LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	switch {
@@ -155,7 +181,12 @@ func (s *AppliedState) Apply(entry *CachedEntry) (isRejected bool) {
 		if entry.First > s.Head+1 {
 			return true
 		}
+		if entry.OriginEpoch != s.Origin.Epoch {
+			return true
+		}
 		s.Head = max(s.Head, entry.GetLastRecord())
+	case entry.Kind == CommandClaim:
+		s.applyClaim(entry.Claim)
 	case entry.Kind == CommandPlacement && entry.Epoch > s.MapEpoch:
 		s.MapEpoch, s.EncodedMap = entry.Epoch, bytes.Clone(entry.Payload)
 	}

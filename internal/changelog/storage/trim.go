@@ -59,8 +59,8 @@ func (s *Log) trimThrough(index uint64) {
 	clear(trimmed)
 	s.entries = s.entries[len(trimmed):]
 	s.Base.LogPosition, s.Base.Head = LogPosition{Term: last.term, Index: index}, last.Head
-	for len(s.MembershipChanges) > 0 && s.MembershipChanges[0].Index <= index {
-		s.Base.Members, s.MembershipChanges = s.MembershipChanges[0].Members, s.MembershipChanges[1:]
+	for len(s.StateChanges) > 0 && s.StateChanges[0].Index <= index {
+		s.Base.Members, s.Base.Origin, s.StateChanges = s.StateChanges[0].Members, s.StateChanges[0].Origin, s.StateChanges[1:]
 	}
 	if len(s.entries) == 0 || last.position.segment == s.Writer.end.segment {
 		s.Writer.rotateSegment()
@@ -82,7 +82,9 @@ func (s *Log) getFirstNeededSegment() SegmentNumber {
 func (s *Log) SaveCheckpoint() {
 	first, end := s.firstSegment, s.getFirstNeededSegment()
 	s.firstSegment, s.hasUnflaggedCheckpoint = end, false
-	s.Writer.replaceCheckpoint(&checkpoint{Identity: s.Identity, term: s.CurrentTerm, vote: computeFlaggedVote(end), base: s.getBaseState(), firstSegment: end})
+	s.Writer.replaceCheckpoint(&checkpoint{
+		Identity: s.Identity, term: s.CurrentTerm, vote: computeFlaggedVote(end), base: s.getBaseState(), firstSegment: end, needsEpochFormat: s.needsEpochFormat,
+	})
 	s.Writer.RunWhenDurable(func() {
 		var err error
 		s.env.Go(func() {

@@ -25,6 +25,9 @@ const (
 	typeProgressReply
 	typeGatewayHeartbeat
 	typePlacementQuery
+	typeEpochQuery
+	typeEpochReply
+	typeEpochClaim
 )
 
 func newLogMessage(messageType Type) Message {
@@ -65,6 +68,12 @@ func newLogMessage(messageType Type) Message {
 		return new(GatewayHeartbeat)
 	case typePlacementQuery:
 		return new(PlacementQuery)
+	case typeEpochQuery:
+		return new(EpochQuery)
+	case typeEpochReply:
+		return new(EpochReply)
+	case typeEpochClaim:
+		return new(EpochClaim)
 	default:
 		return nil
 	}
@@ -268,6 +277,8 @@ type Publish struct {
 	Count uint32
 	// Records is a sequence that AppendRecord built.
 	Records []byte
+	// Epoch must be the log's, or the records are rejected (I10).
+	Epoch OriginEpoch
 }
 
 // Type implements Message.
@@ -278,10 +289,13 @@ func (m *Publish) Code(c *Codec) {
 	Offset(c, &m.First)
 	Int(c, &m.Count)
 	Bytes(c, &m.Records)
+	if c.HasFieldsOf(Version4) {
+		Int(c, &m.Epoch)
+	}
 }
 
 // PublishState is sent on each connection that has carried a Publish: in answer
-// to an empty or rejected one, when the leader's head advances, and when the
+// to an empty or rejected one, when the leader's head advances, when the epoch changes, and when the
 // replica gains or loses leadership.
 type PublishState struct {
 	// Committed is committed, but it may be behind the head.
@@ -289,6 +303,8 @@ type PublishState struct {
 	IsLeader  bool
 	// IsRejected asks the origin to publish again from after Committed.
 	IsRejected bool
+	// Holder is as of Committed. The records of any other origin may differ from the committed ones (I10).
+	Holder EpochHolder
 }
 
 // Type implements Message.
@@ -299,4 +315,7 @@ func (m *PublishState) Code(c *Codec) {
 	Offset(c, &m.Committed)
 	Bool(c, &m.IsLeader)
 	Bool(c, &m.IsRejected)
+	if c.HasFieldsOf(Version4) {
+		m.Holder.Code(c)
+	}
 }

@@ -241,6 +241,8 @@ type OriginRead struct {
 	ID    uint64
 	Share uint16
 	Key   []byte
+	// MinAsOf is an index that the log has committed. The reply waits until its evidence can reach it.
+	MinAsOf keyspace.Index
 }
 
 // Type implements Message.
@@ -251,15 +253,18 @@ func (m *OriginRead) Code(c *Codec) {
 	Int(c, &m.ID)
 	Int(c, &m.Share)
 	Bytes(c, &m.Key)
+	if c.HasFieldsOf(Version4) {
+		Int(c, &m.MinAsOf)
+	}
 }
 
 // ReasonRowChanged is the OriginReadReply.Reason of a read that may succeed if it is repeated at once.
 const ReasonRowChanged = "the row changed while it was read, and the change did not carry its TOAST values"
 
 // OriginReadReply answers the OriginRead with the same ID. Its evidence describes
-// the moment at which the read arrived: AsOf is the origin's last commit then,
-// and Age is 0, so the receiver adds the time since it sent the read. WrittenAt
-// is sequenced. AsOf is durable at the origin, and may be ahead of the log's head.
+// the moment at which the read arrived: Age is the time from the last confirmation of the
+// origin's epoch until then, and the receiver adds the time since it sent the read.
+// WrittenAt and AsOf are sequenced (I10).
 type OriginReadReply struct {
 	ID uint64
 	// Kind is 0 if the read was refused.

@@ -36,6 +36,8 @@ type ProgressReply struct {
 	Committed       keyspace.Offset
 	LaggingFamilies LaggingFamilies
 	VersionFloors   VersionFloors
+	// Epoch must be the log's, or the reply is ignored (I10).
+	Epoch OriginEpoch
 }
 
 // Type implements Message.
@@ -46,7 +48,12 @@ func (m *ProgressReply) Code(c *Codec) {
 	Int(c, &m.ID)
 	Offset(c, &m.Committed)
 	m.LaggingFamilies.Code(c)
-	m.VersionFloors.Code(c)
+	if !c.isDecoding || c.HasUnreadBytes() { // An earlier sender omits an empty list.
+		Slice(c, (*[]VersionFloor)(&m.VersionFloors), codeVersionFloor)
+	}
+	if c.HasFieldsOf(Version4) {
+		Int(c, &m.Epoch)
+	}
 }
 
 // LaggingFamilies lists the families for which an offset may not cover the database's commits.
@@ -67,9 +74,9 @@ type VersionFloor struct {
 type VersionFloors []VersionFloor
 
 // Code implements Coder. It must be the last field of its message.
-func (f *VersionFloors) Code(c *Codec) {
-	TrailingSlice(c, (*[]VersionFloor)(f), func(c *Codec, floor *VersionFloor) {
-		String(c, &floor.Family)
-		Int(c, &floor.Version)
-	})
+func (f *VersionFloors) Code(c *Codec) { TrailingSlice(c, (*[]VersionFloor)(f), codeVersionFloor) }
+
+func codeVersionFloor(c *Codec, floor *VersionFloor) {
+	String(c, &floor.Family)
+	Int(c, &floor.Version)
 }

@@ -23,7 +23,7 @@ import (
 
 // Options configure any origin.
 type Options struct {
-	// Options configure the server. Start sets Auditor, CheckDisk, Settings, StartWallTime and IsInvalidationOnly.
+	// Options configure the server. Start sets Auditor, CheckDisk, Settings, Epochs, StartWallTime and IsInvalidationOnly.
 	origin.Options
 	FS        vfs.FS
 	Directory string
@@ -69,7 +69,7 @@ func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.O
 	env.Do(func() {
 		h.Audit = NewAudit(options.Shard.GetPart(options.Budget), env.Now(), options.StartedAt)
 		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0
-		options.StartWallTime = options.StartedAt
+		options.Epochs, options.StartWallTime = store, options.StartedAt
 		h.Server, err = origin.NewServer(env, backend, options.Options)
 	})
 	if err != nil {

@@ -130,8 +130,9 @@ func (s *Scanner) HandleRequest(conn rpc.Conn, request *wire.ScanRequest) {
 		conn.Close()
 		return
 	}
-	committed := s.Host.GetCommitted()
-	chunk := wire.ScanChunk{ID: request.ID, Position: request.Position, Evidence: wire.Evidence{LogID: committed.LogID, AsOf: committed.Index}}
+	// A successor could change a key at any index that is not sequenced (I10).
+	evidence := wire.Evidence{LogID: s.Host.GetCommitted().LogID, AsOf: s.Host.GetSequenced()}
+	chunk := wire.ScanChunk{ID: request.ID, Position: request.Position, Evidence: evidence}
 	if s.isActive() && request.ScanID == s.scan.ScanID && s.Host.CheckReady() == nil {
 		s.scan.streams.recordRequest(request)
 		if s.scan.pass != nil && conn.GetBufferedBytes() <= maxUnsentBytes {

@@ -2,6 +2,7 @@ package simulated
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ import (
 const (
 	testLogID     keyspace.LogID = 77
 	testDirectory                = "/origin"
+	// roundTrip is rpctest's default between regions.
+	roundTrip = 60 * time.Millisecond
 )
 
 var (
@@ -105,8 +108,12 @@ func (e delayedEnv) Go(work, done func()) {
 	e.Process.Go(work, func() { e.After(time.Duration(e.Random().Int64N(int64(2*time.Millisecond))), done) })
 }
 
+func (h *harness) getAddress() rpc.Address {
+	return rpc.Address{Region: originAddress.Region, HostPort: cmp.Or(h.options.Address, originAddress.HostPort)}
+}
+
 func (h *harness) startOrigin() {
-	h.process, h.options.FS = h.world.Start(originAddress), h.fs
+	h.process, h.options.FS = h.world.Start(h.getAddress()), h.fs
 	options := h.options
 	options.StartedAt = options.StartedAt.Add(h.world.GetElapsed())
 	var err error
@@ -168,7 +175,7 @@ func (h *harness) startClient() *client {
 		writeReplies: map[uint64]wire.WriteReply{}, readReplies: map[uint64]wire.OriginReadReply{},
 		onReply: func(wire.Message) {}, onShareState: func([]wire.Share) {},
 	}
-	c.link = rpc.NewLink(c.process, originAddress, rpc.LinkCallbacks{OnConnect: c.sendQuery, OnMessage: c.handleMessage, OnDisconnect: func() {
+	c.link = rpc.NewLink(c.process, h.getAddress(), rpc.LinkCallbacks{OnConnect: c.sendQuery, OnMessage: c.handleMessage, OnDisconnect: func() {
 		c.disconnectCount++
 		c.applyShareState(&wire.ShareState{})
 	}})

@@ -24,9 +24,12 @@ type mockLog struct {
 	dropCount       int
 	publishCount    int
 	maxPublishBytes int
+	// holder has the epoch, and the last record was published in headEpoch.
+	holder    wire.EpochHolder
+	headEpoch wire.OriginEpoch
 }
 
-// mockReplica follows the contract of wire.Publish and wire.HeadQuery.
+// mockReplica follows the contract of wire.Publish, wire.EpochQuery and wire.EpochClaim.
 type mockReplica struct {
 	log        *mockLog
 	env        rpc.Env
@@ -53,7 +56,7 @@ func (l *mockLog) setLeader(leader *mockReplica) {
 
 func (r *mockReplica) broadcastState() {
 	for _, conn := range r.publishers {
-		conn.Send(&wire.PublishState{Committed: r.log.head, IsLeader: r.isLeader})
+		conn.Send(&wire.PublishState{Committed: r.log.head, IsLeader: r.isLeader, Holder: r.log.holder})
 	}
 }
 
@@ -61,9 +64,15 @@ func (r *mockReplica) HandleClose(rpc.Conn, error) {}
 
 func (r *mockReplica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.HeadQuery:
+	case *wire.EpochQuery:
 		if r.log.leader != nil {
-			conn.Send(&wire.HeadReply{ID: message.ID, Head: r.log.head})
+			conn.Send(&wire.EpochReply{SentAt: message.SentAt, Head: r.log.head, HeadEpoch: r.log.headEpoch, Holder: r.log.holder, AcceptsClaims: true})
+		}
+	case *wire.EpochClaim:
+		if log := r.log; log.leader == r && message.PreviousEpoch == log.holder.Epoch && log.head.Index <= message.MaxHead.Index {
+			log.holder, log.appended = message.Holder, log.head.Index
+			log.term++
+			conn.Send(&wire.PublishState{Committed: log.head, IsLeader: true, Holder: log.holder})
 		}
 	case *wire.BudgetState:
 		if r.knownBudget.Merge(*message); message.FleetBudget == 0 {
@@ -74,7 +83,7 @@ func (r *mockReplica) HandleMessage(conn rpc.Conn, message wire.Message) {
 			r.publishers = append(r.publishers, conn)
 		}
 		if message.Count == 0 || !r.appendRecords(message) {
-			conn.Send(&wire.PublishState{Committed: r.log.head, IsLeader: r.isLeader, IsRejected: message.Count > 0})
+			conn.Send(&wire.PublishState{Committed: r.log.head, IsLeader: r.isLeader, IsRejected: message.Count > 0, Holder: r.log.holder})
 		}
 	}
 }
@@ -83,7 +92,7 @@ func (r *mockReplica) appendRecords(publish *wire.Publish) bool {
 	log := r.log
 	log.publishCount++
 	log.maxPublishBytes = max(log.maxPublishBytes, len(publish.Records))
-	if log.leader != r || publish.First.LogID != log.head.LogID || publish.First.Index > log.appended+1 {
+	if log.leader != r || publish.First.LogID != log.head.LogID || publish.Epoch != log.holder.Epoch || publish.First.Index > log.appended+1 {
 		return false
 	}
 	if log.dropCount > 0 {
@@ -118,7 +127,7 @@ func (r *mockReplica) commitRecords(first, count keyspace.Index, records []byte)
 			panic(fmt.Sprintf("record is %+v with error %v, expected index %d", record, err, index))
 		}
 		if index > log.head.Index {
-			log.head.Index = index
+			log.head.Index, log.headEpoch = index, log.holder.Epoch
 			log.onCommit(record)
 		}
 	}

@@ -24,6 +24,7 @@ func TestReadReturnsRowWithEvidence(t *testing.T) {
 	} {
 		reply := c.readKey(key)
 		expected.ID, expected.Evidence.LogID, expected.Evidence.AsOf = reply.ID, testLogID, 3
+		expected.Evidence.Age = min(reply.Evidence.Age, 101*time.Millisecond) // The epoch is confirmed every 100 ms.
 		if !reflect.DeepEqual(reply, expected) {
 			t.Errorf("read of %q is %+v, expected %+v", key, reply, expected)
 		}

@@ -1,0 +1,82 @@
+package wire
+
+import "example.com/lodestar/internal/keyspace"
+
+// OriginEpoch counts the activations of a shard's origin. It is 0 until the log has committed one (I10).
+type OriginEpoch uint64
+
+// EpochHolder is the origin process that has claimed an epoch.
+type EpochHolder struct {
+	Epoch OriginEpoch
+	// RunID is random for each start of an origin.
+	RunID uint64
+	// Address is the host:port of its RPC listener.
+	Address string
+}
+
+// Code implements Coder.
+func (h *EpochHolder) Code(c *Codec) {
+	Int(c, &h.Epoch)
+	Int(c, &h.RunID)
+	String(c, &h.Address)
+}
+
+// EpochQuery is a StartupQuery whose reply also names the holder of the epoch. An origin
+// sends it periodically, to confirm that no other has published. It needs Version4.
+type EpochQuery struct {
+	RunID uint64
+	// SentAt is on the origin's clock.
+	SentAt int64
+}
+
+// Type implements Message.
+func (*EpochQuery) Type() Type { return typeEpochQuery }
+
+// Code implements Coder.
+func (m *EpochQuery) Code(c *Codec) {
+	Int(c, &m.RunID)
+	Int(c, &m.SentAt)
+}
+
+// EpochReply answers the EpochQuery with the same SentAt. It covers every entry
+// that was committed before the query arrived.
+type EpochReply struct {
+	SentAt int64
+	Head   keyspace.Offset
+	// HeadEpoch is the epoch in which the record at Head was published.
+	HeadEpoch OriginEpoch
+	Holder    EpochHolder
+	// AcceptsClaims is false until every replica is known to apply an EpochClaim.
+	AcceptsClaims bool
+}
+
+// Type implements Message.
+func (*EpochReply) Type() Type { return typeEpochReply }
+
+// Code implements Coder.
+func (m *EpochReply) Code(c *Codec) {
+	Int(c, &m.SentAt)
+	Offset(c, &m.Head)
+	Int(c, &m.HeadEpoch)
+	m.Holder.Code(c)
+	Bool(c, &m.AcceptsClaims)
+}
+
+// EpochClaim is a compare-and-swap: Holder gets its epoch if the log's is still PreviousEpoch, and its
+// head is at most MaxHead. The leader reports success in a PublishState. It ignores a claim while it
+// hears from the current holder, as other replicas always do. It needs Version4.
+type EpochClaim struct {
+	Holder        EpochHolder
+	PreviousEpoch OriginEpoch
+	MaxHead       keyspace.Offset
+}
+
+// Type implements Message.
+func (*EpochClaim) Type() Type { return typeEpochClaim }
+
+// Code implements Coder.
+func (m *EpochClaim) Code(c *Codec) {
+	m.Holder.Code(c)
+	Int(c, &m.PreviousEpoch)
+	Offset(c, &m.MaxHead)
+}
