@@ -2,15 +2,14 @@ package changelog
 
 import (
 	"slices"
-	"time"
 
 	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 )
 
-// holderTimeout is the silence after which a connected origin can lose its epoch. It only keeps a second
-// origin from displacing a running one. Safety rests on the compare-and-swap, and on no clock (I10).
-const holderTimeout = time.Second
+// holderTimeout is the silence after which a connected origin can lose its epoch. It keeps a second origin
+// from displacing a running one, and lets a silent one stop its reads first (I6). The records rest on no clock (I10).
+const holderTimeout = wire.MaxUnconfirmedAge
 
 // areAllUpgraded reports whether every replica can apply the commands of wire.Version4.
 func (r *raftDriver) areAllUpgraded() bool {

@@ -10,14 +10,13 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// maxUnconfirmedAge is the time without a confirmation of the epoch from which the origin reads no row and admits
-// no session. It is past the age at which a row could be served as fresh.
-const maxUnconfirmedAge = 2 * time.Second
-
 // ErrSuperseded marks the failure of an origin that another one has replaced (I10).
 var ErrSuperseded = errors.New("the origin is superseded")
 
-var errUnconfirmed = fmt.Errorf("the log has not confirmed the origin's epoch for %v", maxUnconfirmedAge)
+// ErrBehindLog marks the failure of an origin whose store lacks records of the log (I8).
+var ErrBehindLog = errors.New("the origin is behind the log")
+
+var errUnconfirmed = fmt.Errorf("the log has not confirmed the origin's epoch for %v", wire.MaxUnconfirmedAge)
 
 // EpochStore keeps the last epoch of the origin's data. Its methods block.
 type EpochStore interface {
@@ -55,7 +54,7 @@ func (p *publisher) getUnconfirmedAge(at clock.Instant) time.Duration {
 // checkConfirmed is Server.CheckReady, and also fails for an origin that may be superseded without knowing it.
 func (p *publisher) checkConfirmed() error {
 	err := p.server.CheckReady()
-	if err == nil && p.getUnconfirmedAge(p.server.env.Now()) >= maxUnconfirmedAge {
+	if err == nil && p.getUnconfirmedAge(p.server.env.Now()) >= wire.MaxUnconfirmedAge {
 		return errUnconfirmed
 	}
 	return err

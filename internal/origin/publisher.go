@@ -167,7 +167,7 @@ func (p *publisher) checkLogOffset(offset keyspace.Offset) error {
 	case offset.LogID != p.logID:
 		return fmt.Errorf("the origin is bound to log %016x, but the replicas serve log %016x", uint64(p.logID), uint64(offset.LogID))
 	case offset.Index > p.committed:
-		return fmt.Errorf("the origin is behind the log: its last commit is index %d, and the log has committed index %d", p.committed, offset.Index)
+		return fmt.Errorf("%w: its last commit is index %d, and the log has committed index %d", ErrBehindLog, p.committed, offset.Index)
 	default:
 		return nil
 	}

@@ -1,6 +1,14 @@
 package wire
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+// MaxUnconfirmedAge is the time from the last EpochQuery that confirmed its epoch after which an origin reads
+// no row and admits no session. It is past the age at which a row could be served as fresh.
+const MaxUnconfirmedAge = 2 * time.Second
 
 // OriginEpoch counts the activations of a shard's origin. It is 0 until the log has committed one (I10).
 type OriginEpoch uint64

@@ -66,7 +66,7 @@ func (h *harness) healNetwork() { h.world.IsBlocked = func(_, _ rpc.Address) boo
 func (h *harness) takeOver() {
 	h.t.Helper()
 	h.startOrigin()
-	h.waitUntil(2*time.Second, "the successor was ready", func() bool { return h.origin.CheckReady() == nil })
+	h.waitUntil(3*time.Second, "the successor was ready", func() bool { return h.origin.CheckReady() == nil })
 }
 
 func (h *harness) expectSuperseded(text string) {
@@ -111,6 +111,8 @@ func TestEvidenceOfCutOffOriginEndsBeforeItsSuccessorsWrites(t *testing.T) {
 	second := first.copyOrigin()
 	first.cutFromLog()
 	c.sendWrite("price:{2}", []byte("lost"))
+	// The leader sees the connection close, so the successor need not wait.
+	first.replicaProcesses[0].ResetConnectionsTo(first.getAddress())
 	second.takeOver()
 	startedAt := first.world.GetElapsed()
 	second.startClient().writeKey("price:{1}", []byte("new"))
@@ -118,7 +120,7 @@ func TestEvidenceOfCutOffOriginEndsBeforeItsSuccessorsWrites(t *testing.T) {
 	if elapsed := first.world.GetElapsed() - startedAt; reply.Kind == 0 || reply.Evidence.AsOf >= second.origin.GetSequenced() || reply.Evidence.Age < elapsed {
 		t.Fatalf("read is %+v, expected a row as of an index below %d, and at least %v old", reply, second.origin.GetSequenced(), elapsed)
 	}
-	first.world.Run(time.Second)
+	first.world.Run(wire.MaxUnconfirmedAge)
 	if reply := c.readKey("price:{1}"); !strings.Contains(reply.Reason, "has not confirmed the origin's epoch") {
 		t.Fatalf("read is %+v, expected a refusal", reply)
 	}
@@ -137,7 +139,7 @@ func TestCopyWaitsWhileTheOriginRuns(t *testing.T) {
 		t.Fatalf("the origin's failure is %v and the copy's readiness is %v, expected none and a wait for epoch 1", first.failure, err)
 	}
 	first.process.Pause()
-	second.waitUntil(2*time.Second, "the copy was ready", func() bool { return second.origin.CheckReady() == nil })
+	second.waitUntil(3*time.Second, "the copy was ready", func() bool { return second.origin.CheckReady() == nil })
 	first.process.Resume()
 	first.expectSuperseded("has claimed epoch 2")
 	first.stopOrigin()

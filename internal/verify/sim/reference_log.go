@@ -28,6 +28,8 @@ type referenceLog struct {
 	isWithheld map[keyspace.Index]bool
 	// published is the last index that any replica has received.
 	published keyspace.Index
+	// epoch is the highest one in which records were published.
+	epoch wire.OriginEpoch
 	// commits holds each rise of the index that is known to be committed.
 	commits []commit
 }
@@ -56,7 +58,9 @@ func (l *referenceLog) observeMessage(now time.Duration, message wire.Message) {
 	case *wire.Write:
 		l.mayBeWritten[parseKey(message.Key)] = true
 	case *wire.Publish:
-		visitRecords(message.Records, l.addRecord)
+		l.addPublish(message)
+	case *wire.EpochReply:
+		committed = message.Head.Index
 	case *wire.PublishState:
 		committed = message.Committed.Index
 	case *wire.HeadReply:
@@ -67,6 +71,20 @@ func (l *referenceLog) observeMessage(now time.Duration, message wire.Message) {
 	if committed > l.getCommitted() {
 		l.commits = append(l.commits, commit{through: committed, knownAt: now})
 	}
+}
+
+// addPublish follows the latest epoch, whose records replace the uncommitted ones of earlier epochs (I10).
+func (l *referenceLog) addPublish(publish *wire.Publish) {
+	if publish.Count == 0 || publish.Epoch < l.epoch && publish.Epoch != 0 {
+		return
+	}
+	if first := max(publish.First.Index, l.getCommitted()+1); publish.Epoch > l.epoch {
+		l.epoch = publish.Epoch
+		for key, records := range l.records {
+			l.records[key] = slices.DeleteFunc(records, func(record publishedRecord) bool { return record.index >= first })
+		}
+	}
+	visitRecords(publish.Records, l.addRecord)
 }
 
 func (l *referenceLog) addRecord(record *keyspace.Record) {

@@ -30,7 +30,9 @@ func (f *fleet) getWallTime(m *machine) time.Time {
 
 // exitProcess handles a role's fatal error. Only an injected disk error or change of address excuses one.
 func (f *fleet) exitProcess(p *process, cause error) {
-	if !errors.Is(cause, errorfs.ErrInjected) && !p.machine.isDisplacedAfterReturn(f.world.GetElapsed(), cause) {
+	if p.machine.shard.isSupersededByCopy(cause) {
+		f.count("origin: superseded")
+	} else if !errors.Is(cause, errorfs.ErrInjected) && !p.machine.isDisplacedAfterReturn(f.world.GetElapsed(), cause) {
 		f.addViolation(fmt.Sprintf("%v exited: %v", p.machine, cause))
 	}
 	f.restartMachine(p.machine, 100*time.Millisecond)

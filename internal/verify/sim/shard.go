@@ -17,6 +17,8 @@ type shard struct {
 	keyspace.Shard
 	origin                       *machine
 	replicas, admissions, caches []*machine
+	// formerOrigin is nil unless injectSecondOrigin has copied the origin.
+	formerOrigin *machine
 	// truncatedFamily, unless nil, is truncated by the origin's next commit.
 	truncatedFamily *string
 	hasLog          bool
