@@ -10,8 +10,10 @@ import (
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/scanner"
 )
 
 // newRaftHarness is newHarness with the production log in place of the mock.
@@ -120,7 +122,23 @@ func TestEvidenceOfCutOffOriginEndsBeforeItsSuccessorsWrites(t *testing.T) {
 	if elapsed := first.world.GetElapsed() - startedAt; reply.Kind == 0 || reply.Evidence.AsOf >= second.origin.GetSequenced() || reply.Evidence.Age < elapsed {
 		t.Fatalf("read is %+v, expected a row as of an index below %d, and at least %v old", reply, second.origin.GetSequenced(), elapsed)
 	}
-	first.world.Run(wire.MaxUnconfirmedAge)
+	var chunk *wire.ScanChunk
+	c.onReply = func(message wire.Message) {
+		if received, isChunk := message.(*wire.ScanChunk); isChunk {
+			chunk = received
+		}
+	}
+	c.link.Send(&wire.ScanRequest{PartitionCount: 1, Partitions: []keyspace.Partition{0}})
+	if first.world.Run(wire.MaxUnconfirmedAge); chunk.Evidence.AsOf != 0 {
+		t.Fatalf("the evidence of a scan is %+v, expected index 0", chunk.Evidence)
+	}
+	limiter, size := first.origin.NewLimiter(), scanner.PageSize{MaxRowCount: 10}
+	first.process.Do(func() { limiter.RequestPermits(size) })
+	c.link.Send(&wire.PermitLoan{Count: 10})
+	first.world.Run(time.Millisecond)
+	if permitCount, _ := limiter.TakePermits(first.process.Now(), size); permitCount > 0 {
+		t.Fatalf("a scan of an unconfirmed origin took %d permits, expected 0", permitCount)
+	}
 	if reply := c.readKey("price:{1}"); !strings.Contains(reply.Reason, "has not confirmed the origin's epoch") {
 		t.Fatalf("read is %+v, expected a refusal", reply)
 	}

@@ -47,10 +47,11 @@ func (i *faultInjector) requestTruncation() {
 	choose(i.random, i.fleet.shards...).truncatedFamily = new(choose(i.random, family, family, family, ""))
 }
 
-// Commit implements origin.Backend.
+// Commit implements origin.Backend. It truncates nothing beside a second origin, because the
+// deletes are withheld by index, and the other origin may commit other records there.
 func (d *truncatingDatabase) Commit(writes []origin.Write) ([]origin.Batch, error) {
 	var batches []origin.Batch
-	if family := d.shard.truncatedFamily; family != nil && d.fleet.isInjectingFaults() {
+	if family := d.shard.truncatedFamily; family != nil && d.fleet.isInjectingFaults() && d.shard.formerOrigin == nil {
 		d.shard.truncatedFamily = nil
 		batches = d.truncateFamily(*family)
 	}
