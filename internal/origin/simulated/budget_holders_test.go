@@ -24,7 +24,7 @@ func TestRestoreOfOriginAndLogKeepsALoweredBudget(t *testing.T) {
 		t.Fatalf("the log's head is still %v, expected the lowering's record", oldHead)
 	}
 	h.stopOrigin()
-	h.fs, h.log.head = oldDisk, oldHead
+	h.fs, h.log.head, h.log.headEpoch = oldDisk, oldHead, 0
 	h.startOrigin()
 	h.startClient().joinShares(0, 1).expectPermitCount(100)
 }

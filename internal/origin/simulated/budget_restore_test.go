@@ -32,6 +32,7 @@ func (h *harness) restoreAfterLowering() *client {
 // restoreBackup replaces the stopped origin's directory and the log, whose replicas then know no budget.
 func (h *harness) restoreBackup(disk *vfs.MemFS, head keyspace.Offset) {
 	h.fs, h.log.head, h.log.appended = disk.CrashClone(vfs.CrashCloneCfg{}), head, head.Index
+	h.log.holder, h.log.headEpoch = wire.EpochHolder{}, 0
 	for _, replica := range h.replicas {
 		replica.knownBudget = wire.BudgetState{}
 	}
