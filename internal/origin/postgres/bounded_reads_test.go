@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,9 +9,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
@@ -79,8 +85,8 @@ func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 		for lastKey, rowCount := []string(nil), 1; ; lastKey, rowCount = keys[len(keys)-1], rowCount+13 {
 			overhead, err := catalog.countPageOverhead(t.Context(), family, lastKey)
 			f.requireNoError(err)
-			if overhead > 0 && (shape.Name == "plain" || shape.Name == "ranged") {
-				t.Errorf("the overhead of %s is %d, expected 0", shape.Name, overhead)
+			if expected, isKnown := map[string]int{"plain": 0, "ranged": 0, "hashed": 63, "ranged_hashed": 7}[shape.Name]; isKnown && overhead != expected {
+				t.Errorf("the overhead of %s is %d, expected %d", shape.Name, overhead, expected)
 			}
 			if expectReadsAtMost("page", rowCount+overhead, family.BuildPage(lastKey, rowCount)) < rowCount {
 				break
@@ -162,8 +168,60 @@ func TestQueryReadsNoRowWhileThePlannerIgnoresTheIndex(t *testing.T) {
 	}
 }
 
+func findShape(name string) postgrestest.TableShape {
+	return postgrestest.TableShapes[slices.IndexFunc(postgrestest.TableShapes, func(s postgrestest.TableShape) bool { return s.Name == name })]
+}
+
+// A scan then gets 5% of the permits, a few at a time.
+func TestPageGathersItsOverheadWhileMissesAreQueued(t *testing.T) {
+	shape := findShape("hashed")
+	f := newFleet(t, productsSchema+";"+shape.BuildSchema(100))
+	f.budget = 1000
+	f.start(priceTable, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"}).awaitFamily(shape.Name)
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	var lastItem atomic.Int64
+	for range 100 {
+		load.Go(func() {
+			for clock.Sleep(ctx, 10*time.Millisecond) == nil {
+				f.submit(frontend.Request{Key: fmt.Appendf(nil, "price:{%d}", lastItem.Add(1))})
+			}
+		})
+	}
+	if progress := f.scanUntil(&status.WarmRequest{Family: shape.Name}, isScanComplete); progress.RowCount != 100 {
+		t.Errorf("the scan read %d rows, expected 100", progress.RowCount)
+	}
+}
+
+func TestScanCoversPartitionsThatChangeDuringIt(t *testing.T) {
+	for _, statement := range []string{
+		"CREATE TABLE items_3 PARTITION OF items FOR VALUES IN (3); INSERT INTO items SELECT generate_series(1, 20), 3, 7",
+		"CREATE TABLE items_3 (LIKE items INCLUDING ALL); INSERT INTO items_3 SELECT generate_series(1, 20), 3, 7; ALTER TABLE items ATTACH PARTITION items_3 FOR VALUES IN (3)",
+		"ALTER TABLE items DETACH PARTITION items_1",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			f := startFleet(t, `CREATE TABLE items (id int, site int, quantity int, PRIMARY KEY (id, site)) PARTITION BY LIST (site);
+				CREATE TABLE items_1 PARTITION OF items FOR VALUES IN (1); CREATE TABLE items_2 PARTITION OF items FOR VALUES IN (2);
+				INSERT INTO items SELECT id, site, 7 FROM generate_series(1, 20) id, generate_series(1, 2) site`,
+				config.PostgresTable{Keys: "item:<id>:<site>", Table: "items", ValueColumn: "quantity"})
+			request := &status.WarmRequest{RowsPerSecond: 2}
+			f.scanUntil(request, hasReceivedRows)
+			f.execute(statement)
+			f.waitUntil("the origin has the change", func() bool { return f.getCommittedIndex() > 0 })
+			request.RowsPerSecond = 1000
+			f.scanUntil(request, isScanComplete)
+			for key := range strings.SplitSeq(f.execute("SELECT string_agg(concat_ws(':', 'item', id, site), ' ') FROM items"), " ") {
+				f.expectValue(key, "7")
+			}
+			f.expectNoQueriedKey()
+		})
+	}
+}
+
 func TestScanNamesTheBudgetThatItsPartitionsNeed(t *testing.T) {
-	shape := postgrestest.TableShapes[slices.IndexFunc(postgrestest.TableShapes, func(s postgrestest.TableShape) bool { return s.Name == "hashed" })]
+	shape := findShape("hashed")
 	f := newFleet(t, productsSchema+";"+shape.BuildSchema(5))
 	f.budget = 127
 	f.start(priceTable, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"}).awaitFamily(shape.Name)

@@ -19,7 +19,7 @@ import (
 	"example.com/lodestar/internal/status"
 )
 
-func encodeMessages(t *testing.T, messages ...pgproto3.BackendMessage) (data []byte) {
+func encodeMessages(t testing.TB, messages ...pgproto3.BackendMessage) (data []byte) {
 	for _, message := range messages {
 		var err error
 		if data, err = message.Encode(data); err != nil {
@@ -132,5 +132,24 @@ func TestQueriesPassALargeValueOfEachType(t *testing.T) {
 	}
 	for _, table := range tables {
 		f.expectTooLarge(table.GetFamily() + ":2")
+	}
+}
+
+// BenchmarkMessageLimiter measures what the limiter adds to the receipt of a small change.
+func BenchmarkMessageLimiter(b *testing.B) {
+	const messageCount = 10_000
+	data := bytes.Repeat(encodeMessages(b, &pgproto3.CopyData{Data: bytes.Repeat([]byte{'w'}, 100)}), messageCount)
+	for name, buildFrontend := range map[string]func(io.Reader, io.Writer) *pgproto3.Frontend{"with": buildLimitedFrontend, "without": pgproto3.NewFrontend} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				input := buildFrontend(bytes.NewReader(data), io.Discard)
+				for range messageCount {
+					if _, err := input.Receive(); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*messageCount), "ns/message")
+		})
 	}
 }

@@ -46,7 +46,11 @@ func (n *planNode) countOverhead() (rowCount int, _ error) {
 		if err != nil {
 			return 0, err
 		}
-		rowCount += childRowCount
+		if n.Type == "Append" { // It reads each input to its end before the next.
+			rowCount = max(rowCount, childRowCount)
+		} else {
+			rowCount += childRowCount
+		}
 		inputCount++
 	}
 	if n.Type == "Merge Append" {

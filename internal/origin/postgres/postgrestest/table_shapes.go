@@ -54,6 +54,11 @@ var TableShapes = []TableShape{
 	{Name: "ranged", KeyColumns: []string{"id"}, partitioning: buildRangePartitions("(MAXVALUE)"), afterRows: "ANALYZE @"},
 	{Name: "defaulted", KeyColumns: []string{"id"}, partitioning: buildRangePartitions("(250)") + "; CREATE TABLE @_rest PARTITION OF @ DEFAULT", afterRows: "ANALYZE @"},
 	{
+		Name: "ranged_hashed", KeyColumns: []string{"id", "site"}, afterRows: "ANALYZE @",
+		partitioning: "PARTITION BY RANGE (id); CREATE TABLE @_a PARTITION OF @ FOR VALUES FROM (0) TO (100) " + buildHashPartitions("@_a", "id", 8) +
+			"; CREATE TABLE @_b PARTITION OF @ FOR VALUES FROM (100) TO (MAXVALUE) " + buildHashPartitions("@_b", "id", 4),
+	},
+	{
 		Name: "nested", KeyColumns: []string{"id", "site"}, afterRows: "ANALYZE @",
 		partitioning: "PARTITION BY LIST (site); CREATE TABLE @_a PARTITION OF @ FOR VALUES IN (0, 2) " + buildHashPartitions("@_a", "id", 8) +
 			"; CREATE TABLE @_b PARTITION OF @ FOR VALUES IN (1); CREATE TABLE @_c PARTITION OF @ DEFAULT " + buildHashPartitions("@_c", "site", 4),
