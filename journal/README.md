@@ -32,6 +32,8 @@
 | [postgres.md](decisions/postgres.md) | Following a database that applications write directly |
 | [postgres-evidence.md](decisions/postgres-evidence.md), [postgres-model-test.md](decisions/postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
 | [shop-trial.md](decisions/shop-trial.md) | A shop through migrations, a repricing and a switchover, and a faster WAL sender |
+| [bounded-reads.md](decisions/bounded-reads.md) | Keeping the rows that PostgreSQL reads within the permits |
+| [large-rows.md](decisions/large-rows.md) | Rows of any size in bounded memory |
 | [postgres-isolation.md](decisions/postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
 | [postgres-standby-acknowledgement.md](decisions/postgres-standby-acknowledgement.md) | Replacing the probes of other hosts by the acknowledgement of promotable standbys |
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |

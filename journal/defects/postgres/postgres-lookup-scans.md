@@ -18,3 +18,5 @@ A model developer later found two more cases, while comparing plans.
 | 100 misses of a key of three columns read 5,050 rows. | An index on the first and last columns has the probe's order too. | From PostgreSQL 17, the probe is ordered by every column. | `TestLookupAvoidsAnIndexOnTheFirstAndLastKeyColumns` |
 
 The second test is an expected failure before PostgreSQL 17. There an inner column can be ordered only as a range, with which one absent key read 769 pages instead of 3. A row comparison did not end that scan.
+
+[Bounded reads](../../decisions/bounded-reads.md) later replaced these probes, and fixed that case too.

@@ -1,0 +1,78 @@
+# Keeping PostgreSQL's reads within the permits
+
+## Problem
+
+The budget counted the rows that a query returned, and PostgreSQL read more. An export of 10,000 rows in 64 hash partitions fetched 173,665 rows in 10.7 s at a budget of 1,000.
+[Earlier fixes](../defects/postgres/postgres-lookup-scans.md) had each treated one plan. A test of 16 table shapes against `pg_stat_user_tables` and `pg_stat_user_indexes` then showed how wide the kind was in 774188c.
+Each table has 300 rows, and the budget is 1,000.
+
+| Operation | Shape | Rows read | Permits | Cause, from the code and the planner's rules |
+| --- | --- | --- | --- | --- |
+| `warm` | 64 hash partitions | 922 and 1,723 | about 320 | A merge reads one row of each partition for each page. |
+| `warm` | Range partitions in key order | 380 and 386 | about 305 | No merge. The planner reads an end of each partition to estimate `id > $1`. |
+| `warm` | An index of mixed directions | 586 and 622 | about 320 | A merge of one range for each direction, and equalities that admit other indexes. |
+| Misses, version 15 | Four key columns, with indexes on some | 3,366 | 300 | The planner drops a column that equals a constant from `ORDER BY`. |
+| Misses, version 15 | One key column, with a partial covering index | 834 | 300 | That lookup had no order at all. |
+| `export`, `export --standby` | All | 15,162 to 21,316, and 41,482 to 57,660 | about 4,500 and 11,900 | All of these. |
+
+## Decision
+
+No read depends on an estimate, and the one excess that remains is paid for in advance.
+
+1. **One possible plan.** Each read is ordered by every column of the key's index, and the connection disables sorts, sequential and bitmap scans, and parallel workers.
+2. **Hidden equalities.** A condition with equalities is `flag OR condition` on a `UNION ALL` whose first branch has a false flag, and whose second is empty. The planner derives its equivalences before it
+   simplifies that for the branch. So the order keeps all columns, while the equalities are still index conditions, and still prune partitions. It works alike on 15 to 18.
+3. **Hidden bounds.** A page's last key is `(SELECT $1)`, which the planner cannot look up in an index.
+4. **A guard in the `LIMIT`.** It raises an error unless the key's index is valid and usable, so a query that races a dropped index, or meets `indcheckxmin`, reads no row instead of the table.
+5. **Overhead.** Before each page, `EXPLAIN` gives its plan. A `Merge Append` of N inputs reads N − 1 rows ahead, and the page takes those permits too. A plan with a sort is refused.
+
+A page waits for 8 times its overhead, so that it wastes at most an eighth. Permits that wait are lost to misses, so past a tenth of the budget it waits for only twice its overhead, and never for over half of the budget.
+A budget below twice the number of merged partitions is an error that names the budget needed. Cursors and exports keep their formats, because pages keep their order.
+
+## Other options
+
+| Option | Why not |
+| --- | --- |
+| Scan each leaf partition by its own name. Not built. | It has no overhead, but a grant on a partitioned table does not cover its partitions. Each new partition would stop `warm` for a role with the documented grants. A hash partition cannot be selected through its parent. |
+| Charge afterwards, from `pg_stat_get_xact_tuples_fetched`. Not built. | The second in which the query ran is already over the budget, and a query that times out, which is the worst one, reports nothing. |
+| Charge for every partition, from the catalogs. Not built. | Range partitions in key order need no merge, and would have lost their scans at low budgets. |
+| Closed ranges instead of equalities. | Tried earlier: before version 17, one absent key read 769 index pages instead of 3. |
+| Read the key's successor with `>=`, and compare outside. Not built. | Pruning needs equalities, which would filter the successors out again. |
+| Count the overhead before taking the origin's own permits. | Built first. It needed an all-or-nothing path in the gate, and left a longer time for the partitions to change. |
+
+One wrong guess: `FROM table WHERE false`, which describes the result's columns, seemed free. On version 18 the query then waited for a locked partition that it did not need. `FROM ONLY` does not.
+
+A lookup of one key of several columns now passes constants, so it locks only its own partition. That had been rejected, because it let the planner choose another index.
+
+## Cost
+
+`go test ./internal/origin/postgres -run '^$' -bench Reads`, version 18, 100,000 rows, three alternating runs on four cores of a busy machine. Times are in ms, and include the check of the catalogs.
+They also include the [size checks](large-rows.md), which were not measured apart.
+
+| Table | Query | 774188c | Now |
+| --- | --- | --- | --- |
+| Plain | 1 key | 0.65 to 0.84 | 0.88 to 1.02 |
+| Plain | 64 keys | 0.75 to 0.84 | 1.04 to 1.12 |
+| Plain | A page of 4,000 | 1.7 to 2.2 | 3.0 to 4.0 |
+| Two key columns | 64 keys | 1.03 to 1.10 | 1.07 to 1.33 |
+| 64 hash partitions | 1 key | 0.91 to 1.10 | 1.17 to 1.31 |
+| 64 hash partitions | 64 keys | 1.7 to 2.3 | 1.8 to 3.4 |
+| 64 hash partitions | A page of 4,000 | 5.7 to 6.7 | 5.6 to 8.3 |
+
+Exports on real processes, one run each. At a budget of 40,000 the default of 20,000 rows/s limits them.
+
+| Partitions | Budget | Rows | Rows read | Time |
+| --- | --- | --- | --- | --- |
+| 64, in 774188c | 1,000 | 10,000 | 173,665 | 10.7 s |
+| 64 | 1,000 | 10,000 | 19,907 | 23.7 s |
+| None | 40,000 | 400,000 | 400,000 | 22.5 s |
+| 64 | 40,000 | 400,000 | 412,789 | 21.5 s |
+| 1,000 | 40,000 | 400,000 | 533,421 | 25.7 s |
+
+## What is not counted
+
+- Index entries of dead rows. PostgreSQL counts them in `idx_tup_read`, not as rows, and no query can bound them. Charging them would let one unvacuumed table stop all misses.
+- A partition that is created, and gets a row, between a page's `EXPLAIN` and its query adds one row to that page.
+- Writes take no permit, and keep the planner settings of an ordinary session, which their triggers need.
+
+Steps 2 and 5 rely on the planner's behaviour, not on its documentation. `TestReadsOfEveryTableShapeStayWithinTheirPermits` checks each statement against the server's counters, so run it on each new major version.
