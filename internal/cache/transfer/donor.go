@@ -110,12 +110,15 @@ func (d *Donor) ServeRequests() {
 	hasReadyRequest := true
 	for sectionCount := 0; hasReadyRequest && sectionCount < maxSectionsPerTurn; sectionCount++ {
 		var tasks []workerpool.Task
-		tasks, hasReadyRequest = d.takeRequests()
-		d.Workers.RunTasks(tasks...)
+		startedAt := d.env.Now()
+		if tasks, hasReadyRequest = d.takeRequests(); len(tasks) > 0 {
+			d.Workers.RunTasks(tasks...)
+			d.Pacing.recordSendWork(startedAt)
+		}
 	}
 	if hasReadyRequest && !d.isTimerSet {
 		d.isTimerSet = true
-		d.env.After(d.Pacing.Send.GetWait(d.env.Now()), func() {
+		d.env.After(d.Pacing.GetSendWait(d.env.Now()), func() {
 			d.isTimerSet = false
 			d.ServeRequests()
 		})
@@ -140,7 +143,7 @@ func (d *Donor) takeRequests() (tasks []workerpool.Task, hasReadyRequest bool) {
 		case isBehind || d.compressingCount*chunkBufferBytes > d.MaxUnsentBytes:
 			waiting = append(waiting, request)
 			continue
-		case d.Pacing.Send.GetWait(now) > 0 || (d.compressingCount+len(tasks))*chunkBufferBytes > d.MaxUnsentBytes || !d.Workers.AddWorker(&busyWorkers, request.Partition):
+		case d.Pacing.GetSendWait(now) > 0 || (d.compressingCount+len(tasks))*chunkBufferBytes > d.MaxUnsentBytes || !d.Workers.AddWorker(&busyWorkers, request.Partition):
 			hasReadyRequest = true
 			waiting = append(waiting, request)
 			continue

@@ -26,6 +26,10 @@ const (
 	MaxRateCredit    = 2 * time.Millisecond
 	maxReceiveCredit = flow.WheelResolution + MaxRateCredit
 
+	// While requests queue, a donor idles for busyIdleRatio times as long as its last chunks took, up to
+	// flow.MaxQueueDelay. That binds only where MinRate is a large share of the processor.
+	busyIdleRatio = 50
+
 	// probedPeerCount peers are pinged for each sample. The least of their delays is the node's own.
 	probedPeerCount = 2
 	// PacingIdleTimeout is how long the rates outlast the last transfer, and how
@@ -61,6 +65,8 @@ type Pacing struct {
 	isActive       bool
 	usedAt         clock.Instant
 	clients, peers requestActivity
+	// idleUntil delays the next chunk while the node has no spare capacity.
+	idleUntil clock.Instant
 }
 
 // requestActivity says whether a count of requests has risen lately.
@@ -88,6 +94,21 @@ func NewPacing(env rpc.Env, options PacingOptions) *Pacing {
 // RestartSendRate applies MaxSendRate, and starts again from the initial rate.
 func (p *Pacing) RestartSendRate() {
 	p.Send = flow.NewSpareRate(p.env.Now(), flow.Limits{MinRate: MinRate, MaxRate: float64(p.MaxSendRate), TargetDelay: TargetQueueDelay, MaxCredit: MaxRateCredit}, initialSendRate)
+}
+
+// GetSendWait returns 0 if the node may fill a chunk now, or else when to ask again.
+func (p *Pacing) GetSendWait(now clock.Instant) time.Duration {
+	wait := p.Send.GetWait(now)
+	if now < p.idleUntil && !p.Shedder.HasSpareCapacity(now) {
+		return max(wait, min(p.idleUntil.Sub(now), flow.SpareSampleInterval))
+	}
+	return wait
+}
+
+// recordSendWork records that the node has filled chunks since startedAt.
+func (p *Pacing) recordSendWork(startedAt clock.Instant) {
+	now := p.env.Now()
+	p.idleUntil = now.Add(min(busyIdleRatio*now.Sub(startedAt), flow.MaxQueueDelay))
 }
 
 // MarkUsed keeps the rates adjusted, and starts them if no transfer was in progress.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/meter"
 )
 
@@ -72,27 +71,25 @@ func scaleTransferRates(t *testing.T) map[string]string {
 }
 
 func TestWipedRegionCostsTheOthersNoRead(t *testing.T) {
-	runRegionWipes(t, scaleTransferRates(t), func(t testing.TB, losses error) {
-		if losses != nil {
-			t.Error(losses)
-		}
-	})
+	runRegionWipes(t, scaleTransferRates(t))
 }
 
-// The donors lack the spare capacity for the unscaled rates, on some seeds.
+// The donors lack the spare capacity for even the least of the unscaled rates.
 func TestWipedRegionCostsSlowDonorsNoRead(t *testing.T) {
-	runRegionWipes(t, map[string]string{}, knownissue.ExpectIntermittentFailure)
+	runRegionWipes(t, map[string]string{})
 }
 
 // runRegionWipes runs each seed in a metered build of this test with sources, unless this is such a build.
-func runRegionWipes(t *testing.T, sources map[string]string, checkLosses func(testing.TB, error)) {
+func runRegionWipes(t *testing.T, sources map[string]string) {
 	skipUnderRace(t)
 	runSeed := func(t *testing.T, seed uint64) {
 		c, run := planOverload(seed)
 		run.trigger, run.utilization, run.sharesCore = overloadTrigger{name: "region wipe"}, 0.8, false
 		var losses error
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) { losses = run.wipeRegion(s) })
-		checkLosses(t, losses)
+		if losses != nil {
+			t.Error(losses)
+		}
 		t.Logf("%strace hash %016x", &run.report, result.TraceHash)
 		if len(result.Violations) > 0 {
 			t.Error(result)

@@ -5,7 +5,7 @@
 - **Cause:** a node without spare capacity refused other regions' lookups, but still sent chunks. Only the rate yielded, which takes hundreds of milliseconds and ends at a floor.
 - **Reverted fix:** while a serving node had no spare capacity, it sent only one chunk every 200 ms. None of the 72 seeds lost a read.
 - **Why it was reverted:** an independent model tester kept a donor busy. Each empty chunk of a hot tier cost 200 ms too, so a node that had warmed in 2.4 s had 54 KiB of 3.4 MiB after 75 s. A limit in bytes instead of chunks was not tried.
-- **Still open:** `TestWipedRegionCostsSlowDonorsNoRead` is an expected failure.
+- **Fix:** while requests queue, a donor idles 50 times as long as its last chunks took, up to 200 ms. See the last section.
 
 | Failed attempt | Seeds with losses |
 | --- | --- |
@@ -21,3 +21,25 @@
 | --- | --- | --- |
 | 48,000 | 100%, 99.995% | 100%, 99.997% |
 | 88,000 | 99.81%, with 1,872 refusals | 99.92%, with 9 |
+
+## A limit in processor time
+
+`TestWipedRegionCostsTheOthersNoRead` failed after a change that only deleted code. Its simulated cores count statements, so any change draws new traces. On 64 seeds it failed
+once at 774188c and twice afterwards: its eight seeds had passed by chance. In the failing traces the rate was at its floor, and the donor's queue still grew to 200 ms.
+
+A failure is too rare to compare designs by, so the table has the other regions' slowest read, over the 21 seeds below 96 with 256 connections and small values.
+
+| Design | Slowest read by seed, median and worst, ms | Fresh in the wiped region |
+| --- | --- | --- |
+| The control | 123, 214 | 43% |
+| Refuse other regions' lookups at the first late request | 102, 192 | 38% |
+| No chunk while requests queue, which can starve a recipient | 87, 120 | 45% |
+| The control, with the clock below | 141, 214 | 43% |
+| Idle 50 times the chunks' duration (chosen) | 94, 106 | 46% |
+| The control at the unscaled rates | 122, 199 | 73% |
+| The chosen design at the unscaled rates | 82, 99 | 69% |
+
+An empty chunk takes microseconds, so it costs no 200 ms. Where a chunk at the least rate takes under 0.4 ms, the limit never binds. A lower floor in bytes would have slowed those donors too.
+Both tests then passed on 128 seeds each, and the expected failure became an ordinary test.
+
+**Wrong guess:** the first trial changed nothing, because a simulated process's clock stood still during a task. It now advances by the task's cost.

@@ -116,9 +116,10 @@ func (p *Process) Resume() {
 	p.suspended = nil
 }
 
-// Now implements rpc.Env.
+// Now implements rpc.Env. With a CPU, it advances during a task, as a real clock does.
 func (p *Process) Now() clock.Instant {
-	return p.clockBase.Add(p.world.elapsed + time.Duration(float64(p.world.elapsed)*p.ClockDrift))
+	elapsed := p.world.elapsed + p.CPU.GetTaskTime()
+	return p.clockBase.Add(elapsed + time.Duration(float64(elapsed)*p.ClockDrift))
 }
 
 // Random implements rpc.Env.
