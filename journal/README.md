@@ -63,6 +63,7 @@
 | [load-generator.md](decisions/load-generator.md) | Thousands of clients, and the overload scenarios |
 | [checker.md](decisions/checker.md), [scenarios.md](decisions/scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](decisions/simulation.md), [mutation.md](decisions/mutation.md) | Seeded simulation and mutation tests |
+| [test-speed.md](decisions/test-speed.md) | The short test run, and CI's parallel stages |
 | [simulated-cpu.md](decisions/simulated-cpu.md), [simulated-gateway.md](decisions/simulated-gateway.md) | CPU cost, gateways and routers in the simulation |
 | [chaos.md](decisions/chaos.md), [separate-machines.md](decisions/separate-machines.md) | Faults on real processes and real machines |
 | [scale.md](decisions/scale.md) | The message budget of 400 small machines, and what broke at each size |
