@@ -35,11 +35,14 @@
 | [bounded-reads.md](decisions/bounded-reads.md) | Keeping the rows that PostgreSQL reads within the permits |
 | [large-rows.md](decisions/large-rows.md) | Rows of any size in bounded memory |
 | [postgres-isolation.md](decisions/postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
+| [slot-owner.md](decisions/slot-owner.md) | Keeping a second fleet from a replication slot |
 | [postgres-standby-acknowledgement.md](decisions/postgres-standby-acknowledgement.md) | Replacing the probes of other hosts by the acknowledgement of promotable standbys |
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](decisions/admission.md) | Permits, pacing and what to refuse |
+| [budget-exchange.md](decisions/budget-exchange.md) | Keeping a lowered budget through a restore |
 | [placement.md](decisions/placement.md) | Assigning and moving partitions |
 | [node-names.md](decisions/node-names.md) | The lease that keeps two processes from answering under one name |
+| [node-identity.md](decisions/node-identity.md) | One identity in every reply, which never changes |
 | [returning-region.md](decisions/returning-region.md) | A region that returns under other names or addresses |
 | [reply-order.md](decisions/reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](decisions/client.md) | The Go client's protocol, routes and batching |
@@ -162,6 +165,7 @@
 
 | File | Subject |
 | --- | --- |
+| [disk-stall-was-invisible.md](defects/origin/disk-stall-was-invisible.md) | A hung sync was invisible until it ended |
 | [full-origin-disk-blocks-commits.md](defects/origin/full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |

@@ -40,10 +40,10 @@
 - **Rejected.** Taking any lower budget that a server remembers: one that missed a raise would undo it at an ordinary restart.
 - **Cost.** Five integers in version 3 of two messages, and one more share state for each lowering.
 - **Limits.** A restarted server can get shares of the higher budget until a surviving one connects. The restore goes unnoticed if the origin commits past the offset and restarts before then.
-- **Open.** An independent model tester got the higher budget back by restoring an older and then a newer backup, or one from before `create-log` (`TestRestoreOfAnEarlierLogKeepsALoweredBudget`, an expected failure).
+- **Not covered.** An independent model tester got the higher budget back by restoring an older and then a newer backup, or one from before `create-log` (`TestRestoreOfAnEarlierLogKeepsALoweredBudget`, an expected failure).
   An offset does not order budgets across histories. The shards' revision would, but a fleet of one shard does not store it. That change of format was not built.
 
-## Open: a restore together with the log, and a restart of every admission server
+## A restore together with the log, and a restart of every admission server
 
 `TestRestoreOfOriginAndLogKeepsALoweredBudget` is an expected failure. The restored disks equal those of a fleet that was stopped at the backup and started again, which must use the stored budget unattended.
 So only state outside them could decide, and each candidate fails:
@@ -57,3 +57,5 @@ So only state outside them could decide, and each candidate fails:
 | The config file | It works today, through `origin.budget`, but `lodestar budget` cannot write the origin's copy. |
 
 Cache nodes or PostgreSQL would narrow the case further without closing it, and neither was built.
+
+[One exchange among all holders](../../decisions/budget-exchange.md) has since replaced the checkpoint, and both tests pass.

@@ -14,7 +14,7 @@
 | --- | --- |
 | `CLOCK_BOOTTIME` | Evidence expires, as it did before. The same tests cover it. |
 | The wall clock, before a read arrives | Fixed |
-| Neither, when the read arrives | Open: `TestPauseThatTheClockOmitsEndsTheProof` is an expected failure. |
+| Neither, when the read arrives | An assumption of the guarantees, which `TestPauseHiddenFromAllClocksKeepsTheProofUntilItExpires` pins. |
 
 Take two runs with the same history up to an instant. In one, a read arrives next. In the other, the machine and all its clocks stop for an hour, the key is written, and the same read is the first input afterwards.
 The node's memory, clocks and input are equal in both, so it acts alike in both. If it answers from memory in the first, it is wrong in the second. Only a message that it sends after the read arrives can tell them apart,

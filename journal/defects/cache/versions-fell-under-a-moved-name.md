@@ -17,7 +17,7 @@
 - **First attempt.** The new log waited for its configured `max_stale`, or for one that a running node remembered. An independent model tester of the fix lowered the setting,
   restarted every reachable node, and saw versions fall. The fixed bound needs no memory. It ends marked-stale replies after 24 hours without the log, whatever `max_stale` is.
 
-## Open: versions can fall under the configured name
+## Versions can fall under the configured name
 
 An independent model reviewer judged that the qualified name narrows promise 3. It does. On real processes, a region's only node was cut off from the other regions, a key was written,
 and the name started at another address. A client read the successor and then the former holder, twice in each row:
@@ -41,7 +41,7 @@ so the third makes it answer, and bounded staleness makes that the newer version
 | Every lease ends after 9 s | Built, and dropped. No version fell, but marked-stale replies end after 9 s in every outage of the log or the database, also without any move. Seven existing tests of `cache` failed, among them `TestNodeKeepsServingStaleWhileItsDatabaseIsSilent`. |
 | The successor is another node until the lease has ended | Kept. No process and no reported name returns a lower version. |
 
-`TestVersionsNeverFallUnderOneConfiguredName` is the expected failure.
+The promise is therefore stated for [one identity that never changes](../../decisions/node-identity.md).
 
 The same runs showed one `CLUSTER MYID` for both processes. The ID now follows the reported name, in every node's slot map: `TestMovedNodeDoesNotShareItsFormerHoldersID`.
 The cost is that it changes when the qualified name starts and ends, and that nodes of 1b1f8b8 list the plain one. By the code, `INFO` also has the plain name before a node's first map, while it answers no key.

@@ -11,3 +11,14 @@
 - **Cost.** Those families refill at the budget, and in some fleets they are all. A login trigger or `standby_url` that was removed before the upgrade leaves no evidence, and neither does a `TRUNCATE` between the origin's upgrade and a cache node's. An upgraded origin needs the restore confirmation if a server has its slot, does not continue its position, and is neither the followed run nor on a later timeline.
 - **Open.** A wrong value whose cause is gone survives: a removed login trigger or `standby_url`, or a reverted schema change under the first release, which an independent model tester showed. `TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved` is the expected failure. Such a fleet differs from a healthy one only in its cached values, most of which are on the nodes and not in the origin's store. Finding them means reading every row again, which costs as much as discarding them. Discarding every family would fix it, but a released version's data must open whole, so a healthy fleet keeps its cache. Neither was built.
 - **A `TRUNCATE` during the upgrade** is [fixed](../cache/truncate-during-rolling-upgrade.md).
+
+## Every family is now discarded
+
+The open case above is closed by the option that was rejected: a wrong price is worse than a cold cache, and no test of preconditions can find a cause that is gone.
+
+- **Fix.** A state without a followed server or a digest, which every release before 774188c leaves, gets one discard of all entries. The next generations still start at the saved position, so open writers delay nothing.
+  Formats 1 and 2 open without their generation, which is an ordinary gap. The tests of preconditions and the schema fingerprint, about 150 lines, are deleted.
+- **Measured,** on real processes with 100 cached keys. From 17bbe9b and from 1b1f8b8, all 100 were read again, and their version rose from 1 to 16,385. From 774188c, none was.
+- **Test.** `TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved`, for formats 2 and 3.
+- **Cost.** Such an upgrade is a cold start: 14 hours for 2 billion keys at 40,000 reads/s. There is no option to keep the entries.
+- **Limit.** A fleet that came through 774188c keeps what that release kept, because its state is indistinguishable from one that was never older. The upgrade steps ask for one `--drop-slot`.

@@ -1,0 +1,24 @@
+# A slot belongs to one fleet
+
+**Problem.** A second fleet from a copy of the config emptied the first: one gap, and 200 of 200 entries lost. Each origin terminates the backends with its own `application_name`,
+and a new one then streams the slot from the end of the WAL, which the first finds advanced.
+
+| Where to record the owner | Verdict |
+| --- | --- |
+| Nowhere: refuse an active slot, or hold an advisory lock | It misses a stopped owner, and cannot tell another fleet from the origin's own killed predecessor. |
+| The slot's name | It changes the slot of every running fleet, and a copied config leaks a slot instead of failing. |
+| The publication's comment | Only its owner may write it, and the confirmation of a restore uses it. |
+| A table | It needs a schema and a grant, so an upgrade would need the set-up first. |
+| A large object | Chosen, and the only one built. Any role may create one, standbys have it, and it outlasts the slot. |
+
+- **The fleet's ID** is that of its log at the first claim, and is then stored with the origin. The log's current ID would not do: a database restored from before `create-log` would refuse its own fleet.
+  With a lost directory, `create-log` takes the ID from the record.
+- **The object's OID** is a hash of the slot and the role. A scan of the role's objects, as `create-log` does, would run at each session.
+- **Without a record,** a fleet that has run before claims the slot, and a new one claims only a slot that does not exist. That protects a fleet of 774188c, and one whose record `vacuumlo` has removed.
+- **`--drop-slot` marks the record as released.** Deleting it was the first idea, but Patroni recreates a permanent slot, and a new fleet could then never start.
+
+**Measured,** on real processes: 0 refused and 0 stale of 150 reads, no gap, and 0 of 200 entries lost. A second fleet also exited beside an owner that ran 774188c.
+
+**Cost.** One query for each session, and up to two writes at the first. A developer who deletes a local fleet's directory must release the slot before the next `up`.
+
+**Limits.** A copy of the data directories is the same fleet. So is one for which `create-log` ran without an origin directory. A second fleet of 774188c ignores the record.
