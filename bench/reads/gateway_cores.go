@@ -10,14 +10,13 @@ import (
 
 const (
 	// flatZipfExponent leaves most reads to the nodes, because few keys are hot enough for a copy.
-	flatZipfExponent = 0.8
-	// gatewayConnectionsPerCore keeps a core busy although each page waits for a round.
-	gatewayConnectionsPerCore = 500
-	nodeMessagesMetric        = "lodestar_gateway_node_messages_total"
+	flatZipfExponent   = 0.8
+	nodeMessagesMetric = "lodestar_gateway_node_messages_total"
 )
 
 var gatewayCoresFlags struct {
-	Counts []int `default:"1,4,8" help:"The gateway's core counts."`
+	Counts      []int `default:"1,4,8" help:"The gateway's core counts."`
+	Connections int   `default:"500" help:"Closed-loop connections per core. Too few leave a core idle while their pages wait for a round."`
 }
 
 func init() {
@@ -53,7 +52,7 @@ func measureGateway(ctx context.Context, env *harness.Env, trace *load.Trace, co
 		return err
 	}
 	measured := &target{Server: fleet.GetServer(gatewayName), fleet: fleet, keepsRunning: true}
-	traffic := pageGet.makeTraffic(trace, gatewayConnectionsPerCore*coreCount)
+	traffic := pageGet.makeTraffic(trace, gatewayCoresFlags.Connections*coreCount)
 	_, err = env.Compare(ctx, fmt.Sprintf("8 items, Zipf %v", flatZipfExponent), harness.Contender{
 		Name: fmt.Sprintf("%d-core gateway", coreCount),
 		Measure: func(ctx context.Context) ([]harness.Figure, error) {
