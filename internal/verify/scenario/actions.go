@@ -79,6 +79,9 @@ var actions = map[string]action{
 	"kill_scan":  {perform: (*invocation).killScan},
 	"wait_scan":  {perform: (*invocation).waitForScan},
 
+	"stall":      {required: "on", optional: "count share", perform: (*invocation).startStalls},
+	"end_stalls": {perform: func(i *invocation, _ context.Context) error { return i.endStalls() }},
+
 	"raise_budget": {required: "count", perform: (*invocation).setBudget},
 	"reset_budget": {perform: (*invocation).setBudget},
 

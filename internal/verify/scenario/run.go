@@ -75,6 +75,7 @@ type run struct {
 	monitor   *monitor
 	timeline  timeline
 	quotas    quotaEnforcers
+	stalls    stallGroup
 	// scan is nil unless a step has started lodestar warm.
 	scan  *scanCommand
 	cores coreAssignment
@@ -157,6 +158,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 		besideSteps.Go(func() { options.RunBesideSteps(stepContext, r.fleet) })
 	}
 	stepError := r.runSteps(ctx)
+	stepError = errors.Join(stepError, r.endStalls())
 	endSteps()
 	besideSteps.Wait()
 	switch {

@@ -110,6 +110,8 @@ type Step struct {
 	// Factor multiplies the load of Regions, or the CPU quota of the processes.
 	Factor  float64  `toml:"factor"`
 	Regions []string `toml:"regions"`
+	// Share is the part of the time for which each process stalls.
+	Share float64 `toml:"share"`
 	// Interval is the delay after each process of a rolling restart, or the length of a surge.
 	Interval config.Duration `toml:"interval"`
 }
@@ -297,6 +299,8 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 		return fmt.Errorf("mark is %q, expected an unused name of lower-case letters, digits and underscores", step.Mark)
 	case !(step.Factor >= 0 && step.Factor <= maxStepFactor):
 		return fmt.Errorf("factor is %v, expected above 0 and at most %d", step.Factor, maxStepFactor)
+	case !(step.Share >= 0 && step.Share < 1):
+		return fmt.Errorf("share is %v, expected above 0 and below 1", step.Share)
 	case extra != loadgen.Mix{}:
 		return errors.New("load may hold only rates")
 	}
@@ -306,7 +310,7 @@ func (s *Scenario) checkStep(step *Step, earlierMarks []string) error {
 	}{
 		{"on", step.On != ""}, {"key", step.Key != nil}, {"routes", len(step.Routes) > 0}, {"load", step.Load != loadgen.Mix{}},
 		{"count", step.Count != 0}, {"value_bytes", step.ValueBytes != 0}, {"interval", step.Interval.Duration != 0},
-		{"factor", step.Factor != 0}, {"regions", len(step.Regions) > 0},
+		{"factor", step.Factor != 0}, {"regions", len(step.Regions) > 0}, {"share", step.Share != 0},
 	} {
 		isRequired := slices.Contains(strings.Fields(action.required), argument.name)
 		if isRequired && !argument.isGiven {
