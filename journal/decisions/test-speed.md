@@ -5,7 +5,7 @@
 The README's test command took 38 minutes on two cores, and one of 1,627 tests checked `testing.Short`. `.ci/run` took 20 to 22 minutes
 on 32 idle cores. The targets were 5 and 15 minutes, without deleting or weakening a test.
 
-Every figure below comes from a 32-core AMD EPYC on which other builds and tests kept the load average between 35 and 110. Most are single runs.
+Every figure below comes from a 32-core AMD EPYC on which other builds and tests kept the load average mostly between 35 and 110. Most are single runs.
 
 ## The short run
 
@@ -44,7 +44,7 @@ One run of the serial script took 25 minutes and 12,600 CPU-seconds, which is 6.
 | Step | Wall time | CPU time | Critical path |
 | --- | --- | --- | --- |
 | Installation, lint and builds | 185 s | 5,350 s with the next two | |
-| `plain` | 383 s | | The PostgreSQL origin. Its 50 tests with parallel subtests ran one at a time for 220 s. The fleet tests took 266 s. |
+| `plain` | 383 s | | The PostgreSQL origin. Its 38 tests with parallel subtests ran one at a time for 198 s. The fleet tests took 266 s. |
 | `isolation` | 33 s | | |
 | `race` | 372 s | 3,200 s | The same package; then the log, at 205 s. |
 | `mutants` | 470 s | 4,000 s | Two 2-minute timeouts that started last, and then a control run of over 2 minutes. |
