@@ -51,9 +51,7 @@ func (n logHost) ApplyRecords(records []byte) error {
 }
 
 func (n logHost) HandleProgress() {
-	for index := range n.partitions.workers {
-		n.partitions.workers[index].ahead.ForgetApplied(n.log.GetThrough())
-	}
+	n.partitions.forgetAppliedVersions()
 	n.partitions.publishProofs()
 	n.server.retryParkedLookups()
 	n.fills.HandleLogProgress()
@@ -93,9 +91,7 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 	n.partitions.hotCopies.Decay(math.MaxInt64)
 	n.partitions.store.ClearVersionFloors() // In the new log, a key that was never written has version 0.
 	n.partitions.discardedThrough = 0
-	for index := range n.partitions.workers {
-		n.partitions.workers[index].ahead.Clear()
-	}
+	n.partitions.clearAheadVersions()
 	n.fills.RefuseAll(fill.ReasonLogReplaced)
 	n.partitions.logID.Store(uint64(head.LogID))
 }

@@ -43,6 +43,19 @@ func (s *partitionSet) assignWorker(p *coverage.Partition) {
 	s.store.AssignPartition(p.ID, index)
 }
 
+// forgetAppliedVersions drops the versions that are no longer ahead of the log.
+func (s *partitionSet) forgetAppliedVersions() {
+	for index := range s.workers {
+		s.workers[index].ahead.ForgetApplied(s.log.GetThrough())
+	}
+}
+
+func (s *partitionSet) clearAheadVersions() {
+	for index := range s.workers {
+		s.workers[index].ahead.Clear()
+	}
+}
+
 // rebalanceMemory keeps moving the store's memory to the workers that need it.
 func (s *partitionSet) rebalanceMemory() {
 	delay := rebalanceInterval

@@ -114,7 +114,7 @@ func (l *load) begin(through keyspace.Index) {
 		l.finish(err)
 		return
 	}
-	l.through = header.Offset.Index
+	l.through, l.reader.Filter = header.Offset.Index, nil // The concurrent loads would hold a second copy of most filters.
 	l.loadBlocks()
 }
 
