@@ -41,6 +41,7 @@ type Process struct {
 	acceptStream func(Stream) StreamHandler
 	conns        []*conn
 	deferred     rpc.DeferQueue
+	parallel     rpc.ParallelRunner
 	suspended    []func() // the turns that became due during a pause
 	isPaused     bool
 	isKilled     bool
@@ -140,7 +141,7 @@ func (p *Process) DeferBatch(callback func()) {
 // RunParallel implements rpc.Env.
 func (p *Process) RunParallel(count int, task func(index int)) {
 	if p.UsesGoroutines {
-		rpc.RunOnGoroutines(count, task)
+		p.parallel.Run(count, task)
 		return
 	}
 	for _, index := range p.world.random.Perm(count) {
