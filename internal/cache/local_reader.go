@@ -191,6 +191,7 @@ func (s *partitionSet) ObserveLocal(p *coverage.Partition, hash keyspace.Hash, k
 	if p.GetState() != coverage.StateVisible {
 		return fill.Observation{}, false
 	}
+	s.pool.RequireSerial("uses the lookup buffer")
 	lookups := [1]store.Lookup{{Key: key, Hash: hash, Partition: p.ID}}
 	_, s.lookupBuffer = s.store.GetBatch(lookups[:], s.lookupBuffer)
 	lookup := &lookups[0]

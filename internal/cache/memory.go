@@ -16,8 +16,10 @@ const (
 	idlePeerBytes = 64 << 10
 	// minWorkerBytes is the least share of the store per worker, of which its partly used pages take about 2%.
 	minWorkerBytes = 64 << 20
-	// maxCoreWorkerCount leaves two partitions to each worker of a typical node.
-	maxCoreWorkerCount = 16
+	// workersPerThread evens out a section: a thread that starts late or has a long task takes fewer.
+	workersPerThread = 2
+	// maxThreadWorkerCount is the number of partitions of a typical node.
+	maxThreadWorkerCount = 32
 )
 
 // MemoryPlan divides a limit on resident memory among its users.
@@ -73,7 +75,12 @@ func (p *MemoryPlan) ReserveForPeers(peerCount int) {
 // ReserveForTLS sets TLSBytes, for a node whose clients use TLS. It follows ReserveForPeers.
 func (p *MemoryPlan) ReserveForTLS() { p.TLSBytes = p.StoreBytes / 4 }
 
-// ComputeWorkerCount returns one worker per thread, as far as the store has memory for them. A store that needs more segments gets as many workers.
+// ComputeWorkerCount returns the workers that keep threadCount threads busy, as far as
+// the store has memory for them. A store that needs more segments gets as many workers.
 func (p *MemoryPlan) ComputeWorkerCount(threadCount int) int {
-	return max(min(threadCount, maxCoreWorkerCount, int(p.StoreBytes/minWorkerBytes)), store.ComputeMinSegmentCount(p.StoreBytes))
+	minCount := store.ComputeMinSegmentCount(p.StoreBytes)
+	if threadCount == 1 {
+		return minCount
+	}
+	return max(min(workersPerThread*threadCount, maxThreadWorkerCount, int(p.StoreBytes/minWorkerBytes)), minCount)
 }

@@ -35,7 +35,7 @@ func TestWorkerCountFollowsThreadsAndMemory(t *testing.T) {
 		limitBytes                 int64
 		threadCount, expectedCount int
 	}{
-		{config.MinCacheMemory, 8, 1}, {256 << 20, 8, 2}, {4 << 30, 1, 1}, {4 << 30, 8, 8}, {4 << 30, 96, 16},
+		{config.MinCacheMemory, 8, 1}, {256 << 20, 8, 2}, {4 << 30, 1, 1}, {4 << 30, 8, 16}, {4 << 30, 96, 32},
 		{64 << 30, 1, 1}, {1 << 40, 1, 32}, {config.MaxCacheMemory, 8, 63},
 	} {
 		plan, err := PlanMemory(test.limitBytes)

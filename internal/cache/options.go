@@ -31,7 +31,7 @@ type Options struct {
 	Admissions []rpc.Address
 
 	Memory MemoryPlan
-	// WorkerCount is the number of cores that bulk work uses, or 0 for one. See MemoryPlan.ComputeWorkerCount.
+	// WorkerCount divides the partitions for bulk work, and is 1 if 0. See MemoryPlan.ComputeWorkerCount.
 	WorkerCount int
 	// MinParallelRecords, unless 0, replaces the least number of log records that several workers share.
 	MinParallelRecords int

@@ -36,6 +36,7 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 	}
 	f.run(time.Second)
 	f.nodes["r1-0"].setTransferRate(512 << 10) // several snapshot intervals
+	f.workerCount = 1                          // The rate is per worker.
 	node := f.startNode("r0-0", vfs.NewMem())
 	for !node.isWarm() {
 		hasFiles, err := snapshot.ListPartitions(node.disk, snapshot.GetDirectory(node.disk, testDataDirectory))
@@ -50,10 +51,9 @@ func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 		f.expectCounter(node.metrics.snapshotRounds, 0)
 		f.run(100 * time.Millisecond)
 	}
-	expectedDuration := itemCount * valueBytes * time.Second / persist.FirstSnapshotRate / time.Duration(f.workerCount)
-	f.run(expectedDuration / 2)
+	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate / 2)
 	f.expectCounter(node.metrics.snapshotRounds, 0)
-	f.run(expectedDuration)
+	f.run(itemCount * valueBytes * time.Second / persist.FirstSnapshotRate)
 	if testutil.ToFloat64(node.metrics.snapshotRounds) == 0 {
 		t.Fatal("no snapshot is complete, expected one")
 	}

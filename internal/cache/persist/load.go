@@ -153,7 +153,9 @@ func (l *load) readBlocks() [][]byte {
 		}
 		size += len(l.buffers[count])
 	}
-	l.options.Store.Prefault(l.getID())
+	if l.options.Workers.CountWorkers() > 1 { // One core is faster if it fills a page right after its first touch.
+		l.options.Store.Prefault(l.getID())
+	}
 	return l.buffers[:count]
 }
 

@@ -25,9 +25,9 @@ const (
 	maxChunkDuration = 20 * time.Millisecond
 	// minPacedChunkBytes lets a partition reach the lowest configurable rate, 1 KiB/s, at a round trip of 250 ms.
 	minPacedChunkBytes = 256
-	// maxSectionsPerTurn bounds the time for which a donor delays other events. A section has one chunk per worker.
-	maxSectionsPerTurn = 2
-	maxQueuedRequests  = 1024
+	// A turn starts no further section after chunksPerTurn chunks, which bounds the time for which a donor delays other events.
+	chunksPerTurn     = 2
+	maxQueuedRequests = 1024
 	// donorLogTimeout is how long a request waits for the log to reach its required index. It exceeds any hold of an invalidation.
 	donorLogTimeout = freshness.Bound
 )
@@ -108,13 +108,15 @@ func (d *Donor) ServeRequests() {
 	}
 	d.Pacing.MarkUsed()
 	hasReadyRequest := true
-	for sectionCount := 0; hasReadyRequest && sectionCount < maxSectionsPerTurn; sectionCount++ {
+	for chunkCount := 0; hasReadyRequest && chunkCount < chunksPerTurn; {
 		var tasks []workerpool.Task
 		startedAt := d.env.Now()
-		if tasks, hasReadyRequest = d.takeRequests(); len(tasks) > 0 {
-			d.Workers.RunTasks(tasks...)
-			d.Pacing.recordSendWork(startedAt)
+		if tasks, hasReadyRequest = d.takeRequests(); len(tasks) == 0 {
+			break
 		}
+		d.Workers.RunTasks(tasks...)
+		d.Pacing.recordSendWork(startedAt)
+		chunkCount += len(tasks)
 	}
 	if hasReadyRequest && !d.isTimerSet {
 		d.isTimerSet = true

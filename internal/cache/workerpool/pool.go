@@ -111,8 +111,8 @@ func (p *Pool) RunTasks(tasks ...Task) {
 	}
 }
 
-// Submit runs task together with those that the turns now waiting submit. A section has one task
-// per worker, so it delays other turns no longer than one task does. A single worker runs task at once.
+// Submit runs task together with those that the turns now waiting submit. A section has one
+// task per worker, which bounds the delay of other turns. A single worker runs task at once.
 func (p *Pool) Submit(task Task) {
 	if p.CountWorkers() == 1 {
 		p.RunTasks(task)

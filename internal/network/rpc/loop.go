@@ -51,7 +51,6 @@ type Loop struct {
 	random    *rand.Rand
 	deferred  DeferQueue
 	unflushed []*socket
-	parallel  ParallelRunner
 	// batched holds the callbacks of DeferBatch until turnsBeforeBatch further turns have run.
 	batched          DeferQueue
 	turnsBeforeBatch int64
@@ -138,7 +137,7 @@ func (l *Loop) DeferBatch(callback func()) {
 }
 
 // RunParallel implements Env.
-func (l *Loop) RunParallel(count int, task func(index int)) { l.parallel.Run(count, task) }
+func (l *Loop) RunParallel(count int, task func(index int)) { RunOnGoroutines(count, task) }
 
 // After implements Env.
 func (l *Loop) After(delay time.Duration, callback func()) {

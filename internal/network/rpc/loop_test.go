@@ -196,7 +196,7 @@ func TestDeferBatchFollowsTheTurnsThatWereWaiting(t *testing.T) {
 func TestRunParallelOverlapsItsTasksAndWaitsForAll(t *testing.T) {
 	loop, _ := startLoop(t)
 	var started sync.WaitGroup
-	runCounts := make([]int, 4)
+	runCounts := make([]int, 2)
 	started.Add(len(runCounts))
 	loop.Do(func() {
 		loop.RunParallel(len(runCounts), func(index int) {
@@ -205,7 +205,7 @@ func TestRunParallelOverlapsItsTasksAndWaitsForAll(t *testing.T) {
 			runCounts[index]++
 		})
 	})
-	if expected := []int{1, 1, 1, 1}; !slices.Equal(runCounts, expected) {
+	if expected := []int{1, 1}; !slices.Equal(runCounts, expected) {
 		t.Fatalf("runCounts = %v, expected %v", runCounts, expected)
 	}
 }

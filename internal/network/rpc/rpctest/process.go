@@ -41,7 +41,6 @@ type Process struct {
 	acceptStream func(Stream) StreamHandler
 	conns        []*conn
 	deferred     rpc.DeferQueue
-	parallel     rpc.ParallelRunner
 	suspended    []func() // the turns that became due during a pause
 	isPaused     bool
 	isKilled     bool
@@ -141,7 +140,7 @@ func (p *Process) DeferBatch(callback func()) {
 // RunParallel implements rpc.Env.
 func (p *Process) RunParallel(count int, task func(index int)) {
 	if p.UsesGoroutines {
-		p.parallel.Run(count, task)
+		rpc.RunOnGoroutines(count, task)
 		return
 	}
 	for _, index := range p.world.random.Perm(count) {
