@@ -31,6 +31,7 @@ type World struct {
 	eventCount uint64
 	random     *rand.Rand
 	processes  map[rpc.Address]*Process
+	schedulers []*Scheduler
 	// frameBuffer is scratch space, so that a frame costs one allocation.
 	frameBuffer []byte
 }
@@ -74,6 +75,9 @@ func (w *World) Run(duration time.Duration) { w.RunUntil(duration, func() bool {
 func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
 	deadline := w.elapsed + timeout
 	for !condition() {
+		for _, scheduler := range w.schedulers {
+			scheduler.pollSignals()
+		}
 		if len(w.events) == 0 || w.events[0].at > deadline {
 			w.elapsed = deadline
 			return false
