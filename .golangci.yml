@@ -54,15 +54,22 @@ linters:
             - {pkg: example.com/lodestar/internal/origin, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
         origin:
-          files: ["**/internal/origin/**", "!$test"]
+          files: ["**/internal/origin/**", "**/internal/connector/**", "!**/cdctest/**", "!$test"]
           deny:
             - {pkg: example.com/lodestar/internal/admission, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/cache, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/changelog, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/gateway, desc: a role imports no other role and no test code}
             - {pkg: example.com/lodestar/internal/verify, desc: a role imports no other role and no test code}
+        cdc:
+          files: ["**/internal/origin/cdc/**"]
+          deny:
+            - {pkg: example.com/lodestar/internal/connector, desc: the core knows no connector}
+            - {pkg: example.com/lodestar/internal/origin/postgres, desc: the core knows no connector}
+            - {pkg: example.com/lodestar/internal/config, desc: the core knows no connector's settings}
+            - {pkg: github.com/jackc, desc: the core knows no database's driver}
         shared:
-          files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/internal/status/**", "**/client/**", "!$test"]
+          files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/internal/status/**", "**/internal/task/**", "**/client/**", "!$test"]
           deny:
             - {pkg: example.com/lodestar/internal/admission, desc: shared code imports no role and no test code}
             - {pkg: example.com/lodestar/internal/cache, desc: shared code imports no role and no test code}

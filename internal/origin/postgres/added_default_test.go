@@ -13,10 +13,9 @@ func TestNullOfAnAddedDefaultIsEvidenceOnlyOnFixedReleases(t *testing.T) {
 	for version, expectedKind := range map[string]keyspace.Kind{
 		"15.5": keyspace.KindInvalidated, "16.1 (Debian 16.1-1)": keyspace.KindInvalidated, "16.2": keyspace.KindAbsent, "18.0": keyspace.KindAbsent,
 	} {
-		bound := binding{familyView: f.backend.getViews()["price"], indexes: []int{0, 1}, sendsAddedDefaults: sendsAddedDefaults(version)}
-		var decoded transaction
-		bound.addRow(&decoded, &rowMessage{newTuple: []tupleColumn{{text: []byte("1")}, {}}}, f.backend)
-		if kind := decoded.changes[0].GetKind(); kind != expectedKind {
+		bound := binding{Family: f.getMapping("price"), indexes: []int{0, 1}, sendsAddedDefaults: sendsAddedDefaults(version)}
+		_, added := bound.decodeRow(new(transaction), &rowMessage{newTuple: []tupleColumn{{text: []byte("1")}, {}}}, f.connector)
+		if kind := added.GetKind(); kind != expectedKind {
 			t.Errorf("kind on %s is %v, expected %v", version, kind, expectedKind)
 		}
 	}

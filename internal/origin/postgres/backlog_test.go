@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 const pageCount = 200
@@ -17,11 +18,11 @@ const pageCount = 200
 // An update of all pages exceeds spillBytes.
 var pageBytes, spillBytes = selectBacklogSizes()
 
-func selectBacklogSizes() (pageBytes int, spillBytes int64) {
+func selectBacklogSizes() (pageBytes, spillBytes int) {
 	if isRaceDetectorEnabled {
-		return 500, 32 << 10 // Decoding the full size would outlast evidenceTimeout.
+		return 500, 32 << 10 // Decoding the full size would outlast cdc.EvidenceTimeout.
 	}
-	return 100_000, maxTransactionBytes
+	return 100_000, cdc.MaxTransactionBytes
 }
 
 var bodyTable = config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body", Writes: config.WritesAll}
@@ -33,12 +34,12 @@ func startFleetWithPausedBacklog(t *testing.T) *testFleet {
 	f.expectValue("price:{1}", "1.00")
 	f.expectValue("body:1", "old")
 	f.setBacklogWindow(0)
-	f.backend.spillBytes.Store(spillBytes)
+	f.setSpillBytes(spillBytes)
 	return f
 }
 
 func (f *testFleet) setBacklogWindow(byteCount int) {
-	f.backend.env.Do(func() { f.backend.applier.backlogWindowBytes = byteCount })
+	f.backend.ChangeLimits(func(l *cdc.Limits) { l.BacklogWindowBytes = byteCount })
 }
 
 // rewritePages commits a large transaction that ends with lastStatement, and returns the new body.
@@ -48,7 +49,7 @@ func (f *testFleet) rewritePages(letter, lastStatement string) string {
 }
 
 func (f *testFleet) completeBacklog() {
-	f.setBacklogWindow(defaultBacklogWindowBytes)
+	f.setBacklogWindow(cdc.DefaultLimits.BacklogWindowBytes)
 	f.waitUntil("no family lags", func() bool {
 		progress, err := f.backend.AwaitProgress()
 		return err == nil && len(progress.LaggingFamilies) == 0
@@ -77,7 +78,7 @@ func TestFillOfALaggingFamilyIsCurrent(t *testing.T) {
 	body := f.rewritePages("y", "")
 	for _, key := range []string{"body:2", "body:3"} {
 		row, err := f.readAtOrigin(key)
-		for errors.Is(err, errBehind) {
+		for errors.Is(err, cdc.ErrBehind) {
 			row, err = f.readAtOrigin(key)
 		}
 		if err != nil || string(row.Value) != body {
@@ -105,7 +106,7 @@ func TestFillDoesNotRepeatAChangeOfTheBacklog(t *testing.T) {
 	})
 	f.setBacklogWindow(0)
 	row, err := f.readAtOrigin(key)
-	for errors.Is(err, errBehind) {
+	for errors.Is(err, cdc.ErrBehind) {
 		row, err = f.readAtOrigin(key)
 	}
 	if err != nil || row.Version != applied.Version {
@@ -175,20 +176,12 @@ func TestEvidenceForAScanWaitsForTheBacklog(t *testing.T) {
 	f := startFleetWithPausedBacklog(t)
 	f.rewritePages("x", "")
 	f.waitForStatus("a large transaction")
-	defer time.AfterFunc(time.Second, func() { f.setBacklogWindow(defaultBacklogWindowBytes) }).Stop()
+	defer time.AfterFunc(time.Second, func() { f.setBacklogWindow(cdc.DefaultLimits.BacklogWindowBytes) }).Stop()
 	f.waitUntil("there is evidence", func() bool {
-		_, err := f.backend.session.Load().awaitEvidence()
+		_, err := f.backend.AwaitEvidence()
 		return err == nil
 	})
 	if count := f.getCommittedIndex(); count != pageCount {
 		t.Fatalf("record count is %d, expected %d", count, pageCount)
-	}
-}
-
-func TestAnchorInTheBacklogIsRepeated(t *testing.T) {
-	anchor := position{commitLSN: 7}
-	a := &applier{state: state{cursor: cursor{anchor: anchor}}, backlog: []*largeTransaction{{transaction: &transaction{position: anchor}, firstIndex: 3}}}
-	if a.listUnapplied(); a.state.cursor.includes(anchor) || a.state.cursor.getFirstIndex(anchor) != 3 {
-		t.Fatalf("cursor is %+v, expected its anchor to be unapplied from index 3", a.state.cursor)
 	}
 }

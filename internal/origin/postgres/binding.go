@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -16,7 +17,8 @@ const identityFlag = 1
 
 // binding locates the fields of one family in a relation's tuples, by their names.
 type binding struct {
-	*familyView
+	*mapping.Family
+	published *cdc.Family
 	// indexes is parallel to the family's fields, or nil if the relation lacks one of them.
 	indexes []int
 	// sendsAddedDefaults is false if a NULL in a tuple can stand for a default that ADD COLUMN set.
@@ -28,9 +30,9 @@ type binding struct {
 // bindingTable holds the bindings of one stream.
 type bindingTable struct {
 	relations map[uint32]*pglogrepl.RelationMessage
-	// byRelation caches the bindings of relations to views.
+	// byRelation caches the bindings of relations to families.
 	byRelation map[uint32][]*binding
-	views      *familyViews
+	families   *cdc.Families
 	// sendsAddedDefaults holds for tables without partitions. The server converts a partition's tuples by other code.
 	sendsAddedDefaults bool
 }
@@ -48,18 +50,18 @@ func (t *bindingTable) setRelation(relation *pglogrepl.RelationMessage) {
 	delete(t.byRelation, relation.RelationID)
 }
 
-func (t *bindingTable) getBindings(relationID uint32, views *familyViews) []*binding {
-	if t.views != views {
-		t.views, t.byRelation = views, map[uint32][]*binding{}
+func (t *bindingTable) getBindings(relationID uint32, families *cdc.Families) []*binding {
+	if t.families != families {
+		t.families, t.byRelation = families, map[uint32][]*binding{}
 	}
 	bindings, isCached := t.byRelation[relationID]
 	if isCached {
 		return bindings
 	}
-	for _, view := range *views {
-		if view.Family != nil && view.Table.ID == relationID {
+	for _, published := range *families {
+		if family := getMapping(published); family != nil && family.Table.ID == relationID {
 			bindings = append(bindings, &binding{
-				familyView: view, indexes: findTupleIndexes(view, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && len(view.Table.Members) == 1,
+				Family: family, published: published, indexes: findTupleIndexes(family, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && len(family.Table.Members) == 1,
 			})
 		}
 	}
@@ -67,8 +69,8 @@ func (t *bindingTable) getBindings(relationID uint32, views *familyViews) []*bin
 	return bindings
 }
 
-func findTupleIndexes(view *familyView, relation *pglogrepl.RelationMessage) (indexes []int) {
-	for _, field := range view.Fields {
+func findTupleIndexes(family *mapping.Family, relation *pglogrepl.RelationMessage) (indexes []int) {
+	for _, field := range family.Fields {
 		index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
 			return c.Name == field.Name && c.DataType == field.TypeID
 		})
@@ -80,19 +82,19 @@ func findTupleIndexes(view *familyView, relation *pglogrepl.RelationMessage) (in
 	return indexes
 }
 
-// addRow adds the family's part of a change to t, unless its key belongs to another shard.
+// decodeRow returns the family's part of a change of t. Either result has a nil Key if there is none, or if it belongs to another shard.
 //
 // The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
 // stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
-func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
+func (b *binding) decodeRow(t *transaction, row *rowMessage, owner *connector) (removed, added origin.Write) {
 	addOnce(&t.evidence.bindings, b)
 	if b.indexes == nil {
-		return
+		return removed, added
 	}
 	hasKeys, value := b.loadTexts(row)
 	if !hasKeys {
 		addOnce(&t.evidence.incompleteIDs, row.relationID)
-		return
+		return removed, added
 	}
 	b.VisitLabels(b.oldTexts, t.evidence.addLabel)
 	b.VisitLabels(b.newTexts, t.evidence.addLabel)
@@ -101,27 +103,28 @@ func (b *binding) addRow(t *transaction, row *rowMessage, owner *backend) {
 	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {
 		owner.checkRowPlacement(b.Family, b.BuildKey(b.newTexts))
 	}
-	shard := owner.GetLogID().GetShard()
+	shard := owner.store.GetLogID().GetShard()
 	isInShard := func(texts [][]byte) bool { return shard.IsWhole() || shard.ContainsKey(b.BuildKey(texts)) }
 	if isKeyRemoved && isInShard(b.oldTexts) {
-		t.addChange(origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}, row.subtransactionID)
+		removed = origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}
 	}
 	if len(b.newTexts) == 0 || !isInShard(b.newTexts) {
-		return
+		return removed, added
 	}
 	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
 	isWrittenKey := t.write != nil && bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))
 	if last := &row.newTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.text != nil || last.isUnchanged || last.isSkipped) {
-		t.write.hasDecodedValue.Store(true)
+		t.write.RecordValue()
 	}
 	switch {
 	case isUnchanged && !isWrittenKey:
 		// Only a write through Lodestar gets a new version regardless.
 	case value == valueKnown:
-		t.addChange(b.BuildWrite(b.newTexts), row.subtransactionID)
+		added = b.BuildWrite(b.newTexts)
 	default:
-		t.addChange(origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}, row.subtransactionID)
+		added = origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}
 	}
+	return removed, added
 }
 
 func areKnownEqual(oldTexts, newTexts [][]byte) bool {

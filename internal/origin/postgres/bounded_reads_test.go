@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
@@ -34,8 +35,8 @@ func (f *testFleet) openRowReader() *catalogReader {
 }
 
 func (f *testFleet) awaitFamily(name string) *mapping.Family {
-	f.waitUntil("the families are readable", func() bool { return f.backend.getViews().checkReadable() == nil })
-	return f.backend.getViews()[name].Family
+	f.waitUntil("the families are readable", func() bool { return f.backend.GetFamilies().CheckReadable() == nil })
+	return f.getMapping(name)
 }
 
 // countRowsRead returns the server's count of the rows that run reads on the connection of catalog, in the planner too.
@@ -127,7 +128,7 @@ func (f *testFleet) expectNoReadWithoutTheIndex(family *mapping.Family) {
 	for _, query := range []mapping.Statement{family.BuildLookup([][]string{{"1"}}), family.BuildPage(nil, 1)} {
 		var err error
 		readCount := f.countRowsRead(catalog, true, func() { err = catalog.queryRows(f.Context(), family, query, func([][]byte) {}) })
-		if readCount > 0 || !errors.Is(err, errSchemaChanged) {
+		if readCount > 0 || !errors.Is(err, cdc.ErrSchemaChanged) {
 			f.Errorf("%s read %d rows with the error %v, expected none and a refusal", query.Text, readCount, err)
 		}
 	}
@@ -234,7 +235,7 @@ func TestScanNamesTheBudgetThatItsPartitionsNeed(t *testing.T) {
 		return atOrigin.RowCount == 100 && strings.Contains(atOrigin.Failure, expected)
 	})
 	saved := make(chan error, 1)
-	f.backend.env.Do(func() { f.backend.host.SetBudget(128, func(err error) { saved <- err }) })
+	f.origin.env.Do(func() { f.origin.SetBudget(128, func(err error) { saved <- err }) })
 	f.requireNoError(<-saved)
 	if progress := f.scanUntil(request, isScanComplete); progress.RowCount != 105 {
 		t.Errorf("the scan read %d rows, expected 105", progress.RowCount)

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -46,7 +48,12 @@ type observation struct {
 	tables map[string]*mapping.Table
 	// mappings is set if tables has all of its tables.
 	mappings *mappingSet
+	// markerLSN is set if the transaction was a marker.
+	markerLSN pglogrepl.LSN
 }
+
+// HasEnded implements cdc.Snapshot.
+func (o *observation) HasEnded(id cdc.TransactionID) bool { return o.snapshot.HasEnded(id) }
 
 // catalogReader makes observations on one connection. The server describes only the tables that have changed since the last one.
 type catalogReader struct {

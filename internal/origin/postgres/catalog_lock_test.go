@@ -93,10 +93,7 @@ func TestSuspendedFamilyDelaysNoOther(t *testing.T) {
 	f.write("price:{1}", "7", frontend.StatusOK)
 	f.expectValue("price:{2}", "2.00")
 	f.waitUntil("a scan has its evidence", func() bool {
-		s, err := f.backend.awaitSession()
-		if err == nil {
-			_, err = s.awaitEvidence()
-		}
+		_, err := f.backend.AwaitEvidence()
 		return err == nil
 	})
 }
@@ -162,7 +159,7 @@ func TestWriteCheckFindsDDLThatItsSnapshotHides(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
-			family := f.backend.getViews()["price"]
+			family := f.getMapping("price")
 			write, err := family.ParseWrite(&origin.Write{Key: []byte("price:{1}"), Value: []byte("7")})
 			f.requireNoError(err)
 			check := family.BuildWriteStatements(write).Check

@@ -156,7 +156,7 @@ func TestEachRowHasOneKey(t *testing.T) {
 		f.write(key, "'); --", frontend.StatusOK)
 		f.expectValue(key, "'); --")
 	}
-	queriedCount := testutil.ToFloat64(f.backend.metrics.queriedKeys)
+	queriedCount := testutil.ToFloat64(f.backend.Metrics.QueriedKeys)
 	for key, expected := range map[string]string{
 		"price:{042}": "price:{42}", "price:{+42}": "price:{42}", "price:{ 42}": "price:{42}", "price:{-0}": "price:{0}",
 		"price:42": "price:{*}", "unmapped:1": `["odd" "price"]`, "plain": `["odd" "price"]`,
@@ -171,7 +171,7 @@ func TestEachRowHasOneKey(t *testing.T) {
 		f.expectValue(key, absent)
 		f.write(key, "1", frontend.StatusInvalid)
 	}
-	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys); count != queriedCount {
+	if count := testutil.ToFloat64(f.backend.Metrics.QueriedKeys); count != queriedCount {
 		t.Errorf("%v keys that no row can have were queried, expected none", count-queriedCount)
 	}
 	f.expectValue("price:{42}", "42.00")
@@ -233,7 +233,7 @@ func TestIdleTablesKeepNoWAL(t *testing.T) {
 		return f.execute("CHECKPOINT; SELECT restart_lsn > '"+end+"' FROM pg_replication_slots") == "t"
 	})
 	f.waitUntil("the metric shows a small lag", func() bool {
-		lag := testutil.ToFloat64(f.backend.metrics.slotLagBytes)
+		lag := testutil.ToFloat64(f.connector.metrics.slotLagBytes)
 		return lag > 0 && lag < 1<<20
 	})
 }

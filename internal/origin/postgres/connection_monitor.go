@@ -2,15 +2,12 @@ package postgres
 
 import (
 	"errors"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/origin/cdc"
 )
-
-// keepaliveInterval is the period of the queries on a connection that may otherwise be idle.
-const keepaliveInterval = 3 * time.Second
 
 var errConnectionClosed = errors.New("an idle connection of the session was closed")
 
@@ -26,7 +23,7 @@ func (s *session) sendKeepalive(conn *pgconn.PgConn) {
 
 // sendKeepalives covers the connections that have no goroutine, until the session ends. A locked one is in use.
 func (s *session) sendKeepalives() {
-	for clock.Sleep(s.ctx, keepaliveInterval) == nil {
+	for clock.Sleep(s.ctx, cdc.KeepaliveInterval) == nil {
 		if s.cancelProbe.mutex.TryLock() {
 			s.sendKeepalive(s.cancelProbe.conn)
 			s.cancelProbe.mutex.Unlock()

@@ -2,36 +2,32 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
-	"golang.org/x/sync/semaphore"
+
+	"example.com/lodestar/internal/origin/cdc"
 )
 
-// The transactions between the decoder and the store hold at most so many bytes, and the queue to the applier so many transactions.
-const (
-	maxQueuedTransactions = 8192
-	maxQueuedBytes        = 4 * maxTransactionBytes
-)
-
-// errDiscontinuous means that the stream does not continue the origin's history.
-var errDiscontinuous = errors.New("the slot does not resume at the last applied transaction, as after a restore or a recreated slot")
+// transaction is a transaction that the decoder has open, or that is queued.
+type transaction struct {
+	*cdc.Transaction
+	evidence rowEvidence
+	isMarker bool
+	// write is nil unless the transaction is a write that the session waits for.
+	write *cdc.Write
+}
 
 // decoder turns the messages of one stream into transactions.
 type decoder struct {
-	session      *session
-	transactions chan<- *transaction
-	queuedBytes  *semaphore.Weighted
-	// resumed is the cursor at the start of the stream, until the stream has repeated its anchor.
-	resumed  cursor
+	session  *session
+	sink     *cdc.Sink
 	bindings bindingTable
 	// unprintable is nil unless the stream is in binary format.
 	unprintable *unprintableRowError
 	current     *transaction
-	// isRepeated is set if the store includes current.
-	isRepeated bool
 	// described is the relation of the last Relation message, until the next other message.
 	described *pglogrepl.RelationMessage
 	// streams holds the transactions that are sent before their commits. current is one of them while isInStream is set.
@@ -41,22 +37,20 @@ type decoder struct {
 	row rowMessage
 }
 
-func newDecoder(s *session, resumed cursor, transactions chan<- *transaction) *decoder {
+func newDecoder(s *session, sink *cdc.Sink) *decoder {
 	return &decoder{
-		session: s, resumed: resumed, unprintable: s.applier.unprintable, transactions: transactions, queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		session: s, sink: sink, unprintable: s.streams.unprintable,
 		bindings: bindingTable{
-			relations: map[uint32]*pglogrepl.RelationMessage{}, sendsAddedDefaults: sendsAddedDefaults(s.applier.catalog.conn.ParameterStatus("server_version")),
+			relations: map[uint32]*pglogrepl.RelationMessage{}, sendsAddedDefaults: sendsAddedDefaults(s.watcher.catalog.conn.ParameterStatus("server_version")),
 		},
 		streams: map[transactionID]*transaction{},
 	}
 }
 
-// release frees the transactions that were not queued.
-func (d *decoder) release() {
-	d.current.release()
-	for _, open := range d.streams {
-		open.release()
-	}
+func (d *decoder) beginTransaction(id transactionID) *transaction {
+	t := &transaction{Transaction: d.sink.BeginTransaction(cdc.TransactionID(id))}
+	t.Details = &t.evidence
+	return t
 }
 
 func (d *decoder) handleMessage(ctx context.Context, data []byte) error {
@@ -72,8 +66,8 @@ func (d *decoder) handleMessage(ctx context.Context, data []byte) error {
 	d.described = nil
 	switch message := message.(type) {
 	case *pglogrepl.BeginMessage:
-		d.current = &transaction{id: transactionID(message.Xid)}
-		return d.setPosition(position{message.FinalLSN, message.CommitTime.UnixMicro()})
+		d.current = d.beginTransaction(transactionID(message.Xid))
+		return d.setPosition(message.FinalLSN, message.CommitTime)
 	case *pglogrepl.RelationMessageV2:
 		d.described = &message.RelationMessage
 		d.bindings.setRelation(d.described)
@@ -107,69 +101,50 @@ func (d *decoder) addRow() error {
 		t.evidence.sources = append(t.evidence.sources, rowSource{d.described, d.row.relationID})
 		d.described = nil
 	}
-	if d.isRepeated {
+	if t.IsRepeated() {
 		return nil
 	}
 	d.session.metrics.decodedRows.Inc()
-	for _, bound := range d.bindings.getBindings(d.row.relationID, d.session.views.Load()) {
-		if d.unprintable != nil && d.unprintable.transactionID == t.id {
-			_ = d.session.decodeFailures.recordFailure(bound.familyView, d.unprintable) // Only the status shows it.
+	for _, bound := range d.bindings.getBindings(d.row.relationID, d.session.core.History.LoadFamilies()) {
+		if d.unprintable != nil && d.unprintable.transactionID == transactionID(t.ID) {
+			_ = d.session.decodeFailures.RecordFailure(bound.published, &cdc.QueryError{Err: d.unprintable, Retention: unprintableRetention}) // Only the status shows it.
 		}
-		bound.addRow(t, &d.row, d.session.backend)
-	}
-	if int64(t.byteCount) >= d.session.spillBytes.Load() {
-		return t.spillChanges(d.session.backend)
+		removed, added := bound.decodeRow(t, &d.row, d.session.connector)
+		t.AddFamily(bound.published.Name)
+		t.AddChange(removed, cdc.TransactionID(d.row.subtransactionID))
+		t.AddChange(added, cdc.TransactionID(d.row.subtransactionID))
 	}
 	return nil
 }
 
-// setPosition sets that of the current transaction. The stream must not pass the anchor without repeating it.
-func (d *decoder) setPosition(committed position) error {
-	d.current.position = committed
-	d.isRepeated = d.resumed.includes(committed)
-	if anchor := d.resumed.anchor; anchor != (position{}) && committed.commitLSN >= anchor.commitLSN {
-		if committed != anchor {
-			return errDiscontinuous
-		}
-		d.resumed = cursor{}
-	}
-	return nil
+// setPosition sets that of the current transaction.
+func (d *decoder) setPosition(commitLSN pglogrepl.LSN, commitTime time.Time) error {
+	return d.sink.SetPosition(d.current.Transaction, cdc.Position{Sequence: cdc.Sequence(commitLSN), Stamp: commitTime.UnixMicro()})
 }
 
 func (d *decoder) commitTransaction(ctx context.Context) error {
 	t := d.current
-	if d.isRepeated || t.markerID == 0 && t.write == nil && t.evidence.isEmpty() {
-		t.release()
-		d.current = nil
+	if d.current = nil; !t.isMarker && t.write == nil && t.evidence.isEmpty() {
+		d.sink.Abort(t.Transaction)
 		return nil
 	}
-	if err := t.reserveBytes(ctx, d.queuedBytes); err != nil {
-		return err
-	}
-	select {
-	case d.transactions <- t:
-		d.current = nil
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return d.sink.Commit(ctx, t.Transaction)
 }
 
-// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot and hasNoEffect.
+// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot and whether it has no effect.
 func (d *decoder) handleOwnMessage(fields []string) error {
+	t := d.current
 	id, err := strconv.ParseUint(fields[1], 10, 64)
-	if fields[0] == "marker" {
-		d.current.markerID = id
-		d.session.markers.receivedID.Store(id)
-	} else if write := d.session.writer.findWrite(id); write != nil {
-		write.existed.Store(fields[2] == "t")
-		d.current.write = write
-		if write.IsDelete {
-			snapshot, err := parseSnapshot(fields[3])
-			write.snapshot.Store(&snapshot)
-			write.hasNoEffect.Store(fields[4] == "t")
-			return err
+	if t.isMarker = fields[0] == "marker"; t.isMarker {
+		t.SetMarker(id)
+	} else if t.write = t.SetWrite(id); t.write != nil {
+		prior := cdc.PriorState{Existed: fields[2] == "t"}
+		if t.write.IsDelete {
+			var snapshot transactionSnapshot
+			snapshot, err = parseSnapshot(fields[3])
+			prior.Snapshot, prior.HasNoEffect = &snapshot, fields[4] == "t"
 		}
+		t.write.SetPriorState(prior)
 	}
 	return err
 }

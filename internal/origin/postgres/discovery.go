@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 const (
@@ -121,7 +122,7 @@ func discoverPrimary(ctx context.Context, c *config.Postgres, endpoints []endpoi
 		if pendingCount > 0 && timeout != nil {
 			continue
 		}
-		if primary, err := selectPrimary(results); err == nil || pendingCount == 0 || errors.Is(err, errStore) {
+		if primary, err := selectPrimary(results); err == nil || pendingCount == 0 || errors.Is(err, cdc.ErrStore) {
 			return primary, err
 		}
 	}

@@ -1,147 +1,125 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
-	"example.com/lodestar/internal/format/existence"
-	"example.com/lodestar/internal/keyspace"
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-const (
-	// defaultExportRate is the rows per second of an export that sets no rate.
-	defaultExportRate   = 20_000
-	maxPageRows         = 4096
-	exportMemTableBytes = 32 << 20
-)
+const exportApplicationName = "lodestar-export"
 
-// exporter merges a scan of the tables with the store's rows. As in ReadRows, a
-// key without a row has not changed, so the scan needs no snapshot and holds back no vacuum.
-type exporter struct {
-	backend  *backend
-	limiter  *host.ExportLimiter
-	options  host.ExportOptions
-	families familyViews
-	// scanned holds the tables' rows, also those of scans that a gap has outdated. A write's Index is its position among all rowCount.
-	scanned  *scratch
-	rowCount keyspace.Index
-	// scans has an element for each of families.
-	scans map[*familyView]*tableScan
-	view  *rowstore.View
+// exportReader implements cdc.ExportReader.
+type exportReader struct {
+	connector *connector
+	// standby is nil unless the rows are read from standby_url.
+	primary, standby *catalogReader
+	connections      []*pgconn.PgConn
 }
 
-// export implements host.ExportFunc.
-func (b *backend) export(ctx context.Context, options host.ExportOptions) (offset keyspace.Offset, err error) {
-	b.exportCount.Add(1)
-	defer b.exportCount.Add(-1)
-	e := &exporter{backend: b, options: options, families: familyViews{}, scans: map[*familyView]*tableScan{}}
-	e.limiter = b.host.NewExportLimiter(cmp.Or(options.RowsPerSecond, defaultExportRate))
-	_, err = b.awaitSession()
-	if err := cmp.Or(err, b.getViews().checkReadable()); err != nil {
-		return offset, fmt.Errorf("%w: %w", host.ErrUnavailable, err)
-	}
-	if e.scanned, err = b.openScratch(exportMemTableBytes); err != nil {
-		return offset, err
-	}
-	defer e.scanned.remove()
-	if e.view, err = e.scanTables(ctx); err != nil {
-		return offset, err
-	}
-	defer e.view.Close()
-	offset = keyspace.Offset{LogID: b.GetLogID(), Index: e.view.Committed}
-	if err := b.host.WaitUntilSequenced(ctx, offset.Index); err != nil {
-		return offset, err
-	}
-	scanEntries := func(partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
-		return e.scanEntries(ctx, partition, visit)
-	}
-	return offset, host.WriteExport(ctx, b.fs, options, host.ExportSource{Offset: offset, BuildFilter: e.buildFilter, ScanEntries: scanEntries})
-}
-
-// scanKeys visits each key of partition that has a version, once.
-func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte, row origin.Row, isPreloaded bool) error) error {
-	first, last := e.options.PartitionCount.GetSlotRange(partition)
-	err := e.view.ScanRows(first, last, func(key []byte, row origin.Row) error {
-		if family := e.families[string(keyspace.GetFamily(key))]; family == nil || !family.generation.hasRow(&row) {
-			return nil
+// OpenExport implements cdc.Exporter.
+func (s *session) OpenExport(ctx context.Context, server string, start cdc.Sequence) (_ cdc.ExportReader, err error) {
+	e := &exportReader{connector: s.connector}
+	addConnection := func(conn *pgconn.PgConn, err error) (*catalogReader, error) {
+		if err != nil {
+			return nil, err
 		}
-		return visit(key, row, e.options.Preload > 0)
-	})
+		e.connections = append(e.connections, conn)
+		return newCatalogReader(ctx, conn, s.searchPath, s.config.GetSlot())
+	}
+	e.primary, err = addConnection(connectToPrimary(ctx, s.config, exportApplicationName, rowSettings))
+	if err == nil && server == host.ServerStandby {
+		e.standby, err = addConnection(s.connectToStandby(ctx, pglogrepl.LSN(start)))
+	}
 	if err != nil {
-		return err
-	}
-	return e.scanned.scanWrites(first, last, nil, func(state origin.Write) error {
-		family := e.families[string(keyspace.GetFamily(state.Key))]
-		scan := e.scans[family]
-		if scan == nil || state.Index < scan.firstIndex {
-			return nil
-		}
-		if row, err := e.view.ReadRow(state.Key); err != nil || family.generation.hasRow(&row) {
-			return err
-		}
-		return visit(state.Key, family.generation.buildBaseRow(&state), uint64(state.Index-scan.firstIndex) < e.options.CountPreloaded(scan.rowCount))
-	})
-}
-
-func (e *exporter) scanEntries(ctx context.Context, partition keyspace.Partition, visit func(*keyspace.Entry) error) error {
-	undecoded := undecodedEntries{exporter: e, visit: visit}
-	err := e.scanKeys(partition, func(key []byte, row origin.Row, isPreloaded bool) error {
-		switch {
-		case !isPreloaded:
-			return nil
-		case row.Kind == keyspace.KindInvalidated:
-			return undecoded.addKey(ctx, key, row.Version)
-		default:
-			return visit(&keyspace.Entry{Key: key, Value: row.Value, Version: row.Version, Kind: row.Kind})
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return undecoded.flushKeys(ctx)
-}
-
-// isInFilter is false if a filter would answer below the versions of pruned tombstones,
-// and for times in keys, whose misspellings cache nodes cannot recognize.
-func (v *familyView) isInFilter() bool { return !v.isPruned() && !v.HasTimeKey() }
-
-func (e *exporter) buildFilter(partition keyspace.Partition) ([]byte, error) {
-	var patterns []existence.KeyPattern
-	for _, name := range slices.Sorted(maps.Keys(e.families)) {
-		family := e.families[name]
-		if !family.isInFilter() {
-			continue
-		}
-		absent := family.generation.buildBaseRow(&origin.Write{IsDelete: true})
-		patterns = append(patterns, existence.KeyPattern{
-			Keys: family.Settings.Keys, KeyColumn: family.Settings.KeyColumn, Absence: existence.Absence{Version: absent.Version, WrittenAt: absent.Index},
-		})
-	}
-	if len(patterns) == 0 {
-		return nil, nil
-	}
-	var hashes []keyspace.Hash
-	err := e.scanKeys(partition, func(key []byte, _ origin.Row, _ bool) error {
-		if existence.GetSizeBytes(len(hashes)) < existence.MaxBytes && e.families[string(keyspace.GetFamily(key))].isInFilter() {
-			hashes = append(hashes, keyspace.HashKey(key))
-		}
-		return nil
-	})
-	if err != nil || existence.GetSizeBytes(len(hashes)) >= existence.MaxBytes {
+		e.Close()
 		return nil, err
 	}
-	filter := existence.New(len(hashes))
-	if filter.Scope, err = existence.NewScope(patterns); err != nil {
+	return e, nil
+}
+
+// OpenTable implements cdc.ExportReader.
+func (e *exportReader) OpenTable(family *cdc.Family) cdc.TableReader {
+	f := getMapping(family)
+	return &tableReader{connector: e.connector, family: f, pages: newPageReader(f, e.primary, e.standby)}
+}
+
+// CheckSession implements cdc.ExportReader. A restart of the server would have ended the connection.
+func (e *exportReader) CheckSession(ctx context.Context, current cdc.Session) error {
+	return current.(*session).checkSameServer(ctx, e.primary.conn)
+}
+
+// Close implements cdc.ExportReader.
+func (e *exportReader) Close() {
+	for _, conn := range e.connections {
+		closeConnection(conn)
+	}
+}
+
+// tableReader implements cdc.TableReader.
+type tableReader struct {
+	connector *connector
+	family    *mapping.Family
+	pages     pageReader
+}
+
+// CountOverhead implements cdc.TableReader.
+func (r *tableReader) CountOverhead(ctx context.Context) (int, error) {
+	overhead, err := r.pages.countOverhead(ctx)
+	return overhead, classifyError(r.family, err)
+}
+
+// ReadPage implements cdc.TableReader.
+func (r *tableReader) ReadPage(ctx context.Context, rowCount int, visit func(origin.Write)) (isLast bool, _ error) {
+	isLast, err := r.pages.readPage(ctx, rowCount, func(texts [][]byte) {
+		state := r.family.BuildWrite(texts)
+		r.connector.checkRowPlacement(r.family, state.Key)
+		visit(state)
+	})
+	return isLast, classifyError(r.family, err)
+}
+
+// connectToStandby returns a connection to a standby that has replayed past startLSN.
+func (s *session) connectToStandby(ctx context.Context, startLSN pglogrepl.LSN) (*pgconn.PgConn, error) {
+	if s.config.StandbyURL == "" {
+		return nil, errors.New("origin.postgres.standby_url is not set")
+	}
+	primary, primaryErr := s.identifyServer(ctx, s.config.URL, s.server.endpoint.restrictOptions, requirePrimary)
+	standby, standbyErr := s.identifyServer(ctx, s.config.StandbyURL)
+	switch {
+	case primaryErr != nil || standbyErr != nil:
+		return nil, errors.Join(primaryErr, standbyErr)
+	case standby.SystemID != primary.SystemID || standby.Timeline != primary.Timeline || standby.DBName != primary.DBName:
+		return nil, fmt.Errorf("the standby has database %s of system %s on timeline %d, expected the primary's %s, %s and %d",
+			standby.DBName, standby.SystemID, standby.Timeline, primary.DBName, primary.SystemID, primary.Timeline)
+	}
+	conn, err := connect(ctx, s.config, s.config.StandbyURL, exportApplicationName, rowSettings)
+	if err != nil {
 		return nil, err
 	}
-	for _, hash := range hashes {
-		filter.Add(hash)
+	isCurrent, err := queryText(ctx, conn, "SELECT pg_is_in_recovery() AND pg_last_wal_replay_lsn() > $1::pg_lsn", startLSN.String())
+	if err == nil && isCurrent != "t" {
+		err = fmt.Errorf("%w: standby_url is not a standby that has replayed past %v", host.ErrUnavailable, startLSN)
 	}
-	return filter.AppendBinary(nil)
+	if err != nil {
+		closeConnection(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *connector) identifyServer(ctx context.Context, serverURL string, adjustments ...func(*pgconn.Config)) (pglogrepl.IdentifySystemResult, error) {
+	conn, err := connect(ctx, c.config, serverURL, exportApplicationName, replicationSettings, adjustments...)
+	if err != nil {
+		return pglogrepl.IdentifySystemResult{}, err
+	}
+	defer closeConnection(conn)
+	return pglogrepl.IdentifySystem(ctx, conn)
 }

@@ -17,7 +17,7 @@ import (
 
 func (f *testFleet) export(directory string, options host.ExportOptions) error {
 	options.OutputDirectory, options.PartitionCount, options.Preload = directory, testPartitionCount, 1
-	_, err := f.backend.export(f.Context(), options)
+	_, err := f.backend.Export(f.Context(), options)
 	return err
 }
 
@@ -34,7 +34,7 @@ func (f *testFleet) expectTableIsLocal() {
 	for item := 1; item <= 120; item++ {
 		f.expectValue(fmt.Sprintf("price:{%d}", item), f.executeOn(conn, fmt.Sprintf("SELECT coalesce((SELECT price::text FROM products WHERE id = %d), '%s')", item, absent)))
 	}
-	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys); count != 0 {
+	if count := testutil.ToFloat64(f.backend.Metrics.QueriedKeys); count != 0 {
 		f.Fatalf("%v keys were queried, expected none", count)
 	}
 }
@@ -86,10 +86,10 @@ func TestExportScansATruncatedTableAgain(t *testing.T) {
 	f.executeOn(locker, "COMMIT")
 	f.requireNoError(<-result)
 	f.restartNodeFrom("/export")
-	earlierCount := testutil.ToFloat64(f.backend.metrics.queriedKeys)
+	earlierCount := testutil.ToFloat64(f.backend.Metrics.QueriedKeys)
 	f.expectValue("price:{7}", "7.00")
 	f.expectValue("item:5", "new")
-	if count := testutil.ToFloat64(f.backend.metrics.queriedKeys) - earlierCount; count != 0 {
+	if count := testutil.ToFloat64(f.backend.Metrics.QueriedKeys) - earlierCount; count != 0 {
 		t.Errorf("%v keys were queried, expected none", count)
 	}
 	for _, key := range []string{"item:2", "item:3", "item:4"} {
@@ -105,9 +105,9 @@ func TestExportHoldsNoPermitsWhileItsTableIsLocked(t *testing.T) {
 	f.executeOn(locker, "BEGIN; LOCK products")
 	result := make(chan error, 1)
 	go func() { result <- f.export("/export", host.ExportOptions{}) }()
-	f.waitUntil("the export has taken permits", func() bool { return f.backend.permits.getUsedCount() > 1 })
+	f.waitUntil("the export has taken permits", func() bool { return f.backend.Permits.GetUsedCount() > 1 })
 	f.backend.SetBudget(1)
-	f.waitUntil("the permits in use are within the budget", func() bool { return f.backend.permits.getUsedCount() <= 1 })
+	f.waitUntil("the permits in use are within the budget", func() bool { return f.backend.Permits.GetUsedCount() <= 1 })
 	f.backend.SetBudget(10_000)
 	f.executeOn(locker, "COMMIT")
 	f.requireNoError(<-result)
@@ -121,11 +121,11 @@ func TestExportFromALaggingStandby(t *testing.T) {
 	defer func() { f.requireNoError(standby.Close()) }()
 	options := host.ExportOptions{Server: host.ServerStandby}
 
-	f.backend.config.StandbyURL = postgrestest.StartForTest(t).GetURL()
+	f.connector.config.StandbyURL = postgrestest.StartForTest(t).GetURL()
 	if err := f.export("/export", options); err == nil || !strings.Contains(err.Error(), "expected the primary's") {
 		t.Fatalf("export from another system returned %v, expected a mismatch", err)
 	}
-	f.backend.config.StandbyURL = standby.GetURL()
+	f.connector.config.StandbyURL = standby.GetURL()
 	f.awaitMarkers()
 	end := f.execute("SELECT pg_current_wal_flush_lsn()")
 	f.waitUntil("the standby's last commit is a marker", func() bool { return f.executeAt(standby, "SELECT pg_last_wal_replay_lsn() >= '"+end+"'") == "t" })
@@ -187,7 +187,7 @@ func TestExportFromAStandbyAfterARestoreUnderARunningOrigin(t *testing.T) {
 	f.confirmHistory(f.server)
 	f.expectValue("price:{1}", "1.00")
 	f.execute("CREATE TABLE overtaking AS SELECT generate_series(1, 1000000)")
-	f.backend.config.StandbyURL = standby.GetURL()
+	f.connector.config.StandbyURL = standby.GetURL()
 	f.requireNoError(f.export("/export", host.ExportOptions{Server: host.ServerStandby}))
 	f.stopNode()
 	f.restartOriginAt(f.server) // This resets the count of queried keys.
@@ -206,7 +206,7 @@ func TestDigestsMatchEqualRowsOfAnyType(t *testing.T) {
 	defer closeConnection(conn)
 	catalog, err := newCatalogReader(t.Context(), conn, "{public}", f.config.GetSlot())
 	f.requireNoError(err)
-	pages, rowCount := newPageReader(f.backend.getViews()["catalog"].Family, catalog, catalog), 0
+	pages, rowCount := newPageReader(f.getMapping("catalog"), catalog, catalog), 0
 	for range 2 {
 		_, err := pages.readPage(t.Context(), 10, func([][]byte) { rowCount++ })
 		f.requireNoError(err)

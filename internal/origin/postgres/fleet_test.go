@@ -29,7 +29,9 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/rowstore"
 )
@@ -69,10 +71,12 @@ type testFleet struct {
 	// listeners maps each address to the loopback address that serves it.
 	listeners sync.Map
 
-	backend  *backend
-	node     *cache.Node
-	nodeLoop *rpc.Loop
-	logLoop  *rpc.Loop
+	origin    *Origin
+	backend   *cdc.Backend
+	connector *connector
+	node      *cache.Node
+	nodeLoop  *rpc.Loop
+	logLoop   *rpc.Loop
 	// stopOrigin and stopNode may be called more than once.
 	stopOrigin, stopNode func()
 	// lastResults holds the latest answer for each key.
@@ -176,7 +180,7 @@ func (f *testFleet) startOrigin() {
 		if err != nil {
 			return nil, nil, err
 		}
-		f.backend = started.backend
+		f.origin, f.backend, f.connector = started, started.GetBackend(), started.connector
 		return started, func() {
 			if err := started.Close(); err != nil {
 				f.Error(err)
@@ -341,15 +345,15 @@ func (f *testFleet) write(key, value string, expected frontend.Status) frontend.
 }
 
 func (f *testFleet) expectGapCount(expected float64) {
-	if f.Helper(); testutil.ToFloat64(f.backend.metrics.gaps) != expected {
-		f.Fatalf("gap count is %v, expected %v", testutil.ToFloat64(f.backend.metrics.gaps), expected)
+	if f.Helper(); testutil.ToFloat64(f.backend.Metrics.Gaps) != expected {
+		f.Fatalf("gap count is %v, expected %v", testutil.ToFloat64(f.backend.Metrics.Gaps), expected)
 	}
 }
 
 // getCommittedIndex returns the index of the origin's last record.
 func (f *testFleet) getCommittedIndex() keyspace.Index {
 	f.waitUntil("the origin has reopened its store for writing", func() (isReady bool) {
-		f.backend.env.Do(func() { isReady = f.backend.host.CheckReady() == nil })
+		f.origin.env.Do(func() { isReady = f.origin.CheckReady() == nil })
 		return isReady
 	})
 	view, err := f.backend.OpenView()
@@ -378,6 +382,16 @@ func (f *testFleet) expectOnlyAGap(key, initial, final string) {
 	if count := f.getCommittedIndex(); count != keyspace.SlotCount {
 		f.Fatalf("record count is %d, expected only the %d of a gap", count, keyspace.SlotCount)
 	}
+}
+
+func skipReservation([]byte) error { return nil }
+
+func (f *testFleet) getMapping(family string) *mapping.Family {
+	return getMapping(f.backend.GetFamilies()[family])
+}
+
+func (f *testFleet) setSpillBytes(byteCount int) {
+	f.backend.ChangeLimits(func(l *cdc.Limits) { l.SpillBytes = byteCount })
 }
 
 // readAtOrigin reads key past the cache and admission.

@@ -85,7 +85,7 @@ func TestServerWithoutASlotNeedsAConfirmation(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
 			other := test.startOther(f)
-			_, _ = f.backend.withdrawStandby(defaultStandbyName) // Only the promoted one was a standby.
+			_, _ = f.origin.WithdrawStandby(defaultStandbyName) // Only the promoted one was a standby.
 			f.execute("UPDATE products SET price = 7 WHERE id = 1")
 			f.expectValue("price:{1}", "7.00")
 			test.stopOrigin(f)

@@ -189,7 +189,7 @@ func TestFirstReadAfterACleanRestartIsAnswered(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 	f.stopOrigin()
 	f.startOrigin()
-	if count := f.backend.permits.getUsedCount(); count > 1 {
+	if count := f.backend.Permits.GetUsedCount(); count > 1 {
 		t.Errorf("%d permits are in use, expected at most that of the one earlier read", count)
 	}
 	if row, err := f.readAtOrigin("price:{2}"); string(row.Value) != "2.00" {
@@ -200,14 +200,10 @@ func TestFirstReadAfterACleanRestartIsAnswered(t *testing.T) {
 // A server that shuts down ends its ordinary backends, and then waits for the stream.
 func TestShutdownIsNoticedWhileNoMarkerIsDecoded(t *testing.T) {
 	f := newFleet(t, productsSchema)
-	s, conn := &session{backend: new(backend), ctx: t.Context(), markers: newMarkerQueue()}, f.connect()
-	for range maxUndecodedMarkers {
-		s.markers.takeNext()
-	}
-	s.markers.takenAt = time.Now().Add(testTimeout)
-	f.requireNoError(s.emitNextMarker(&catalogReader{conn: conn}))
+	s := &session{ctx: t.Context(), markerCatalog: &catalogReader{conn: f.connect()}}
+	f.requireNoError(s.CheckMarkerConnection())
 	f.requireNoError(f.server.Stop("fast"))
-	if s.emitNextMarker(&catalogReader{conn: conn}) == nil {
-		t.Fatal("emitNextMarker = nil, expected an error that ends the session")
+	if s.CheckMarkerConnection() == nil {
+		t.Fatal("CheckMarkerConnection = nil, expected an error that ends the session")
 	}
 }

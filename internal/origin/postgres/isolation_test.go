@@ -21,8 +21,8 @@ import (
 // expectCached checks that key has not left the node's memory, or changed its version, since its last read.
 func (f *testFleet) expectCached(key string) {
 	f.Helper()
-	last, queriedCount := f.lastResults[key], testutil.ToFloat64(f.backend.metrics.queriedKeys)
-	if result := f.expectValue(key, formatValue(last)); result.Version != last.Version || testutil.ToFloat64(f.backend.metrics.queriedKeys) != queriedCount {
+	last, queriedCount := f.lastResults[key], testutil.ToFloat64(f.backend.Metrics.QueriedKeys)
+	if result := f.expectValue(key, formatValue(last)); result.Version != last.Version || testutil.ToFloat64(f.backend.Metrics.QueriedKeys) != queriedCount {
 		f.Fatalf("%s has version %d from source %d, expected its cached entry at version %d", key, result.Version, result.Source, last.Version)
 	}
 }
@@ -52,10 +52,10 @@ func TestGapsStayWithTheirFamily(t *testing.T) {
 	f.executeOn(open, "COMMIT")
 
 	f.execute("ANALYZE products")
-	f.waitUntil("the keys are counted", func() bool { return f.backend.countKeys() > 0 })
+	f.waitUntil("the keys are counted", func() bool { return f.backend.CountKeys() > 0 })
 	f.execute("ALTER TABLE items RENAME value TO renamed")
 	f.waitForStatus(`family "item": public.items has no column "value"`)
-	if keyCount := f.backend.countKeys(); keyCount != 0 {
+	if keyCount := f.backend.CountKeys(); keyCount != 0 {
 		t.Errorf("the key count is %d without one family, expected 0 for unknown", keyCount)
 	}
 	f.expectCached("price:{1}")
@@ -132,17 +132,17 @@ func TestReloadChangesOnlyTheFamiliesThatDiffer(t *testing.T) {
 	narrowed := catalogTable
 	narrowed.Columns = []string{"name"}
 	f.config.Tables = []config.PostgresTable{itemTable, narrowed, priceTable}
-	if err := f.backend.reloadMappings(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), "public.items is not in publication") {
+	if err := f.origin.Reload(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), "public.items is not in publication") {
 		t.Fatalf("reload before the set-up returned %v, expected it to name the table", err)
 	}
 	f.setUpDatabase()
-	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
 	f.expectValue("item:1", "first")
 	f.expectValue("catalog:{1}", `{"name":"item 1"}`)
 	f.execute("UPDATE items SET value = 'second'")
 	f.expectValue("item:1", "second")
 	f.config.Tables = f.config.Tables[1:]
-	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
 	f.expectCached("price:{1}")
 	f.expectInvalidKey("item:1", "lodestar reload")
 }
@@ -160,7 +160,7 @@ func TestNewTableWaitsUntilAStreamWouldRereadLittleWAL(t *testing.T) {
 	}
 	f.config.Tables = append(f.config.Tables, itemTable)
 	f.setUpDatabase()
-	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
 	f.waitForStatus("until a new replication stream")
 	for range 5 {
 		f.expectCached("price:{1}")

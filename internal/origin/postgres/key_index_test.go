@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -83,7 +84,7 @@ func TestStatementsUseTheKeyIndex(t *testing.T) {
 	for _, table := range tables {
 		key := strings.NewReplacer("<id>", "7", "<name>", "7", "<zone>", "odd").Replace(table.Keys)
 		f.expectValue(key, "7")
-		family := f.backend.getViews()[table.GetFamily()].Family
+		family := f.getMapping(table.GetFamily())
 		var keys [][]string
 		prices := map[string]bool{}
 		for lastKey := []string(nil); len(keys) < rowCount; lastKey = keys[len(keys)-1] {
@@ -100,7 +101,7 @@ func TestStatementsUseTheKeyIndex(t *testing.T) {
 				f.expectReadRowsAtMost(conn, page, pageRowCount+5)
 			}
 		}
-		f.expectReadRowsAtMost(conn, family.BuildLookup(keys[:maxQueryKeys]), maxQueryKeys)
+		f.expectReadRowsAtMost(conn, family.BuildLookup(keys[:cdc.MaxQueryKeys]), cdc.MaxQueryKeys)
 		row, err := family.ParseWrite(&origin.Write{Key: []byte(key), Value: []byte("8")})
 		f.requireNoError(err)
 		change := family.BuildWriteStatements(row).Change
@@ -123,9 +124,9 @@ func TestLookupAvoidsAnIndexOnAPartOfTheKey(t *testing.T) {
 	defer closeConnection(conn)
 	for _, name := range []string{"cart", "list"} {
 		f.expectValue(name+":1:300", "1")
-		f.expectReadRowsAtMost(conn, f.backend.getViews()[name].BuildLookup([][]string{{"1", "300"}, {"300", "1"}, {"1", "301"}, {"301", "1"}}), 4)
+		f.expectReadRowsAtMost(conn, f.getMapping(name).BuildLookup([][]string{{"1", "300"}, {"300", "1"}, {"1", "301"}, {"301", "1"}}), 4)
 	}
-	query := f.backend.getViews()["list"].BuildLookup([][]string{{"1", "1"}, {"1", "2"}})
+	query := f.getMapping("list").BuildLookup([][]string{{"1", "1"}, {"1", "2"}})
 	if plan := f.runStatement(conn, "EXPLAIN (ANALYZE, FORMAT JSON) ", query)[0][0]; !strings.Contains(string(plan), `"Actual Loops": 0`) {
 		t.Errorf("plan is %s, expected it to skip a partition", plan)
 	}
@@ -176,7 +177,7 @@ func TestKeyOfFixedLengthNeedsNoSort(t *testing.T) {
 	defer closeConnection(conn)
 	f.waitUntil("the origin is available", func() bool { return f.backend.CheckAvailable() == nil })
 	for _, table := range tables {
-		family := f.backend.getViews()[table.GetFamily()].Family
+		family := f.getMapping(table.GetFamily())
 		page := family.BuildPage(nil, 10)
 		f.expectReadRowsAtMost(conn, page, 10)
 		key := family.BuildKey(f.runStatement(conn, "", page)[0])

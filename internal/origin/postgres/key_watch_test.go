@@ -34,30 +34,3 @@ func TestRowWithAToastColumnIsReadableWhileItChanges(t *testing.T) {
 	f.execute("INSERT INTO pages (id) VALUES (2)")
 	f.requireNoError(<-results)
 }
-
-func TestSnapshotSelectsTheVersionOfAWatchedKey(t *testing.T) {
-	const initialIndex = 5
-	for _, test := range []struct {
-		name          string
-		snapshot      string
-		overtaken     keyspace.Index
-		expectedIndex keyspace.Index
-	}{
-		{"no change is visible", "10:10:", 0, initialIndex},
-		{"the first is visible", "11:12:11", 0, 6},
-		{"both are visible", "12:12:", 7, 8},
-		{"only the second is visible", "10:12:10", 0, 0},
-		{"the second overtook a large transaction that may be visible", "11:11:", 7, 0},
-		{"the first overtook it too", "11:11:", 6, 6},
-	} {
-		seen, err := parseSnapshot(test.snapshot)
-		if err != nil {
-			t.Fatal(err)
-		}
-		watch := &keyWatch{changes: []watchedChange{{changeSource{id: 10}, 6}, {changeSource{11, test.overtaken}, 8}}}
-		index, isFound := new(keyWatches).findVisibleIndex(watch, initialIndex, &seen)
-		if isFound != (test.expectedIndex != 0) || isFound && index != test.expectedIndex {
-			t.Errorf("%s: index is %d and isFound is %t, expected index %d, or 0 for none", test.name, index, isFound, test.expectedIndex)
-		}
-	}
-}

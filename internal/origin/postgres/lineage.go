@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -43,7 +44,7 @@ type lineage struct {
 	// surveyed, unless zero, is a primary that create-log found and could not accept. Only it may repeat formerAnchor, which is that
 	// of the cursor that create-log deleted, because a former primary can have the anchor of an old copy of the origin's directory.
 	surveyed     serverIdentity
-	formerAnchor position
+	formerAnchor cdc.Position
 	// standbys is empty in formats before 5, so the hosts of url must identify themselves after an upgrade.
 	standbys standbySet
 }
@@ -71,7 +72,7 @@ func (l *lineage) Code(c *wire.Codec) {
 	wire.Int(c, &l.minReplayedUnixMicro)
 	wire.Int(c, &l.maxReplayedUnixMicro)
 	codeServerIdentity(c, &l.surveyed)
-	codePosition(c, &l.formerAnchor)
+	l.formerAnchor.Code(c)
 	if version >= 5 {
 		codeStandbySet(c, &l.standbys)
 	}
@@ -92,7 +93,7 @@ func (l *lineage) decodeLegacy(c *wire.Codec, version int) {
 		codeTimelineFloor(c, new(timelineFloor))
 		wire.Bool(c, new(bool))
 		codeServerIdentity(c, &l.surveyed)
-		codePosition(c, &l.formerAnchor)
+		l.formerAnchor.Code(c)
 	}
 	l.accepted, l.minReplayedUnixMicro = l.followed, max(l.followed.StartUnixMicro, forkedAt.StartUnixMicro, l.surveyed.StartUnixMicro)
 }
@@ -147,7 +148,7 @@ func (l *lineage) recordFollowed(server *probeResult) {
 func (l *lineage) acceptServer(server *probeResult) {
 	l.accepted, l.token = server.serverIdentity, rand.Text()
 	l.maxReplayedUnixMicro = max(l.maxReplayedUnixMicro, server.ReplayedUnixMicro)
-	l.surveyed, l.formerAnchor = serverIdentity{}, position{}
+	l.surveyed, l.formerAnchor = serverIdentity{}, cdc.Position{}
 }
 
 // hasAcceptedHistory reports whether server is the accepted run, or was promoted from its history.
@@ -168,7 +169,7 @@ func (l *lineage) hasEarlierHistory() bool { return l.minReplayedUnixMicro > 0 }
 func (l *lineage) recordSurvey(survey *Survey) {
 	l.recordTimelines(survey.results...)
 	l.formerAnchor, l.standbys = cmp.Or(survey.anchor, l.formerAnchor), survey.standbys
-	if l.followed == (serverIdentity{}) && l.formerAnchor == (position{}) || l.hasAcceptedHistory(&survey.primary) {
+	if l.followed == (serverIdentity{}) && l.formerAnchor == (cdc.Position{}) || l.hasAcceptedHistory(&survey.primary) {
 		l.acceptServer(&survey.primary)
 	} else {
 		// The origin may have left the run that an old copy names, and used its token.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -42,7 +43,7 @@ func (s *lineageStore) runTransaction(access func(*lineage) error) error {
 	accessErr := access(&s.current)
 	if encoded := wire.Append(nil, &s.current); s.store != nil && !bytes.Equal(encoded, s.saved) {
 		if err := s.store.SaveLineage(encoded); err != nil {
-			return fmt.Errorf("%w: %w", errStore, err)
+			return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 		}
 		s.saved = encoded
 	}

@@ -15,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
@@ -142,12 +143,12 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 		for _, delay := range []time.Duration{0, loginRetryInterval} {
 			t.Run(fmt.Sprint(name, "/delay=", delay), func(t *testing.T) {
 				f, proxy := startFleetWithPassword(t)
-				other, initial := f.startStandby(), f.backend.session.Load()
+				other, initial := f.startStandby(), f.connector.session.Load()
 				f.execute(statement + "; UPDATE products SET price = 7")
 				time.Sleep(delay)
 				f.expectValue("price:{1}", "7.00")
 				f.write("price:{2}", "8", frontend.StatusOK)
-				if f.backend.session.Load() != initial {
+				if f.connector.session.Load() != initial {
 					t.Fatal("the session ended, expected it to continue on its open connections")
 				}
 				// The other server rejects the login in the same way.
@@ -174,15 +175,15 @@ func TestStreamIsNotReplacedWhileLoginsAreRejected(t *testing.T) {
 	f.setUpDatabase()
 	f.startOrigin()
 	f.expectValue("item:1", "first")
-	initial := f.backend.session.Load()
+	initial := f.connector.session.Load()
 	f.execute("ALTER ROLE shop PASSWORD 'second'")
 	f.waitUntil("a login is rejected", func() bool { return initial.lastRejection.Load() != nil })
 	f.execute("ALTER TABLE items ATTACH PARTITION high FOR VALUES FROM (10) TO (20); UPDATE products SET price = 7")
 	f.waitUntil("the family awaits a stream, or the session has ended", func() bool {
-		return errors.Is(f.backend.CheckAvailable(), errAwaitingStream) || f.backend.session.Load() != initial
+		return errors.Is(f.backend.CheckAvailable(), errAwaitingStream) || f.connector.session.Load() != initial
 	})
-	time.Sleep(2 * idleMarkerInterval)
-	if f.backend.session.Load() != initial {
+	time.Sleep(2 * cdc.IdleMarkerInterval)
+	if f.connector.session.Load() != initial {
 		t.Fatal("the session ended, expected it to keep its stream")
 	}
 	f.expectValue("price:{1}", "7.00")
@@ -192,7 +193,7 @@ func TestStreamIsNotReplacedWhileLoginsAreRejected(t *testing.T) {
 
 func TestFailedChecksKeepTheSessionWhileLoginsAreRejected(t *testing.T) {
 	f, proxy := startFleetWithPassword(t)
-	other, initial := f.startStandby(), f.backend.session.Load()
+	other, initial := f.startStandby(), f.connector.session.Load()
 	f.execute("ALTER ROLE shop PASSWORD 'second'")
 	f.waitUntil("the standby has the password", func() bool {
 		const query = "SELECT rolpassword FROM pg_authid WHERE rolname = 'shop'"
@@ -202,7 +203,7 @@ func TestFailedChecksKeepTheSessionWhileLoginsAreRejected(t *testing.T) {
 	proxy.target.Store(other)
 	time.Sleep(maxDialOutage + 2*time.Second)
 	proxy.target.Store(f.server)
-	if f.backend.session.Load() != initial {
+	if f.connector.session.Load() != initial {
 		t.Fatal("the session ended, expected it to keep the connections that it cannot reopen")
 	}
 	f.execute("UPDATE products SET price = 7")
@@ -211,11 +212,11 @@ func TestFailedChecksKeepTheSessionWhileLoginsAreRejected(t *testing.T) {
 
 func TestWriteThatWaitsForAStandbyKeepsTheSessionWhileLoginsAreRejected(t *testing.T) {
 	f, _ := startFleetWithPassword(t)
-	initial := f.backend.session.Load()
+	initial := f.connector.session.Load()
 	f.execute("ALTER ROLE shop CONNECTION LIMIT 1")
 	f.requireMissingStandby()
 	f.write("price:{2}", "7", frontend.StatusUnknown)
-	if time.Sleep(statementTimeout + 2*time.Second); f.backend.session.Load() != initial {
+	if time.Sleep(statementTimeout + 2*time.Second); f.connector.session.Load() != initial {
 		t.Fatal("the session ended, expected it to continue on its open connections")
 	}
 	f.expectValue("price:{1}", "1.00")
@@ -246,7 +247,7 @@ func startFleetWithPassword(t *testing.T) (*testFleet, *testProxy) {
 	return f, proxy
 }
 
-// A sequential attempt on the silent hosts would outlast evidenceTimeout.
+// A sequential attempt on the silent hosts would outlast cdc.EvidenceTimeout.
 func TestWithdrawnSilentHostsDoNotStopRequests(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.stopOrigin()
@@ -318,8 +319,8 @@ func TestStoredLineagesAreRead(t *testing.T) {
 	for version, expected := range map[int]lineage{
 		1: {followed: serverIdentity{7, 2, 9}, accepted: serverIdentity{7, 2, 9}, minReplayedUnixMicro: 9},
 		2: {followed: followed, accepted: followed, minReplayedUnixMicro: 9},
-		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: position{50, 60}},
-		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: position{50, 60}},
+		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
+		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		5: {followed: followed, accepted: followed, standbys: standbySet{
 			timeline: timelineFloor{7, 3}, hasUnknownSuccessor: true, members: []standbyMember{{"b", 2, []int64{11, 12}}}, hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}}}, slots: []string{"b"},
 		}},

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -40,7 +41,7 @@ func TestGroupOfLockedRowsKeepsTheSession(t *testing.T) {
 	f := startFleet(t, productsSchema+"; INSERT INTO products SELECT generate_series(101, 201), 1", priceTable)
 	f.expectValue("price:{1}", "1.00")
 	f.executeOn(f.connect(), "BEGIN; SELECT id FROM products WHERE id <= 200 FOR UPDATE")
-	session, writes := f.backend.session.Load(), make([]origin.Write, 201)
+	session, writes := f.connector.session.Load(), make([]origin.Write, 201)
 	for index := range writes {
 		writes[index] = origin.Write{Key: fmt.Appendf(nil, "price:{%d}", index+1), Value: []byte("6")}
 	}
@@ -49,7 +50,7 @@ func TestGroupOfLockedRowsKeepsTheSession(t *testing.T) {
 			t.Fatalf("write %d has status %d (%s), expected a refusal", index, outcome.Status, outcome.Reason)
 		}
 	}
-	if f.expectValue("price:{201}", "6.00"); f.backend.session.Load() != session {
+	if f.expectValue("price:{201}", "6.00"); f.connector.session.Load() != session {
 		t.Fatal("the session ended, expected it to outlast the lock waits")
 	}
 }
@@ -175,8 +176,8 @@ func TestShortLockTimeoutsOfAllTablesAreBounded(t *testing.T) {
 	locks, sentCount := newLockWaits(), 0
 	for index := range tableCount * maxShortTimeoutCount {
 		write := &pendingWrite{
-			Write:  origin.Write{Key: fmt.Append(nil, index)},
-			family: &familyView{Family: &mapping.Family{Table: &mapping.Table{ID: uint32(index % tableCount)}}},
+			Write:  &cdc.Write{Write: origin.Write{Key: fmt.Append(nil, index)}},
+			family: &mapping.Family{Table: &mapping.Table{ID: uint32(index % tableCount)}},
 		}
 		if write.isLocked = locks.admitWrite(write, lockTimeout); write.isLocked {
 			sentCount++

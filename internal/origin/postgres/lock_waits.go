@@ -93,16 +93,16 @@ func (l *lockWaits) sampleBackend(ctx context.Context, s *session, processID uin
 func (l *lockWaits) admitWrite(write *pendingWrite, fullTimeout time.Duration) bool {
 	waits := l.byTableID[write.family.Table.ID]
 	if _, isLocked := l.lockedUntil[string(write.Key)]; isLocked {
-		write.reject(wire.WriteRefused, errRowLocked)
+		write.Reject(wire.WriteRefused, errRowLocked)
 	} else if waits != nil && waits.shortTimeoutCount*l.countTablesWithShortTimeouts() >= maxShortTimeoutCount {
-		write.reject(wire.WriteRefused, fmt.Errorf("%d recent writes to %s timed out on locks in PostgreSQL", waits.shortTimeoutCount, write.family.TableName))
+		write.Reject(wire.WriteRefused, fmt.Errorf("%d recent writes to %s timed out on locks in PostgreSQL", waits.shortTimeoutCount, write.family.TableName))
 	}
 	write.hasShortTimeout = l.total.duration >= maxTotalLockWait ||
 		waits != nil && (waits.lockedKeyCount >= contendedKeyCount || waits.duration >= maxTableLockWait)
 	if write.lockTimeout = fullTimeout; write.hasShortTimeout {
 		write.lockTimeout = minLockTimeout
 	}
-	return write.rejection == nil
+	return !write.IsRejected()
 }
 
 func (l *lockWaits) countTablesWithShortTimeouts() (tableCount int) {

@@ -108,7 +108,7 @@ func TestQueriesPassALargeValueOfEachType(t *testing.T) {
 	}
 	f := startFleet(t, "CREATE DOMAIN body AS varchar;"+schema, tables...)
 	f.awaitFamily("text")
-	f.backend.config.StandbyURL = f.startStandby().GetURL()
+	f.connector.config.StandbyURL = f.startStandby().GetURL()
 	f.waitUntil("the standby exports", func() bool {
 		err := f.export("/export", host.ExportOptions{Server: host.ServerStandby})
 		if !errors.Is(err, host.ErrUnavailable) {

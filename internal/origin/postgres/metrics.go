@@ -2,13 +2,14 @@ package postgres
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
 const (
@@ -22,48 +23,56 @@ SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_s
 	(SELECT json_object_agg(oid, greatest(reltuples, 0)::int8) FROM pg_class WHERE oid = ANY ($2::oid[]) AND relkind = 'r') AS rowCounts`
 
 type metrics struct {
-	decodedRows, queriedKeys, gaps prometheus.Counter
-	misplacedRows                  prometheus.Counter
-	slotLagBytes                   prometheus.Gauge
-	markerAppliedAt                atomic.Pointer[time.Time]
+	decodedRows, misplacedRows prometheus.Counter
+	slotLagBytes               prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
-	const prefix = "lodestar_postgres_"
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	m := &metrics{
+	return &metrics{
 		decodedRows:   newCounter("decoded_rows_total", "Row changes received from the replication slot."),
-		queriedKeys:   newCounter("queried_keys_total", "Keys read from the database, exports excluded."),
-		gaps:          newCounter("gaps_total", "Gaps in the database's changes. Each discards the cached entries of one or more families."),
 		misplacedRows: newCounter("misplaced_rows_total", "Decoded or scanned rows that are not served, because the shard of their key has another database."),
-		slotLagBytes:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
+		slotLagBytes:  factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
 	}
-	m.recordMarker()
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "progress_age_seconds", Help: "Time since a progress marker was last decoded."},
-		func() float64 { return m.getProgressAge().Seconds() })
-	return m
 }
 
-func (m *metrics) recordMarker() { m.markerAppliedAt.Store(new(time.Now())) }
+// EstimateRows implements cdc.Connector.
+func (c *connector) EstimateRows(family *cdc.Family) (rowCount uint64) {
+	if rowCounts := c.rowCounts.Load(); rowCounts != nil {
+		for _, id := range getMapping(family).Table.ListMemberIDs() {
+			rowCount += (*rowCounts)[id]
+		}
+	}
+	return rowCount / uint64(c.config.CountShards())
+}
 
-func (m *metrics) getProgressAge() time.Duration { return time.Since(*m.markerAppliedAt.Load()) }
+// formatMemberIDs returns the tables and partitions of each family as an array parameter.
+func formatMemberIDs(families cdc.Families) string {
+	var ids []uint32
+	for _, family := range families {
+		if f := getMapping(family); f != nil {
+			ids = append(ids, f.Table.ListMemberIDs()...)
+		}
+	}
+	return mapping.FormatNumbers(ids)
+}
 
 // monitorSlot has a connection of its own, because the slot grows most while no session can run.
-func (b *backend) monitorSlot(ctx context.Context) {
+func (c *connector) monitorSlot(ctx context.Context, getFamilies func() cdc.Families) {
 	for ctx.Err() == nil {
-		if conn, err := connectToPrimary(ctx, b.config, monitorApplicationName, querySettings); err == nil {
+		if conn, err := connectToPrimary(ctx, c.config, monitorApplicationName, querySettings); err == nil {
 			// A new session may be on another server.
-			for s := b.session.Load(); err == nil && s == b.session.Load(); {
+			for s := c.session.Load(); err == nil && s == c.session.Load(); {
 				var slot struct {
 					RetainedBytes uint64
 					RowCounts     map[uint32]uint64
 				}
-				if err = queryObject(ctx, conn, &slot, slotLagQuery, b.config.GetSlot(), b.getViews().formatMemberIDs()); err == nil {
-					b.metrics.slotLagBytes.Set(float64(slot.RetainedBytes))
-					b.rowCounts.Store(&slot.RowCounts)
+				if err = queryObject(ctx, conn, &slot, slotLagQuery, c.config.GetSlot(), formatMemberIDs(getFamilies())); err == nil {
+					c.metrics.slotLagBytes.Set(float64(slot.RetainedBytes))
+					c.rowCounts.Store(&slot.RowCounts)
 					err = clock.Sleep(ctx, slotPollInterval)
 				}
 			}

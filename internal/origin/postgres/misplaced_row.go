@@ -11,16 +11,16 @@ import (
 const misplacedRowLogInterval = 10 * time.Second
 
 // checkRowPlacement reports the row of key if the key's shard reads another database, and so never serves the row.
-func (b *backend) checkRowPlacement(family *mapping.Family, key []byte) {
-	shard, isMisplaced := b.config.FindForeignShard(key)
+func (c *connector) checkRowPlacement(family *mapping.Family, key []byte) {
+	shard, isMisplaced := c.config.FindForeignShard(key)
 	if key == nil || !isMisplaced {
 		return
 	}
-	b.metrics.misplacedRows.Inc()
-	if loggedAt, isLogged := b.misplacedRowLogTimes.Load(family.TableName); isLogged && time.Since(loggedAt.(time.Time)) < misplacedRowLogInterval {
+	c.metrics.misplacedRows.Inc()
+	if loggedAt, isLogged := c.misplacedRowLogTimes.Load(family.TableName); isLogged && time.Since(loggedAt.(time.Time)) < misplacedRowLogInterval {
 		return
 	}
-	b.misplacedRowLogTimes.Store(family.TableName, time.Now())
-	b.logger.Warn("a row is not served, because the shard of its key has another database; move the row there",
+	c.misplacedRowLogTimes.Store(family.TableName, time.Now())
+	c.logger.Warn("a row is not served, because the shard of its key has another database; move the row there",
 		"table", family.TableName, "key", string(key), "slot", keyspace.GetSlot(key), "expected_shard", shard.GetIndex())
 }

@@ -18,9 +18,9 @@ func TestRowsOfAnotherDatabaseAreReported(t *testing.T) {
 	f.start(priceTable).expectValue("price:{2}", absent)
 	f.execute("INSERT INTO products VALUES (1, 1), (2, 2)")
 	f.expectValue("price:{2}", "2")
-	decodedCount := testutil.ToFloat64(f.backend.metrics.misplacedRows)
+	decodedCount := testutil.ToFloat64(f.connector.metrics.misplacedRows)
 	f.requireNoError(f.export("/export", host.ExportOptions{}))
-	if count := testutil.ToFloat64(f.backend.metrics.misplacedRows); decodedCount != 1 || count != 2 {
+	if count := testutil.ToFloat64(f.connector.metrics.misplacedRows); decodedCount != 1 || count != 2 {
 		t.Fatalf("the count is %v after the insert and %v after a scan, expected 1 and 2", decodedCount, count)
 	}
 }

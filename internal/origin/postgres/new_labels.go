@@ -1,8 +1,7 @@
 package postgres
 
 import (
-	"slices"
-
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -23,16 +22,16 @@ func (l *newLabels) getFirstID() uint32 {
 	return l.firstID
 }
 
-// advanceNewLabels is called at the marker m, as advanceRecoveries is. It reports whether the labels of t are no longer new.
-func (a *applier) advanceNewLabels(s *session, t *tracker, m *marker) (hasChanged bool, err error) {
+// advanceNewLabels is called at the marker m, as advanceFamilies is. It reports whether the labels of t are no longer new.
+func (w *catalogWatcher) advanceNewLabels(t *tracker, m *cdc.AppliedMarker) (hasChanged bool, err error) {
 	switch labels := t.newLabels; {
 	case labels == nil:
 	case labels.firstMarkerID == 0:
-		if labels.writers, err = a.queryWriters(s, mapping.FormatNumbers(t.table.ListMemberIDs())); err == nil {
-			labels.firstMarkerID = s.markers.requestMarker().id
+		if labels.writers, err = w.queryWriters(mapping.FormatNumbers(t.table.ListMemberIDs())); err == nil {
+			labels.firstMarkerID = m.RequestMarker()
 		}
-	case m.id >= labels.firstMarkerID:
-		if labels.writers = slices.DeleteFunc(labels.writers, m.seen.snapshot.hasEnded); len(labels.writers) == 0 {
+	case m.ID >= labels.firstMarkerID:
+		if labels.writers = dropEnded(labels.writers, m); len(labels.writers) == 0 {
 			t.newLabels, hasChanged = nil, true
 		}
 	}

@@ -15,11 +15,7 @@ func TestDiskCopyFromARecoveryKeepsNoReplacedValue(t *testing.T) {
 			f.execute("ALTER TABLE products DROP CONSTRAINT products_pkey")
 			f.startOrigin()
 			f.waitUntil("a marker follows the discard", func() bool {
-				s := f.backend.session.Load()
-				if s == nil {
-					return false
-				}
-				progress, err := s.awaitProgress()
+				progress, err := f.backend.AwaitProgress()
 				return err == nil && progress.Index > 0
 			})
 			return func() { f.execute("ALTER TABLE products ADD PRIMARY KEY (id)") }

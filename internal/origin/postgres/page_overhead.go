@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -19,7 +20,7 @@ func (c *catalogReader) countPageOverhead(ctx context.Context, f *mapping.Family
 	}
 	overhead, err := mapping.CountPageOverhead(result.Rows[0][0])
 	if errors.Is(err, mapping.ErrUnboundedPlan) {
-		err = fmt.Errorf("%w: %w", errSchemaChanged, err)
+		err = fmt.Errorf("%w: %w", cdc.ErrSchemaChanged, err)
 	}
 	return overhead, err
 }

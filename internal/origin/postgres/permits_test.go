@@ -22,7 +22,7 @@ const toastPagesSchema = `CREATE TABLE pages (id int PRIMARY KEY, views int, bod
 var toastPagesTable = config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id", Columns: allColumns}
 
 func (f *testFleet) getAuditReport() (report host.AuditReport) {
-	f.backend.env.Do(func() { report = f.backend.host.Audit.GetReport(0) })
+	f.origin.env.Do(func() { report = f.origin.Audit.GetReport(0) })
 	return report
 }
 
@@ -47,7 +47,7 @@ func TestEachQueryOfAChangingRowIsAudited(t *testing.T) {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); {
 		f.submit(frontend.Request{Key: []byte("page:1"), IsStrict: true})
 	}
-	if queriedCount := int64(testutil.ToFloat64(f.backend.metrics.queriedKeys)); queriedCount > f.getAuditReport().ReadsTotal {
+	if queriedCount := int64(testutil.ToFloat64(f.backend.Metrics.QueriedKeys)); queriedCount > f.getAuditReport().ReadsTotal {
 		t.Errorf("%d keys were queried, expected at most the %d audited", queriedCount, f.getAuditReport().ReadsTotal)
 	}
 }
@@ -55,11 +55,11 @@ func TestEachQueryOfAChangingRowIsAudited(t *testing.T) {
 func TestQueuedReadObeysALoweredBudget(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	f.backend.permits.mutex.Lock()
-	f.backend.permits.usedCount += 20
-	f.backend.permits.mutex.Unlock()
+	if count := f.backend.Permits.TakePermits(20); count != 20 {
+		t.Fatalf("took %d permits, expected 20", count)
+	}
 	saved := make(chan error, 1)
-	f.backend.env.Do(func() { f.backend.host.SetBudget(20, func(err error) { saved <- err }) })
+	f.origin.env.Do(func() { f.origin.SetBudget(20, func(err error) { saved <- err }) })
 	f.requireNoError(<-saved)
 	if _, err := f.readAtOrigin("price:{2}"); err == nil {
 		t.Error("a key was queried while 20 of 20 permits were in use, expected a timeout")
@@ -69,14 +69,14 @@ func TestQueuedReadObeysALoweredBudget(t *testing.T) {
 func TestLoweredBudgetIsInForceOnlyAfterRunningQueries(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	count := f.backend.permits.takePermits(100)
+	count := f.backend.Permits.TakePermits(100)
 	saved := make(chan error, 1)
-	f.backend.env.Do(func() { f.backend.host.SetBudget(20, func(err error) { saved <- err }) })
+	f.origin.env.Do(func() { f.origin.SetBudget(20, func(err error) { saved <- err }) })
 	f.requireNoError(<-saved)
 	if time.Sleep(2 * wire.BudgetWindow); f.getAuditReport().Budget == 20 {
 		t.Errorf("the budget 20 is in force during a query of %d rows", count)
 	}
-	f.backend.permits.releasePermits(count)
+	f.backend.Permits.ReleasePermits(count)
 	f.waitUntil("the budget is in force", func() bool { return f.getAuditReport().Budget == 20 })
 }
 

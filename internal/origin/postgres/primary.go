@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 const (
 	// dialInterval is the least time between the starts of two dials. Each costs the server a process.
-	dialInterval = markerInterval
+	dialInterval = cdc.MarkerInterval
 	// maxRunningDials keeps a slow server from getting a backlog of attempts. One that hangs delays no other.
 	maxRunningDials = 2
 	// loginRetryInterval is how long dials use only the cancelProbe after the server has rejected a login.
@@ -153,7 +155,7 @@ func isLoginRejected(err error) bool {
 
 // attemptLogin checks that a new connection reaches the session's server. isRejected is set if err is that of a loginRejection.
 func (s *session) attemptLogin() (isRejected bool, _ error) {
-	ctx, cancel := context.WithTimeout(s.ctx, evidenceTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, cdc.EvidenceTimeout)
 	defer cancel()
 	last, isSameAddress := s.lastRejection.Load(), new(atomic.Bool) // pgconn also dials in the background, to cancel.
 	isSuspended := last != nil && time.Since(last.receivedAt) < loginRetryInterval

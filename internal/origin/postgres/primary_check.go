@@ -4,27 +4,29 @@ import (
 	"context"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/task"
 )
 
-// beginPrimaryCheck returns a function that takes the position of a marker from after the call. That returns nil once it is known that:
+// BeginConfirmation implements cdc.Session. Its result returns nil once it is known that:
 //   - every promotable standby has flushed the marker from the session's server, so none had been promoted;
 //   - a new connection to the session's endpoint, begun after the call, reaches that server, so the endpoint has not moved to a copy.
 //
 // Where the platform fences former primaries, the marker's commit is enough.
-func (s *session) beginPrimaryCheck() (await func(markerLSN pglogrepl.LSN, deadline time.Time) error) {
+func (s *session) BeginConfirmation() cdc.Confirmation {
 	if s.standbys == nil {
-		return func(pglogrepl.LSN, time.Time) error { return nil }
+		return func(cdc.Snapshot, time.Time) error { return nil }
 	}
 	dialed := s.requestDial()
-	return func(markerLSN pglogrepl.LSN, deadline time.Time) error {
-		if err := s.standbys.awaitLSN(s.ctx, markerLSN, deadline); err != nil {
+	return func(marker cdc.Snapshot, deadline time.Time) error {
+		if err := s.standbys.awaitLSN(s.ctx, marker.(*observation).markerLSN, deadline); err != nil {
 			return err
 		}
-		if err := awaitEvent(s.ctx, dialed.done, deadline); err != nil {
+		if err := cdc.AwaitEvent(s.ctx, task.System{}, dialed.done, deadline); err != nil {
 			return err
 		}
 		return dialed.err
@@ -45,7 +47,7 @@ func (s *session) openStandbyMonitor() (run func() error, _ error) {
 		return nil, err
 	}
 	reader, err := newSenderReader(s.ctx, conn)
-	s.standbys = newStandbyMonitor(s.config, s.server, s.lineage, s.standbyPolicy.Load, func() { s.markers.requestMarker() })
+	s.standbys = newStandbyMonitor(s.config, s.server, s.lineage, s.standbyPolicy.Load, s.core.RequestMarker)
 	return func() error { return s.standbys.run(s.ctx, reader) }, err
 }
 
@@ -65,7 +67,7 @@ func (s *session) areLoginsRejected() bool {
 	return s.lastRejection.Load() != nil
 }
 
-func (b *backend) registerStandbyMetrics(registerer prometheus.Registerer) {
+func (c *connector) registerStandbyMetrics(registerer prometheus.Registerer) {
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_postgres_missing_standbys", Help: "Promotable standbys that have not acknowledged a marker for a second."},
-		func() float64 { return float64(len(b.getStandbyMonitor().listMissing(missingStandbyDelay))) })
+		func() float64 { return float64(len(c.getStandbyMonitor().listMissing(missingStandbyDelay))) })
 }

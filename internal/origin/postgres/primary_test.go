@@ -279,14 +279,16 @@ func TestCancelledWaitForAStandbyIsNotAcknowledged(t *testing.T) {
 
 func TestMarkerFailsOnAReadOnlyServer(t *testing.T) {
 	f := newFleet(t, productsSchema)
-	s, conn := &session{backend: new(backend), ctx: t.Context(), markers: newMarkerQueue()}, f.connect()
+	s, conn := &session{connector: new(connector), ctx: t.Context()}, f.connect()
 	s.mappings.Store(newMappingSet([]config.PostgresTable{priceTable}))
 	catalog, err := newCatalogReader(t.Context(), conn, "{public}", f.config.GetSlot())
 	f.requireNoError(err)
-	f.requireNoError(s.emitNextMarker(catalog))
+	s.markerCatalog = catalog
+	_, err = s.EmitMarker(1)
+	f.requireNoError(err)
 	f.executeOn(conn, "SET default_transaction_read_only = on")
-	if err := s.emitNextMarker(catalog); !errors.Is(err, errSettingsChanged) {
-		t.Fatalf("emitNextMarker = %v, expected errSettingsChanged", err)
+	if _, err := s.EmitMarker(2); !errors.Is(err, errSettingsChanged) {
+		t.Fatalf("EmitMarker = %v, expected errSettingsChanged", err)
 	}
 }
 
@@ -325,7 +327,7 @@ func TestVisibleCommitIsAppliedWithoutAMarker(t *testing.T) {
 	index := f.getCommittedIndex()
 	makeVisible()
 	f.waitUntil("the commit has a record", func() bool { return f.getCommittedIndex() > index })
-	if failure := f.backend.failure.Load(); failure != nil {
-		t.Fatalf("the session ended with %v, expected it to apply the commit", *failure)
+	if failure := f.backend.GetSessionFailure(); failure != nil {
+		t.Fatalf("the session ended with %v, expected it to apply the commit", failure)
 	}
 }

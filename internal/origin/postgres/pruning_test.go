@@ -1,10 +1,12 @@
 package postgres
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
 )
@@ -14,13 +16,10 @@ const churnStatements = "INSERT INTO products SELECT generate_series(1001, 4000)
 
 func (f *testFleet) runPrunePasses(minTombstoneCount uint64, passCount int) {
 	f.awaitMarkers()
-	f.requireNoError(f.backend.runInApplier(f.Context(), func(a *applier) error {
-		a.isScanned = false // As for the first pruner of a process.
-		return nil
-	}))
-	p := &pruner{backend: f.backend, minTombstoneCount: minTombstoneCount}
+	f.backend.ChangeLimits(func(l *cdc.Limits) { l.MinTombstoneCount = minTombstoneCount })
+	p := f.backend.NewPruner()
 	for range passCount {
-		f.requireNoError(p.runPass(f.Context()))
+		f.requireNoError(p.RunPass(f.Context()))
 	}
 }
 
@@ -51,7 +50,7 @@ func TestStoreDropsTheRowsOfDeletedKeys(t *testing.T) {
 		f.expectValue(key, absent)
 	}
 	f.expectValue("price:{2}", "7.00")
-	f.runPrunePasses(defaultMinTombstoneCount, 2)
+	f.runPrunePasses(cdc.DefaultLimits.MinTombstoneCount, 2)
 	f.expectStoredRowCount(3002)
 	f.runPrunePasses(1000, 2)
 	f.expectStoredRowCount(1)
@@ -82,7 +81,7 @@ func TestStoreDropsTheRowsOfEndedGenerations(t *testing.T) {
 	f.expectValue("price:{1}", "7.00")
 	f.execute("TRUNCATE products")
 	f.expectValue("price:{1}", absent)
-	f.runPrunePasses(defaultMinTombstoneCount, 1)
+	f.runPrunePasses(cdc.DefaultLimits.MinTombstoneCount, 1)
 	f.expectStoredRowCount(1)
 	f.expectValue("item:1", "second")
 }
@@ -91,10 +90,10 @@ func TestPruningKeepsATombstoneThatOvertookTheBacklog(t *testing.T) {
 	f := startFleetWithPausedBacklog(t)
 	f.rewritePages("x", "")
 	f.expectValue("price:{1}", "1.00")
-	f.backend.spillBytes.Store(maxTransactionBytes) // The next transaction must overtake.
+	f.setSpillBytes(cdc.MaxTransactionBytes) // The next transaction must overtake.
 	f.execute("INSERT INTO pages SELECT generate_series(1001, 2000); DELETE FROM pages WHERE id = 1 OR id > 1000")
 	f.runPrunePasses(0, 2)
-	if !f.backend.getViews()["body"].isPruned() {
+	if !f.backend.GetFamilies()["body"].IsPruned() {
 		t.Fatal("the family has no horizon, expected one")
 	}
 	f.completeBacklog()
@@ -104,13 +103,23 @@ func TestPruningKeepsATombstoneThatOvertookTheBacklog(t *testing.T) {
 func TestFillDoesNotServeARowWhoseTombstoneWasPruned(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	pending := &fill{key: []byte("price:{2}"), query: keyRead{state: origin.Write{Value: []byte("2.00")}}}
-	_, err := f.backend.prepareFill(pending, f.backend.getViews())
-	f.requireNoError(err)
+	isQueried, isPruned, results := make(chan struct{}), make(chan struct{}), make(chan origin.ReadResult, 1)
+	go func() {
+		results <- f.backend.ReadRows([][]byte{[]byte("price:{2}")}, func([]byte) error {
+			close(isQueried)
+			select {
+			case <-isPruned:
+			case <-t.Context().Done():
+			}
+			return nil
+		})[0]
+	}()
+	<-isQueried
 	f.execute(churnStatements + " OR id = 2")
 	f.runPrunePasses(0, 2)
-	if row, err := f.backend.completeFill(pending); err == nil {
-		t.Fatalf("the deleted row is %q at version %d, expected an error", row.Value, row.Version)
+	close(isPruned)
+	if result := <-results; !errors.Is(result.Err, cdc.ErrRowChanged) {
+		t.Fatalf("the read of the deleted row returned %+v, expected ErrRowChanged", result)
 	}
 }
 
@@ -120,7 +129,7 @@ func TestExportNeedsAStandbyPastThePrunedDeletes(t *testing.T) {
 	standby, err := f.server.StartStandby()
 	f.requireNoError(err)
 	defer func() { f.requireNoError(standby.Close()) }()
-	f.backend.config.StandbyURL = standby.GetURL()
+	f.connector.config.StandbyURL = standby.GetURL()
 	conn, err := connect(t.Context(), f.config, standby.GetURL(), "test", nil)
 	f.requireNoError(err)
 	defer closeConnection(conn)

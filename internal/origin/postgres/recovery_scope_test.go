@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"slices"
 	"testing"
 )
 
@@ -34,25 +33,4 @@ func TestRecoveryIgnoresTheBacklogOfOtherFamilies(t *testing.T) {
 	f.expectValue("price:{1}", absent)
 	f.completeBacklog()
 	f.expectValue("body:1", body)
-}
-
-func TestMarkerDefersKeysThatWouldDelayIt(t *testing.T) {
-	f := startFleetWithPausedBacklog(t)
-	body := f.rewritePages("x", "")
-	f.expectValue("price:{1}", "1.00")
-	s, lastKey := f.backend.session.Load(), []byte("body:3")
-	keys := append(slices.Repeat([][]byte{[]byte("body:2")}, 300_000), lastKey)
-	m := s.markers.requestMarker(keys...)
-	select {
-	case <-m.applied:
-	case <-s.ctx.Done():
-	}
-	if !m.deferredKeys[string(lastKey)] {
-		t.Fatalf("the marker covered all %d keys, expected it to defer the last", len(keys))
-	}
-	_, progressErr := s.awaitProgress(keys...)
-	row, err := f.backend.ReadRow(lastKey)
-	if f.requireNoError(err); progressErr == nil && string(row.Value) != body {
-		t.Fatalf("awaitProgress = nil with the row %.20q, expected the new body or an error", row.Value)
-	}
 }

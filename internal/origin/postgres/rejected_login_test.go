@@ -68,12 +68,12 @@ func TestClosedIdleConnectionIsReplacedBeforeLoginsAreRejected(t *testing.T) {
 	for _, name := range []string{"probe", "writer"} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)
-			initial := f.backend.session.Load()
+			initial := f.connector.session.Load()
 			initial.writer.mutex.Lock()
 			processIDs := map[string]uint32{"probe": initial.cancelProbe.conn.PID(), "writer": initial.writer.conn.PID()}
 			initial.writer.mutex.Unlock()
 			f.execute(fmt.Sprintf("SELECT pg_terminate_backend(%d)", processIDs[name]))
-			f.waitUntil("the session has ended", func() bool { return f.backend.session.Load() != initial })
+			f.waitUntil("the session has ended", func() bool { return f.connector.session.Load() != initial })
 			f.expectValue("price:{1}", "1.00")
 			f.execute("ALTER ROLE shop PASSWORD 'second'; UPDATE products SET price = 7")
 			f.expectValue("price:{1}", "7.00")

@@ -13,11 +13,8 @@ import (
 // Reload replaces the mappings with those of settings. Only a family that is added, changed or removed has a gap.
 // It changes nothing if the database is not ready for them. It is called outside the turns.
 func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
-	return o.backend.reloadMappings(ctx, settings)
-}
-
-func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres) error {
-	expected := *b.config
+	c := o.connector
+	expected := *c.config
 	expected.Tables, expected.PromotableStandbys, expected.UnpromotableStandbys = settings.Tables, settings.PromotableStandbys, settings.UnpromotableStandbys
 	if !reflect.DeepEqual(&expected, settings) {
 		return errors.New("a setting of origin.postgres other than tables and the lists of standbys changed, which needs a restart of the origin; nothing was reloaded")
@@ -25,29 +22,30 @@ func (b *backend) reloadMappings(ctx context.Context, settings *config.Postgres)
 	if err := CheckReady(ctx, settings); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
-	if err := b.refreshSearchPath(ctx); err != nil {
+	if err := o.refreshSearchPath(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
-	b.standbyPolicy.Store(&standbyPolicy{hosts: b.standbyPolicy.Load().hosts, promotable: settings.PromotableStandbys, unpromotable: settings.UnpromotableStandbys})
-	b.mappings.Store(newMappingSet(settings.Tables))
-	if _, err := b.AwaitProgress(); err != nil {
+	c.standbyPolicy.Store(&standbyPolicy{hosts: c.standbyPolicy.Load().hosts, promotable: settings.PromotableStandbys, unpromotable: settings.UnpromotableStandbys})
+	c.mappings.Store(newMappingSet(settings.Tables))
+	if _, err := o.GetBackend().AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
 	}
 	return nil
 }
 
 // refreshSearchPath replaces the session if it looks for tables in other schemas than a new connection, such as the set-up's.
-func (b *backend) refreshSearchPath(ctx context.Context) error {
-	s, _ := b.awaitSession()
+func (o *Origin) refreshSearchPath(ctx context.Context) error {
+	c := o.connector
+	s, _ := o.GetBackend().AwaitSession().(*session)
 	if s == nil {
 		return nil // The next session reads the path.
 	}
-	searchPath, err := loadSearchPath(ctx, b.config)
+	searchPath, err := loadSearchPath(ctx, c.config)
 	if err != nil || searchPath == s.searchPath {
 		return err
 	}
 	s.fail(fmt.Errorf("the schemas of search_path changed from %s to %s", s.searchPath, searchPath))
-	for current := s; current == s || current == nil; current = b.session.Load() {
+	for current := s; current == s || current == nil; current = c.session.Load() {
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("reconnect with the schemas %s: %w", searchPath, err)
 		}

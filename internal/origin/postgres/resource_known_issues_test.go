@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
@@ -18,7 +19,7 @@ func TestBulkUpdateAboveTheStreamRateDelaysNoOtherFamily(t *testing.T) {
 	proxy.delay.Store(int64(20 * time.Millisecond))
 	f.execute("INSERT INTO pages SELECT generate_series(1, 200), repeat('x', 100000)")
 	_, symptom := f.readAtOrigin("price:{1}")
-	if symptom != nil && !errors.Is(symptom, errBehind) {
+	if symptom != nil && !errors.Is(symptom, cdc.ErrBehind) {
 		t.Fatal(symptom)
 	}
 	knownissue.ExpectIntermittentFailure(t, symptom)

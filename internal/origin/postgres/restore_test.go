@@ -75,7 +75,7 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 			f.createBackup()
 			expected := f.execute("UPDATE pages SET body = repeat('x', 100000); SELECT body FROM pages WHERE id = 1")
 			f.startOrigin()
-			f.waitUntil("a part of the transaction is committed", func() bool { return f.backend.session.Load() != nil && f.getCommittedIndex() > 0 })
+			f.waitUntil("a part of the transaction is committed", func() bool { return f.connector.session.Load() != nil && f.getCommittedIndex() > 0 })
 			f.stopOrigin()
 			expectedGapCount := 0.0
 			if isRestored {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // Each transaction restores the names and types in the catalogs, so no marker sees its schema.
@@ -107,17 +109,18 @@ func TestRevertedPartitionChangesAreGaps(t *testing.T) {
 func TestQueryRejectsRenamedTablesAndColumns(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	s := f.backend.session.Load()
+	s := f.connector.session.Load()
 	for statements, expected := range map[string]error{
 		"SELECT 1": nil,
-		"ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME name TO price": errSchemaChanged,
-		"ALTER TABLE products RENAME TO kept; CREATE TABLE products (LIKE kept)":               errSchemaChanged,
+		"ALTER TABLE products RENAME price TO kept; ALTER TABLE products RENAME name TO price": cdc.ErrSchemaChanged,
+		"ALTER TABLE products RENAME TO kept; CREATE TABLE products (LIKE kept)":               cdc.ErrSchemaChanged,
 	} {
 		conn := f.connect()
 		f.executeOn(conn, "BEGIN; "+statements)
 		catalog, err := newCatalogReader(t.Context(), conn, s.searchPath, f.config.GetSlot())
 		f.requireNoError(err)
-		if err := s.queryFamily(catalog, []*keyRead{{family: s.getViews()["price"], texts: []string{"1"}}}); !errors.Is(err, expected) {
+		query := cdc.KeyQuery{Family: f.backend.GetFamilies()["price"], Keys: [][]string{{"1"}}}
+		if _, err := (&reader{session: s, catalog: catalog}).ReadKeys(query, func(origin.Write) {}); !errors.Is(err, expected) {
 			t.Errorf("query after %s = %v, expected %v", statements, err, expected)
 		}
 		closeConnection(conn)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -53,7 +54,7 @@ func (e *rowEvidence) hasCurrentLabels(t *tracker) bool {
 func (e *rowEvidence) isEmpty() bool { return len(e.bindings)+len(e.sources)+len(e.incompleteIDs) == 0 }
 
 // appendGaps appends a gap for each family that the transaction id, which has ended in seen, may have changed otherwise than as decoded.
-func (e *rowEvidence) appendGaps(gaps []gap, id transactionID, trackers []*tracker, seen *transactionSnapshot) []gap {
+func (e *rowEvidence) appendGaps(gaps []gap, id transactionID, trackers []*tracker, seen *transactionSnapshot, families cdc.Families) []gap {
 	for _, t := range trackers {
 		switch {
 		case t.family == nil:
@@ -64,7 +65,7 @@ func (e *rowEvidence) appendGaps(gaps []gap, id transactionID, trackers []*track
 			gaps = append(gaps, gap{t, scopePublication, "a change to " + t.family.TableName + " had an enum label that may have been renamed"})
 		case slices.Contains(e.incompleteIDs, t.table.ID):
 			gaps = append(gaps, gap{t, scopeTable, t.family.TableName + " was truncated, or a change lacked its key"})
-		case slices.ContainsFunc(e.bindings, func(b *binding) bool { return b.Settings.GetFamily() == t.name && !b.fitsFamily(t) }):
+		case slices.ContainsFunc(e.bindings, func(b *binding) bool { return b.Settings.GetFamily() == t.name && !b.fitsFamily(t, families[t.name]) }):
 			gaps = append(gaps, gap{t, scopeTable, "a change to " + t.family.TableName + " had other columns than the catalogs"})
 		}
 	}
@@ -90,6 +91,6 @@ func (s *rowSource) fitsFamily(t *tracker, id transactionID, seen *transactionSn
 	return s.rootID == t.table.ID
 }
 
-func (b *binding) fitsFamily(t *tracker) bool {
-	return b.epoch == t.epoch && b.indexes != nil && t.family.AcceptsIndexes(b.indexes, t.definition.Layout)
+func (b *binding) fitsFamily(t *tracker, published *cdc.Family) bool {
+	return b.published.Epoch == published.Epoch && b.indexes != nil && t.family.AcceptsIndexes(b.indexes, t.definition.Layout)
 }

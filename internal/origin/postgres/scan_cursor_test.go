@@ -16,7 +16,7 @@ func TestScanPassesLockedTables(t *testing.T) {
 	f := startFleet(t, schema, priceTable,
 		config.PostgresTable{Keys: "advert:*", Table: "adverts", KeyColumn: "id", ValueColumn: "text"},
 		config.PostgresTable{Keys: "banner:*", Table: "banners", KeyColumn: "id", ValueColumn: "text"})
-	f.waitUntil("the families are readable", func() bool { return f.backend.getViews().checkReadable() == nil })
+	f.waitUntil("the families are readable", func() bool { return f.backend.GetFamilies().CheckReadable() == nil })
 	advertHolder, bannerHolder, request := f.connect(), f.connect(), new(status.WarmRequest)
 	f.executeOn(advertHolder, "BEGIN; LOCK adverts")
 	f.executeOn(bannerHolder, "BEGIN; LOCK banners")

@@ -10,8 +10,6 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/scanner"
 	"example.com/lodestar/internal/status"
 )
@@ -22,7 +20,7 @@ func (f *testFleet) scanUntil(request *status.WarmRequest, isDone func(status.Or
 	f.waitUntil("the scan has come far enough", func() bool {
 		var atNode status.NodeScan
 		var err error
-		f.backend.env.Do(func() { atOrigin, err = f.backend.host.GetScanner().RenewScan(*request) })
+		f.origin.env.Do(func() { atOrigin, err = f.origin.GetScanner().RenewScan(*request) })
 		f.requireNoError(err)
 		request.ScanID = atOrigin.ScanID
 		f.nodeLoop.Do(func() { atNode, err = f.node.GetScanClient().RenewScan(*request) })
@@ -40,8 +38,8 @@ func isScanComplete(_ status.OriginScan, atNode status.NodeScan) bool {
 func hasReceivedRows(_ status.OriginScan, atNode status.NodeScan) bool { return atNode.RowCount > 2 }
 
 func (f *testFleet) expectNoQueriedKey() {
-	if f.Helper(); testutil.ToFloat64(f.backend.metrics.queriedKeys) != 0 {
-		f.Fatalf("%v keys were queried, expected none", testutil.ToFloat64(f.backend.metrics.queriedKeys))
+	if f.Helper(); testutil.ToFloat64(f.backend.Metrics.QueriedKeys) != 0 {
+		f.Fatalf("%v keys were queried, expected none", testutil.ToFloat64(f.backend.Metrics.QueriedKeys))
 	}
 }
 
@@ -118,7 +116,7 @@ func TestScanReportsALockedTableAndContinues(t *testing.T) {
 	const schema = `CREATE TABLE images (id bigint PRIMARY KEY, content text);
 		INSERT INTO images SELECT id, repeat('x', CASE id WHEN 3 THEN 2000000 ELSE 500000 END) FROM generate_series(1, 40) id`
 	f := startFleet(t, schema, config.PostgresTable{Keys: "image:*", Table: "images", KeyColumn: "id", ValueColumn: "content"})
-	f.waitUntil("the family is readable", func() bool { return f.backend.getViews().checkReadable() == nil })
+	f.waitUntil("the family is readable", func() bool { return f.backend.GetFamilies().CheckReadable() == nil })
 	holder := f.connect()
 	f.executeOn(holder, "BEGIN; LOCK images")
 	request := new(status.WarmRequest)
@@ -164,7 +162,7 @@ func TestScanWithinTheBudgetTakesTheDatabasesPermits(t *testing.T) {
 		_, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10}, new(scanner.Page))
 		return err == nil
 	})
-	f.backend.permits.takePermits(10)
+	f.backend.Permits.TakePermits(10)
 	f.backend.SetBudget(10)
 	if _, err := f.backend.ScanPage(scanner.PageQuery{MaxRowCount: 10}, new(scanner.Page)); err == nil {
 		t.Fatal("a page was read while all permits were in use, expected a timeout")
@@ -186,18 +184,10 @@ func TestScanWarmsARowWhoseChangeLackedItsToastValue(t *testing.T) {
 		ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
 		INSERT INTO pages VALUES (1, 0, repeat('x', 10000))`
 	f := startFleet(t, schema, config.PostgresTable{Keys: "page:*", Table: "pages", KeyColumn: "id", Columns: allColumns})
-	f.waitUntil("the family is readable", func() bool { return f.backend.getViews().checkReadable() == nil })
+	f.waitUntil("the family is readable", func() bool { return f.backend.GetFamilies().CheckReadable() == nil })
 	f.execute("UPDATE pages SET views = 1")
 	f.waitUntil("the invalidation is committed", func() bool { return f.getCommittedIndex() > 0 })
 	f.scanUntil(&status.WarmRequest{RowsPerSecond: 1000}, isScanComplete)
 	f.expectValue("page:1", `{"id":1,"views":1,"body":"`+strings.Repeat("x", 10_000)+`"}`)
 	f.expectNoQueriedKey()
-}
-
-func TestInvalidationAfterThePageQueryGetsNoValue(t *testing.T) {
-	request := &pageRequest{family: new(familyView), asOf: 7}
-	row := request.resolveRow(origin.Row{Kind: keyspace.KindInvalidated, Index: 8}, &origin.Write{Value: []byte("replaced")})
-	if row.Kind != keyspace.KindInvalidated {
-		t.Errorf("row = %+v, expected a plain invalidation", row)
-	}
 }

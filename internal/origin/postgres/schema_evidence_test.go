@@ -39,7 +39,7 @@ func TestReloadUsesTheCurrentSearchPath(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 	f.execute("CREATE SCHEMA inventory; CREATE TABLE inventory.products (id int PRIMARY KEY, price int); INSERT INTO inventory.products VALUES (1, 150)")
 	f.setUpDatabase()
-	f.requireNoError(f.backend.reloadMappings(t.Context(), f.config))
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
 	f.expectValue("price:{1}", "150")
 }
 
@@ -82,7 +82,7 @@ func TestDefaultThatJSONBAcceptsKeepsItsStoredDefinition(t *testing.T) {
 		ADD lone json DEFAULT '"\\ud83d\ude00"', ADD huge json[] DEFAULT '{1e999999}',
 		ADD separated json DEFAULT '"\\\ud800\\\udc00"', ADD partial json DEFAULT '"\\ud8\\\udc00"'`, catalogTable)
 	f.expectValue("catalog:{200}", absent)
-	for _, field := range f.backend.getViews()["catalog"].Fields[3:5] {
+	for _, field := range f.getMapping("catalog").Fields[3:5] {
 		f.expectQueryResult("SELECT to_jsonb(a) @> $$"+field.Definition+"$$ FROM pg_attribute a WHERE attrelid = 'products'::regclass AND attname = '"+field.Name+"'", "t")
 	}
 }

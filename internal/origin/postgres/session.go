@@ -16,10 +16,10 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited. Writers
@@ -31,10 +31,10 @@ WHERE application_name = $1 AND usename = session_user AND datname = current_dat
 // A marker must be flushed to be decoded. It waits for no standby, whose outage would then stop all reads.
 var markerSettings = extendQuerySettings(map[string]string{"synchronous_commit": "local"})
 
-// session is a set of connections to one run of one server. They fail together,
-// so a marker says something about the server that a query or a write reached.
+// session implements cdc.Session, cdc.Writer and cdc.Exporter.
 type session struct {
-	*backend
+	*connector
+	core cdc.SessionOptions
 	// ctx ends with the session.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -49,27 +49,34 @@ type session struct {
 	lastRejection atomic.Pointer[loginRejection]
 	cancelProbe   cancelProbe
 	searchPath    string
-	markers       *markerQueue
 	dials         dialHistory
-	reads         chan *readRequest
-	pages         chan *pageRequest
 	writer        *writer
-	singleQueries *rate.Limiter
+	// control holds the lock, and markerCatalog uses it from the end of Resume.
+	control       *pgconn.PgConn
+	markerCatalog *catalogReader
+	readers       []cdc.Reader
+	watcher       *catalogWatcher
+	// startLSN is where a stream starts while the cursor is zero.
+	startLSN   pglogrepl.LSN
+	goroutines sync.WaitGroup
 
 	mutex       sync.Mutex // guards connections
 	connections []*pgconn.PgConn
 }
 
-// runSession returns what ended the session.
-func (b *backend) runSession(ctx context.Context) error {
-	s := &session{
-		backend: b, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10),
-		markers: newMarkerQueue(), reads: make(chan *readRequest), pages: make(chan *pageRequest),
-		singleQueries: rate.NewLimiter(singleQueriesPerSecond, singleQueryBurst),
-	}
+// OpenSession implements cdc.Connector.
+func (c *connector) OpenSession(ctx context.Context, options cdc.SessionOptions) (cdc.Session, error) {
+	s := &session{connector: c, core: options, ctx: ctx, fail: options.Fail, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10)}
 	s.writer = newWriter(s)
-	s.ctx, s.fail = context.WithCancelCause(ctx)
-	defer s.close()
+	if err := s.takeControl(); err != nil {
+		s.fail(err)
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) takeControl() error {
 	if err := s.selectServer(); err != nil {
 		return err
 	}
@@ -84,16 +91,14 @@ func (b *backend) runSession(ctx context.Context) error {
 	if err := pollUntilZero(s.ctx, control, terminateQuery, s.getApplicationName()); err != nil {
 		return fmt.Errorf("terminate the backends of an earlier session: %w", err)
 	}
-	b.permits.releaseAll()
-	startLSN, err := s.prepareSlot(control)
-	if err != nil {
-		return err
-	}
-	return s.serve(control, startLSN)
+	s.control = control
+	return nil
 }
 
-func (s *session) close() {
-	s.fail(nil)
+// Close implements cdc.Session.
+func (s *session) Close() {
+	s.session.Store(nil)
+	s.goroutines.Wait()
 	s.writer.close()
 	// A dial can outlast the session.
 	s.cancelProbe.mutex.Lock()
@@ -118,7 +123,6 @@ func (s *session) selectServer() error {
 		})
 		return primary, err
 	})
-	s.applier.server = s.server
 	return err
 }
 
@@ -180,10 +184,33 @@ func pollUntilZero(ctx context.Context, conn *pgconn.PgConn, query, argument str
 	}
 }
 
-// serve opens the other connections, and runs the session until any of them fails.
-func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
-	var applierCatalog *catalogReader
-	readers := make([]*catalogReader, cmp.Or(s.config.ReadConnections, config.DefaultReadConnections))
+// Resume implements cdc.Session.
+func (s *session) Resume() error {
+	isUpgrade, err := s.recordUpgrade()
+	if err == nil {
+		err = s.prepareSlot()
+	}
+	if err != nil {
+		return err
+	}
+	monitorStandbys, err := s.openConnections()
+	if err != nil {
+		return err
+	}
+	if err := s.watcher.beginSession(isUpgrade); err != nil {
+		return err
+	}
+	s.markerCatalog.known = maps.Clone(s.watcher.catalog.known) // The first marker must check the tables' types too.
+	s.goroutines.Go(s.sendKeepalives)
+	s.goroutines.Go(func() { s.fail(monitorStandbys()) })
+	s.goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
+	s.session.Store(s)
+	return nil
+}
+
+// openConnections opens all but the control connection and the stream's.
+func (s *session) openConnections() (monitorStandbys func() error, err error) {
+	s.watcher = &catalogWatcher{ctx: s.ctx, history: s.core.History, families: s.families, logger: s.logger, publication: s.config.GetSlot(), mappings: &s.mappings}
 	var opening errgroup.Group
 	openCatalogReader := func(target **catalogReader, settings map[string]string) {
 		opening.Go(func() error {
@@ -194,12 +221,13 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 			return err
 		})
 	}
-	openCatalogReader(&applierCatalog, querySettings)
-	for index := range readers {
-		openCatalogReader(&readers[index], readSettings)
+	openCatalogReader(&s.watcher.catalog, querySettings)
+	for range cmp.Or(s.config.ReadConnections, config.DefaultReadConnections) {
+		added := &reader{session: s}
+		s.readers = append(s.readers, added)
+		openCatalogReader(&added.catalog, readSettings)
 	}
 	opening.Go(s.writer.open)
-	var monitorStandbys func() error
 	opening.Go(func() (err error) {
 		monitorStandbys, err = s.openStandbyMonitor()
 		return err
@@ -208,30 +236,15 @@ func (s *session) serve(control *pgconn.PgConn, startLSN pglogrepl.LSN) error {
 		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), querySettings)
 		return err
 	})
-	markerCatalog, err := newCatalogReader(s.ctx, control, s.searchPath, s.config.GetSlot())
-	if err := cmp.Or(err, opening.Wait()); err != nil {
-		return err
-	}
-	if err := s.applier.beginSession(s, applierCatalog); err != nil {
-		return err
-	}
-	markerCatalog.known = maps.Clone(applierCatalog.known) // The first marker must check the tables' types too.
+	s.markerCatalog, err = newCatalogReader(s.ctx, s.control, s.searchPath, s.config.GetSlot())
+	err = cmp.Or(err, opening.Wait())
+	return monitorStandbys, err
+}
 
-	var goroutines sync.WaitGroup
-	goroutines.Go(s.sendKeepalives)
-	goroutines.Go(func() { s.fail(monitorStandbys()) })
-	goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
-	goroutines.Go(func() { s.fail(s.emitMarkers(markerCatalog)) })
-	for _, reader := range readers {
-		goroutines.Go(func() { s.fail(s.serveReads(reader)) })
-	}
-	s.session.Store(s)
-	err = s.followStreams(startLSN)
-	s.session.Store(nil)
-	s.fail(err)
-	goroutines.Wait()
-	if errors.Is(err, errStore) {
-		return err
-	}
-	return context.Cause(s.ctx)
+// ListReaders implements cdc.Session.
+func (s *session) ListReaders() []cdc.Reader { return s.readers }
+
+// CheckAvailable implements cdc.Session.
+func (s *session) CheckAvailable() error {
+	return errors.Join(s.dials.getFailure(), s.standbys.checkStandbys(), s.writeFailures.JoinRecent(), s.decodeFailures.JoinRecent())
 }

@@ -10,15 +10,16 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 func TestInvisibleCommitsAboveTheQueueSizeRefuseNoRead(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	f.backend.spillBytes.Store(1)
+	f.setSpillBytes(1)
 	f.requireMissingStandby()
 	var commits []*pgconn.MultiResultReader
-	const commitCount = maxQueuedBytes/maxTransactionBytes + 2
+	const commitCount = cdc.MaxQueuedBytes/cdc.MaxTransactionBytes + 2
 	for index := range commitCount {
 		commits = append(commits, f.connect().Exec(t.Context(), fmt.Sprint("UPDATE products SET price = 7 WHERE id = ", index+1)))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
@@ -49,7 +50,7 @@ func TestServerStopsWhileTheLogIsPaused(t *testing.T) {
 		f.execute(fmt.Sprintf("INSERT INTO pages SELECT %d * 1000 + generate_series(0, 999), repeat('x', 4000)", batch))
 	}
 	f.waitUntil("decoding waits for the log", func() (isWaiting bool) {
-		f.backend.env.Do(func() { isWaiting = f.backend.host.GetUnsequencedBytes() >= maxUnsequencedBytes })
+		f.origin.env.Do(func() { isWaiting = f.origin.GetUnsequencedBytes() >= cdc.MaxUnsequencedBytes })
 		return isWaiting
 	})
 	f.requireNoError(f.server.Stop("fast"))

@@ -2,12 +2,13 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // failoverSlotVersion is the first major version whose logical slots can survive a failover.
@@ -24,85 +25,116 @@ type slotFacts struct {
 }
 
 // findDiscontinuity returns why no stream can continue resumed, or "" if one may.
-func (f *slotFacts) findDiscontinuity(resumed *cursor) string {
+func (f *slotFacts) findDiscontinuity(resumed cdc.Cursor) string {
 	switch {
-	case resumed.anchor == position{}:
+	case resumed.Anchor.IsZero():
 		return "the origin has no position in the database's history"
 	case f.ConfirmedLSN == nil:
 		return "the replication slot does not exist"
-	case *f.ConfirmedLSN > resumed.getStartLSN():
+	case *f.ConfirmedLSN > pglogrepl.LSN(resumed.GetStart()):
 		return "the replication slot was advanced or recreated"
-	case f.FlushedLSN <= resumed.anchor.commitLSN:
+	case f.FlushedLSN <= pglogrepl.LSN(resumed.Anchor.Sequence):
 		return "the database is behind the origin, as after a restore or a failover"
 	default:
 		return ""
 	}
 }
 
-// prepareSlot returns the LSN from which to decode. It creates and drops the slot as the login, which alone needs REPLICATION.
-func (s *session) prepareSlot(control *pgconn.PgConn) (pglogrepl.LSN, error) {
-	a, slot := s.applier, s.config.GetSlot()
+// prepareSlot makes the slot continue the cursor, or else abandons the history and sets startLSN. It creates and drops the slot as the login, which alone needs REPLICATION.
+func (s *session) prepareSlot() error {
+	control, history, slot := s.control, s.core.History, s.config.GetSlot()
 	var facts slotFacts
 	if err := queryObject(s.ctx, control, &facts, slotQuery, slot); err != nil {
-		return 0, err
+		return err
 	}
-	if err := a.recordUpgrade(); err != nil {
-		return 0, err
+	if err := s.lineage.applyChange(func(l *lineage) { history.ReplaceCursor(l.restoreCursor(history.GetCursor(), &s.server, &facts)) }); err != nil {
+		return err
 	}
-	if err := a.restoreCursor(&facts); err != nil {
-		return 0, err
-	}
-	cause := facts.findDiscontinuity(&a.savedCursor)
+	cause := facts.findDiscontinuity(history.GetCursor())
 	if cause == "" {
-		return a.savedCursor.getStartLSN(), nil
+		return nil
 	}
-	if err := a.abandonHistory(cause); err != nil {
-		return 0, err
+	if err := s.abandonHistory(cause); err != nil {
+		return err
 	}
-	if facts.ConfirmedLSN != nil && a.isSlotUnusable {
+	if facts.ConfirmedLSN != nil && s.streams.isSlotUnusable {
 		if _, err := queryText(s.ctx, control, "SELECT pg_drop_replication_slot($1) WHERE "+resetRoleCondition, slot); err != nil {
-			return 0, fmt.Errorf("drop the unusable replication slot: %w", err)
+			return fmt.Errorf("drop the unusable replication slot: %w", err)
 		}
 		facts.ConfirmedLSN = nil
 	}
-	a.isSlotUnusable = false
+	s.streams.isSlotUnusable = false
 	if facts.ConfirmedLSN == nil {
 		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", slot)
-		s.failure.Store(&errRecovering)
+		s.core.ReportUnavailable(errRecovering)
 		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput') WHERE "+resetRoleCondition, encodeArguments(slot), nil, nil, nil).Close(); err != nil {
-			return 0, fmt.Errorf("create the replication slot: %w", err)
+			return fmt.Errorf("create the replication slot: %w", err)
 		}
 	}
-	return facts.FlushedLSN, nil
+	s.startLSN = facts.FlushedLSN
+	return nil
 }
 
 // restoreCursor resumes at the anchor from before create-log, if only a stream can tell the server from a former primary.
 // create-log deleted the families' state too, so each of them still has a gap.
-func (a *applier) restoreCursor(facts *slotFacts) error {
-	return a.lineage.applyChange(func(l *lineage) {
-		former := cursor{anchor: l.formerAnchor}
-		if former.anchor == (position{}) || a.savedCursor.anchor != (position{}) && a.savedCursor.anchor != former.anchor {
-			return
-		}
-		if a.server.serverIdentity != l.surveyed || facts.findDiscontinuity(&former) != "" {
-			former = cursor{}
-		}
-		a.state.cursor, a.savedCursor = former, former
-	})
+func (l *lineage) restoreCursor(saved cdc.Cursor, server *probeResult, facts *slotFacts) cdc.Cursor {
+	former := cdc.Cursor{Anchor: l.formerAnchor}
+	switch {
+	case former.Anchor.IsZero() || !saved.Anchor.IsZero() && saved.Anchor != former.Anchor:
+		return saved
+	case server.serverIdentity != l.surveyed || facts.findDiscontinuity(former) != "":
+		return cdc.Cursor{}
+	default:
+		return former
+	}
 }
 
-// recordFollowed commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
-func (a *applier) recordFollowed() error {
+// RecordContinuity implements cdc.Stream. It commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
+func (s *stream) RecordContinuity() error {
+	stored, server := s.session.lineage, &s.session.server
 	var previous serverIdentity
-	if err := a.lineage.applyChange(func(l *lineage) { previous = l.followed }); err != nil {
+	if err := stored.applyChange(func(l *lineage) { previous = l.followed }); err != nil {
 		return err
 	}
-	if previous != (serverIdentity{}) && !previous.hasSameTimeline(a.server.serverIdentity) {
-		if err := a.publishCommit(a.CommitNoOp()); err != nil {
+	if previous != (serverIdentity{}) && !previous.hasSameTimeline(server.serverIdentity) {
+		if err := s.session.core.History.CommitNoOp(); err != nil {
 			return err
 		}
 	}
-	return a.lineage.applyChange(func(l *lineage) { l.recordFollowed(&a.server) })
+	return stored.applyChange(func(l *lineage) { l.recordFollowed(server) })
+}
+
+// abandonHistory is a gap of all families, after which decoding starts at the end of the WAL.
+func (s *session) abandonHistory(cause string) error {
+	if err := s.lineage.runTransaction(func(l *lineage) error {
+		if !s.core.History.HasBeenReadable() && !l.hasEarlierHistory() {
+			l.acceptServer(&s.server) // A new fleet has served nothing.
+		}
+		return l.recordDiscontinuity(&s.server, cause, s.config.GetSlot())
+	}); err != nil {
+		return err
+	}
+	s.streams.unprintable = nil
+	for _, t := range s.families.trackers {
+		s.families.restartFamily(t, scopePublication)
+	}
+	return s.core.History.Abandon(cause)
+}
+
+// transientStreamCodes are the SQLSTATEs after which the same stream may succeed.
+var transientStreamCodes = []string{"08", "28", "53", "57", codeObjectInUse, codeLockNotAvailable, codeInsufficientPrivilege}
+
+func isLastingStreamError(err error) bool {
+	return getStatementError(err) != nil && !hasCode(err, transientStreamCodes...)
+}
+
+// handleStreamError abandons the history unless retrying the stream may succeed.
+func (s *session) handleStreamError(err error) error {
+	if !errors.Is(err, cdc.ErrDiscontinuous) && !isLastingStreamError(err) {
+		return nil
+	}
+	s.streams.isSlotUnusable = hasCode(err, codeSlotInvalidated, codeWALRemoved)
+	return s.abandonHistory(err.Error())
 }
 
 // DropSlot drops the origin's replication slot, if it exists. The next origin that starts, of any fleet, creates another after a gap.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/host"
 )
 
 const (
@@ -16,13 +17,13 @@ const (
 )
 
 // exchangeBudget applies a reduction that only the slot's record knows, and then brings that record up to date.
-func (b *backend) exchangeBudget(ctx context.Context, conn *pgconn.PgConn, stored *storedSlotRecord) error {
+func (c *connector) exchangeBudget(ctx context.Context, runInTurn func(func(*host.Host)), conn *pgconn.PgConn, stored *storedSlotRecord) error {
 	next := stored.slotRecord
 	for hasMissedReduction := true; ; {
-		b.env.Do(func() {
-			b.host.ReportBudget(stored.budget)
-			if hasMissedReduction = b.host.HasMissedReduction(); !hasMissedReduction {
-				next.budget.Merge(b.host.GetKnownBudget())
+		runInTurn(func(server *host.Host) {
+			server.ReportBudget(stored.budget)
+			if hasMissedReduction = server.HasMissedReduction(); !hasMissedReduction {
+				next.budget.Merge(server.GetKnownBudget())
 			}
 		})
 		if !hasMissedReduction {
@@ -37,31 +38,31 @@ func (b *backend) exchangeBudget(ctx context.Context, conn *pgconn.PgConn, store
 			return err
 		}
 	}
-	b.slotRecord.Store(&next)
+	c.slotRecord.Store(&next)
 	return nil
 }
 
 // recordBudgets copies each change of the budget to the slot's record. No change waits for that, since the database may be overloaded or down.
-func (b *backend) recordBudgets(ctx context.Context) {
+func (o *Origin) recordBudgets(ctx context.Context) {
 	for clock.Sleep(ctx, budgetPollInterval) == nil {
 		var known wire.BudgetState
-		b.env.Do(func() { known = b.host.GetKnownBudget() })
-		if recorded := b.slotRecord.Load(); recorded != nil && known.Supersedes(recorded.budget) {
-			if err := b.recordBudget(ctx, recorded); err != nil && ctx.Err() == nil {
-				b.logger.Warn("cannot record the budget in PostgreSQL; it is in force, and the attempt is repeated", "error", err)
+		o.RunInTurn(func(server *host.Host) { known = server.GetKnownBudget() })
+		if recorded := o.connector.slotRecord.Load(); recorded != nil && known.Supersedes(recorded.budget) {
+			if err := o.recordBudget(ctx, recorded); err != nil && ctx.Err() == nil {
+				o.connector.logger.Warn("cannot record the budget in PostgreSQL; it is in force, and the attempt is repeated", "error", err)
 				_ = clock.Sleep(ctx, budgetRetryDelay)
 			}
 		}
 	}
 }
 
-func (b *backend) recordBudget(ctx context.Context, recorded *slotRecord) error {
-	conn, err := connectToPrimary(ctx, b.config, monitorApplicationName, markerSettings)
+func (o *Origin) recordBudget(ctx context.Context, recorded *slotRecord) error {
+	conn, err := connectToPrimary(ctx, o.connector.config, monitorApplicationName, markerSettings)
 	if err != nil {
 		return err
 	}
 	defer closeConnection(conn)
-	stored, err := loadSlotRecord(ctx, conn, b.config.GetSlot())
+	stored, err := loadSlotRecord(ctx, conn, o.connector.config.GetSlot())
 	if err == nil {
 		err = stored.checkOwner(recorded.fleetID, true)
 	}
@@ -69,5 +70,5 @@ func (b *backend) recordBudget(ctx context.Context, recorded *slotRecord) error 
 		return err
 	}
 	stored.fleetID = recorded.fleetID // The record may have been removed.
-	return b.exchangeBudget(ctx, conn, &stored)
+	return o.connector.exchangeBudget(ctx, o.RunInTurn, conn, &stored)
 }

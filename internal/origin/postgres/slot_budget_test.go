@@ -7,7 +7,7 @@ import (
 )
 
 func (f *testFleet) getTargetBudget() (budget int) {
-	f.backend.env.Do(func() { budget = f.backend.host.GetStatus(false).Origin.TargetBudget })
+	f.origin.env.Do(func() { budget = f.origin.GetStatus(false).Origin.TargetBudget })
 	return budget
 }
 
@@ -17,7 +17,7 @@ func TestDatabaseKeepsTheBudget(t *testing.T) {
 	conn := f.connect()
 	var stored storedSlotRecord
 	setBudget := func(budget int) {
-		f.backend.env.Do(func() { f.backend.host.SetBudget(budget, func(error) {}) })
+		f.origin.env.Do(func() { f.origin.SetBudget(budget, func(error) {}) })
 		f.waitUntil("the slot's record has the budget", func() bool {
 			var err error
 			stored, err = loadSlotRecord(f.Context(), conn, "lodestar")

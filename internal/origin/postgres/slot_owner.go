@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -30,18 +32,18 @@ func (s *storedSlotRecord) checkOwner(ownID rowstore.FleetID, hasHistory bool) e
 // claimSlot records that the slot is this fleet's. If it is another's, it ends the process.
 // It precedes every statement that affects the slot or its consumer.
 func (s *session) claimSlot(control *pgconn.PgConn) error {
-	ownID, isSaved, idErr := s.LoadFleetID()
-	state, stateErr := s.LoadState()
+	ownID, isSaved, idErr := s.store.LoadFleetID()
+	state, stateErr := s.store.LoadState()
 	if err := errors.Join(idErr, stateErr); err != nil {
-		return fmt.Errorf("%w: %w", errStore, err)
+		return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 	}
 	stored, err := loadSlotRecord(s.ctx, control, s.config.GetSlot())
 	if err != nil {
 		return err
 	}
-	if err := stored.checkOwner(ownID, isSaved || state != nil || s.GetLogID().IsReplacement()); err != nil {
+	if err := stored.checkOwner(ownID, isSaved || state != nil || s.store.GetLogID().IsReplacement()); err != nil {
 		err = fmt.Errorf("slot %s: %w; set another origin.postgres.slot or, if no other fleet needs this one, release it with lodestar postgres-setup --drop-slot", s.config.GetSlot(), err)
-		s.env.Do(func() { s.host.Fail(err) })
+		s.core.RunInTurn(func(server *host.Host) { server.Fail(err) })
 		return err
 	}
 	claimed := slotRecord{fleetID: ownID}
@@ -54,11 +56,11 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 		}
 	}
 	if !isSaved {
-		if err := s.SaveFleetID(ownID); err != nil {
-			return fmt.Errorf("%w: %w", errStore, err)
+		if err := s.store.SaveFleetID(ownID); err != nil {
+			return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 		}
 	}
-	return s.exchangeBudget(s.ctx, control, &stored)
+	return s.exchangeBudget(s.ctx, s.core.RunInTurn, control, &stored)
 }
 
 // releaseSlot lets the next fleet that starts take the slot, also if a tool such as Patroni creates it again.

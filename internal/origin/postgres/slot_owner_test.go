@@ -48,8 +48,8 @@ func (f *testFleet) runOtherFleet(prepareStore func(vfs.FS)) (failure error) {
 		return started, func() { f.requireNoError(started.Close()) }, err
 	})()
 	f.waitUntil("the other origin serves or fails", func() bool {
-		_, _ = started.backend.AwaitProgress()
-		return len(failures) > 0 || started.backend.CheckAvailable() == nil
+		_, _ = started.GetBackend().AwaitProgress()
+		return len(failures) > 0 || started.GetBackend().CheckAvailable() == nil
 	})
 	if len(failures) > 0 {
 		failure = <-failures

@@ -34,9 +34,7 @@ func TestProgressContinuesOnASlowDisk(t *testing.T) {
 	load.Go(func() {
 		for clock.Sleep(ctx, 2*time.Millisecond) == nil {
 			_ = conn.Exec(ctx, "UPDATE products SET price = price + 1 WHERE id = 1").Close() // It fails when the load stops.
-			if s := f.backend.session.Load(); s != nil {
-				s.markers.requestMarker()
-			}
+			f.backend.RequestMarker()
 		}
 	})
 	time.Sleep(3 * time.Second)

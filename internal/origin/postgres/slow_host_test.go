@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
@@ -46,11 +47,11 @@ func TestSlowLinkToAStandbyFailsNoProofAndHidesNoPromotion(t *testing.T) {
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
 			proxy.delay.Store(int64(delay))
-			f.expectProgressFor(evidenceTimeout)
+			f.expectProgressFor(cdc.EvidenceTimeout)
 			f.stopOrigin()
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
-			f.expectProgressFor(evidenceTimeout)
+			f.expectProgressFor(cdc.EvidenceTimeout)
 			f.promoteStandby(standby)
 			f.expectNoProgress()
 		})

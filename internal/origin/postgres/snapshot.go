@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // transactionID is the low 32 bits of a transaction's ID, as pgoutput sends it.
@@ -41,6 +43,11 @@ func parseSnapshot(text string) (transactionSnapshot, error) {
 // hasEnded reports whether the transaction was aborted, or its commit visible, when the snapshot was taken.
 func (s *transactionSnapshot) hasEnded(id transactionID) bool {
 	return id.precedes(s.xmax) && !slices.Contains(s.inProgress, id)
+}
+
+// HasEnded implements cdc.Snapshot.
+func (s *transactionSnapshot) HasEnded(id cdc.TransactionID) bool {
+	return s.hasEnded(transactionID(id))
 }
 
 // precedes reports whether a transaction ended between s and other. xmax follows the highest ID that has ended.

@@ -5,48 +5,48 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/status"
 )
 
 // ListStandbys returns the standbys that the origin knows. Like the two commands below, it is called outside the turns.
 func (o *Origin) ListStandbys() ([]status.Standby, error) {
-	return o.backend.changeStandbys(func(*standbySet) error { return nil })
+	return o.changeStandbys(func(*standbySet) error { return nil })
 }
 
 // WithdrawStandby makes markers count without the standby that has the name or host address target, until it next attaches and catches up.
 func (o *Origin) WithdrawStandby(target string) ([]status.Standby, error) {
-	return o.backend.withdrawStandby(target)
+	return o.changeStandbys(func(set *standbySet) error {
+		return set.withdrawStandby(target, o.connector.standbyPolicy.Load().hosts)
+	})
 }
 
 // RestoreStandby undoes WithdrawStandby for a standby that has stayed attached.
 func (o *Origin) RestoreStandby(target string) ([]status.Standby, error) {
-	return o.backend.changeStandbys(func(set *standbySet) error { return set.restoreStandby(target) })
+	return o.changeStandbys(func(set *standbySet) error { return set.restoreStandby(target) })
 }
 
-func (b *backend) withdrawStandby(target string) ([]status.Standby, error) {
-	return b.changeStandbys(func(set *standbySet) error { return set.withdrawStandby(target, b.standbyPolicy.Load().hosts) })
-}
-
-func (b *backend) changeStandbys(change func(*standbySet) error) (standbys []status.Standby, _ error) {
-	if b.config.IsFenced() {
+func (o *Origin) changeStandbys(change func(*standbySet) error) (standbys []status.Standby, _ error) {
+	c := o.connector
+	if c.config.IsFenced() {
 		return nil, fmt.Errorf("failover is %q, so the origin waits for no standby", config.FailoverFenced)
 	}
-	err := errDisconnected
-	if b.env.Do(func() { err = b.host.CheckReady() }); err != nil {
+	err := cdc.ErrDisconnected
+	if o.env.Do(func() { err = o.CheckReady() }); err != nil {
 		return nil, fmt.Errorf("the origin's record of the standbys is usable once it has reached its log: %w", err)
 	}
-	missing := b.getStandbyMonitor().listMissing(missingStandbyDelay)
-	err = b.lineage.runTransaction(func(l *lineage) error {
+	missing := c.getStandbyMonitor().listMissing(missingStandbyDelay)
+	err = c.lineage.runTransaction(func(l *lineage) error {
 		err := change(&l.standbys)
-		standbys = l.standbys.describeStandbys(b.standbyPolicy.Load(), missing)
+		standbys = l.standbys.describeStandbys(c.standbyPolicy.Load(), missing)
 		return err
 	})
 	return standbys, err
 }
 
 // getStandbyMonitor returns nil without a session.
-func (b *backend) getStandbyMonitor() *standbyMonitor {
-	if s := b.session.Load(); s != nil {
+func (c *connector) getStandbyMonitor() *standbyMonitor {
+	if s := c.session.Load(); s != nil {
 		return s.standbys
 	}
 	return nil

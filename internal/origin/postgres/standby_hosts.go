@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 const (
@@ -107,7 +108,7 @@ func (m *standbyMonitor) runProbes(ctx context.Context) error {
 
 func (m *standbyMonitor) runHostProbes(ctx context.Context, address string, demand chan struct{}) error {
 	var probedAt time.Time
-	for delay := markerInterval; ; {
+	for delay := cdc.MarkerInterval; ; {
 		select {
 		case <-demand:
 		case <-ctx.Done():
@@ -128,7 +129,7 @@ func (m *standbyMonitor) runHostProbes(ctx context.Context, address string, dema
 			return err
 		}
 		if !isUnverified && len(m.listMissing(hostProbeInterval)) == 0 && (!mayHaveRejoined || time.Since(probedAt) < unlistedProbeInterval) {
-			delay = markerInterval
+			delay = cdc.MarkerInterval
 			continue
 		}
 		m.requestMarker()

@@ -12,6 +12,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	minListingDelay = 500 * time.Microsecond
 	maxListingDelay = 16 * time.Millisecond
 	// missingStandbyDelay is the lag from which a standby counts as missing, and writes are refused before they are sent.
-	missingStandbyDelay = evidenceTimeout / 2
+	missingStandbyDelay = cdc.EvidenceTimeout / 2
 )
 
 var errMissingStandby = errors.New("a promotable standby does not acknowledge markers, and may have been promoted")
@@ -86,9 +87,9 @@ func (m *standbyMonitor) awaitLSN(ctx context.Context, lsn pglogrepl.LSN, deadli
 		select {
 		case <-advanced:
 		case <-timeout.C:
-			return cmp.Or(m.checkStandbys(), errBehind)
+			return cmp.Or(m.checkStandbys(), cdc.ErrBehind)
 		case <-ctx.Done():
-			return errDisconnected
+			return cdc.ErrDisconnected
 		}
 	}
 }
@@ -116,7 +117,7 @@ func (m *standbyMonitor) runListings(ctx context.Context, reader *senderReader) 
 		delay = minListingDelay / 2
 		select {
 		case <-m.listingDemand:
-		case <-time.After(idleMarkerInterval):
+		case <-time.After(cdc.IdleMarkerInterval):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -130,7 +131,7 @@ func (m *standbyMonitor) applyListing(listing *senderListing) (hasAdvanced, isAw
 	err := m.lineage.applyChange(func(l *lineage) {
 		// Until its first marker, the server may have another history, whose standbys do not matter.
 		if policy := m.getPolicy(); l.followed == m.primary.serverIdentity {
-			if clock.Now().Sub(m.recordedAt) > evidenceTimeout || m.recordedAt == 0 {
+			if clock.Now().Sub(m.recordedAt) > cdc.EvidenceTimeout || m.recordedAt == 0 {
 				l.standbys.recordUnobservedSlots(m.primary.serverIdentity, listing)
 			}
 			m.recordedAt = clock.Now()

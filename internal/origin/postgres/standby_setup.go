@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -94,7 +95,7 @@ func probeListedStandbys(ctx context.Context, settings *config.Postgres) (names,
 	for _, target := range endpoints {
 		report := probeReceiver(ctx, settings, target)
 		// The standby may not yet have replayed the set-up's grant.
-		for deadline := time.Now().Add(evidenceTimeout); report.receiver.IsStandby && !report.receiver.CanSeeReceiver && time.Now().Before(deadline) && clock.Sleep(ctx, rediscoveryInterval) == nil; {
+		for deadline := time.Now().Add(cdc.EvidenceTimeout); report.receiver.IsStandby && !report.receiver.CanSeeReceiver && time.Now().Before(deadline) && clock.Sleep(ctx, rediscoveryInterval) == nil; {
 			report = probeReceiver(ctx, settings, target)
 		}
 		if report.err != nil {

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -18,6 +17,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/rowstore"
 )
@@ -28,7 +28,7 @@ func formatSocketPath(directory string) string { return filepath.Join(directory,
 
 func (f *testFleet) withdrawStandby(target string) {
 	f.Helper()
-	_, err := f.backend.withdrawStandby(target)
+	_, err := f.origin.WithdrawStandby(target)
 	f.requireNoError(err)
 }
 
@@ -67,7 +67,7 @@ func (f *testFleet) startNamedStandby(name string, hasSlot bool) *postgrestest.S
 }
 
 func (f *testFleet) countStandbys(name string) (count int) {
-	f.requireNoError(f.backend.lineage.applyChange(func(l *lineage) {
+	f.requireNoError(f.connector.lineage.applyChange(func(l *lineage) {
 		if member := l.standbys.findMember(name); member != nil {
 			count = member.count
 		}
@@ -136,9 +136,7 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{4}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteRefused {
 				t.Fatalf("outcome is %+v, expected a refusal once the standby is missing", outcome)
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), evidenceTimeout)
-			defer cancel()
-			if err := f.backend.awaitEvidenceAfterScan(ctx, f.connect()); !errors.Is(err, errMissingStandby) {
+			if _, err := f.backend.AwaitEvidence(); !errors.Is(err, errMissingStandby) {
 				t.Fatalf("an export's evidence is %v, expected errMissingStandby", err)
 			}
 			f.stopOrigin()
@@ -184,12 +182,12 @@ func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
 	resume := second.pauseBackend("backend_type = 'walreceiver'")
 	f.expectNoProgress()
 	f.waitForStatus(`"second": it has not flushed`)
-	if missing := f.backend.getStandbyMonitor().listMissing(missingStandbyDelay); len(missing) != 1 {
+	if missing := f.connector.getStandbyMonitor().listMissing(missingStandbyDelay); len(missing) != 1 {
 		t.Fatalf("missing standbys are %v, expected only the second", missing)
 	}
 	f.withdrawStandby("second")
 	f.expectProgressFor(time.Second)
-	_, err := f.backend.changeStandbys(func(set *standbySet) error { return set.restoreStandby("second") })
+	_, err := f.origin.changeStandbys(func(set *standbySet) error { return set.restoreStandby("second") })
 	f.requireNoError(err)
 	f.expectNoProgress()
 	resume()
@@ -205,7 +203,7 @@ func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
 			f.withdrawStandby(map[string]string{"name": defaultStandbyName, "host": formatSocketPath(getSocketDirectory(standby))}[target])
 			f.expectProgressFor(time.Second)
 			f.requireNoError(standby.Stop("fast"))
-			f.expectProgressFor(evidenceTimeout + time.Second)
+			f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
 			f.requireNoError(standby.Resume())
 			f.waitForStandbyCount(defaultStandbyName, 1)
 			stopProofs()
@@ -240,7 +238,7 @@ func TestOtherReplicationClientsDelayNothing(t *testing.T) {
 	f.startClientProgram("pg_basebackup", formatURL("pg_basebackup"), "--checkpoint=fast", "--max-rate=32k", "--pgdata", t.TempDir())
 	f.expectProgressFor(time.Second)
 	f.requireNoError(reports.Stop("immediate"))
-	f.expectProgressFor(evidenceTimeout + time.Second)
+	f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
 }
 
 func TestAnotherClientCannotAcknowledgeForAStandby(t *testing.T) {
@@ -273,7 +271,7 @@ func TestEachOfTwoStandbysWithOneNameMustAcknowledge(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	first, second := f.startNamedStandby("replica", false), f.startNamedStandby("replica", false)
-	if _, err := f.backend.withdrawStandby("replica"); err == nil {
+	if _, err := f.origin.WithdrawStandby("replica"); err == nil {
 		t.Fatal("withdrawStandby = nil, expected a refusal while both are attached")
 	}
 	f.requireNoError(first.Stop("fast"))

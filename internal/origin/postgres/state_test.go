@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
 func TestStateOfFormatVersion1IsRead(t *testing.T) {
-	expected := state{
-		cursor: cursor{anchor: position{4, 5}}, discardIndex: 2, hasBeenReadable: true, usedPermitCount: allPermits,
-	}
+	expected := state{State: cdc.State{
+		Cursor: cdc.Cursor{Anchor: cdc.Position{Sequence: 4, Stamp: 5}}, DiscardIndex: 2, HasBeenReadable: true, UsedPermitCount: cdc.AllPermits,
+	}}
 	var decoded state
 	if err := wire.Decode([]byte("\x01\x02\x03\x04\x05\x03a/b\x01"), &decoded); err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("state is %+v (%v), expected %+v", decoded, err, expected)
@@ -42,10 +43,11 @@ func TestNamesSwappedDuringAnUpgradeAreAGap(t *testing.T) {
 
 // stopOriginWithFormatVersion2 leaves the state that the earlier release would have for priceTable.
 func (f *testFleet) stopOriginWithFormatVersion2() {
+	history := f.connector.session.Load().core.History
 	f.stopOrigin()
 	const fingerprint = "schema/files"
-	anchor, encoded := f.backend.applier.savedCursor.anchor, []byte{2, 0, 0}
-	for _, field := range []uint64{uint64(anchor.commitLSN), uint64(anchor.commitUnixMicro), uint64(len(fingerprint))} {
+	anchor, encoded := history.GetCursor().Anchor, []byte{2, 0, 0}
+	for _, field := range []uint64{uint64(anchor.Sequence), uint64(anchor.Stamp), uint64(len(fingerprint))} {
 		encoded = binary.AppendUvarint(encoded, field)
 	}
 	store, err := rowstore.Open(f.disk, "/origin", storeKind, rowstore.Options{Logger: slog.Default()})

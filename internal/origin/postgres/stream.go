@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -31,86 +32,121 @@ var replicationSettings = extendQuerySettings(map[string]string{"replication": "
 
 var errSilentStream = errors.New("the replication stream is silent")
 
-// stream is one replication connection.
+// streamHistory is what one stream leaves to the next, also across sessions.
+type streamHistory struct {
+	isSlotUnusable bool
+	unprintable    *unprintableRowError
+	// usableAt is the last marker at which the stream was not outdated.
+	usableAt time.Time
+	// silentCount counts the streams that were silent since the last marker.
+	silentCount atomic.Int32
+}
+
+// stream implements cdc.Stream on one replication connection.
 type stream struct {
-	conn *pgconn.PgConn
+	session  *session
+	watcher  *catalogWatcher
+	conn     *pgconn.PgConn
+	startLSN pglogrepl.LSN
 	// receiveCount rises before and after each wait for a message, so it is odd during one.
 	receiveCount atomic.Uint64
+	// Receive sets decodeErr, and the transaction that was then being decoded, if any.
+	decodeErr   error
+	interrupted *transaction
 }
 
-// followStreams decodes and applies changes from startLSN on, until the session must end.
-func (s *session) followStreams(startLSN pglogrepl.LSN) error {
-	for {
-		conn, err := s.connectToServer(s.ctx, s.getApplicationName(), replicationSettings, coalesceSegments)
-		if err != nil {
-			return fmt.Errorf("open a replication connection, which lodestar postgres-setup checks: %w", err)
+// OpenStream implements cdc.Session. The markers show that the stream is from the session's server.
+func (s *session) OpenStream() (cdc.Stream, error) {
+	conn, err := s.connectToServer(s.ctx, s.getApplicationName(), replicationSettings, coalesceSegments)
+	if err != nil {
+		return nil, fmt.Errorf("open a replication connection, which lodestar postgres-setup checks: %w", err)
+	}
+	opened := &stream{session: s, watcher: s.watcher, conn: conn, startLSN: cmp.Or(pglogrepl.LSN(s.core.History.GetCursor().GetStart()), s.startLSN)}
+	if s.streams.unprintable.precedes(opened.startLSN) {
+		s.streams.unprintable = nil
+	}
+	if err = s.checkMonetaryLocale(conn); err == nil {
+		if err = opened.start(s.ctx, s.config.GetSlot(), opened.startLSN, s.streams.unprintable != nil); err != nil {
+			err = errors.Join(fmt.Errorf("start replication: %w", err), s.handleStreamError(err))
 		}
-		// The markers show that the stream is from the session's server.
-		err = s.followStream(&stream{conn: conn}, startLSN)
+	}
+	if err != nil {
 		closeConnection(conn)
-		if !errors.Is(err, errStreamOutdated) {
-			return err
-		}
-		const activeQuery = "SELECT count(*) FROM pg_replication_slots WHERE active_pid = $1::int8"
-		if err := pollUntilZero(s.ctx, s.applier.catalog.conn, activeQuery, strconv.FormatUint(uint64(conn.PID()), 10)); err != nil {
-			return fmt.Errorf("wait for the previous stream to release the slot: %w", err)
-		}
-		startLSN = s.applier.savedCursor.getStartLSN()
+		return nil, err
 	}
+	return opened, nil
 }
 
-func (s *session) followStream(current *stream, startLSN pglogrepl.LSN) error {
-	if err := s.checkMonetaryLocale(current.conn); err != nil {
-		return err
-	}
-	if s.applier.unprintable.precedes(startLSN) {
-		s.applier.unprintable = nil
-	}
-	if err := current.start(s.ctx, s.config.GetSlot(), startLSN, s.applier.unprintable != nil); err != nil {
-		return errors.Join(fmt.Errorf("start replication: %w", err), s.applier.handleStreamError(err))
-	}
-	transactions := make(chan *transaction, maxQueuedTransactions)
-	decoder := newDecoder(s, s.applier.savedCursor, transactions)
-	defer decoder.release()
-	var decodeErr, applyErr error
-	goroutines, ctx := errgroup.WithContext(s.ctx)
+// Receive implements cdc.Stream.
+func (s *stream) Receive(ctx context.Context, sink *cdc.Sink) error {
+	goroutines, ctx := errgroup.WithContext(ctx)
 	// A context would cost each message a registration.
-	socket := current.conn.Conn()
+	socket := s.conn.Conn()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	goroutines.Go(func() error {
-		decodeErr = current.receiveMessages(ctx, decoder)
-		return fmt.Errorf("decode changes: %w", decodeErr)
+		decoder := newDecoder(s.session, sink)
+		s.decodeErr = s.receiveMessages(ctx, decoder)
+		s.interrupted = decoder.current
+		return fmt.Errorf("decode changes: %w", s.decodeErr)
 	})
-	goroutines.Go(func() error {
-		applyErr = s.applier.run(ctx, s, startLSN, transactions)
-		return applyErr
-	})
-	goroutines.Go(func() error { return s.sendFeedback(ctx, current) })
-	err := goroutines.Wait()
-	close(transactions)
-	for unapplied := range transactions {
-		unapplied.release()
-	}
-	if errors.Is(applyErr, errStore) {
-		return applyErr
-	}
-	if errors.Is(err, errStreamOutdated) {
-		return err
-	}
-	if s.applier.switchToBinary(decodeErr, decoder.current) {
-		return errStreamOutdated
-	}
-	if errors.Is(applyErr, errDiscontinuous) {
-		decodeErr = applyErr // Any other error of the applier is from a query, and says nothing about the stream.
-	}
-	return errors.Join(err, s.applier.handleStreamError(decodeErr))
+	goroutines.Go(func() error { return s.sendFeedback(ctx) })
+	return goroutines.Wait()
 }
+
+// Close implements cdc.Stream.
+func (s *stream) Close(cause error) error {
+	closeConnection(s.conn)
+	switch {
+	case errors.Is(cause, cdc.ErrStore):
+		return cause
+	case errors.Is(cause, cdc.ErrDiscontinuous):
+		return errors.Join(cause, s.session.handleStreamError(cause))
+	case !errors.Is(cause, cdc.ErrStreamOutdated) && !s.switchToBinary():
+		// An error of the applier is from a query, and says nothing about the stream.
+		return errors.Join(cause, s.session.handleStreamError(s.decodeErr))
+	}
+	const activeQuery = "SELECT count(*) FROM pg_replication_slots WHERE active_pid = $1::int8"
+	if err := pollUntilZero(s.session.ctx, s.watcher.catalog.conn, activeQuery, strconv.FormatUint(uint64(s.conn.PID()), 10)); err != nil {
+		return fmt.Errorf("wait for the previous stream to release the slot: %w", err)
+	}
+	return cdc.ErrStreamOutdated
+}
+
+// TakeSnapshot implements cdc.Stream.
+func (s *stream) TakeSnapshot() (cdc.Snapshot, error) {
+	err := s.watcher.observeCatalogs()
+	return s.watcher.latest, err
+}
+
+// AdoptSnapshot implements cdc.Stream.
+func (s *stream) AdoptSnapshot(marker cdc.Snapshot) (cdc.Snapshot, error) {
+	err := s.watcher.adoptObservation(marker.(*observation))
+	return s.watcher.latest, err
+}
+
+// CheckTransactions implements cdc.Stream.
+func (s *stream) CheckTransactions(transactions []*cdc.Transaction) error {
+	return s.watcher.checkTransactions(transactions)
+}
+
+// HandleMarker implements cdc.Stream.
+func (s *stream) HandleMarker(m *cdc.AppliedMarker) (result cdc.MarkerResult, err error) {
+	s.session.streams.silentCount.Store(0)
+	s.session.streams.unprintable.checkEnded(m)
+	if result.HasChanged, err = s.watcher.advanceFamilies(m, s.startLSN); err == nil {
+		result.NeedsNewStream, err = s.shouldBeReplaced(m)
+	}
+	return result, err
+}
+
+// SendKeepalive implements cdc.Stream.
+func (s *stream) SendKeepalive() { s.session.sendKeepalive(s.watcher.catalog.conn) }
 
 // checkMonetaryLocale compares the one setting of a value's text that the origin leaves to the server.
 // ALTER DATABASE and ALTER ROLE change it only for new connections.
 func (s *session) checkMonetaryLocale(conn *pgconn.PgConn) error {
 	const query = "SHOW lc_monetary"
-	expected, expectedErr := queryText(s.ctx, s.applier.catalog.conn, query)
+	expected, expectedErr := queryText(s.ctx, s.watcher.catalog.conn, query)
 	locale, err := querySimpleText(s.ctx, conn, query)
 	if err := cmp.Or(expectedErr, err); err != nil || locale == expected {
 		return err
@@ -166,19 +202,19 @@ func decodeCopyData(ctx context.Context, decoder *decoder, data []byte) error {
 
 // sendFeedback advances the slot, which keeps the first transaction that the next stream needs, and ends a silent
 // stream. Some releases send nothing while they skip a large transaction, so the timeout doubles until a marker arrives.
-func (s *session) sendFeedback(ctx context.Context, current *stream) error {
+func (s *stream) sendFeedback(ctx context.Context) error {
 	var lastCount uint64
 	var silence time.Duration
 	for clock.Sleep(ctx, feedbackInterval) == nil {
 		silence += feedbackInterval
-		if count := current.receiveCount.Load(); count != lastCount || count%2 == 0 {
+		if count := s.receiveCount.Load(); count != lastCount || count%2 == 0 {
 			lastCount, silence = count, 0
 		}
-		if silence >= minSilenceTimeout<<s.silentStreamCount.Load() {
-			s.silentStreamCount.Add(1)
+		if silence >= minSilenceTimeout<<s.session.streams.silentCount.Load() {
+			s.session.streams.silentCount.Add(1)
 			return fmt.Errorf("%w for %v", errSilentStream, silence)
 		}
-		if err := current.sendStatus(pglogrepl.LSN(s.applier.confirmedLSN.Load())); err != nil {
+		if err := s.sendStatus(pglogrepl.LSN(s.session.core.History.GetConfirmedSequence())); err != nil {
 			return fmt.Errorf("send a status update: %w", err)
 		}
 	}

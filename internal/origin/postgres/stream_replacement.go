@@ -1,10 +1,13 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // A new stream first reads the WAL that the slot retains, and passes no marker meanwhile. So it waits until
@@ -16,29 +19,26 @@ const (
 
 const rereadQuery = "SELECT pg_current_wal_lsn() - restart_lsn > $2::int8 FROM pg_replication_slots WHERE slot_name = $1"
 
-// errStreamOutdated ends a stream so that a new one replaces it.
-var errStreamOutdated = errors.New("the stream lacks a table that has joined the publication, or has the wrong format")
-
-// isStreamOutdated reports whether a stream that started now would let a family recover, or could use the text format again.
-func (a *applier) isStreamOutdated() bool {
-	startLSN := a.state.cursor.getStartLSN()
+// isOutdated reports whether a stream that started now would let a family recover, or could use the text format again.
+func (s *stream) isOutdated(m *cdc.AppliedMarker) bool {
+	startLSN := pglogrepl.LSN(m.RestartSequence)
 	isAwaited := func(t *tracker) bool { return t.phase == phaseAwaitingStream && startLSN >= t.writersEndLSN }
-	return len(a.backlog) == 0 && (a.unprintable.precedes(startLSN) || slices.ContainsFunc(a.trackers, isAwaited))
+	return !m.HasBacklog() && (s.session.streams.unprintable.precedes(startLSN) || slices.ContainsFunc(s.watcher.families.trackers, isAwaited))
 }
 
-// shouldReplaceStream is called at each marker.
-func (a *applier) shouldReplaceStream(s *session) (bool, error) {
-	if !a.isStreamOutdated() {
-		a.streamUsableAt = time.Now()
+// shouldBeReplaced is called at each marker.
+func (s *stream) shouldBeReplaced(m *cdc.AppliedMarker) (bool, error) {
+	if !s.isOutdated(m) {
+		s.session.streams.usableAt = time.Now()
 		return false, nil
 	}
-	if s.areLoginsRejected() {
+	if s.session.areLoginsRejected() {
 		return false, nil // The new stream's login would fail, and end the session.
 	}
-	if !slices.ContainsFunc(a.trackers, (*tracker).mayBeCached) || time.Since(a.streamUsableAt) >= maxReplacementDelay {
+	if !slices.ContainsFunc(s.watcher.families.trackers, (*tracker).mayBeCached) || time.Since(s.session.streams.usableAt) >= maxReplacementDelay {
 		return true, nil
 	}
-	isCostly, err := queryText(s.ctx, a.catalog.conn, rereadQuery, a.config.GetSlot(), fmt.Sprint(maxRereadBytes))
+	isCostly, err := queryText(s.session.ctx, s.watcher.catalog.conn, rereadQuery, s.session.config.GetSlot(), fmt.Sprint(maxRereadBytes))
 	if err != nil {
 		return false, fmt.Errorf("read the slot's restart_lsn: %w", err)
 	}

@@ -6,9 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -26,28 +25,21 @@ WHERE status IS NULL OR status = 'aborted'`
 
 func (d *decoder) startStreamBlock(id transactionID) {
 	if d.streams[id] == nil {
-		d.streams[id] = &transaction{id: id}
+		d.streams[id] = d.beginTransaction(id)
 	}
-	d.current, d.isInStream, d.isRepeated = d.streams[id], true, false
+	d.current, d.isInStream = d.streams[id], true
 }
 
-// stopStreamBlock bounds the memory of all open streams together.
 func (d *decoder) stopStreamBlock() error {
-	t, byteCount := d.current, 0
+	t := d.current
 	d.current, d.isInStream = nil, false
-	for _, open := range d.streams {
-		byteCount += open.byteCount
-	}
-	if byteCount > maxQueuedBytes && t.byteCount > 0 {
-		return t.spillChanges(d.session.backend)
-	}
-	return nil
+	return d.sink.Suspend(t.Transaction)
 }
 
-// abortStream ignores subtransactions; see findAborted.
+// abortStream ignores subtransactions; see ListAborted.
 func (d *decoder) abortStream(abort *pglogrepl.StreamAbortMessageV2) {
-	if id := transactionID(abort.Xid); abort.SubXid == abort.Xid {
-		d.streams[id].release()
+	if id := transactionID(abort.Xid); abort.SubXid == abort.Xid && d.streams[id] != nil {
+		d.sink.Abort(d.streams[id].Transaction)
 		delete(d.streams, id)
 	}
 }
@@ -58,27 +50,18 @@ func (d *decoder) commitStream(ctx context.Context, commit *pglogrepl.StreamComm
 		return fmt.Errorf("transaction %d commits, expected a block of it first", id)
 	}
 	delete(d.streams, id)
-	if err := d.setPosition(position{commit.CommitLSN, commit.CommitTime.UnixMicro()}); err != nil {
+	if err := d.setPosition(commit.CommitLSN, commit.CommitTime); err != nil {
 		return err
 	}
 	return d.commitTransaction(ctx)
 }
 
-// abortedSet holds the subtransactions that were rolled back.
-type abortedSet map[transactionID]bool
-
-func (s abortedSet) hasChange(change *origin.Write) bool { return s[transactionID(change.Index)] }
-
-// findAborted returns those subtransactions of a committed stream that were rolled back.
+// ListAborted implements cdc.Stream.
 // It asks the server, because PostgreSQL 15.18 sends no Stream Abort for a subtransaction
 // that it has streamed from its own spill files.
-func findAborted(ctx context.Context, conn *pgconn.PgConn, subtransactionIDs []transactionID) (abortedSet, error) {
-	if len(subtransactionIDs) == 0 {
-		return nil, nil
-	}
-	aborted := abortedSet{}
+func (s *stream) ListAborted(subtransactionIDs []cdc.TransactionID) (aborted []cdc.TransactionID, _ error) {
 	for ids := range slices.Chunk(subtransactionIDs, maxSubtransactionsPerQuery) {
-		list, err := queryText(ctx, conn, abortedQuery, mapping.FormatNumbers(ids))
+		list, err := queryText(s.session.ctx, s.watcher.catalog.conn, abortedQuery, mapping.FormatNumbers(convertIDs[transactionID](ids)))
 		if err != nil {
 			return nil, fmt.Errorf("read the status of subtransactions: %w", err)
 		}
@@ -86,9 +69,15 @@ func findAborted(ctx context.Context, conn *pgconn.PgConn, subtransactionIDs []t
 		if err != nil {
 			return nil, fmt.Errorf("the status of a subtransaction is unknown, expected the slot to have kept it: %w", err)
 		}
-		for _, id := range abortedIDs {
-			aborted[id] = true
-		}
+		aborted = append(aborted, convertIDs[cdc.TransactionID](abortedIDs)...)
 	}
 	return aborted, nil
+}
+
+func convertIDs[To, From transactionID | cdc.TransactionID](ids []From) []To {
+	converted := make([]To, len(ids))
+	for index, id := range ids {
+		converted[index] = To(id)
+	}
+	return converted
 }

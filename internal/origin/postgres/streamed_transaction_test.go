@@ -14,7 +14,7 @@ func buildInsert(first, count int) string {
 	return fmt.Sprintf("INSERT INTO products SELECT generate_series(%d, %d), 1", first, first+count-1)
 }
 
-// streamedRowCount rows exceed logical_decoding_work_mem several times, and spilledRowCount rows maxTransactionBytes too.
+// streamedRowCount rows exceed logical_decoding_work_mem several times, and spilledRowCount rows cdc.MaxTransactionBytes too.
 const (
 	streamedRowCount = 60_000
 	spilledRowCount  = 150_000
@@ -22,7 +22,7 @@ const (
 
 func (f *testFleet) waitUntilDecoded(rowCount int) {
 	f.Helper()
-	f.waitUntil(fmt.Sprint(rowCount, " rows are decoded"), func() bool { return testutil.ToFloat64(f.backend.metrics.decodedRows) >= float64(rowCount) })
+	f.waitUntil(fmt.Sprint(rowCount, " rows are decoded"), func() bool { return testutil.ToFloat64(f.connector.metrics.decodedRows) >= float64(rowCount) })
 }
 
 func (f *testFleet) expectRecordCount(expected int) {
@@ -76,15 +76,6 @@ func TestRolledBackSubtransactionsOfAStreamAreOmitted(t *testing.T) {
 			f.expectRecordCount(3)
 			f.expectGapCount(0)
 		})
-	}
-}
-
-// A stream's commit is sent even if it has no change. After a reconnect it would not be, so it cannot be the position.
-func TestStreamWithoutChangesIsNotThePosition(t *testing.T) {
-	a := &applier{backend: new(backend), catalog: new(catalogReader), state: state{cursor: cursor{anchor: position{1, 1}}}}
-	a.publishViews()
-	if err := a.applyTransaction(&session{}, &transaction{position: position{2, 2}}); err != nil || a.state.cursor.anchor != (position{1, 1}) {
-		t.Fatalf("applied position is %v (%v), expected it to be unchanged", a.state.cursor.anchor, err)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -20,7 +21,7 @@ type Survey struct {
 	results []probeResult
 	primary probeResult
 	// anchor and standbys start from what LoadAnchor found.
-	anchor   position
+	anchor   cdc.Position
 	standbys standbySet
 	// slotOwner is 0 if the slot has no record.
 	slotOwner rowstore.FleetID
@@ -79,7 +80,7 @@ func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) e
 		var saved state
 		encoded, err := store.LoadState()
 		if err == nil && wire.Decode(encoded, &saved) == nil {
-			s.anchor = saved.cursor.anchor
+			s.anchor = saved.Cursor.Anchor
 		}
 		if err != nil {
 			return err

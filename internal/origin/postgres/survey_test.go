@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pglogrepl"
 
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
@@ -124,17 +125,17 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 }
 
 func TestOnlyTheSurveyedPrimaryMayRepeatTheFormerAnchor(t *testing.T) {
-	f, survey := &testFleet{T: t, disk: vfs.NewMem()}, &Survey{primary: probeResult{serverIdentity: serverIdentity{1, 1, 1}}, anchor: position{400, 9}}
+	f, survey := &testFleet{T: t, disk: vfs.NewMem()}, &Survey{primary: probeResult{serverIdentity: serverIdentity{1, 1, 1}}, anchor: cdc.Position{Sequence: 400, Stamp: 9}}
 	f.requireNoError(errors.Join(Create(f.disk, "/origin", 0), SaveSurvey(f.disk, "/origin", 0, survey)))
 	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
 		stored, err := openLineageStore(store)
 		f.requireNoError(err)
-		a := &applier{backend: &backend{lineage: stored}}
-		for index, expected := range []position{survey.anchor, {}} {
-			a.server.serverIdentity = serverIdentity{1, 1, int64(index) + 1}
-			f.requireNoError(a.restoreCursor(&slotFacts{ConfirmedLSN: new(pglogrepl.LSN(300)), FlushedLSN: 500}))
-			if a.savedCursor.anchor != expected {
-				t.Errorf("anchor for %v = %v, expected %v", a.server.serverIdentity, a.savedCursor.anchor, expected)
+		var cursor cdc.Cursor
+		for index, expected := range []cdc.Position{survey.anchor, {}} {
+			server := &probeResult{serverIdentity: serverIdentity{1, 1, int64(index) + 1}}
+			cursor = stored.current.restoreCursor(cursor, server, &slotFacts{ConfirmedLSN: new(pglogrepl.LSN(300)), FlushedLSN: 500})
+			if cursor.Anchor != expected {
+				t.Errorf("anchor for %v = %v, expected %v", server.serverIdentity, cursor.Anchor, expected)
 			}
 		}
 		return nil

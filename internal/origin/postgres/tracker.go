@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -50,11 +51,10 @@ var (
 	errAwaitingStream = fmt.Errorf("waiting for up to %v, until a new replication stream would not delay the other families", maxReplacementDelay)
 )
 
-// tracker follows one family through its generations. It does no I/O.
+// tracker follows the table of one family through its gaps and recoveries. It does no I/O.
 type tracker struct {
 	name  string
 	phase phase
-	epoch uint64
 	// settings and table are those that were last checked. family is nil, and problem set, if they do not fit.
 	settings *config.PostgresTable
 	table    *mapping.Table
@@ -64,8 +64,6 @@ type tracker struct {
 	deferredProblem error
 	// definition is the latest, except for its layout, which is from before each transaction that is not yet applied.
 	definition mapping.Definition
-	generation generation
-	horizon    pruneHorizon
 	// newLabels may be nil.
 	newLabels *newLabels
 
@@ -89,12 +87,11 @@ func (t *tracker) isSuspended() bool {
 }
 
 // restart begins a recovery. The scope of an unfinished one carries over.
-func (t *tracker) restart(scope gapScope, epoch uint64) {
+func (t *tracker) restart(scope gapScope) {
 	if t.phase != phaseReadable {
 		scope = max(scope, t.scope)
 	}
-	t.horizon = pruneHorizon{}
-	t.phase, t.scope, t.epoch, t.newLabels = phaseRestarted, scope, epoch, nil
+	t.phase, t.scope, t.newLabels = phaseRestarted, scope, nil
 	if t.deferredProblem != nil {
 		t.family, t.problem, t.deferredProblem = nil, t.deferredProblem, nil
 	}
@@ -157,32 +154,39 @@ func (t *tracker) advanceLayout(seen *observation) (hasChanged bool) {
 	return true
 }
 
-// advanceRecovery takes a marker at markerLSN of a stream that started at streamLSN, and reports whether a generation can start there.
-func (t *tracker) advanceRecovery(m *marker, markerLSN, streamLSN pglogrepl.LSN) bool {
-	if t.phase == phaseAwaitingWriters && m.id >= t.firstMarkerID {
-		t.writers = slices.DeleteFunc(t.writers, m.seen.snapshot.hasEnded)
+// advanceRecovery takes a marker of a stream that started at streamLSN, and reports whether a generation can start there.
+func (t *tracker) advanceRecovery(m *cdc.AppliedMarker, streamLSN pglogrepl.LSN) bool {
+	if t.phase == phaseAwaitingWriters && m.ID >= t.firstMarkerID {
+		t.writers = dropEnded(t.writers, m)
 		if len(t.writers) == 0 {
-			t.phase, t.writersEndLSN = phaseAwaitingStream, markerLSN
+			t.phase, t.writersEndLSN = phaseAwaitingStream, pglogrepl.LSN(m.Sequence)
 		}
 	}
 	return t.phase == phaseAwaitingStream && (t.scope == scopeTable || streamLSN >= t.writersEndLSN)
 }
 
-func (t *tracker) buildView() *familyView {
-	view := &familyView{Family: t.family, epoch: t.epoch, generation: t.generation, horizon: t.horizon, isSuspended: t.isSuspended()}
+func dropEnded(writers []transactionID, m *cdc.AppliedMarker) []transactionID {
+	return slices.DeleteFunc(writers, m.Snapshot.(*observation).snapshot.hasEnded)
+}
+
+func (t *tracker) buildDescription() cdc.FamilyDescription {
+	description := cdc.FamilyDescription{Name: t.name, IsSuspended: t.isSuspended()}
+	if t.family != nil {
+		description.Mapping = familyMapping{t.family}
+	}
 	switch {
 	case t.problem != nil:
-		view.failure = fmt.Errorf("family %q: %w", t.name, t.problem)
+		description.Failure = fmt.Errorf("family %q: %w", t.name, t.problem)
 	case t.family == nil:
-		view.failure = errDisconnected
+		description.Failure = cdc.ErrDisconnected
 	case t.phase == phaseAwaitingWriters && len(t.writers) > 0:
-		view.failure = fmt.Errorf("family %q of %s: %w: transaction %d", t.name, t.family.TableName, errRecovering, t.writers[0])
+		description.Failure = fmt.Errorf("family %q of %s: %w: transaction %d", t.name, t.family.TableName, errRecovering, t.writers[0])
 	case t.phase == phaseAwaitingStream:
-		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errAwaitingStream)
+		description.Failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errAwaitingStream)
 	case t.phase != phaseReadable:
-		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errRecovering)
-	case view.isSuspended:
-		view.failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errBeingAltered)
+		description.Failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errRecovering)
+	case description.IsSuspended:
+		description.Failure = fmt.Errorf("family %q of %s: %w", t.name, t.family.TableName, errBeingAltered)
 	}
-	return view
+	return description
 }

@@ -2,9 +2,15 @@ package postgres
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/origin/cdc"
 )
+
+// unprintableRetention is how long the origin's status shows such a row. No request repeats that failure.
+const unprintableRetention = time.Minute
 
 // unprintableRowError is a row that PostgreSQL has failed to send as text, such as one with over 512 MB of bytea.
 //
@@ -17,10 +23,9 @@ type unprintableRowError struct {
 	endLSN pglogrepl.LSN
 }
 
-// checkEnded takes an applied marker at markerLSN.
-func (r *unprintableRowError) checkEnded(m *marker, markerLSN pglogrepl.LSN) {
-	if r != nil && r.endLSN == 0 && m.seen.snapshot.hasEnded(r.transactionID) {
-		r.endLSN = markerLSN
+func (r *unprintableRowError) checkEnded(m *cdc.AppliedMarker) {
+	if r != nil && r.endLSN == 0 && m.Snapshot.HasEnded(cdc.TransactionID(r.transactionID)) {
+		r.endLSN = pglogrepl.LSN(m.Sequence)
 	}
 }
 
@@ -34,12 +39,13 @@ func (r *unprintableRowError) Error() string {
 		"move the large or unprintable column to a table that is not mapped", r.transactionID, r.cause)
 }
 
-// switchToBinary reports whether a stream in binary format may get past decodeErr, which ended one during t.
-func (a *applier) switchToBinary(decodeErr error, t *transaction) bool {
-	if a.unprintable != nil || t == nil || !isLastingStreamError(decodeErr) {
+// switchToBinary reports whether a stream in binary format may get past the error that ended s.
+func (s *stream) switchToBinary() bool {
+	streams := &s.session.streams
+	if streams.unprintable != nil || s.interrupted == nil || !isLastingStreamError(s.decodeErr) {
 		return false
 	}
-	a.unprintable = &unprintableRowError{transactionID: t.id, cause: decodeErr}
-	a.logger.Warn("decoding in binary format until a transaction has ended", "cause", a.unprintable)
+	streams.unprintable = &unprintableRowError{transactionID: transactionID(s.interrupted.ID), cause: s.decodeErr}
+	s.session.logger.Warn("decoding in binary format until a transaction has ended", "cause", streams.unprintable)
 	return true
 }

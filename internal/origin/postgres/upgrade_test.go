@@ -132,7 +132,7 @@ func TestUpgradeRemovesAWrongValueWithoutWaitingForWriters(t *testing.T) {
 	f.execute("INSERT INTO products VALUES (3, 3)")
 	f.startOrigin()
 	f.expectValue("other:{1}", absent)
-	f.requireNoError(f.backend.getViews().checkReadable())
+	f.requireNoError(f.backend.GetFamilies().CheckReadable())
 	f.expectValue("price:{1}", absent)
 	f.expectValue("price:{2}", absent)
 	f.expectValue("price:{3}", "3.00")

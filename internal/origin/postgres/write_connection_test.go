@@ -21,7 +21,7 @@ func TestWritesResumeAfterATypeChangeThatATriggersPlanPredates(t *testing.T) {
 func TestWritesAdoptAChangedSettingOfTheDatabase(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE items (id int PRIMARY KEY, value timestamptz)", writableItemTable)
 	f.expectValue("item:1", absent)
-	session := f.backend.session.Load()
+	session := f.connector.session.Load()
 	f.execute("ALTER DATABASE postgres SET timezone = 3")
 	f.waitUntil("a write has the new time zone", func() bool {
 		f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte("item:1"), Value: []byte("2024-01-01 12:00")})
@@ -30,7 +30,7 @@ func TestWritesAdoptAChangedSettingOfTheDatabase(t *testing.T) {
 	f.waitUntil("one write connection is open", func() bool {
 		return f.execute("SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'lodestar-writer%'") == "1"
 	})
-	if f.backend.session.Load() != session {
+	if f.connector.session.Load() != session {
 		t.Fatal("the session ended, expected only its write connection to be replaced")
 	}
 }
@@ -46,10 +46,10 @@ func TestEndOfASessionCancelsNoWaitForAStandby(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 			f.requireMissingStandby()
 			f.write("price:{1}", "7", frontend.StatusUnknown)
-			previous := f.backend.session.Load()
+			previous := f.connector.session.Load()
 			endSession(f)
 			f.waitUntil("another session has begun", func() bool {
-				current := f.backend.session.Load()
+				current := f.connector.session.Load()
 				return current != nil && current != previous
 			})
 			f.expectValue("price:{1}", "1.00")

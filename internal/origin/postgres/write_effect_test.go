@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 func (f *testFleet) expectQueryResult(query, expected string) {
@@ -56,7 +57,7 @@ func TestWriteChecksTheDefinitionInItsTransaction(t *testing.T) {
 func TestDefinitionCheckRejectsAnOutdatedSnapshot(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE products (id int PRIMARY KEY, price int)", priceTable)
 	f.write("price:{1}", "5", frontend.StatusOK)
-	family := f.backend.getViews()["price"]
+	family := f.getMapping("price")
 	row, err := family.ParseWrite(&origin.Write{Key: []byte("price:{1}"), IsDelete: true})
 	f.requireNoError(err)
 	check, conn := family.BuildWriteStatements(row).Check, f.connect()
@@ -224,7 +225,7 @@ func TestDeleteThatADeferredTriggerUndoesIsNotAcknowledged(t *testing.T) {
 		priceTable, catalogTable)
 	f.expectValue("price:{1}", "small")
 	for _, key := range []string{"price:{1}", "price:{2}", "catalog:{1}", "catalog:{2}"} {
-		if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte(key), IsDelete: true}})()[0]; outcome.Reason != reasonNoChange {
+		if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte(key), IsDelete: true}})()[0]; outcome.Reason != cdc.ReasonNoChange {
 			t.Errorf("outcome of %s is %+v, expected an unknown one", key, outcome)
 		}
 	}

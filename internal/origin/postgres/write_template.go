@@ -45,7 +45,7 @@ func (s *writeStatement) send(pipeline *pgconn.Pipeline, arguments [][]byte) {
 }
 
 func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
-	key := templateKey{write.family.Family, write.row.GetShape()}
+	key := templateKey{write.family, write.row.GetShape()}
 	if template := w.templates[key]; template != nil {
 		return template
 	}

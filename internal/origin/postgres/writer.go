@@ -15,6 +15,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
@@ -29,14 +30,11 @@ type writer struct {
 	renewals chan chan struct{}
 
 	session *session
-	// pending maps the ID of each write that may still be decoded to its *pendingWrite.
-	pending sync.Map
 
 	mutex sync.Mutex // guards the fields below
 	// writeConnection is nil unless the writer is open.
 	*writeConnection
-	lastID uint64
-	locks  *lockWaits
+	locks *lockWaits
 	// isExclusive is set once the writers of earlier sessions have exited.
 	isExclusive bool
 }
@@ -60,13 +58,6 @@ func (w *writer) close() {
 	w.writeConnection = nil
 }
 
-// findWrite returns the write that a message names, or nil.
-func (w *writer) findWrite(id uint64) *pendingWrite {
-	found, _ := w.pending.Load(id)
-	write, _ := found.(*pendingWrite)
-	return write
-}
-
 // sendWrites pipelines a transaction per write, so that a rejected one fails alone.
 // It returns an error only if the connection is unusable.
 func (w *writer) sendWrites(writes []*pendingWrite) error {
@@ -74,7 +65,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.writeConnection == nil {
-		return errDisconnected
+		return cdc.ErrDisconnected
 	}
 	ctx, cancel := context.WithCancel(w.session.ctx)
 	defer cancel()
@@ -82,21 +73,20 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
 	if err := w.terminateEarlierWriters(ctx); err != nil || !w.isExclusive {
 		for _, write := range writes {
-			write.reject(wire.WriteRefused, errEarlierWriter)
+			write.Reject(wire.WriteRefused, errEarlierWriter)
 		}
 		return err
 	}
 	w.locks.dropExpired(time.Now())
 	go w.locks.sampleBackend(ctx, w.session, processID)
 	var accepted []*pendingWrite
-	probedFamilies := map[*familyView]bool{}
+	probedFamilies := map[*mapping.Family]bool{}
 	for _, write := range writes {
 		if err := w.prepareWrite(ctx, write, probedFamilies); err != nil {
 			return err
 		}
-		if write.rejection == nil {
+		if !write.IsRejected() {
 			accepted = append(accepted, write)
-			w.pending.Store(write.id, write)
 		}
 	}
 	if err := w.convertDeadlines(ctx, accepted); err != nil {
@@ -135,14 +125,12 @@ func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, 
 }
 
 // prepareWrite sets the write's statements or its rejection. It returns an error only if the connection is unusable.
-func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*familyView]bool) error {
-	w.lastID++
-	write.id = w.lastID
-	if !write.parseRow(w.session.getViews()) {
+func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*mapping.Family]bool) error {
+	if !write.parseRow() {
 		return nil
 	}
-	if err := w.session.writeFailures.checkUnlocked(write.family); err != nil {
-		write.reject(wire.WriteRefused, err)
+	if err := w.session.writeFailures.CheckUnlocked(write.Family); err != nil {
+		write.Reject(wire.WriteRefused, err)
 		return nil
 	}
 	if !w.locks.admitWrite(write, lockTimeout) {
@@ -170,7 +158,7 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		return err
 	}
 	if w.locks.recordResult(write, time.Now()); write.isLocked {
-		write.reject(wire.WriteRefused, w.session.writeFailures.recordFailure(write.family, err))
+		write.Reject(wire.WriteRefused, w.session.writeFailures.RecordFailure(write.Family, buildQueryError(write.family, err)))
 	}
 	return nil
 }
@@ -237,7 +225,7 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 			return err
 		}
 		if time.Now().After(p.probeDeadline) {
-			write.reject(wire.WriteRefused, errSlowWrites)
+			write.Reject(wire.WriteRefused, errSlowWrites)
 			return nil
 		}
 	}

@@ -2,7 +2,6 @@ package mapping
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace/keytemplate"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // The OIDs of the built-in types that a key column may have.
@@ -36,9 +36,6 @@ const (
 	// These are the limits in PostgreSQL's manual.
 	maxYearBC, maxTimestampYear, maxDateYear = 4713, 294276, 5874897
 )
-
-// ErrImpossibleKey means that no row can have a key.
-var ErrImpossibleKey = errors.New("no row can have the key")
 
 var (
 	bitsByType = map[uint32]int{typeSmallint: 16, typeInteger: 32, typeBigint: 64}
@@ -72,7 +69,7 @@ func (f *Field) usuallyContains(separator string) bool {
 	return pattern != nil && pattern.MatchString(separator)
 }
 
-// ParseKey returns the text of each key column. Its error is ErrImpossibleKey, or origin.ErrInvalidKey
+// ParseKey returns the text of each key column. Its error is cdc.ErrImpossibleKey, or origin.ErrInvalidKey
 // for a key of another form or spelling, such as 042, which no record would ever invalidate.
 func (f *Family) ParseKey(key []byte) ([]string, error) {
 	texts := f.template.SplitKey(key)
@@ -88,7 +85,7 @@ func (f *Family) ParseKey(key []byte) ([]string, error) {
 			return nil, fmt.Errorf("%w %q, expected %q in the form %q", origin.ErrInvalidKey, key, field.Name, time.Unix(0, 0).UTC().Format(layout))
 		}
 		if !isValue {
-			return nil, fmt.Errorf("%w: %q is %q, expected a value of type %s", ErrImpossibleKey, field.Name, text, field.TypeName)
+			return nil, fmt.Errorf("%w: %q is %q, expected a value of type %s", cdc.ErrImpossibleKey, field.Name, text, field.TypeName)
 		}
 		normalized[index] = append([]byte{}, spelling...)
 	}

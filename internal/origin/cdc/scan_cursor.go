@@ -1,4 +1,4 @@
-package postgres
+package cdc
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ type familyPosition struct {
 	family     string
 	isFinished bool
 	// lastKey is nil, or holds the key columns of the last row that was read during generation.
-	generation generation
+	generation Generation
 	lastKey    []string
 }
 

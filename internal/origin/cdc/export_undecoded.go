@@ -1,22 +1,21 @@
-package postgres
+package cdc
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/task"
 )
 
 // maxUndecodedKeys bounds the keys of one query, and so the values that one partition of an export holds in memory.
 const maxUndecodedKeys = 32
 
-// undecodedEntries exports the rows whose last change did not carry its TOAST values. It reads them as a
+// undecodedEntries exports the rows whose last change did not carry its value. It reads them as a
 // miss does, because the scan may have preceded that change, or run on a standby that lacked it.
 type undecodedEntries struct {
 	exporter *exporter
@@ -56,9 +55,10 @@ func (u *undecodedEntries) flushKeys(ctx context.Context) error {
 	return nil
 }
 
-// readFirstKeys reads as many keys as it gets permits for. A result has no error other than errRowChanged.
+// readFirstKeys reads as many keys as it gets permits for. A result has no error other than ErrRowChanged.
 func (u *undecodedEntries) readFirstKeys(ctx context.Context) ([]origin.ReadResult, error) {
-	for deadline := time.Now().Add(exportEvidenceTimeout); ; {
+	scheduler := u.exporter.scheduler
+	for deadline := scheduler.Now().Add(exportEvidenceTimeout); ; {
 		keyCount, returnPermits, err := u.exporter.limiter.AwaitPermits(ctx, len(u.keys), 0)
 		if err != nil {
 			return nil, err
@@ -66,11 +66,11 @@ func (u *undecodedEntries) readFirstKeys(ctx context.Context) ([]origin.ReadResu
 		results := u.exporter.backend.ReadRows(u.keys[:keyCount], skipReservation)
 		returnPermits()
 		for index, result := range results {
-			if result.Err != nil && !errors.Is(result.Err, errRowChanged) {
+			if result.Err != nil && !errors.Is(result.Err, ErrRowChanged) {
 				err = fmt.Errorf("%w: read %q: %w", host.ErrUnavailable, u.keys[index], result.Err)
 			}
 		}
-		if err == nil || time.Now().After(deadline) || clock.Sleep(ctx, maxRetryDelay) != nil {
+		if err == nil || scheduler.Now().After(deadline) || task.Sleep(ctx, scheduler, maxRetryDelay) != nil {
 			return results, err
 		}
 	}

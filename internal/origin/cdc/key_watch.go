@@ -1,4 +1,4 @@
-package postgres
+package cdc
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 
 // changeSource says where a change is from.
 type changeSource struct {
-	id transactionID
+	id TransactionID
 	// overtakenIndex is the highest firstIndex of the backlog's transactions that the change overtook, or 0.
 	// A query may have seen their change of the key, which then gets no record.
 	overtakenIndex keyspace.Index
@@ -25,7 +25,7 @@ type watchedChange struct {
 type keyWatch struct {
 	key          string
 	changes      []watchedChange
-	absentFamily *familyView
+	absentFamily *Family
 	isRemoved    bool
 }
 
@@ -69,33 +69,33 @@ func (w *keyWatches) recordChanges(changes []origin.Write, sources []changeSourc
 
 // findVisibleIndex returns the index of the key's last record that seen shows, which is initialIndex if it
 // shows none of the watch. isFound is false if the state that seen shows may have no record.
-func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Index, seen *transactionSnapshot) (index keyspace.Index, isFound bool) {
+func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Index, seen Snapshot) (index keyspace.Index, isFound bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	index, later := initialIndex, watch.changes
-	for ; len(later) > 0 && seen.hasEnded(later[0].id); later = later[1:] {
+	for ; len(later) > 0 && seen.HasEnded(later[0].id); later = later[1:] {
 		index = max(index, later[0].index)
 	}
 	// The delete of an absent key holds no row lock, so it can become visible out of order.
-	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.hasEnded(change.id) || change.overtakenIndex > index })
+	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.HasEnded(change.id) || change.overtakenIndex > index })
 }
 
 // areRecordsVisible reports whether seen, which is from after the start of watch, is known to show every record of its key.
-func (w *keyWatches) areRecordsVisible(watch *keyWatch, seen *transactionSnapshot) bool {
+func (w *keyWatches) areRecordsVisible(watch *keyWatch, seen Snapshot) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return !watch.isRemoved && !slices.ContainsFunc(watch.changes, func(change watchedChange) bool { return !seen.hasEnded(change.id) })
+	return seen != nil && !watch.isRemoved && !slices.ContainsFunc(watch.changes, func(change watchedChange) bool { return !seen.HasEnded(change.id) })
 }
 
 // markAbsent is called once the key is known to be absent whenever it has no row in the generation of family.
-func (w *keyWatches) markAbsent(watch *keyWatch, family *familyView) {
+func (w *keyWatches) markAbsent(watch *keyWatch, family *Family) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	watch.absentFamily = family
 }
 
 // findAbsentFamily returns the argument of a markAbsent for key, or nil.
-func (w *keyWatches) findAbsentFamily(key []byte) *familyView {
+func (w *keyWatches) findAbsentFamily(key []byte) *Family {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, watch := range w.byKey[string(key)] {

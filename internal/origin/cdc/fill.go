@@ -1,17 +1,17 @@
-package postgres
+package cdc
 
 import (
 	"errors"
-	"time"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
-	"example.com/lodestar/internal/origin/postgres/mapping"
 	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/task"
 )
 
-var errRowChanged = errors.New(wire.ReasonRowChanged)
+// ErrRowChanged means that a key changed during its query, and that the version which the query saw is unknown.
+var ErrRowChanged = errors.New(wire.ReasonRowChanged)
 
 // fill is the read of one key.
 type fill struct {
@@ -24,46 +24,58 @@ type fill struct {
 	watch        *keyWatch
 }
 
+// filler reads keys, and gives each result its version.
+type filler struct {
+	scheduler task.Scheduler
+	history   *History
+	sessions  *sessionRunner
+	watches   *keyWatches
+}
+
 // ReadRows implements origin.ExternalBackend.
 //
 // The store has only visible commits, and after a marker it has each one that the query saw.
 // If a key's row is then the same as before the query, the query returned that version.
 // Otherwise the row has the new value, or the query's snapshot shows which version it returned.
-func (b *backend) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.ReadResult {
+func (r *filler) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.ReadResult {
 	results, fills := make([]origin.ReadResult, len(keys)), make([]*fill, len(keys))
-	s, err := b.awaitSession()
+	s, err := r.sessions.awaitSession()
 	for index, key := range keys {
 		results[index].Err = err
-		fills[index] = &fill{key: key, result: &results[index], watch: b.watches.addWatch(key)}
+		fills[index] = &fill{key: key, result: &results[index], watch: r.watches.addWatch(key)}
 	}
 	if err == nil {
-		s.attemptFills(fills, reserve)
+		r.attemptFills(s, fills, reserve)
 	}
 	for _, f := range fills {
-		b.watches.removeWatch(f.watch)
+		r.watches.removeWatch(f.watch)
 	}
 	return results
 }
 
-func (s *session) attemptFills(fills []*fill, reserve origin.ReserveFunc) {
+func (r *filler) attemptFills(s *session, fills []*fill, reserve origin.ReserveFunc) {
 	var queries []*keyRead
-	views, deadline := s.getViews(), time.Now().Add(readTimeout)
+	families, deadline := r.history.GetFamilies(), r.scheduler.Now().Add(readTimeout)
 	for _, f := range fills {
 		f.query = keyRead{reserve: reserve, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
-		needsQuery, err := s.prepareFill(f, views)
+		needsQuery, err := r.prepareFill(f, families)
 		f.query.err = err
 		if needsQuery {
 			queries = append(queries, &f.query)
 		}
 	}
-	s.queryKeys(queries)
-	if unversioned := s.completeFills(fills); len(unversioned) > 0 {
-		s.completeFills(unversioned)
+	if len(queries) > 0 {
+		if err := s.queries.submitRequest(s.ctx, &queryRequest{reads: queries}, readTimeout); err != nil {
+			failReads(queries, err)
+		}
+	}
+	if unversioned := r.completeFills(s, fills); len(unversioned) > 0 {
+		r.completeFills(s, unversioned)
 	}
 }
 
 // completeFills sets the results after a marker. It returns the fills to whose keys the next marker gives a version.
-func (s *session) completeFills(fills []*fill) (unversioned []*fill) {
+func (r *filler) completeFills(s *session, fills []*fill) (unversioned []*fill) {
 	keys := make([][]byte, len(fills))
 	for index, f := range fills {
 		keys[index] = f.key
@@ -76,42 +88,42 @@ func (s *session) completeFills(fills []*fill) (unversioned []*fill) {
 		case evidenceErr != nil:
 			f.result.Err = evidenceErr
 		default:
-			f.result.Row, f.result.Err = s.completeFill(f)
+			f.result.Row, f.result.Err = r.completeFill(f)
 		}
 		if errors.Is(f.result.Err, errNoVersion) {
-			s.watches.markAbsent(f.watch, f.query.family)
+			r.watches.markAbsent(f.watch, f.query.family)
 			unversioned = append(unversioned, f)
 		}
 	}
 	return unversioned
 }
 
-func (b *backend) prepareFill(f *fill, views familyViews) (needsQuery bool, err error) {
-	if f.query.family, err = views.findReadable(f.key); err != nil {
+func (r *filler) prepareFill(f *fill, families Families) (needsQuery bool, err error) {
+	if f.query.family, err = families.findReadable(f.key); err != nil {
 		return false, err
 	}
-	f.query.texts, err = f.query.family.ParseKey(f.key)
-	if errors.Is(err, mapping.ErrImpossibleKey) {
+	f.query.texts, err = f.query.family.Mapping.ParseKey(f.key)
+	if errors.Is(err, ErrImpossibleKey) {
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	row, err := b.readChangedRow(f.query.family, f.key)
+	row, err := r.history.readChangedRow(f.query.family, f.key)
 	f.queriedIndex = row.Index
 	return err == nil && (row.Kind == 0 || row.Kind == keyspace.KindInvalidated), err
 }
 
-func (b *backend) completeFill(f *fill) (origin.Row, error) {
+func (r *filler) completeFill(f *fill) (origin.Row, error) {
 	family, queried := f.query.family, &f.query.state
-	row, err := b.readChangedRow(family, f.key)
+	row, err := r.history.readChangedRow(family, f.key)
 	switch {
 	case err != nil:
 		return row, err
-	case !b.getViews().continues(family):
+	case !r.history.GetFamilies().continues(family):
 		return origin.Row{}, errGenerationEnded
-	case (row.Kind == 0 || row.Kind == keyspace.KindInvalidated) && !b.getViews().hasSameHorizon(family):
-		return origin.Row{}, errRowChanged
+	case (row.Kind == 0 || row.Kind == keyspace.KindInvalidated) && !r.history.GetFamilies().hasSameHorizon(family):
+		return origin.Row{}, ErrRowChanged
 	case row.Kind == 0 && f.mayHaveLostVersion():
 		return origin.Row{}, errNoVersion
 	case row.Kind == 0:
@@ -122,7 +134,7 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 		}
 		return row, nil
 	case row.Index != f.queriedIndex:
-		return b.buildQueriedRow(f)
+		return r.buildQueriedRow(f)
 	default:
 		row.Kind, row.Value = queried.GetKind(), queried.Value
 		return row, nil
@@ -131,30 +143,21 @@ func (b *backend) completeFill(f *fill) (origin.Row, error) {
 
 // mayHaveLostVersion reports whether the queried state may be that of a pruned tombstone. An impossible key never had one.
 func (f *fill) mayHaveLostVersion() bool {
-	return f.query.family.isPruned() && f.query.state.IsDelete && f.query.texts != nil
+	return f.query.family.IsPruned() && f.query.state.IsDelete && f.query.texts != nil
 }
 
 // buildQueriedRow returns the queried state of a key that has changed since f.queriedIndex, with the version that the query saw.
-func (b *backend) buildQueriedRow(f *fill) (origin.Row, error) {
+func (r *filler) buildQueriedRow(f *fill) (origin.Row, error) {
 	if f.query.snapshot == nil {
-		return origin.Row{}, errRowChanged
+		return origin.Row{}, ErrRowChanged
 	}
 	queried := &f.query.state
-	switch index, isFound := b.watches.findVisibleIndex(f.watch, f.queriedIndex, f.query.snapshot); {
-	case !isFound, index <= f.query.family.generation.baseIndex && f.mayHaveLostVersion():
-		return origin.Row{}, errRowChanged
-	case index <= f.query.family.generation.baseIndex:
+	switch index, isFound := r.watches.findVisibleIndex(f.watch, f.queriedIndex, f.query.snapshot); {
+	case !isFound, index <= f.query.family.generation.BaseIndex && f.mayHaveLostVersion():
+		return origin.Row{}, ErrRowChanged
+	case index <= f.query.family.generation.BaseIndex:
 		return f.query.family.generation.buildBaseRow(queried), nil
 	default:
 		return origin.Row{Kind: queried.GetKind(), Value: queried.Value, Index: index, Version: rowstore.GetVersion(index)}, nil
 	}
-}
-
-// readChangedRow returns the store's row of key, or a zero one if the key has not changed in the generation of family.
-func (b *backend) readChangedRow(family *familyView, key []byte) (origin.Row, error) {
-	row, err := b.ReadRow(key)
-	if !family.generation.hasRow(&row) {
-		return origin.Row{}, err
-	}
-	return row, err
 }

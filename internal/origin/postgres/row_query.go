@@ -2,84 +2,16 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
 
-// This file holds the two gates through which results leave the origin. Each proof, fill,
-// acknowledgement and export passes awaitProgress, and each row of a query comes from
-// queryRows. docs/concepts/guarantees.md lists the facts that they establish.
-
-// evidenceTimeout is the age from which evidence proves nothing.
-const evidenceTimeout = 2 * time.Second
-
-var (
-	errBehind        = errors.New("decoding of PostgreSQL's changes is behind")
-	errSchemaChanged = errors.New("the table's definition differs from the one that the origin follows")
-)
-
-// awaitProgress returns a published index, once it is known that:
-//   - the session's server was the primary after the call, as beginPrimaryCheck shows;
-//   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
-//     Of the lagging families, that holds only for keys. Of the suspended ones, it holds once their generations continue.
-func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
-	for deadline := time.Now().Add(evidenceTimeout); time.Now().Before(deadline); {
-		m := s.markers.requestMarker(keys...)
-		progress, err := s.awaitMarker(m)
-		if err != nil {
-			return progress, err
-		}
-		if keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !m.deferredKeys[string(key)] }); len(keys) == 0 {
-			return progress, nil
-		}
-	}
-	return markerProgress{}, errLagging
-}
-
-// awaitMarker returns the progress of a marker that the caller has just requested.
-func (s *session) awaitMarker(marker *marker) (markerProgress, error) {
-	deadline, awaitPrimary := time.Now().Add(evidenceTimeout), s.beginPrimaryCheck()
-	if err := awaitEvent(s.ctx, marker.committed, deadline); err != nil {
-		return markerProgress{}, err
-	}
-	if err := awaitPrimary(marker.lsn, deadline); err != nil {
-		return markerProgress{}, err
-	}
-	if err := awaitEvent(s.ctx, marker.applied, deadline); err != nil {
-		return markerProgress{}, err
-	}
-	return marker.progress, nil
-}
-
-// awaitEvidence is awaitProgress that also waits until no family lags.
-func (s *session) awaitEvidence() (keyspace.Index, error) {
-	for {
-		if progress, err := s.awaitProgress(); err != nil || len(progress.LaggingFamilies) == 0 {
-			return progress.Index, err
-		}
-	}
-}
-
-func awaitEvent(ctx context.Context, event chan struct{}, deadline time.Time) error {
-	timeout := time.NewTimer(time.Until(deadline))
-	defer timeout.Stop()
-	select {
-	case <-event:
-		return nil
-	case <-timeout.C:
-		return errBehind
-	case <-ctx.Done():
-		return errDisconnected
-	}
-}
+// Each row of a query comes from queryRows. docs/concepts/guarantees.md lists the facts that it establishes.
 
 // queryRows visits the rows of a query for the fields of f. They are valid only if it returns nil.
 //
@@ -123,10 +55,10 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	}
 	remaining, err := results.ReadAll()
 	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnusableIndexMessage) {
-		return fmt.Errorf("%w: %s: %s", errSchemaChanged, f.TableName, mapping.UnusableIndexMessage)
+		return fmt.Errorf("%w: %s: %s", cdc.ErrSchemaChanged, f.TableName, mapping.UnusableIndexMessage)
 	}
 	if hasCode(err, codeUndefinedFunction) { // A column has another type.
-		return fmt.Errorf("%w: %w", errSchemaChanged, err)
+		return fmt.Errorf("%w: %w", cdc.ErrSchemaChanged, err)
 	}
 	if err != nil {
 		return err
@@ -136,7 +68,7 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 		return err
 	}
 	if !isExpectedSource || !isInterchangeable(f, seen.tables[f.Settings.Table]) {
-		return fmt.Errorf("%w: %s", errSchemaChanged, f.TableName)
+		return fmt.Errorf("%w: %s", cdc.ErrSchemaChanged, f.TableName)
 	}
 	return nil
 }

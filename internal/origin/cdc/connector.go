@@ -1,0 +1,221 @@
+package cdc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/host"
+)
+
+// This file is the contract between the core and a connector. docs/connectors/contract.md explains it, and cdctest checks it.
+
+var (
+	// ErrDisconnected means that there is no session, or that it ended during a request.
+	ErrDisconnected = errors.New("the origin is not following the database")
+	// ErrDiscontinuous means that a stream does not continue the origin's history.
+	ErrDiscontinuous = errors.New("the change stream does not resume at the last applied transaction, as after a restore")
+	// ErrStreamOutdated ends a stream so that a new one of the same session replaces it.
+	ErrStreamOutdated = errors.New("the change stream must be replaced")
+	// ErrStore marks a failure of the origin's own disk, which ends the process.
+	ErrStore = errors.New("write the origin's store")
+	// ErrSchemaChanged means that a statement met another table than the one that its Mapping describes.
+	ErrSchemaChanged = errors.New("the table's definition differs from the one that the origin follows")
+	// ErrImpossibleKey means that no row can have a key.
+	ErrImpossibleKey = errors.New("no row can have the key")
+)
+
+// TransactionID identifies a transaction or subtransaction among those that a Snapshot can be asked about. It is not 0.
+type TransactionID uint64
+
+// Snapshot says which transactions had ended at one instant.
+type Snapshot interface {
+	// HasEnded reports whether the transaction was aborted, or its commit visible to every later query.
+	HasEnded(TransactionID) bool
+}
+
+// Connector adapts one kind of database. The core calls its methods, and those that take
+// or use a History, from one task at a time. Only EstimateRows is called concurrently.
+type Connector interface {
+	// DecodeState restores what the connector saves, and returns the core's part. It is called before the first session, unless nothing was saved.
+	DecodeState(encoded []byte) (State, error)
+	// EncodeState returns state together with what the connector saves. The result is committed atomically with the records.
+	EncodeState(state *State) []byte
+	// DescribeFamilies lists the mapped families, in a stable order. It does no I/O.
+	DescribeFamilies() []FamilyDescription
+	// EstimateRows returns about how many of the shard's keys a family has, or 0. It must not block.
+	EstimateRows(family *Family) uint64
+	// OpenSession returns once no query of an earlier session or process can still run (I6). ctx ends with the session.
+	OpenSession(ctx context.Context, options SessionOptions) (Session, error)
+}
+
+// SessionOptions connect a session to the core.
+type SessionOptions struct {
+	History *History
+	// Fail ends the session. Any goroutine may call it.
+	Fail context.CancelCauseFunc
+	// RunInTurn is Origin.RunInTurn.
+	RunInTurn func(func(*host.Host))
+	// RequestMarker has a marker emitted soon. Any goroutine may call it.
+	RequestMarker func()
+	// ReportUnavailable has requests refused with cause, instead of waiting for a session that will be slow to start.
+	ReportUnavailable func(cause error)
+}
+
+// Session is a set of connections to one run of one server. They fail together, so a marker says something about
+// the server that a query or a write reached. It may also implement Writer and Exporter.
+type Session interface {
+	// Resume makes the session ready to stream from History.GetCursor, and reports the gaps since the last session.
+	// If the database cannot resume there, it calls History.Abandon.
+	Resume() error
+	// ListReaders returns one Reader for each query that may run at a time.
+	ListReaders() []Reader
+	// OpenStream starts a stream at the start of History.GetCursor, or, if that is zero, before the session's first marker.
+	// The previous stream has been closed.
+	OpenStream() (Stream, error)
+	// EmitMarker commits a transaction that every stream of the session sends after each commit that was visible before
+	// the call, or is in the result. It makes those commits durable. IDs rise from 1, and calls never overlap.
+	EmitMarker(id uint64) (Snapshot, error)
+	// CheckMarkerConnection replaces EmitMarker while too many markers are outstanding. An error ends the session.
+	CheckMarkerConnection() error
+	// BeginConfirmation starts to establish that no other server had replaced this one before the call. Calls overlap.
+	BeginConfirmation() Confirmation
+	// CheckAvailable returns what an operator should know of. It is called concurrently, and must not block.
+	CheckAvailable() error
+	// Close is called once the session's context has ended, and every call but those of confirmations, writes and exports has returned.
+	Close()
+}
+
+// Confirmation returns nil once the server is known not to have been replaced, or an error by deadline.
+// marker is the result of an EmitMarker that began after the request which the confirmation is for.
+type Confirmation func(marker Snapshot, deadline time.Time) error
+
+// Stream is one pass over the database's commits. Receive has a task of its own, and the applier's task calls the other methods.
+type Stream interface {
+	// Receive passes each commit to sink, in commit order, until ctx ends or the stream fails. A commit need not be visible yet.
+	// The database may drop what precedes History.GetConfirmedSequence.
+	Receive(ctx context.Context, sink *Sink) error
+	// TakeSnapshot returns a new snapshot, after it has reported each gap that is visible in it.
+	TakeSnapshot() (Snapshot, error)
+	// AdoptSnapshot is TakeSnapshot for a result of EmitMarker. It returns that one or a later one.
+	AdoptSnapshot(marker Snapshot) (Snapshot, error)
+	// CheckTransactions reports the gaps that transactions contain. They have ended in the last snapshot, and are applied next.
+	CheckTransactions(transactions []*Transaction) error
+	// ListAborted returns those subtransactions of a commit that were rolled back. ids is not empty.
+	ListAborted(ids []TransactionID) ([]TransactionID, error)
+	// HandleMarker advances the recoveries of families.
+	HandleMarker(marker *AppliedMarker) (MarkerResult, error)
+	// RecordContinuity is called once the session's first marker is saved, which shows that its server continues the history.
+	RecordContinuity() error
+	// SendKeepalive is called every KeepaliveInterval.
+	SendKeepalive()
+	// Close is called after Receive has returned, with what ended the stream. If that is ErrDiscontinuous, or a failure that every
+	// stream would repeat, it calls History.Abandon. Its result ends the session, unless it is ErrStreamOutdated.
+	Close(cause error) error
+}
+
+// MarkerResult is the result of Stream.HandleMarker.
+type MarkerResult struct {
+	// HasChanged is set if DescribeFamilies or EncodeState has a new result. The core saves the state before it publishes the families.
+	HasChanged bool
+	// NeedsNewStream ends the stream with ErrStreamOutdated, once the marker is saved.
+	NeedsNewStream bool
+}
+
+// KeepaliveInterval is the period of the calls that keep an idle connection open.
+const KeepaliveInterval = 3 * time.Second
+
+// Mapping relates the keys of one family to the database. It is immutable, and values are equal while the table's definition is.
+type Mapping interface {
+	// GetTableName returns a name for messages.
+	GetTableName() string
+	// ParseKey returns the text of each key column, or ErrImpossibleKey, or origin.ErrInvalidKey.
+	ParseKey(key []byte) ([]string, error)
+	// MayRepeatValues reports whether a stream may send a key's unchanged value, as after an update of another column. Those get no version.
+	MayRepeatValues() bool
+	// HasSameTarget reports whether each statement that was built from earlier is known to have reached this table.
+	HasSameTarget(earlier Mapping) bool
+	// GetKeyPattern describes the keys for an existence filter. It returns false if a cache node could not recognize their misspellings.
+	GetKeyPattern() (existence.KeyPattern, bool)
+}
+
+// Reader runs one query at a time on the session's server. A query sees each commit that had ended in any earlier Snapshot,
+// and reads no more rows than it has keys, or than RowCount and the overhead (I6). Any error but a *QueryError ends the session.
+type Reader interface {
+	// ReadKeys visits the state of each key that has a row. It returns the query's snapshot, or nil. Visits count only if it succeeds.
+	ReadKeys(query KeyQuery, visit func(origin.Write)) (Snapshot, error)
+	// CountPageOverhead returns the most rows that the page after lastKey reads beyond those that it returns. It reads none.
+	CountPageOverhead(family *Family, lastKey []string) (int, error)
+	// ReadPage visits rows in the order of their key columns. A row without a key has a nil Key.
+	// It returns the key columns of the last row for which visit returned true, which is never after one for which it returned false.
+	ReadPage(query PageQuery, visit func(origin.Write) bool) (lastKey []string, _ error)
+	// SendKeepalive is called every KeepaliveInterval.
+	SendKeepalive()
+}
+
+// KeyQuery selects rows of one family by key.
+type KeyQuery struct {
+	Family *Family
+	// Keys holds distinct results of Mapping.ParseKey.
+	Keys [][]string
+	// IsRetry is set after a partial lock. The query should then not wait for one.
+	IsRetry bool
+}
+
+// PageQuery selects the RowCount rows that follow LastKey, or the first ones if that is nil.
+type PageQuery struct {
+	Family   *Family
+	LastKey  []string
+	RowCount int
+}
+
+// QueryError is the failure of one statement, which has ended. Its connection remains usable.
+type QueryError struct {
+	Err error
+	// IsLocked is set if it timed out on a lock, and IsPartial if that lock may cover only some of the family's keys.
+	IsLocked, IsPartial bool
+	// Retention is how long the origin's status shows the failure. It is 0 unless only an operator can end it.
+	Retention time.Duration
+}
+
+func (e *QueryError) Error() string { return e.Err.Error() }
+
+func (e *QueryError) Unwrap() error { return e.Err }
+
+func isLocked(err error) bool {
+	failure, _ := errors.AsType[*QueryError](err)
+	return failure != nil && failure.IsLocked
+}
+
+// Writer is a Session that takes writes.
+type Writer interface {
+	// SendWrites applies each write at most once, in order, after every write of an earlier session, in a transaction that the stream passes
+	// to Transaction.SetWrite. It sets the result fields of each. An error ends the session, and leaves the others unknown. Calls never overlap.
+	SendWrites(writes []*Write) error
+}
+
+// Exporter is a Session whose tables can be exported.
+type Exporter interface {
+	// OpenExport connects to server, which is that of host.ExportOptions. Its queries must see every commit through start.
+	// The result outlives the session.
+	OpenExport(ctx context.Context, server string, start Sequence) (ExportReader, error)
+}
+
+// ExportReader reads whole tables.
+type ExportReader interface {
+	// OpenTable starts a scan. It does no I/O.
+	OpenTable(family *Family) TableReader
+	// CheckSession returns nil if the rows that were read are from the same run of the server as session.
+	CheckSession(ctx context.Context, session Session) error
+	Close()
+}
+
+// TableReader reads one table in key order. A *QueryError of a lock is retried, and ErrSchemaChanged starts the scan again.
+type TableReader interface {
+	// CountOverhead returns the most rows that the next query reads beyond its rowCount.
+	CountOverhead(ctx context.Context) (int, error)
+	// ReadPage runs one query of at most rowCount rows. After an error, the next call repeats those rows.
+	ReadPage(ctx context.Context, rowCount int, visit func(origin.Write)) (isLast bool, _ error)
+}
