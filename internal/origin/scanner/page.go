@@ -60,6 +60,9 @@ type Page struct {
 // SetOverhead sets PageSize.Overhead for the next page. A source whose overhead leaves it no row of PageQuery.MaxRowCount returns an empty page.
 func (p *Page) SetOverhead(rowCount int) { p.overhead = rowCount }
 
+// CountRows returns the number of calls of AddRow.
+func (p *Page) CountRows() int { return p.rowCount }
+
 // AddRow copies entry, whose record is at writtenAt. It only counts an entry without content, or of another shard.
 func (p *Page) AddRow(entry *keyspace.Entry, writtenAt keyspace.Index) {
 	p.rowCount++
