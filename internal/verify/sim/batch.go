@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -18,10 +19,20 @@ type BatchOptions struct {
 	FirstSeed, SeedCount uint64
 	// ShardCount is 1 if it is omitted.
 	ShardCount keyspace.ShardCount
+	// HasDatabase selects RunWithDatabase.
+	HasDatabase bool
 	// WorkerCount is the number of seeds that run at once.
 	WorkerCount int
 	// OnFailure receives each result that has a violation. Its calls do not overlap.
 	OnFailure func(*Result)
+}
+
+// RunSeed runs one seed of the batch.
+func (o *BatchOptions) RunSeed(seed uint64, trace io.Writer) *Result {
+	if o.HasDatabase {
+		return RunWithDatabase(seed, max(o.ShardCount, 1), trace)
+	}
+	return Run(seed, max(o.ShardCount, 1), trace)
 }
 
 // Summary adds up the results of many seeds.
@@ -47,7 +58,7 @@ func RunBatch(ctx context.Context, options BatchOptions) *Summary {
 	for range options.WorkerCount {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < options.SeedCount && ctx.Err() == nil; index = startedCount.Add(1) - 1 {
-				result := Run(options.FirstSeed+index, max(options.ShardCount, 1), nil)
+				result := options.RunSeed(options.FirstSeed+index, nil)
 				mutex.Lock()
 				summary.addResult(result)
 				if len(result.Violations) > 0 {

@@ -111,15 +111,20 @@ func (l *clients) drawWrite(key history.Key) *call {
 		c.Kind, c.request.Operation = history.KindDelete, frontend.OperationDelete
 		return c
 	}
+	c.request.Value = l.drawValue()
+	c.Kind, c.request.Operation, c.Digest = history.KindSet, frontend.OperationSet, history.DigestValue(c.request.Value)
+	return c
+}
+
+// drawValue returns a value that no other write has.
+func (l *clients) drawValue() []byte {
 	l.writeCount++
 	size := l.random.IntN(smallValueBytes + 1)
 	if l.LargeValueShare > 0 && drawBool(l.random, l.LargeValueShare) {
 		size = largeValueBytes
 	}
 	value := strconv.AppendUint(make([]byte, 0, size), l.writeCount, 10)
-	c.request.Value = value[:max(len(value), size)]
-	c.Kind, c.request.Operation, c.Digest = history.KindSet, frontend.OperationSet, history.DigestValue(c.request.Value)
-	return c
+	return value[:max(len(value), size)]
 }
 
 // sendWithFollowUp sends c to n, unless n is nil. Some replies are followed at

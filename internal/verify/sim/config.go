@@ -77,6 +77,8 @@ type config struct {
 	HasScans bool
 	// HasDiscards makes the origin truncate families.
 	HasDiscards bool
+	// Database is zero for the simulated origin.
+	Database databaseConfig
 	// ReusesAddresses adds addressFaultKinds to the faults.
 	ReusesAddresses bool
 	// HasOverloadPhase adds checkOverloadRecovery.

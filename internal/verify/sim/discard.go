@@ -26,19 +26,22 @@ type truncatingDatabase struct {
 	shard *shard
 }
 
-// startOriginHost starts the simulated origin, with truncations if the seed has them.
-func (f *fleet) startOriginHost(env rpc.Env, s *shard, options host.Options) *host.Host {
+// startOriginHost starts the kind of origin that the seed has. It also returns a function that frees it after the run.
+func (f *fleet) startOriginHost(p *process, env rpc.Env, options host.Options) (_ *host.Host, release func()) {
+	if f.hasDatabase() {
+		return f.startDatabaseOrigin(p, env, options)
+	}
 	if !f.HasDiscards {
 		started, err := simulated.Start(env, options)
 		requireNoError(err)
-		return started.Host
+		return started.Host, func() { _ = started.Close() }
 	}
 	database, err := simulated.Open(options.FS, options.Directory, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
 	requireNoError(err)
 	options.ScanSource = database
-	started, err := host.Start(env, options, database.Store, &truncatingDatabase{Database: database, fleet: f, shard: s}, nil)
+	started, err := host.Start(env, options, database.Store, &truncatingDatabase{Database: database, fleet: f, shard: p.machine.shard}, nil)
 	requireNoError(err)
-	return started
+	return started, func() { _ = started.Close() }
 }
 
 // requestTruncation has a shard's next commit truncate the family of a hot key, or all families.

@@ -31,6 +31,7 @@ type faultKind struct {
 
 var (
 	cacheRole   = []role{roleCache}
+	originRole  = []role{roleOrigin}
 	gatewayRole = []role{roleGateway}
 	diskRoles   = []role{roleCache, roleLog}
 )
@@ -67,13 +68,13 @@ var faultKinds = []faultKind{
 	{"permanent failure", 0.5, cacheRole, (*faultInjector).injectPermanentFailure},
 	{"removal of silent nodes", 1, cacheRole, (*faultInjector).injectRemoval},
 	{"clean restart", 1, nil, (*faultInjector).injectCleanRestart},
-	{"clean restart of the origin", 1, []role{roleOrigin}, (*faultInjector).injectCleanRestart},
+	{"clean restart of the origin", 1, originRole, (*faultInjector).injectCleanRestart},
 	{"gateway failover to lagging nodes", 1, gatewayRole, (*faultInjector).injectFailoverToLaggingNodes},
 	{"gateway restart among lagging nodes", 1, gatewayRole, (*faultInjector).injectRestartAmongLaggingPeers},
 	{"slow replies of aging nodes to a gateway", 1, gatewayRole, (*faultInjector).injectSlowAgingReplies},
 	{"gateway cut from the origin", 1, gatewayRole, (*faultInjector).injectOriginCut},
 	{"log replacement unseen by a gateway", 0.5, gatewayRole, (*faultInjector).injectUnseenLogReplacement},
-	{"budget change", 1, []role{roleOrigin}, (*faultInjector).injectBudgetChange},
+	{"budget change", 1, originRole, (*faultInjector).injectBudgetChange},
 }
 
 // chooseGroup returns m alone, or with the machines of its role, its region or both.
@@ -305,6 +306,9 @@ func (i *faultInjector) injectEmptyRegion(f fault) string {
 }
 
 func (i *faultInjector) injectExportRestart(f fault) string {
+	if i.hasDatabase() {
+		return ""
+	}
 	nodes := filter(i.chooseGroup(f.target), func(m *machine) bool { return m.role == roleCache })
 	for _, m := range nodes {
 		i.fleet.restartMachine(m, drawUniform(i.random, f.duration))

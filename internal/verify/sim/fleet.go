@@ -135,7 +135,11 @@ func (f *fleet) createFleet() {
 		f.routedClients = append(f.routedClients, f.addMachine(roleClient, nil, rank, rank%f.Regions))
 	}
 	for _, s := range f.shards {
-		requireNoError(simulated.Create(s.origin.disk, dataDirectory, f.Dataset))
+		if f.hasDatabase() {
+			f.createDatabase(s)
+		} else {
+			requireNoError(simulated.Create(s.origin.disk, dataDirectory, f.Dataset))
+		}
 		f.createLog(s)
 	}
 	if f.Preload >= 0 {
@@ -178,7 +182,7 @@ func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 
 // createLog binds the stopped origin to a new log on the stopped replicas.
 func (f *fleet) createLog(s *shard) {
-	logID := keyspace.NewLogID(f.random.Uint64(), false).WithShard(s.Shard)
+	logID := keyspace.NewLogID(f.random.Uint64(), f.hasDatabase()).WithShard(s.Shard)
 	if s.hasLog {
 		logID = logID.AsReplacement()
 	}

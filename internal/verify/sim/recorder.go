@@ -18,14 +18,16 @@ type recorder struct {
 	// highestBudget is the highest that a shard was asked to take.
 	highestBudget int
 	// audits holds the audit of each origin process that has ended.
-	audits          []checker.Audit
-	newestVersions  map[history.Key]keyspace.Version
+	audits         []checker.Audit
+	newestVersions map[history.Key]keyspace.Version
+	// rowStates holds the states of the keys that a database has had a row of.
+	rowStates       map[history.Key][]rowState
 	lastTimestamp   time.Duration
 	connectionCount uint32
 }
 
 func newRecorder(e *environment) *recorder {
-	r := &recorder{environment: e, highestBudget: e.Budget, newestVersions: map[history.Key]keyspace.Version{}}
+	r := &recorder{environment: e, highestBudget: e.Budget, newestVersions: map[history.Key]keyspace.Version{}, rowStates: map[history.Key][]rowState{}}
 	for range e.Shards {
 		r.logs = append(r.logs, referenceLog{records: map[history.Key][]publishedRecord{}, mayBeWritten: map[history.Key]bool{}, isWithheld: map[keyspace.Index]bool{}})
 	}
@@ -66,10 +68,17 @@ func (r *recorder) recordOperation(o *history.Operation) {
 
 func (r *recorder) checkHistory() {
 	r.history.Append(r.finished...)
-	report := checker.Check(r.history, checker.Options{
+	options := checker.Options{
 		Dataset: r.Dataset, StaleFamilies: staleFamilies, Audits: r.audits,
 		ShardCount: r.Shards, FleetBudget: r.getFleetBudget(r.highestBudget),
-	})
+	}
+	checkKeys := checker.CheckKeys
+	if r.hasDatabase() {
+		checkKeys = checker.CheckOrder
+		r.checkRowStates()
+	}
+	report := checkKeys(r.history, options)
+	report.CheckBudget(options)
 	for _, verdict := range report.Verdicts {
 		r.result.Counters["checked: "+verdict.Promise.String()] += verdict.CheckedCount
 		for _, example := range verdict.Examples {

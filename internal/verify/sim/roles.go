@@ -58,7 +58,7 @@ func (e *environment) limitOriginLatency(latency time.Duration) time.Duration {
 
 func (f *fleet) startOrigin(p *process) {
 	m := p.machine
-	server := f.startOriginHost(originEnv{Env: p, environment: f.environment}, m.shard, host.Options{
+	server, release := f.startOriginHost(p, originEnv{Env: p, environment: f.environment}, host.Options{
 		Options: origin.Options{
 			Shard: m.shard.Shard, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
 			Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
@@ -77,7 +77,7 @@ func (f *fleet) startOrigin(p *process) {
 			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS, BudgetChanges: report.BudgetChanges,
 		})
 	})
-	f.releases = append(f.releases, func() { _ = server.Close() })
+	f.releases = append(f.releases, release)
 }
 
 func (f *fleet) startReplica(p *process) {

@@ -64,6 +64,15 @@ func (i *faultInjector) runFaultSchedule() {
 	i.faultsEndAt = i.world.GetElapsed() + i.FaultDuration
 	i.clients.startLoad()
 	i.repeatDuringFaults(i.FaultRate, i.drawFault)
+	if i.hasDatabase() {
+		i.repeatDuringFaults(i.Database.TransactionRate, i.clients.runTransaction)
+		enabled := append(filter(databaseFaultKinds, func(faultKind) bool { return drawBool(i.random, 0.4) }), choose(i.random, databaseFaultKinds...))
+		i.repeatDuringFaults(i.FaultRate/2, func() {
+			if kind := choose(i.random, enabled...); drawBool(i.random, kind.probability) {
+				i.injectFault(kind, choose(i.random, i.fleet.origins...), choose(i.random, i.fleet.machines...))
+			}
+		})
+	}
 	if i.HasDiscards {
 		i.repeatDuringFaults(truncationRate, i.requestTruncation)
 	}

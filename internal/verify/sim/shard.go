@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestar/internal/connector/memory"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -22,6 +23,11 @@ type shard struct {
 	// truncatedFamily, unless nil, is truncated by the origin's next commit.
 	truncatedFamily *string
 	hasLog          bool
+	// database is nil for the simulated origin. recentReads holds its queries of the last second.
+	database    *memory.Database
+	recentReads []databaseRead
+	// extraDatabaseLatency is the sum of the active slow-database faults.
+	extraDatabaseLatency time.Duration
 }
 
 func (s *shard) listMachines() []*machine {

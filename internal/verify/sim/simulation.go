@@ -81,6 +81,11 @@ func Run(seed uint64, shardCount keyspace.ShardCount, trace io.Writer) *Result {
 	return newSimulation(seed, c, trace).execute((*simulation).runFaultsAndScans)
 }
 
+// RunWithDatabase is Run for a fleet in front of a database that applications also write directly.
+func RunWithDatabase(seed uint64, shardCount keyspace.ShardCount, trace io.Writer) *Result {
+	return newSimulation(seed, drawConfig(seed).withShards(shardCount).withDatabase(seed), trace).execute((*simulation).runFaultsAndScans)
+}
+
 func (s *simulation) runFaultsAndScans() {
 	if s.HasScans {
 		for _, scan := range s.scans {
@@ -116,6 +121,9 @@ func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message
 	s.network.recordDelivery(from, to, frame, message)
 	if owner := cmp.Or(s.fleet.machinesByAddress[from.HostPort].shard, s.fleet.machinesByAddress[to.HostPort].shard); owner != nil {
 		s.recorder.logs[owner.GetIndex()].observeMessage(s.world.GetElapsed(), message)
+	}
+	if reply, isProgress := message.(*wire.ProgressReply); isProgress && len(reply.LaggingFamilies) > 0 {
+		s.count("database: progress with a lagging family")
 	}
 	s.observeForward(from, to, message)
 	s.faults.fireTrigger(message, from, to)
