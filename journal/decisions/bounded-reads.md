@@ -24,7 +24,7 @@ No read depends on an estimate, and the one excess that remains is paid for in a
    simplifies that for the branch. So the order keeps all columns, while the equalities are still index conditions, and still prune partitions. It works alike on 15 to 18.
 3. **Hidden bounds.** A page's last key is `(SELECT $1)`, which the planner cannot look up in an index.
 4. **A guard in the `LIMIT`.** It raises an error unless the key's index is valid and usable, so a query that races a dropped index, or meets `indcheckxmin`, reads no row instead of the table.
-5. **Overhead.** Before each page, `EXPLAIN` gives its plan. A `Merge Append` of N inputs reads N − 1 rows ahead, and the page takes those permits too. A plan with a sort is refused.
+5. **Overhead.** Before each page, `EXPLAIN` gives its plan. A `Merge Append` of N inputs reads N − 1 rows ahead, and the page takes those permits too. A plan with a sort is refused, and the page's guard fails if the partitions have changed since.
 
 A page waits for 8 times its overhead, so that it wastes at most an eighth. Permits that wait are lost to misses, so past a tenth of the budget it waits for only twice its overhead, and never for over half of the budget.
 A budget below twice the number of merged partitions is an error that names the budget needed. Cursors and exports keep their formats, because pages keep their order.
@@ -72,7 +72,6 @@ Exports on real processes, one run each. At a budget of 40,000 the default of 20
 ## What is not counted
 
 - Index entries of dead rows. PostgreSQL counts them in `idx_tup_read`, not as rows, and no query can bound them. Charging them would let one unvacuumed table stop all misses.
-- A partition that is created, and gets a row, between a page's `EXPLAIN` and its query adds one row to that page.
 - Writes take no permit, and keep the planner settings of an ordinary session, which their triggers need.
 
 Steps 2 and 5 rely on the planner's behaviour, not on its documentation. `TestReadsOfEveryTableShapeStayWithinTheirPermits` checks each statement against the server's counters, so run it on each new major version.

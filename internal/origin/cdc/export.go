@@ -89,7 +89,9 @@ func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte,
 		if row, err := e.view.ReadRow(state.Key); err != nil || family.generation.hasRow(&row) {
 			return err
 		}
-		return visit(state.Key, family.generation.buildBaseRow(&state), change.tag-scan.firstIndex < e.options.CountPreloaded(scan.rowCount))
+		// A scanned row lacks its value only if that is too large, so a second read is useless.
+		isPreloaded := !state.IsInvalidation && change.tag-scan.firstIndex < e.options.CountPreloaded(scan.rowCount)
+		return visit(state.Key, family.generation.buildBaseRow(&state), isPreloaded)
 	})
 }
 

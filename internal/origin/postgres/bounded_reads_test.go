@@ -169,6 +169,25 @@ func TestQueryReadsNoRowWhileThePlannerIgnoresTheIndex(t *testing.T) {
 	}
 }
 
+func TestPageReadsNoRowOfAPartitionThatIsNewerThanItsOverhead(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE products (id bigint PRIMARY KEY, price numeric) PARTITION BY HASH (id);
+		CREATE TABLE even PARTITION OF products FOR VALUES WITH (modulus 2, remainder 0)`, priceTable)
+	family, catalog := f.awaitFamily("price"), f.openRowReader()
+	_, err := catalog.countPageOverhead(t.Context(), family, nil)
+	f.requireNoError(err)
+	f.execute("CREATE TABLE odd PARTITION OF products FOR VALUES WITH (modulus 2, remainder 1)")
+	f.execute("INSERT INTO products SELECT generate_series(1, 20), 1")
+	readPage := func() { err = catalog.queryRows(t.Context(), family, family.BuildPage(nil, 1), func([][]byte) {}) }
+	if readCount := f.countRowsRead(catalog, false, readPage); readCount > 0 || !errors.Is(err, cdc.ErrSchemaChanged) {
+		t.Errorf("the page read %d rows with the error %v, expected none and a refusal", readCount, err)
+	}
+	overhead, err := catalog.countPageOverhead(t.Context(), family, nil)
+	f.requireNoError(err)
+	if readCount := f.countRowsRead(catalog, false, readPage); err != nil || readCount != 1+overhead {
+		t.Errorf("the next page read %d rows with the error %v, expected %d", readCount, err, 1+overhead)
+	}
+}
+
 func findShape(name string) postgrestest.TableShape {
 	return postgrestest.TableShapes[slices.IndexFunc(postgrestest.TableShapes, func(s postgrestest.TableShape) bool { return s.Name == name })]
 }

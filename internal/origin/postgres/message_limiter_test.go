@@ -116,6 +116,7 @@ func TestQueriesPassALargeValueOfEachType(t *testing.T) {
 		}
 		return err == nil
 	})
+	f.expectNoQueriedKey()
 	f.restartNodeFrom("/export")
 	for _, table := range tables {
 		column := "value"

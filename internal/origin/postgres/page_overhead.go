@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/postgres/mapping"
 )
@@ -13,12 +15,14 @@ import (
 func (c *catalogReader) countPageOverhead(ctx context.Context, f *mapping.Family, lastKey []string) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	query := f.BuildPagePlan(lastKey)
-	result := c.conn.ExecParams(ctx, query.Text, query.Arguments, query.Types, nil, nil).Read()
-	if result.Err != nil {
-		return 0, result.Err
+	batch, query := new(pgconn.Batch), f.BuildPagePlan(lastKey)
+	batch.ExecParams(f.BuildPartitionsRecording(), nil, nil, nil, nil)
+	batch.ExecParams(query.Text, query.Arguments, query.Types, nil, nil)
+	results, err := c.conn.ExecBatch(ctx, batch).ReadAll()
+	if err != nil {
+		return 0, err
 	}
-	overhead, err := mapping.CountPageOverhead(result.Rows[0][0])
+	overhead, err := mapping.CountPageOverhead(results[1].Rows[0][0])
 	if errors.Is(err, mapping.ErrUnboundedPlan) {
 		err = fmt.Errorf("%w: %w", cdc.ErrSchemaChanged, err)
 	}

@@ -54,8 +54,8 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 		_, _ = rows.Close() // ReadAll returns its error.
 	}
 	remaining, err := results.ReadAll()
-	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnusableIndexMessage) {
-		return fmt.Errorf("%w: %s: %s", cdc.ErrSchemaChanged, f.TableName, mapping.UnusableIndexMessage)
+	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnboundedReadMessage) {
+		return fmt.Errorf("%w: %s: %s", cdc.ErrSchemaChanged, f.TableName, mapping.UnboundedReadMessage)
 	}
 	if hasCode(err, codeUndefinedFunction) { // A column has another type.
 		return fmt.Errorf("%w: %w", cdc.ErrSchemaChanged, err)

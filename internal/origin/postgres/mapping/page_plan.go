@@ -16,6 +16,22 @@ type planNode struct {
 // ErrUnboundedPlan means that a query would read all rows of a table or a partition.
 var ErrUnboundedPlan = errors.New("the plan of a page sorts the table, expected a scan of the key's index")
 
+// buildPartitionsRecord returns the name of a session's setting, and an expression for its value that identifies the table's partitions.
+func (f *Family) buildPartitionsRecord() (name, value string) {
+	return fmt.Sprintf("'lodestar.partitions_%d'", f.Table.ID), "ARRAY(SELECT relid::oid FROM pg_partition_tree(" + quoteLiteral(f.TableName) + "))::text"
+}
+
+// BuildPartitionsRecording returns the statement that precedes BuildPagePlan. A page on the same connection fails if the table has other partitions by then.
+func (f *Family) BuildPartitionsRecording() string {
+	name, value := f.buildPartitionsRecord()
+	return "SELECT set_config(" + name + ", " + value + ", false) IS NULL"
+}
+
+func (f *Family) buildSamePartitionsCondition() string {
+	name, value := f.buildPartitionsRecord()
+	return "(current_setting(" + name + ", true) = " + value + ") IS NOT FALSE"
+}
+
 // BuildPagePlan returns the query whose one value CountPageOverhead takes. The plan depends on no row count.
 func (f *Family) BuildPagePlan(lastKey []string) Statement {
 	s := f.buildPageRows(lastKey, 1)

@@ -10,8 +10,8 @@ import (
 // ordered by all columns of the key's index, on a connection that disables sorts. The only plan is then a scan of
 // that index, or of one that starts like it, whose conditions are all index conditions. See journal/decisions/bounded-reads.md.
 
-// UnusableIndexMessage is in the server's error for a read that would not have had the key's index.
-const UnusableIndexMessage = "the index of the key was dropped, or is newer than an open transaction"
+// UnboundedReadMessage is in the server's error for a read that could have exceeded its permits.
+const UnboundedReadMessage = "the index of the key was dropped or is newer than an open transaction, or the partitions have just changed"
 
 // BuildLookup returns a query for the Fields of the rows with keys, which are distinct results of ParseKey.
 // It reads at most one row for each, and can also return rows whose keys the index equates with those.
@@ -62,16 +62,16 @@ func (f *Family) buildDescribed(columns, rowsQuery string) string {
 		columns, rowsQuery, QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
 }
 
-// buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index.
-func (f *Family) buildGuardedLimit(rowCount int) string {
-	conditions := []string{buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex())}
+// buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index, or if one of conditions is false.
+func (f *Family) buildGuardedLimit(rowCount int, conditions ...string) string {
+	conditions = append(conditions, buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex()))
 	for _, member := range f.Table.Members {
 		// A partition keeps its index while the table does.
 		if index := member.findKeyIndex(f.template.Columns); member.IsPartition && index != nil && index.ChecksXmin {
 			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
 		}
 	}
-	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnusableIndexMessage)
+	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnboundedReadMessage)
 }
 
 func buildUsableIndexCondition(tableID string, index *Index) string {
@@ -124,7 +124,7 @@ func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement) {
 		})
 		s.Text = "SELECT * FROM ((" + ranges + ")) AS target"
 	}
-	s.Text += order + f.buildGuardedLimit(rowCount)
+	s.Text += order + f.buildGuardedLimit(rowCount, f.buildSamePartitionsCondition())
 	return s
 }
 
