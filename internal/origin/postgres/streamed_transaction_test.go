@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -101,8 +102,8 @@ func TestStreamWithSchemaChanges(t *testing.T) {
 func TestTruncatedRowMessageIsAnError(t *testing.T) {
 	const update = "U\x00\x00\x00\x09\x00\x00\x00\x07O\x00\x02t\x00\x00\x00\x011nN\x00\x02ut\x00\x00\x00\x00"
 	var row rowMessage
-	if err := row.parse([]byte(update), true); err != nil || fmt.Sprint(row) != "{9 7 [{[49] false false} {[] false false}] [{[] true false} {[] false false}]}" ||
-		row.oldTuple[1].text != nil || row.newTuple[1].text == nil {
+	expected := rowMessage{subtransactionID: 9, relationID: 7, oldTuple: []tupleColumn{{text: []byte("1")}, {}}, newTuple: []tupleColumn{{isUnchanged: true}, {text: []byte{}}}}
+	if err := row.parse([]byte(update), true); err != nil || !reflect.DeepEqual(row, expected) {
 		t.Fatalf("message is %v (%v), expected the rows ('1', NULL) and (unchanged, '')", row, err)
 	}
 	for size := len(update) - 8; size < len(update); size++ {
