@@ -19,7 +19,7 @@ import (
 
 type logCommand struct {
 	daemon.Options `embed:""`
-	Name           string `required:"" env:"LODESTAR_NAME" help:"log-N, where N is this replica's index in log.replicas, from 0. With shards, log-sS-N."`
+	Name           string `required:"" env:"LODESTAR_NAME" help:"log-N, where N is this replica's index in log.replicas, from 0. The spare follows the last. With shards, log-sS-N."`
 }
 
 func (c *logCommand) Run(ctx context.Context) error {
@@ -34,7 +34,8 @@ func (c *logCommand) Run(ctx context.Context) error {
 	process.Loop.Do(func() {
 		replica, err = changelog.NewReplica(process.Loop, changelog.Options{
 			FS: vfs.Default, Directory: process.DataDirectory, Replicas: fleet.ListRPCAddresses(pki.RoleLog), ReplicaIndex: process.Self.Index,
-			Shard: fleet.GetShard(), GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
+			HasSpare: fleet.Log.HasSpare(),
+			Shard:    fleet.GetShard(), GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Retention: fleet.Log.Retention.Duration, RetentionBytes: int64(fleet.Log.RetentionBytes),
 			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration, LockedNodes: fleet.Emulation.LockedNodes,
 			MaxStale: slices.Max(append(slices.Collect(maps.Values(fleet.GetMaxStaleByFamily())), 0)),

@@ -166,7 +166,7 @@ func (r *raftDriver) sampleCatchUp(subscribedShare float64) {
 		if !r.isServingLeader() {
 			continue
 		}
-		peerMember := r.storage.Applied.Members[p.rank]
+		peerMember := r.storage.Applied.GetMember(p.rank)
 		if progress := r.getProgress(peerMember.ID); progress.State != tracker.StateReplicate || progress.Next <= r.storage.Applied.Index {
 			behindCount, followerDelay = behindCount+1, max(followerDelay, delay)
 		} else if peerMember.IsVoter {
@@ -174,7 +174,7 @@ func (r *raftDriver) sampleCatchUp(subscribedShare float64) {
 		}
 	}
 	isCommitStalled := hasPendingEntry && r.storage.GetEntryAge(r.storage.Applied.Index+1) > maxCommitDelay
-	c.isQuorumCurrent = currentCount > len(r.options.Replicas)/2 && !isCommitStalled
+	c.isQuorumCurrent = currentCount >= r.getQuorumSize() && !isCommitStalled
 	c.isFollowerBehind = c.isFollowerBehind && behindCount > 0
 	c.adjustRate(&c.followers, float64(behindCount), followerDelay)
 	c.adjustRate(&c.subscriptions, subscribedShare, ownDelay)

@@ -61,8 +61,10 @@ type testOrigin struct {
 	written, committed keyspace.Index
 }
 
-func (c *testCluster) startOrigin() *testOrigin {
-	o := &testOrigin{process: c.startClientProcess("r0"), isLeader: make([]bool, len(c.servers)), sent: make([]keyspace.Index, len(c.servers))}
+func (c *testCluster) startOrigin() *testOrigin { return c.startOriginIn("r0") }
+
+func (c *testCluster) startOriginIn(region string) *testOrigin {
+	o := &testOrigin{process: c.startClientProcess(region), isLeader: make([]bool, len(c.servers)), sent: make([]keyspace.Index, len(c.servers))}
 	for rank, address := range c.addresses {
 		o.links = append(o.links, rpc.NewLink(o.process, address, rpc.LinkCallbacks{
 			OnConnect:    func() { o.links[rank].Send(&wire.Publish{}) },

@@ -42,6 +42,8 @@ type testCluster struct {
 	isDuplicating bool
 	// isReplaceLogRunning repeats the announcement of replace-log to each replica that starts.
 	isReplaceLogRunning bool
+	// hasSpare makes the last server the spare.
+	hasSpare bool
 }
 
 // duplicator delivers one in five Raft messages a second time, up to 3 s later.
@@ -101,7 +103,7 @@ func (c *testCluster) startAll() {
 func (c *testCluster) startReplica(rank int) {
 	server := c.servers[rank]
 	options := Options{
-		FS: server.disk, Directory: testDirectory, Replicas: c.addresses, ReplicaIndex: rank, InitialNodes: 1,
+		FS: server.disk, Directory: testDirectory, Replicas: c.addresses, ReplicaIndex: rank, HasSpare: c.hasSpare, InitialNodes: 1,
 		GetWallTime: func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.GetElapsed()) },
 		OnFailure:   func(err error) { c.t.Fatalf("replica %d failed: %v", rank, err) },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
@@ -197,7 +199,7 @@ func (c *testCluster) areAllReady() bool {
 			return false
 		}
 		for rank, other := range c.servers {
-			if server.storage.Applied.Members[rank] != (storage.Member{ID: other.storage.MemberID, IsVoter: true}) {
+			if server.storage.Applied.GetMember(rank) != (storage.Member{ID: other.storage.MemberID, IsVoter: !other.isSpare(rank)}) {
 				return false
 			}
 		}

@@ -13,7 +13,7 @@ const holderTimeout = wire.MaxUnconfirmedAge
 
 // areAllUpgraded reports whether every replica can apply the commands of wire.Version4.
 func (r *raftDriver) areAllUpgraded() bool {
-	return r.storage.Applied.Origin.Epoch > 0 || !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.version < wire.Version4 })
+	return r.storage.Applied.Origin.Epoch > 0 || !slices.ContainsFunc(r.peers, func(p *peer) bool { return !r.isSpare(p.rank) && p.version < wire.Version4 })
 }
 
 func (r *Replica) handleEpochQuery(c *client, query *wire.EpochQuery) {

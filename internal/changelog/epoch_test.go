@@ -143,10 +143,11 @@ func TestEpochSurvivesRestartTrimAndSnapshot(t *testing.T) {
 		o.sendAndWait(o.buildPublish(1, 1, 3), o.buildClaim(2, 3))
 		for _, head := range []keyspace.Index{3, 4} {
 			c.Run(3 * time.Second)
+			c.restartReplica(2, vfs.NewCrashableMem())
+			c.waitUntilReady()
 			for rank := range c.servers {
 				c.restartReplica(rank, nil)
 			}
-			c.restartReplica(2, vfs.NewCrashableMem())
 			c.waitUntilReady()
 			c.Run(time.Second)
 			c.expectEpoch(2, 1, head)

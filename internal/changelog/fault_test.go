@@ -54,7 +54,21 @@ func TestRandomFaultsWithTwoReplicas(t *testing.T) {
 	}
 }
 
+// TestRandomFaultsWithCleanStops adds long outages of one replica, clean stops, and restores of their directories. Odd pairs of seeds have a spare.
+func TestRandomFaultsWithCleanStops(t *testing.T) {
+	for seed := range testsize.ChooseCount(2**seedCount, 4) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, seed, 3, seed%8 >= 4, seed%4 >= 2, (*faultInjector).injectFaultDuringOutage)
+		})
+	}
+}
+
 func runRandomFaults(t *testing.T, seed uint64, replicaCount int, isDuplicating bool) {
+	runFaults(t, seed, replicaCount, isDuplicating, false, (*faultInjector).injectFault)
+}
+
+func runFaults(t *testing.T, seed uint64, replicaCount int, isDuplicating, hasSpare bool, injectFault func(*faultInjector)) {
 	isTrimming := seed%2 == 1
 	c := newCluster(t, seed, replicaCount, func(options *Options) {
 		options.RetentionBytes, options.TailBytes = 4<<20, 8<<10
@@ -62,6 +76,9 @@ func runRandomFaults(t *testing.T, seed uint64, replicaCount int, isDuplicating 
 			options.Retention, options.RetentionBytes = 2*time.Second, 64<<10
 		}
 	})
+	if hasSpare {
+		c.addSpare()
+	}
 	c.isDuplicating, c.isReplaceLogRunning = isDuplicating, replicaCount == 2
 	c.GetDelay = func(from, to rpc.Address) time.Duration {
 		switch {
@@ -87,9 +104,9 @@ func runRandomFaults(t *testing.T, seed uint64, replicaCount int, isDuplicating 
 			}
 		})
 	}
-	injector := &faultInjector{testCluster: c, oldDisks: make([][]*vfs.MemFS, replicaCount)}
+	injector := &faultInjector{testCluster: c, oldDisks: make([][]*vfs.MemFS, len(c.servers))}
 	for c.GetElapsed() < 40*time.Second {
-		injector.injectFault()
+		injectFault(injector)
 		c.Run(time.Duration(c.Random().ExpFloat64() * float64(500*time.Millisecond)))
 	}
 	injector.endFaults()
@@ -142,6 +159,36 @@ func (f *faultInjector) injectFault() {
 	default:
 		f.endFaults()
 		f.Run(time.Duration(random.Int64N(int64(2 * time.Second))))
+	}
+}
+
+func (f *faultInjector) injectFaultDuringOutage() {
+	random := f.Random()
+	rank := random.IntN(len(f.servers))
+	switch kind := random.IntN(8); kind {
+	case 0:
+		f.endFaults()
+		f.Run(2 * time.Second)
+		if f.killReplica(rank); random.IntN(2) == 0 {
+			f.startReplica(rank)
+			f.Run(time.Second)
+			f.servers[rank].process.Pause()
+		}
+		f.Run(time.Duration(random.Int64N(int64(time.Second))) + time.Duration(random.IntN(2)*deadPeerTicks)*tickInterval)
+	case 1, 2, 3:
+		if !f.servers[rank].isRunning {
+			return
+		}
+		f.t.Logf("%v: replica %d stops", f.GetElapsed(), rank)
+		f.stopReplica(rank)
+		f.oldDisks[rank] = []*vfs.MemFS{f.copyDisk(rank)}
+		if kind > 1 {
+			f.startReplica(rank)
+		}
+	case 4:
+		f.loseDisk(rank)
+	default:
+		f.injectFault()
 	}
 }
 

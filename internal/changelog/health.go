@@ -43,7 +43,7 @@ func (r *raftDriver) isLagging() bool {
 
 // canCommitPromptly reports whether p is a voter that the leader has sent every entry, and whose disk is fast.
 func (r *raftDriver) canCommitPromptly(p *peer) bool {
-	member := r.storage.Applied.Members[p.rank]
+	member := r.storage.Applied.GetMember(p.rank)
 	return p.isResponsive() && !p.status.HasSlowWrites && member.IsVoter && r.isReplicatingTo(member.ID)
 }
 
@@ -59,5 +59,5 @@ func (r *raftDriver) canElectPromptly(p *peer) bool {
 			count++
 		}
 	}
-	return r.canCommitPromptly(p) && count > len(r.options.Replicas)/2
+	return r.canCommitPromptly(p) && count >= r.getQuorumSize()
 }

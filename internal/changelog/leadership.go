@@ -64,30 +64,41 @@ func (r *raftDriver) updateLeadership() {
 
 // repairMembership takes one step towards making each peer a voter under the
 // member ID that it reports: remove the old member, add a learner, promote it.
+// The spare is promoted only while a replica is dead.
 func (r *raftDriver) repairMembership() {
 	if r.storage.Applied.Index < r.leadership.membershipIndex {
+		return
+	}
+	if changeType, id := r.findSurplusMember(); id != 0 {
+		r.proposeConfChange(changeType, id)
 		return
 	}
 	for _, p := range r.peers {
 		if !p.isResponsive() || !p.status.IsVerified || p.status.LogID != r.storage.LogID {
 			continue
 		}
-		current, id := r.storage.Applied.Members[p.rank], storage.MemberID(p.status.MemberID)
+		current, id := r.storage.Applied.GetMember(p.rank), storage.MemberID(p.status.MemberID)
 		var changeType raftpb.ConfChangeType
 		switch {
+		case current.ID == 0 && r.isSpare(p.rank) && !r.areAllUpgraded():
+			continue
 		case current.ID == 0:
 			changeType = raftpb.ConfChangeAddLearnerNode
 		case current.ID != id || !r.isInRaftConfig(id):
 			changeType, id = raftpb.ConfChangeRemoveNode, current.ID
-		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id):
+		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id) && (!r.isSpare(p.rank) || r.findDeadPeer() != nil):
 			changeType = raftpb.ConfChangeAddNode
 		default:
 			continue
 		}
-		if r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))}) == nil {
-			r.leadership.membershipIndex = r.storage.GetLastIndex() + 1
-		}
+		r.proposeConfChange(changeType, id)
 		return
+	}
+}
+
+func (r *raftDriver) proposeConfChange(changeType raftpb.ConfChangeType, id storage.MemberID) {
+	if r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))}) == nil {
+		r.leadership.membershipIndex = r.storage.GetLastIndex() + 1
 	}
 }
 
@@ -100,7 +111,7 @@ func (r *raftDriver) isReplicatingTo(id storage.MemberID) bool {
 // isAcknowledgingPromptly reports whether p has no backlog in transit. Writes
 // stop during a handover until it has acknowledged every entry.
 func (r *raftDriver) isAcknowledgingPromptly(p *peer) bool {
-	next := r.getProgress(r.storage.Applied.Members[p.rank].ID).Match + 1
+	next := r.getProgress(r.storage.Applied.GetMember(p.rank).ID).Match + 1
 	return next > r.storage.GetLastIndex() || next > r.storage.Base.Index && r.storage.GetEntryAge(next) <= p.controlLink.GetRoundTrip()+maxHandoverLag
 }
 
@@ -113,7 +124,7 @@ func (r *raftDriver) transferLeadership() {
 		return
 	}
 	for _, p := range r.peers {
-		target := r.storage.Applied.Members[p.rank]
+		target := r.storage.Applied.GetMember(p.rank)
 		isPreferred := p.rank < r.options.ReplicaIndex && r.isAcknowledgingPromptly(p) || r.isDiskSlow()
 		if hasOrigin := p.isResponsive() && p.status.HasOrigin; r.origin.isLost() {
 			isPreferred = isPreferred || hasOrigin

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	isLeader, term, head, trimPoint, retainedBytes, subscriptions  prometheus.Gauge
-	rejoins, rejectedPublishes, headQueries, sentBytes, pacedBytes prometheus.Counter
+	isLeader, isVoter, term, head, trimPoint, retainedBytes, subscriptions prometheus.Gauge
+	rejoins, rejectedPublishes, headQueries, sentBytes, pacedBytes         prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -20,6 +20,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}
 	return metrics{
 		isLeader:          newGauge("lodestar_log_is_leader", "1 if this replica is the leader and accepts records."),
+		isVoter:           newGauge("lodestar_log_is_voter", "1 if this replica votes. The spare does only in place of a dead replica."),
 		term:              newGauge("lodestar_log_term", "Raft term."),
 		head:              newGauge("lodestar_log_head", "Index of the last record that this replica has applied."),
 		trimPoint:         newGauge("lodestar_log_trim_point", "Index of the last record that this replica has trimmed."),
@@ -39,6 +40,11 @@ func (r *Replica) updateGauges() {
 		isLeader = 1
 	}
 	r.metrics.isLeader.Set(isLeader)
+	isVoter := 0.0
+	if r.isVoter() {
+		isVoter = 1
+	}
+	r.metrics.isVoter.Set(isVoter)
 	r.metrics.term.Set(float64(r.storage.CurrentTerm))
 	r.metrics.head.Set(float64(r.storage.Applied.Head))
 	r.metrics.trimPoint.Set(float64(r.storage.Base.Head))

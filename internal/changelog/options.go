@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
@@ -24,6 +25,8 @@ type Options struct {
 	// order is the same everywhere, and ReplicaIndex selects this replica.
 	Replicas     []rpc.Address
 	ReplicaIndex int
+	// HasSpare makes the last of Replicas the spare, which votes only in place of a dead replica.
+	HasSpare bool
 	// Shard is that of the only log that the replica opens or joins.
 	Shard keyspace.Shard
 	// GetWallTime dates stored entries, so that their age survives a restart. It is required.
@@ -55,6 +58,8 @@ func (o *Options) validateAndSetDefaults() error {
 		return errors.New("FS, Directory, GetWallTime and OnFailure are required")
 	case o.Retention < 0 || o.RetentionBytes < 0 || o.TailBytes < 0:
 		return fmt.Errorf("options have Retention = %v, RetentionBytes = %d and TailBytes = %d, expected each >= 0", o.Retention, o.RetentionBytes, o.TailBytes)
+	case o.HasSpare && o.countRegularReplicas() < config.MinReplicaCountWithSpare:
+		return fmt.Errorf("a spare follows %d replicas, expected at least %d", o.countRegularReplicas(), config.MinReplicaCountWithSpare)
 	case o.InitialNodes < 0 || o.FailureGrace < 0:
 		return fmt.Errorf("InitialNodes = %d and FailureGrace = %v, expected each >= 0", o.InitialNodes, o.FailureGrace)
 	}
@@ -62,12 +67,22 @@ func (o *Options) validateAndSetDefaults() error {
 	o.RetentionBytes = cmp.Or(o.RetentionBytes, 8<<30)
 	o.TailBytes = cmp.Or(o.TailBytes, 64<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	return validateReplicaIndex(o.ReplicaIndex, len(o.Replicas))
+	if o.HasSpare && o.ReplicaIndex == o.countRegularReplicas() {
+		return validateReplicaIndex(0, o.countRegularReplicas())
+	}
+	return validateReplicaIndex(o.ReplicaIndex, o.countRegularReplicas())
+}
+
+func (o *Options) countRegularReplicas() int {
+	if o.HasSpare {
+		return len(o.Replicas) - 1
+	}
+	return len(o.Replicas)
 }
 
 func (o *Options) getStorageOptions() *storage.Options {
 	return &storage.Options{
-		Shard: o.Shard, FS: o.FS, Directory: o.Directory, ReplicaIndex: o.ReplicaIndex, ReplicaCount: len(o.Replicas), GetWallTime: o.GetWallTime,
+		Shard: o.Shard, FS: o.FS, Directory: o.Directory, ReplicaIndex: o.ReplicaIndex, ReplicaCount: o.countRegularReplicas(), GetWallTime: o.GetWallTime,
 		OnFailure: o.OnFailure, Retention: o.Retention, RetentionBytes: o.RetentionBytes, TailBytes: o.TailBytes, Logger: o.Logger,
 	}
 }

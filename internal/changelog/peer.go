@@ -45,7 +45,7 @@ func (r *raftDriver) newPeer(rank int) *peer {
 	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: r.broadcastStatus})
 	p.entryLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnDisconnect: func() {
 		if r.recovery.isVerified() {
-			r.node.ReportUnreachable(uint64(r.storage.Applied.Members[rank].ID))
+			r.node.ReportUnreachable(uint64(r.storage.Applied.GetMember(rank).ID))
 		}
 	}})
 	return p
@@ -53,14 +53,17 @@ func (r *raftDriver) newPeer(rank int) *peer {
 
 func (p *peer) isResponsive() bool { return p.status != nil && p.silentTicks <= peerTimeoutTicks }
 
+// isPresent is isResponsive, and also false as soon as the peer's connection has closed.
+func (p *peer) isPresent() bool { return p.isResponsive() && p.controlConn != nil }
+
 func (r *raftDriver) hasResponsiveQuorum() bool {
-	count := 1
+	count, ranks := 1, r.getRequiredRanks()
 	for _, p := range r.peers {
-		if p.isResponsive() {
+		if p.isResponsive() && ranks.contains(p.rank) {
 			count++
 		}
 	}
-	return count > len(r.options.Replicas)/2
+	return count > ranks.count()/2
 }
 
 // findPeer returns nil for this replica's rank and for a rank out of range.
@@ -111,7 +114,7 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 func (r *raftDriver) broadcastStatus() {
 	last := r.storage.GetLastPosition()
 	status := &wire.ReplicaStatus{
-		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: len(r.options.Replicas), RunID: r.recovery.runID,
+		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: r.options.countRegularReplicas(), RunID: r.recovery.runID,
 		HostPort: r.options.Replicas[r.options.ReplicaIndex].HostPort, ReplicaList: r.formatReplicaList(),
 		LogID: r.storage.LogID, MemberID: uint64(r.storage.MemberID),
 		Term: r.storage.CurrentTerm, LastTerm: last.Term, LastIndex: last.Index,
@@ -119,17 +122,22 @@ func (r *raftDriver) broadcastStatus() {
 		IsHealthy: r.CheckReady() == nil && !r.isDiskSlow(),
 		IsLeader:  r.recovery.isVerified() && r.node.BasicStatus().RaftState == raft.StateLeader,
 		HasOrigin: r.origin.isSteady(), HasSlowWrites: r.hasSlowWrites(),
+		SpareHostPort: r.getSpareHostPort(), RequiredRanks: uint64(r.getRequiredRanks()),
+		WitnessOffer: r.witness.offer, IsStopped: r.stop != nil, StopID: r.getStopID(), Witnessed: r.witness.WitnessedStop,
 	}
 	for _, p := range r.peers {
-		sendIfWritable(p.controlLink, status)
+		// An earlier release would count the status of a witness.
+		if p.controlLink.GetVersion() >= wire.Version4 || !isHoldingStop(status.Witnessed, p.rank) {
+			sendIfWritable(p.controlLink, status)
+		}
 	}
 }
 
 func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) error {
 	p := r.findPeer(status.ReplicaIndex)
-	if p == nil || status.ReplicaCount != len(r.options.Replicas) || status.MemberID != 0 && storage.MemberID(status.MemberID).GetRank() != p.rank {
+	if p == nil || status.ReplicaCount != r.options.countRegularReplicas() || status.MemberID != 0 && storage.MemberID(status.MemberID).GetRank() != p.rank {
 		return fmt.Errorf("replica lists differ: a peer has index %d of %d, and this replica has index %d of %d",
-			status.ReplicaIndex, status.ReplicaCount, r.options.ReplicaIndex, len(r.options.Replicas))
+			status.ReplicaIndex, status.ReplicaCount, r.options.ReplicaIndex, r.options.countRegularReplicas())
 	}
 	// A replaced host would report a position that misses its replacement's acknowledgements (I8).
 	if expected := r.options.Replicas[p.rank].HostPort; status.HostPort != expected {
@@ -156,6 +164,9 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	if !status.IsVerified && r.isServingLeader() {
 		r.confirmLeadership(p, status.RunID)
 	}
+	r.updateWitness(p)
+	r.verifyByWitness(p)
+	r.advanceStop()
 	r.advanceRecovery()
 	return nil
 }

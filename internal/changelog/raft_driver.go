@@ -46,6 +46,9 @@ type raftDriver struct {
 	election   election
 	leadership leadership
 	origin     originContact
+	witness    witnessState
+	// stop is nil unless the replica has left Raft for its exit.
+	stop *ownStop
 }
 
 // driverListener passes a raftDriver's events on to the clients.
@@ -59,7 +62,7 @@ type driverListener interface {
 // Close releases the open files. Call it after the Env has stopped.
 func (r *raftDriver) Close() error { return r.storage.Writer.Close() }
 
-// CheckReady returns nil if the replica is a voter that keeps up with a leader.
+// CheckReady returns nil if the replica is a voter, or the spare, that keeps up with a leader.
 func (r *raftDriver) CheckReady() error {
 	switch {
 	case r.isDraining:
@@ -68,6 +71,8 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case !r.recovery.isVerified() && r.findReplacedPeer() != nil:
 		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or start it on an empty directory and run lodestar replace-log", r.findReplacedPeer().status.HostPort)
+	case r.checkWitnessAddress() != nil:
+		return r.checkWitnessAddress()
 	case r.findBlockingPeer() != nil:
 		return errors.New("the other replica has lost its disk: run lodestar replace-log with its name")
 	case !r.recovery.isVerified():
@@ -76,6 +81,8 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("the log has no leader")
 	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm || r.isLagging():
 		return errors.New("catching up with the leader")
+	case r.isSpare(r.options.ReplicaIndex) && r.storage.Applied.Spare == storage.Member{ID: r.storage.MemberID}:
+		return nil
 	case !r.isVoter() || r.durableVoterID != r.storage.MemberID:
 		return errors.New("waiting to become a voter")
 	default:
@@ -84,7 +91,7 @@ func (r *raftDriver) CheckReady() error {
 }
 
 func (r *raftDriver) isVoter() bool {
-	return r.storage.Applied.Members[r.options.ReplicaIndex] == storage.Member{ID: r.storage.MemberID, IsVoter: true}
+	return r.storage.Applied.GetMember(r.options.ReplicaIndex) == storage.Member{ID: r.storage.MemberID, IsVoter: true}
 }
 
 // trackPromotion delays readiness until the promotion is durable. A power loss would otherwise leave
@@ -116,6 +123,7 @@ func (r *raftDriver) handleTick() {
 }
 
 func (r *raftDriver) performMaintenance() {
+	r.advanceStop()
 	r.broadcastStatus()
 	r.listener.requestDelivery()
 	if r.recovery.isVerified() {

@@ -38,6 +38,7 @@ func (r *raftDriver) startNode() {
 		MaxInflightBytes:          maxInflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
+		StepDownOnRemoval:         true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
 		DisableProposalForwarding: true,
 		// The replica logs its own transitions. Raft's panics carry their message.
@@ -169,6 +170,7 @@ func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage
 	if storage.MemberID(message.GetTo()) != r.storage.MemberID {
 		return nil
 	}
+	r.endWitnessedStop(storage.MemberID(message.GetFrom()).GetRank())
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		if p := r.findPeer(storage.MemberID(message.GetFrom()).GetRank()); p != nil {
@@ -226,7 +228,7 @@ func (r *raftDriver) resumeReplication() {
 		return
 	}
 	for _, p := range r.peers {
-		id := r.storage.Applied.Members[p.rank].ID
+		id := r.storage.Applied.GetMember(p.rank).ID
 		for previousNext := uint64(0); p.isResponsive(); {
 			progress := r.getProgress(id)
 			next := progress.Next

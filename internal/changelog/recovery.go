@@ -17,7 +17,8 @@ type recoveryPhase uint8
 const (
 	// phaseUnverified takes no part in Raft: even an acknowledgement could give a deposed
 	// leader a quorum. The replica learns the highest term and log position that it could
-	// have promised, from every other replica or from a leader that has a quorum without it.
+	// have promised, from every other replica, from a leader that has a quorum without it,
+	// or from the record of a stop that a witness confirms.
 	phaseUnverified recoveryPhase = iota
 	// phaseVerified follows leaders of that term or later. It does not campaign, and it
 	// votes only for a candidate whose log reaches that position.
@@ -31,10 +32,12 @@ type recovery struct {
 	phase recoveryPhase
 	// runID tells this run's confirmations and reads from those of earlier runs.
 	runID uint64
-	// confirmedPosition is the leader's last position in a Confirmation, or nil.
+	// confirmedPosition is the leader's last position in a Confirmation, that of a witnessed stop, or nil.
 	confirmedPosition *storage.LogPosition
 	// isListAnnounced is true once the operator has confirmed Options.Replicas in this run (SetLogReplicas).
 	isListAnnounced bool
+	// stopRecord is that of the previous run, or nil. It is nil once this run is verified.
+	stopRecord *storage.StopRecord
 }
 
 func (r *recovery) isVerified() bool { return r.phase != phaseUnverified }
@@ -47,27 +50,42 @@ func (r *recovery) isCaughtUp() bool { return r.phase == phaseCaughtUp }
 // durable, since no log could reach it otherwise.
 func (r *raftDriver) getRequiredPosition() (required storage.LogPosition, isKnown bool) {
 	confirmed := r.recovery.confirmedPosition
-	sameLogCount := 1
-	isKnown = r.storage.LogID != 0
 	for _, p := range r.peers {
-		if p.status == nil {
-			isKnown = false
-		} else if p.status.LogID == r.storage.LogID {
-			sameLogCount++
-		}
 		if p.leastPosition.Compare(required) > 0 {
 			required = p.leastPosition
 		}
 	}
-	isKnown = isKnown && sameLogCount > len(r.options.Replicas)/2 && r.doPeersShareList() && r.findReplacedPeer() == nil
+	isKnown = r.hasHeardAllVoters() && r.doPeersShareList() && r.findReplacedPeer() == nil && r.checkWitnessAddress() == nil
 	if confirmed != nil && (!isKnown || confirmed.Compare(required) < 0) {
 		return *confirmed, true
 	}
 	return required, isKnown
 }
 
+// hasHeardAllVoters reports whether every replica that any known log allows in a quorum has sent a status, and most
+// of them hold this log. No other can have become a voter: a quorum of these would have logged that, on two disks.
+func (r *raftDriver) hasHeardAllVoters() bool {
+	ranks := r.getRequiredRanks()
+	for _, p := range r.peers {
+		if p.status != nil && p.status.LogID == r.storage.LogID {
+			ranks |= cmp.Or(rankSet(p.status.RequiredRanks), r.getRegularRanks())
+		}
+	}
+	heard := rankSet(1) << r.options.ReplicaIndex
+	sameLog, needsSpare := heard, ranks&^r.getRegularRanks() != 0
+	for _, p := range r.peers {
+		if p.status == nil || isHoldingStop(p.status.Witnessed, r.options.ReplicaIndex) || needsSpare && p.status.SpareHostPort != r.getSpareHostPort() {
+			continue
+		}
+		if heard |= 1 << p.rank; p.status.LogID == r.storage.LogID {
+			sameLog |= 1 << p.rank
+		}
+	}
+	return r.storage.LogID != 0 && ranks&^heard == 0 && (sameLog&ranks).count() > ranks.count()/2
+}
+
 func (r *raftDriver) advanceRecovery() {
-	if r.recovery.isCaughtUp() {
+	if r.recovery.isCaughtUp() || r.stop != nil {
 		return
 	}
 	required, isKnown := r.getRequiredPosition()
@@ -77,7 +95,7 @@ func (r *raftDriver) advanceRecovery() {
 	if !r.recovery.isVerified() {
 		var term uint64
 		for _, p := range r.peers {
-			if p.status.LogID == r.storage.LogID {
+			if p.status != nil && p.status.LogID == r.storage.LogID {
 				term = max(term, p.status.Term)
 			}
 		}
@@ -96,6 +114,10 @@ func (r *raftDriver) finishVerification(highestTerm uint64) {
 	r.storage.Vote = uint64(r.storage.MemberID)
 	r.storage.SaveHardState()
 	r.recovery.phase = phaseVerified
+	if r.recovery.stopRecord != nil {
+		r.recovery.stopRecord = nil
+		r.storage.RemoveStopRecord()
+	}
 	r.startNode()
 	r.broadcastStatus()
 	r.listener.requestDelivery()
@@ -121,7 +143,7 @@ func (r *raftDriver) confirmLeadership(p *peer, runID uint64) {
 }
 
 func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {
-	if r.recovery.isVerified() || confirmation.RunID != r.recovery.runID {
+	if r.recovery.isVerified() || r.stop != nil || confirmation.RunID != r.recovery.runID {
 		return nil
 	}
 	if err := cmp.Or(confirmation.PartitionCount.Validate(), confirmation.LogID.CheckShard(r.options.Shard)); err != nil {
@@ -130,7 +152,7 @@ func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {
 	if confirmation.LogID != r.storage.LogID {
 		r.storage.Identity = storage.Identity{LogID: confirmation.LogID, PartitionCount: confirmation.PartitionCount}
 		r.storage.CurrentTerm, r.storage.Vote = 0, 0
-		r.storage.ResetTo(storage.AppliedState{Members: make(storage.Membership, len(r.options.Replicas))})
+		r.storage.ResetTo(storage.AppliedState{Members: make(storage.Membership, r.options.countRegularReplicas())})
 		r.replaceMemberID("the directory does not hold the leader's log")
 		for _, p := range r.peers {
 			p.status = nil // its position was judged against another log

@@ -32,9 +32,9 @@ func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 }
 
 func (r *raftDriver) formatReplicaList() string {
-	hostPorts := make([]string, len(r.options.Replicas))
-	for rank, address := range r.options.Replicas {
-		hostPorts[rank] = address.HostPort
+	hostPorts := make([]string, r.options.countRegularReplicas())
+	for rank := range hostPorts {
+		hostPorts[rank] = r.options.Replicas[rank].HostPort
 	}
 	return strings.Join(hostPorts, ",")
 }
@@ -56,7 +56,7 @@ func (r *raftDriver) findReplacedPeer() *peer {
 		if p.status == nil || r.recovery.isListAnnounced && (p.status.LogID != r.storage.LogID || !p.status.IsVoter) {
 			continue
 		}
-		if current := r.storage.Applied.Members[p.rank].ID; current != storage.MemberID(p.status.MemberID) && current.HasJoinedElsewhere(p.status.HostPort) {
+		if current := r.storage.Applied.GetMember(p.rank).ID; current != storage.MemberID(p.status.MemberID) && current.HasJoinedElsewhere(p.status.HostPort) {
 			return p
 		}
 	}

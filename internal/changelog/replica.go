@@ -71,11 +71,16 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open log in %s: %w", options.Directory, err)
 	}
+	stopRecord, err := log.ReadStopRecord()
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", log.GetStopRecordPath(), err)
+	}
 	r := &Replica{clients: map[rpc.Conn]*client{}}
 	r.raftDriver = &raftDriver{
 		env: env, options: options, metrics: newMetrics(options.Registerer), storage: log,
-		heads: newHeadService(env, log, r), listener: r, recovery: recovery{runID: env.Random().Uint64()},
+		heads: newHeadService(env, log, r), listener: r, recovery: recovery{runID: env.Random().Uint64(), stopRecord: stopRecord},
 	}
+	r.witness.offer = r.drawStopID()
 	r.delivery = &delivery{env: env, storage: log, metrics: &r.metrics, hasVerifiedLog: r.hasVerifiedLog, rejectConnection: r.rejectConnection}
 	r.delivery.frames = rpc.NewPacer(env, deliveryInterval, r.delivery.deliverToAll)
 	r.catchUp = newCatchUp(env, r.resumeReplication, r.delivery.deliverToQueue)
@@ -147,6 +152,9 @@ func (r *Replica) HandleClose(conn rpc.Conn, _ error) {
 	for _, p := range r.peers {
 		if conn == p.controlConn || conn == p.entryConn {
 			r.suspectLeader(p.rank)
+		}
+		if conn == p.controlConn {
+			p.controlConn = nil
 		}
 	}
 	closed := r.clients[conn]

@@ -11,7 +11,7 @@ import (
 func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 	process := status.NewProcess(pki.RoleLog, r.CheckReady(), r.isDraining)
 	process.Log = &status.Log{
-		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(),
+		ReplicaIndex: r.options.ReplicaIndex, IsLeader: r.isServingLeader(), IsVoter: r.isVoter(), IsSpare: r.isSpare(r.options.ReplicaIndex),
 		Term: r.storage.CurrentTerm, Head: uint64(r.storage.Applied.Head), TrimPoint: uint64(r.storage.Base.Head),
 		RetainedBytes: r.storage.RetainedBytes, Subscriptions: r.countSubscriptions(),
 	}

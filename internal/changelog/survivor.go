@@ -18,7 +18,7 @@ func (r *raftDriver) findBlockingPeer() *peer {
 		return nil
 	}
 	p := r.peers[0]
-	member := r.storage.Applied.Members[p.rank]
+	member := r.storage.Applied.GetMember(p.rank)
 	isBlocked := !r.recovery.isCaughtUp() || member.IsVoter && r.isInRaftConfig(member.ID)
 	if isBlocked && r.hasLostDisk(p) && r.doPeersShareList() && r.findReplacedPeer() == nil {
 		return p
@@ -34,7 +34,7 @@ func (r *raftDriver) hasLostDisk(p *peer) bool {
 	}
 	id, order := storage.MemberID(p.status.MemberID), storage.LogPosition{Term: p.status.LastTerm, Index: p.status.LastIndex}.Compare(r.storage.GetLastPosition())
 	isBehind := order < 0
-	return id != r.storage.Applied.Members[p.rank].ID && (isBehind || !p.status.IsVoter && (order == 0 || r.storage.HasUnappliedChange(id)))
+	return id != r.storage.Applied.GetMember(p.rank).ID && (isBehind || !p.status.IsVoter && (order == 0 || r.storage.HasUnappliedChange(id)))
 }
 
 // excludeLostPeer makes the survivor the only voter of its Raft node. It stores nothing:
@@ -49,7 +49,7 @@ func (r *raftDriver) excludeLostPeer() {
 		r.finishVerification(p.status.Term)
 	}
 	r.recovery.phase = phaseCaughtUp
-	if member := r.storage.Applied.Members[p.rank]; member.IsVoter {
+	if member := r.storage.Applied.GetMember(p.rank); member.IsVoter {
 		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(member.ID))})
 	}
 	r.scheduleFlush()

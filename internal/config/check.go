@@ -98,6 +98,8 @@ func (c *checker) checkTopology() {
 func (c *checker) checkServers(shard *Fleet) {
 	replicaCount := len(shard.Log.Replicas)
 	c.require(replicaCount >= 1 && replicaCount <= MaxReplicaCount, shard.getServerSetting(pki.RoleLog), listLength(replicaCount), "1 to %d", MaxReplicaCount)
+	c.require(!shard.Log.HasSpare() || replicaCount >= MinReplicaCountWithSpare, shard.getServerSetting(pki.RoleLog), listLength(replicaCount),
+		"at least %d, because %s is set", MinReplicaCountWithSpare, shard.getSpareSetting())
 	c.require(len(shard.Admission.Servers) >= 1, shard.getServerSetting(pki.RoleAdmission), listLength(0), "at least 1")
 	for _, process := range shard.ListServers() {
 		c.checkLocation(process.setting, process.Region, process.Host)

@@ -67,10 +67,15 @@ type SimulatedOrigin struct {
 
 // Log holds the settings of the log replicas.
 type Log struct {
-	Replicas       []Server `toml:"replicas,omitempty"`
+	Replicas []Server `toml:"replicas,omitempty"`
+	// Spare, unless zero, follows the log, and votes in place of a dead replica.
+	Spare          Server   `toml:"spare,inline,omitempty"`
 	Retention      Duration `toml:"retention"`
 	RetentionBytes ByteSize `toml:"retention_bytes"`
 }
+
+// HasSpare reports whether the last of the log's servers is a spare.
+func (l *Log) HasSpare() bool { return l.Spare != Server{} }
 
 // Admission holds the settings of the admission servers.
 type Admission struct {

@@ -18,6 +18,8 @@ const (
 	MinTransferRate = 1 << 10
 	// MaxReplicaCount is the largest number of replicas of one log.
 	MaxReplicaCount = 7
+	// MinReplicaCountWithSpare is the least with which the others can agree to replace a dead one.
+	MinReplicaCountWithSpare = 3
 	// MaxFamilyWeight is the largest admission weight of a family.
 	MaxFamilyWeight = 1000
 	// MaxItems is the largest item count of the base data set.

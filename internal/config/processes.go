@@ -52,7 +52,7 @@ func IsLoopback(host string) bool {
 	return address.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
-// ListServers returns each shard's origin, log replicas and admission servers,
+// ListServers returns each shard's origin, log replicas, log spare and admission servers,
 // or only those of the given roles. The view of a shard lists only its own.
 func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 	if len(f.Shards) > 0 {
@@ -67,7 +67,9 @@ func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 		}
 		for index, server := range servers {
 			setting := f.getServerSetting(role)
-			if role != pki.RoleOrigin {
+			if role == pki.RoleLog && index == len(f.Log.Replicas) {
+				setting = f.getSpareSetting()
+			} else if role != pki.RoleOrigin {
 				setting += fmt.Sprintf("[%d]", index)
 			}
 			processes = append(processes, Process{
@@ -79,7 +81,11 @@ func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 		}
 	}
 	add(pki.RoleOrigin, defaultOriginHTTPPort, f.Origin.Server)
-	add(pki.RoleLog, defaultLogHTTPPort, f.Log.Replicas...)
+	logServers := f.Log.Replicas
+	if f.Log.HasSpare() {
+		logServers = append(slices.Clip(logServers), f.Log.Spare)
+	}
+	add(pki.RoleLog, defaultLogHTTPPort, logServers...)
 	add(pki.RoleAdmission, defaultAdmissionHTTPPort, f.Admission.Servers...)
 	return processes
 }
@@ -107,6 +113,10 @@ func (f *Fleet) getServerSetting(role pki.Role) string {
 		return serverSettingsByRole[role].inFleet
 	}
 	return fmt.Sprintf("shards[%d].%s", f.shard.GetIndex(), serverSettingsByRole[role].inShard)
+}
+
+func (f *Fleet) getSpareSetting() string {
+	return strings.TrimSuffix(f.getServerSetting(pki.RoleLog), "replicas") + "spare"
 }
 
 // GetOrigin returns the origin's process in the view of a shard.

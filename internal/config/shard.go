@@ -11,6 +11,7 @@ import (
 type Shard struct {
 	Origin           Server   `toml:"origin,inline"`
 	LogReplicas      []Server `toml:"log_replicas,inline"`
+	LogSpare         Server   `toml:"log_spare,inline,omitempty"`
 	AdmissionServers []Server `toml:"admission_servers,inline"`
 	// Postgres, unless nil, is the shard's own database.
 	Postgres *ShardDatabase `toml:"postgres,inline,omitempty"`
@@ -63,6 +64,7 @@ func (f *Fleet) buildView(index int) *Fleet {
 	view, listed := *f, f.Shards[index]
 	view.whole, view.shard, view.Shards = f, f.GetShardCount().GetShard(index), nil
 	view.Origin.Server, view.Log.Replicas, view.Admission.Servers = listed.Origin, listed.LogReplicas, listed.AdmissionServers
+	view.Log.Spare = listed.LogSpare
 	view.Origin.Budget = view.shard.GetPart(f.Origin.Budget)
 	view.Cache.InitialNodes = view.shard.GetPart(f.Cache.InitialNodes)
 	if f.Origin.Postgres != nil {
@@ -98,6 +100,7 @@ func (c *checker) checkShards() bool {
 	const inShards = "it to be omitted, because [[shards]] lists the servers"
 	c.require(c.Origin.Server == Server{}, "origin.server", c.Origin.Server.Host, inShards)
 	c.require(len(c.Log.Replicas) == 0, "log.replicas", listLength(len(c.Log.Replicas)), inShards)
+	c.require(!c.Log.HasSpare(), "log.spare", c.Log.Spare.Host, inShards)
 	c.require(len(c.Admission.Servers) == 0, "admission.servers", listLength(len(c.Admission.Servers)), inShards)
 	for index, shard := range c.Shards {
 		if shard.Postgres != nil {

@@ -114,8 +114,12 @@ func (p *Process) reloadLogReplicas(setAddresses func(int, []rpc.Address) error)
 	p.recordRoles(fleet)
 	for index, shard := range fleet.ListShards() {
 		addresses := shard.ListRPCAddresses(pki.RoleLog)
-		if expected := len(p.Fleet.ListShards()[index].Log.Replicas); len(addresses) != expected {
-			return nil, fmt.Errorf("log.replicas has %d replicas, expected the %d that the process started with", len(addresses), expected)
+		started := &p.Fleet.ListShards()[index].Log
+		if count, expected := len(shard.Log.Replicas), len(started.Replicas); count != expected {
+			return nil, fmt.Errorf("log.replicas has %d replicas, expected the %d that the process started with", count, expected)
+		}
+		if shard.Log.HasSpare() != started.HasSpare() {
+			return nil, errors.New("log.spare was added or removed since the process started, which takes a restart")
 		}
 		err = errStopping
 		p.Loop.Do(func() { err = setAddresses(index, addresses) })

@@ -137,6 +137,7 @@ type Log struct {
 	ReplicaIndex  int       `json:"replica_index"`
 	IsLeader      bool      `json:"is_leader"`
 	IsVoter       bool      `json:"is_voter"`
+	IsSpare       bool      `json:"is_spare,omitempty"`
 	Term          uint64    `json:"term"`
 	Head          uint64    `json:"head"`
 	TrimPoint     uint64    `json:"trim_point"`

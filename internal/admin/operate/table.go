@@ -153,6 +153,9 @@ func describeServer(process *status.Process) string {
 		} else if !process.Log.IsVoter {
 			role = "learner"
 		}
+		if process.Log.IsSpare {
+			role = "spare, " + role
+		}
 		details = append(details, fmt.Sprintf("%s, head %s, %s retained", role, formatCount(process.Log.Head), humanize.IBytes(uint64(process.Log.RetainedBytes))))
 	}
 	if process.Reason != "" {

@@ -66,7 +66,7 @@ func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, data
 	if err != nil {
 		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
 	}
-	replicas := fleet.ListServers(pki.RoleLog)
+	replicas := fleet.ListServers(pki.RoleLog)[:len(fleet.Log.Replicas)] // The spare joins from an empty directory.
 	for _, replica := range replicas {
 		directory := filepath.Join(dataRoot, replica.Name)
 		if err := changelog.Create(vfs.Default, directory, changelog.CreateOptions{

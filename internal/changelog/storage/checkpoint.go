@@ -28,7 +28,7 @@ type checkpoint struct {
 	term, vote   uint64
 	base         AppliedState
 	firstSegment SegmentNumber
-	// needsEpochFormat makes an earlier release refuse the directory. It would take a claim for a damaged entry.
+	// needsEpochFormat makes an earlier release refuse the directory. It would take a claim, or a change of the spare, for a damaged entry.
 	needsEpochFormat bool
 }
 
@@ -47,7 +47,7 @@ func (k *checkpoint) Code(c *wire.Codec) {
 	wire.Int(c, &k.vote)
 	k.base.codeFirstFields(c)
 	wire.Int(c, &k.firstSegment)
-	k.base.codeOrigin(c)
+	k.base.codeLastFields(c)
 	if c.IsDecoding() && (k.LogID == 0 || k.PartitionCount.Validate() != nil) {
 		c.Fail("log ID is %d and partition count is %d", k.LogID, k.PartitionCount)
 	}
@@ -78,7 +78,12 @@ func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
 }
 
 func writeCheckpoint(fs vfs.FS, directory string, frame []byte) error {
-	path := fs.PathJoin(directory, CheckpointFileName)
+	return replaceFile(fs, directory, CheckpointFileName, frame)
+}
+
+// replaceFile is atomic and durable.
+func replaceFile(fs vfs.FS, directory, name string, frame []byte) error {
+	path := fs.PathJoin(directory, name)
 	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 const (
 	// formatVersion is the version of the checkpoint, segment and command formats.
 	formatVersion = 1
-	// epochFormatVersion is that of the checkpoint of a log that has held a CommandClaim.
+	// epochFormatVersion is that of the checkpoint of a log that has held a CommandClaim or a spare.
 	epochFormatVersion = 2
 	// frameHeaderBytes is the size of a frame's body length and checksum.
 	frameHeaderBytes = 8

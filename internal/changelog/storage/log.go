@@ -53,7 +53,9 @@ type Log struct {
 	hasReportedLowSpace bool
 	// StateChanges holds the members and the origin after each retained membership change or claim.
 	StateChanges []AppliedState
-	firstSegment SegmentNumber
+	// unappliedChanges holds the entries with a membership change that are not yet applied.
+	unappliedChanges []*CachedEntry
+	firstSegment     SegmentNumber
 	// needsEpochFormat is that of the next checkpoint.
 	needsEpochFormat bool
 	// lastFlaggedSegment is the last one that Open found with needsWatermarkFlag, or at which a flagged checkpoint starts, or 0.
@@ -101,7 +103,7 @@ func (s *Log) IsReleasable(index uint64) bool {
 
 // InitialState implements raft.Storage.
 func (s *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.CurrentTerm), Vote: new(s.Vote), Commit: new(s.Commit)}, s.Applied.Members.buildConfState(), nil
+	return &raftpb.HardState{Term: new(s.CurrentTerm), Vote: new(s.Vote), Commit: new(s.Commit)}, s.Applied.buildConfState(), nil
 }
 
 // FirstIndex implements raft.Storage.
@@ -157,7 +159,7 @@ func (s *Log) ReadEntries(low, high, maxSize uint64) (entries []*raftpb.Entry, s
 func (s *Log) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{
 		Data:     wire.Append(nil, new(s.getBaseState())),
-		Metadata: &raftpb.SnapshotMetadata{Index: new(s.Base.Index), Term: new(s.Base.Term), ConfState: s.Base.Members.buildConfState()},
+		Metadata: &raftpb.SnapshotMetadata{Index: new(s.Base.Index), Term: new(s.Base.Term), ConfState: s.Base.buildConfState()},
 	}, nil
 }
 
@@ -188,7 +190,8 @@ func (s *Log) Save(message *raftpb.Message) error {
 		if err != nil {
 			return err
 		}
-		if entry.Kind == CommandClaim && !s.needsEpochFormat {
+		isOfSpare := entry.ConfChange != nil && MemberID(entry.ConfChange.GetNodeId()).GetRank() == s.options.ReplicaCount
+		if (entry.Kind == CommandClaim || isOfSpare) && !s.needsEpochFormat {
 			s.needsEpochFormat = true
 			s.SaveCheckpoint()
 		}
@@ -214,9 +217,9 @@ func (s *Log) SaveHardState() {
 // ResetTo discards all entries and continues from state.
 func (s *Log) ResetTo(state AppliedState) {
 	s.Base, s.Applied, s.Commit = state, state, state.Index
-	s.entries, s.StateChanges, s.RetainedBytes = nil, nil, 0
+	s.entries, s.StateChanges, s.unappliedChanges, s.RetainedBytes = nil, nil, nil, 0
 	s.tailIndex, s.tailBytes, s.UnappliedBytes = state.Index+1, 0, 0
-	s.needsEpochFormat = s.needsEpochFormat || state.Origin.Epoch != 0
+	s.needsEpochFormat = s.needsEpochFormat || state.needsEpochFormat()
 	s.generation++
 	s.Writer.rotateSegment()
 }
@@ -227,12 +230,16 @@ func (s *Log) addEntry(entry *CachedEntry, position diskPosition, size uint32, s
 		term: entry.GetTerm(), StoredAt: storedAt, hasCommand: entry.Kind != 0 && entry.Kind != CommandClaim, position: position, Size: size, Cached: entry,
 	})
 	s.countEntryBytes(int(size))
+	if entry.ConfChange != nil {
+		s.unappliedChanges = append(s.unappliedChanges, entry)
+	}
 }
 
 func (s *Log) truncateAfter(index uint64) {
 	if index < s.Applied.Index {
 		panic(fmt.Sprintf("truncation after entry %d would remove applied entry %d", index, s.Applied.Index))
 	}
+	s.unappliedChanges = slices.DeleteFunc(s.unappliedChanges, func(entry *CachedEntry) bool { return entry.GetIndex() > index })
 	for s.GetLastIndex() > index {
 		last := len(s.entries) - 1
 		s.countEntryBytes(-int(s.entries[last].Size))
@@ -253,8 +260,11 @@ func (s *Log) ApplyNextEntry() (entry *CachedEntry, isRejected bool) {
 	isRejected = s.Applied.Apply(entry)
 	info.Head = s.Applied.Head
 	s.UnappliedBytes -= int(info.Size)
+	if entry.ConfChange != nil {
+		s.unappliedChanges = s.unappliedChanges[1:]
+	}
 	if entry.ConfChange != nil || entry.Kind == CommandClaim {
-		s.StateChanges = append(s.StateChanges, AppliedState{LogPosition: s.Applied.LogPosition, Members: s.Applied.Members, Origin: s.Applied.Origin})
+		s.StateChanges = append(s.StateChanges, AppliedState{LogPosition: s.Applied.LogPosition, Members: s.Applied.Members, Origin: s.Applied.Origin, Spare: s.Applied.Spare})
 	}
 	for s.tailBytes > s.options.TailBytes && s.IsReleasable(s.tailIndex) {
 		s.shrinkTail()
@@ -271,8 +281,16 @@ func (s *Log) shrinkTail() {
 
 // HasUnappliedChange reports whether an entry that is not yet applied changes the membership of id.
 func (s *Log) HasUnappliedChange(id MemberID) bool {
-	return slices.ContainsFunc(s.entries[s.Applied.Index-s.Base.Index:], func(info EntryInfo) bool {
-		return info.Cached.ConfChange != nil && MemberID(info.Cached.ConfChange.GetNodeId()) == id
+	return slices.ContainsFunc(s.unappliedChanges, func(entry *CachedEntry) bool { return MemberID(entry.ConfChange.GetNodeId()) == id })
+}
+
+// HasAnyUnappliedChange is HasUnappliedChange for any member.
+func (s *Log) HasAnyUnappliedChange() bool { return len(s.unappliedChanges) > 0 }
+
+// HasUnappliedPromotion reports whether an entry that is not yet applied makes a member of rank a voter.
+func (s *Log) HasUnappliedPromotion(rank int) bool {
+	return slices.ContainsFunc(s.unappliedChanges, func(entry *CachedEntry) bool {
+		return entry.ConfChange.GetType() == raftpb.ConfChangeAddNode && MemberID(entry.ConfChange.GetNodeId()).GetRank() == rank
 	})
 }
 

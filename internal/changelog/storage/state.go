@@ -66,9 +66,15 @@ type Member struct {
 // Membership is indexed by rank. It is copied on change.
 type Membership []Member
 
-func (m Membership) buildConfState() *raftpb.ConfState {
+func (m *Member) code(c *wire.Codec) {
+	wire.Int(c, &m.ID)
+	wire.Bool(c, &m.IsVoter)
+}
+
+func (s *AppliedState) buildConfState() *raftpb.ConfState {
 	state := new(raftpb.ConfState)
-	for _, member := range m {
+	for rank := range len(s.Members) + 1 {
+		member := s.GetMember(rank)
 		if member.IsVoter {
 			state.Voters = append(state.Voters, uint64(member.ID))
 		} else if member.ID != 0 {
@@ -138,18 +144,45 @@ type AppliedState struct {
 	MapEpoch   uint64
 	EncodedMap []byte
 	Origin     OriginState
+	// Spare has the rank after those of Members.
+	Spare Member
 }
 
-// Code implements wire.Coder. A state of epoch 0 has the encoding of 774188c.
+// GetMember returns the member of a regular rank, or of the spare's.
+func (s *AppliedState) GetMember(rank int) Member {
+	if rank == len(s.Members) {
+		return s.Spare
+	}
+	return s.Members[rank]
+}
+
+func (s *AppliedState) applyConfChange(change *raftpb.ConfChange) {
+	id := MemberID(change.GetNodeId())
+	member := Member{ID: id, IsVoter: change.GetType() == raftpb.ConfChangeAddNode}
+	if change.GetType() == raftpb.ConfChangeRemoveNode {
+		member = Member{}
+	}
+	if id.GetRank() == len(s.Members) {
+		s.Spare = member
+	} else {
+		s.Members = slices.Clone(s.Members)
+		s.Members[id.GetRank()] = member
+	}
+}
+
+func (s *AppliedState) needsEpochFormat() bool { return s.Origin.Epoch != 0 || s.Spare.ID != 0 }
+
+// Code implements wire.Coder. A state of epoch 0 without a spare has the encoding of 774188c.
 func (s *AppliedState) Code(c *wire.Codec) {
 	s.codeFirstFields(c)
-	s.codeOrigin(c)
+	s.codeLastFields(c)
 }
 
-// codeOrigin must code the last field of its value.
-func (s *AppliedState) codeOrigin(c *wire.Codec) {
-	if s.Origin.Epoch != 0 || c.HasUnreadBytes() {
+// codeLastFields must end the encoding of its value.
+func (s *AppliedState) codeLastFields(c *wire.Codec) {
+	if s.needsEpochFormat() || c.HasUnreadBytes() {
 		s.Origin.Code(c)
+		s.Spare.code(c)
 	}
 }
 
@@ -157,10 +190,7 @@ func (s *AppliedState) codeFirstFields(c *wire.Codec) {
 	wire.Int(c, &s.Term)
 	wire.Int(c, &s.Index)
 	wire.Int(c, &s.Head)
-	wire.Slice(c, (*[]Member)(&s.Members), func(c *wire.Codec, m *Member) {
-		wire.Int(c, &m.ID)
-		wire.Bool(c, &m.IsVoter)
-	})
+	wire.Slice(c, (*[]Member)(&s.Members), func(c *wire.Codec, m *Member) { m.code(c) })
 	wire.Int(c, &s.MapEpoch)
 	wire.Bytes(c, &s.EncodedMap)
 }
@@ -171,12 +201,7 @@ func (s *AppliedState) Apply(entry *CachedEntry) (isRejected bool) {
 	s.LogPosition = LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	switch {
 	case entry.ConfChange != nil:
-		id := MemberID(entry.ConfChange.GetNodeId())
-		s.Members = slices.Clone(s.Members)
-		s.Members[id.GetRank()] = Member{ID: id, IsVoter: entry.ConfChange.GetType() == raftpb.ConfChangeAddNode}
-		if entry.ConfChange.GetType() == raftpb.ConfChangeRemoveNode {
-			s.Members[id.GetRank()] = Member{}
-		}
+		s.applyConfChange(entry.ConfChange)
 	case entry.Kind == CommandRecords:
 		if entry.First > s.Head+1 {
 			return true
@@ -213,8 +238,8 @@ func DecodeEntry(raftEntry *raftpb.Entry, replicaCount int) (*CachedEntry, error
 	case raftEntry.GetType() == raftpb.EntryConfChange:
 		entry.ConfChange = new(raftpb.ConfChange)
 		err = proto.Unmarshal(raftEntry.GetData(), entry.ConfChange)
-		if rank := MemberID(entry.ConfChange.GetNodeId()).GetRank(); rank >= replicaCount {
-			err = fmt.Errorf("member rank is %d, expected below %d", rank, replicaCount)
+		if rank := MemberID(entry.ConfChange.GetNodeId()).GetRank(); rank > replicaCount {
+			err = fmt.Errorf("member rank is %d, expected at most %d, which is the spare's", rank, replicaCount)
 		}
 	case len(raftEntry.GetData()) > 0:
 		err = wire.Decode(raftEntry.GetData(), &entry.Command)

@@ -60,7 +60,8 @@ func (s *Log) trimThrough(index uint64) {
 	s.entries = s.entries[len(trimmed):]
 	s.Base.LogPosition, s.Base.Head = LogPosition{Term: last.term, Index: index}, last.Head
 	for len(s.StateChanges) > 0 && s.StateChanges[0].Index <= index {
-		s.Base.Members, s.Base.Origin, s.StateChanges = s.StateChanges[0].Members, s.StateChanges[0].Origin, s.StateChanges[1:]
+		change := s.StateChanges[0]
+		s.Base.Members, s.Base.Spare, s.Base.Origin, s.StateChanges = change.Members, change.Spare, change.Origin, s.StateChanges[1:]
 	}
 	if len(s.entries) == 0 || last.position.segment == s.Writer.end.segment {
 		s.Writer.rotateSegment()

@@ -46,6 +46,26 @@ type ReplicaStatus struct {
 	HasOrigin bool
 	// HasSlowWrites means that the sender's disk would hold up an election.
 	HasSlowWrites bool
+
+	// SpareHostPort is the address of the spare, or empty. ReplicaCount and ReplicaList omit the spare, whose index is ReplicaCount.
+	SpareHostPort string
+	// RequiredRanks has a bit for each replica that a quorum may include, by the sender's log.
+	RequiredRanks uint64
+	// WitnessOffer is the StopID under which the sender would hold a peer's stop.
+	WitnessOffer uint64
+	// IsStopped means that the sender has left Raft for its exit, and asks the replica that offered StopID to hold
+	// that stop. Otherwise StopID, unless 0, is from the sender's stop record, and asks to be given that stop.
+	IsStopped bool
+	StopID    uint64
+	Witnessed WitnessedStop
+}
+
+// WitnessedStop is the stop of another replica that a witness holds, or zero.
+type WitnessedStop struct {
+	ID           uint64
+	ReplicaIndex int
+	// NextRunID is 0 until the stop is given to a run, which is then the first after it that can take part in Raft.
+	NextRunID uint64
 }
 
 // Type implements Message.
@@ -70,6 +90,16 @@ func (m *ReplicaStatus) Code(c *Codec) {
 	Bool(c, &m.IsLeader)
 	Bool(c, &m.HasOrigin)
 	Bool(c, &m.HasSlowWrites)
+	if c.HasFieldsOf(Version4) {
+		String(c, &m.SpareHostPort)
+		Int(c, &m.RequiredRanks)
+		Int(c, &m.WitnessOffer)
+		Bool(c, &m.IsStopped)
+		Int(c, &m.StopID)
+		Int(c, &m.Witnessed.ID)
+		Int(c, &m.Witnessed.ReplicaIndex)
+		Int(c, &m.Witnessed.NextRunID)
+	}
 }
 
 // Confirmation tells an unverified replica that the sender was the leader, with
