@@ -225,6 +225,19 @@ func TestWitnessWithAnEmptyDiskIsReplacedAtItsAddress(t *testing.T) {
 	c.checkAllRecords()
 }
 
+// The others have a quorum, although the stopping replica does not hear replica 2.
+func TestStoppedReplicaIsNotVerifiedAgain(t *testing.T) {
+	c := startCluster(t, nil)
+	c.setBlocked(1, 2, true)
+	c.Run(time.Second)
+	stopping := c.servers[1]
+	stopping.process.Do(stopping.BeginDrain)
+	c.setBlocked(1, 2, false)
+	if c.Run(time.Second); stopping.stop == nil || stopping.recovery.isVerified() {
+		t.Fatal("the replica takes part in Raft, expected it to stay out after its stop")
+	}
+}
+
 func TestStopNeedsNoWitnessBesideTwoVoters(t *testing.T) {
 	c := startCluster(t, nil)
 	c.stopReplica(1)

@@ -26,6 +26,7 @@ simulated.items = 100
 [log]
 replicas = [
 %s]
+%s
 [admission]
 servers = [{ region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }]
 [cache]
@@ -56,14 +57,14 @@ type deployment struct {
 // newDeployment runs init, and prepares the machines without starting them.
 func newDeployment(t *testing.T) *deployment {
 	t.Helper()
-	return newDeploymentWithReplicas(t, "us", "eu", "ap")
+	return newDeploymentWithReplicas(t, "", "us", "eu", "ap")
 }
 
-// newDeploymentWithReplicas is newDeployment with one log replica for each element of replicaRegions.
-func newDeploymentWithReplicas(t *testing.T, replicaRegions ...string) *deployment {
+// newDeploymentWithReplicas is newDeployment with one log replica for each element of replicaRegions, and a spare unless spareRegion is empty.
+func newDeploymentWithReplicas(t *testing.T, spareRegion string, replicaRegions ...string) *deployment {
 	t.Helper()
 	const nodePortCount = 3
-	serverPortCount := 4 + 2*len(replicaRegions)
+	serverPortCount := 6 + 2*len(replicaRegions)
 	d := &deployment{t: t, directory: t.TempDir()}
 	ports, release, err := localcluster.ReservePorts(serverPortCount+3*nodePortCount, d.directory)
 	requireSuccess(t, err)
@@ -72,8 +73,12 @@ func newDeploymentWithReplicas(t *testing.T, replicaRegions ...string) *deployme
 	for index, region := range replicaRegions {
 		replicas = fmt.Appendf(replicas, "  { region = %q, host = \"127.0.0.1\", http_port = %d, rpc_port = %d },\n", region, ports[4+2*index], ports[5+2*index])
 	}
+	var spare string
+	if spareRegion != "" {
+		spare = fmt.Sprintf(`spare = { region = %q, host = "127.0.0.1", http_port = %d, rpc_port = %d }`, spareRegion, ports[serverPortCount-2], ports[serverPortCount-1])
+	}
 	path := filepath.Join(d.directory, config.FileName)
-	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, deploymentTemplate, ports[0], ports[1], replicas, ports[2], ports[3]), 0o600))
+	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, deploymentTemplate, ports[0], ports[1], replicas, spare, ports[2], ports[3]), 0o600))
 	d.run("init")
 	d.fleet, err = config.Load(path)
 	requireSuccess(t, err)
@@ -102,7 +107,7 @@ func newDeploymentWithReplicas(t *testing.T, replicaRegions ...string) *deployme
 		m.directory = t.TempDir()
 		m.arguments = append([]string{string(m.Role), "--dir", m.directory}, m.arguments...)
 		copyFile(t, path, filepath.Join(m.directory, config.FileName))
-		if m.Role == pki.RoleOrigin || m.Role == pki.RoleLog {
+		if m.Role == pki.RoleOrigin || m.Role == pki.RoleLog && m.Index < len(replicaRegions) {
 			requireSuccess(t, os.Mkdir(filepath.Join(m.directory, "data"), 0o700))
 			requireSuccess(t, os.Rename(filepath.Join(d.fleet.GetDataRoot(), m.Name), filepath.Join(m.directory, "data", m.Name)))
 		}

@@ -5,16 +5,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"syscall"
 	"testing"
+	"time"
 
 	"example.com/lodestar/internal/security/pki"
 )
 
 // startDeploymentWithReplicas returns a running fleet, its log replicas and a token that may write.
-func startDeploymentWithReplicas(t *testing.T, replicaRegions ...string) (d *deployment, replicas []*machine, token string) {
+func startDeploymentWithReplicas(t *testing.T, spareRegion string, replicaRegions ...string) (d *deployment, replicas []*machine, token string) {
 	t.Helper()
 	acquireFleetSlot(t)
-	d = newDeploymentWithReplicas(t, replicaRegions...)
+	d = newDeploymentWithReplicas(t, spareRegion, replicaRegions...)
 	token = d.addCredential("app", "write")
 	d.distributeSecrets()
 	d.startMachines(d.machines...)
@@ -42,7 +45,7 @@ func (d *deployment) expectReplicatedWrite(key, token string) {
 }
 
 func TestFleetWithFiveLogReplicasSurvivesRestartsWhileOneIsDown(t *testing.T) {
-	d, replicas, token := startDeploymentWithReplicas(t, "us", "eu", "ap", "us", "eu")
+	d, replicas, token := startDeploymentWithReplicas(t, "", "us", "eu", "ap", "us", "eu")
 	d.killMachine(replicas[4])
 	for index, replica := range replicas[:4] {
 		d.killMachine(replica)
@@ -51,8 +54,45 @@ func TestFleetWithFiveLogReplicasSurvivesRestartsWhileOneIsDown(t *testing.T) {
 	}
 }
 
+func TestFleetSurvivesCleanRestartsWhileOneLogReplicaIsDown(t *testing.T) {
+	d, replicas, token := startDeploymentWithReplicas(t, "", "us", "eu", "ap")
+	d.killMachine(replicas[2])
+	for index, replica := range []*machine{replicas[1], replicas[0], replicas[0]} {
+		startedAt := time.Now()
+		replica.child.stopWithSignal(syscall.SIGTERM, "")
+		d.startMachines(replica)
+		d.expectReplicatedWrite(fmt.Sprintf("reviews:%d", index), token)
+		t.Logf("a write and a strict read ended %v after the SIGTERM to %s", time.Since(startedAt), replica.Name)
+	}
+}
+
+func (d *deployment) waitForStatusLine(pattern string) {
+	d.t.Helper()
+	expression := regexp.MustCompile(pattern)
+	waitUntil(d.t, "lodestar status shows "+pattern, func() bool {
+		status := startLodestar(d.t, "status", "--dir", d.directory)
+		waitUntil(d.t, "lodestar status exits", status.hasExited)
+		return expression.MatchString(status.stdout.String())
+	})
+}
+
+func TestSpareReplacesADeadLogReplica(t *testing.T) {
+	d, replicas, token := startDeploymentWithReplicas(t, "eu", "us", "eu", "ap")
+	d.killMachine(replicas[0])
+	d.waitForStatusLine(`log-3 .* spare, (follower|leader)`)
+	d.expectReplicatedWrite("reviews:0", token)
+	d.killMachine(replicas[1])
+	d.startMachines(replicas[1])
+	d.killMachine(replicas[2])
+	d.expectReplicatedWrite("reviews:1", token)
+	requireSuccess(t, os.RemoveAll(filepath.Join(replicas[0].directory, "data", replicas[0].Name)))
+	d.startMachines(replicas[0], replicas[2])
+	d.waitForStatusLine(`log-3 .* spare, learner`)
+	d.expectReplicatedWrite("reviews:2", token)
+}
+
 func TestReplaceLogRestoresEitherOfTwoLogReplicas(t *testing.T) {
-	d, replicas, token := startDeploymentWithReplicas(t, "us", "eu")
+	d, replicas, token := startDeploymentWithReplicas(t, "", "us", "eu")
 	for index, replica := range replicas {
 		d.killMachine(replica)
 		requireSuccess(t, os.RemoveAll(filepath.Join(replica.directory, "data", replica.Name)))

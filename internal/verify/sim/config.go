@@ -81,6 +81,8 @@ type config struct {
 	Database databaseConfig
 	// ReusesAddresses adds addressFaultKinds to the faults.
 	ReusesAddresses bool
+	// LogSpares is 1 if each log has a spare.
+	LogSpares int
 	// HasOverloadPhase adds checkOverloadRecovery.
 	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.

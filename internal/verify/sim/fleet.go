@@ -149,7 +149,7 @@ func (f *fleet) createFleet() {
 
 func (f *fleet) addShardMachines(s *shard) {
 	s.origin = f.addMachine(roleOrigin, s, 0, 0)
-	for rank := range f.Replicas {
+	for rank := range f.Replicas + f.LogSpares {
 		s.replicas = append(s.replicas, f.addMachine(roleLog, s, rank, rank%f.Regions))
 	}
 	for rank := range f.Admissions {
@@ -189,7 +189,7 @@ func (f *fleet) createLog(s *shard) {
 	s.hasLog = true
 	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
 	requireNoError(err)
-	for _, m := range s.replicas {
+	for _, m := range s.replicas[:f.Replicas] {
 		m.disk = vfs.NewCrashableMem()
 		requireNoError(changelog.Create(m.disk, dataDirectory, changelog.CreateOptions{
 			LogID: logID, Start: start, PartitionCount: f.Partitions, ReplicaIndex: m.rank, ReplicaCount: f.Replicas,

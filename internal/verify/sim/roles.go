@@ -86,7 +86,7 @@ func (f *fleet) startReplica(p *process) {
 		replica, err := changelog.NewReplica(p, changelog.Options{
 			FS: p.openDisk(), Directory: dataDirectory, Shard: m.shard.Shard, Replicas: listAddresses(m.shard.replicas), ReplicaIndex: m.rank,
 			GetWallTime: func() time.Time { return f.getWallTime(m) }, OnFailure: func(cause error) { f.exitProcess(p, cause) },
-			Retention: f.Retention, RetentionBytes: f.RetentionBytes, TailBytes: f.TailBytes,
+			Retention: f.Retention, RetentionBytes: f.RetentionBytes, TailBytes: f.TailBytes, HasSpare: f.LogSpares > 0,
 			InitialNodes: f.NodesPerRegion, FailureGrace: f.FailureGrace, MaxStale: f.MaxStale, Logger: f.newLogger(m), Registerer: p.registry,
 		})
 		requireNoError(err)
