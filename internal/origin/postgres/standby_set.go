@@ -8,8 +8,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 )
 
-// ErrUnknownStandby is the result of a command for a name that is neither a standby's nor a host's of url.
-var ErrUnknownStandby = errors.New("no such promotable standby")
+var errUnknownStandby = errors.New("no such promotable standby")
 
 // standbySet lists the standbys that may be promoted, each of which must acknowledge every marker. It does no I/O.
 //
@@ -212,8 +211,8 @@ func (s *standbySet) withdrawStandby(target string, hosts []string) error {
 	}
 	member := s.findMember(name)
 	switch {
-	case member == nil && host == nil:
-		return fmt.Errorf("%w: %q", ErrUnknownStandby, target)
+	case member == nil && host == nil && !slices.ContainsFunc(s.hosts, func(host listedHost) bool { return host.name == name && name != "" }):
+		return fmt.Errorf("%w, or it is already withdrawn and detached: %q", errUnknownStandby, target)
 	case member == nil:
 	case member.count > 1 && len(member.senderIDs) >= member.count:
 		return fmt.Errorf("%d attached standbys have the name %q, so one could acknowledge for another: give each its own slot or application_name, or stop the one to withdraw first", member.count, name)
@@ -237,7 +236,7 @@ func (s *standbySet) restoreStandby(target string) error {
 	}
 	member := s.findMember(name)
 	if member == nil || len(member.senderIDs) == 0 {
-		return fmt.Errorf("%w is attached: %q", ErrUnknownStandby, target)
+		return fmt.Errorf("%w is attached: %q", errUnknownStandby, target)
 	}
 	member.count = max(member.count, 1)
 	return nil

@@ -38,6 +38,13 @@ func (f *testFleet) promoteStandby(standby *postgrestest.Server) {
 	f.executeAt(standby, "UPDATE products SET price = 7 WHERE id = 1")
 }
 
+func (f *testFleet) waitUntilFollowing(timeline uint32) {
+	f.waitUntil(fmt.Sprint("the origin has a session on timeline ", timeline), func() bool {
+		s := f.connector.session.Load()
+		return s != nil && s.server.Timeline == timeline
+	})
+}
+
 func (f *testFleet) expectNoProgress() {
 	f.Helper()
 	if _, err := f.backend.AwaitProgress(); err == nil {
@@ -173,6 +180,15 @@ func TestSlotStopsProgressOnlyIfItAppearedWhileTheOriginWasDown(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 }
 
+// No standby is missing, so only the new connection shows the move.
+func TestMoveOfTheAddressToACopyStopsProgress(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	proxy := f.startProxy()
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	proxy.target.Store(f.startBaseBackup())
+	f.expectNoProgress()
+}
+
 // The WAL sender of a standby that is cut off keeps running.
 func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
@@ -204,6 +220,7 @@ func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
 			f.expectProgressFor(time.Second)
 			f.requireNoError(standby.Stop("fast"))
 			f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
+			f.withdrawStandby(defaultStandbyName) // A script may repeat the command.
 			f.requireNoError(standby.Resume())
 			f.waitForStandbyCount(defaultStandbyName, 1)
 			stopProofs()
@@ -311,8 +328,9 @@ func TestSwitchoverNeedsEveryOtherStandbyAndNoCommand(t *testing.T) {
 			f.requireNoError(f.server.Stop("fast"))
 			f.promoteStandby(successor)
 			proxy.target.Store(successor)
-			f.waitForStatus(`"third one": it is not streaming`)
+			f.waitUntilFollowing(2)
 			f.expectNoProgress()
+			f.waitForStatus(`"third one": it is not streaming`)
 			f.attachStandby(other, successor, "third one")
 			f.expectValue("price:{1}", "7.00")
 			f.expectProgressFor(time.Second)
@@ -339,8 +357,9 @@ func TestUpgradeNeedsEveryHostOfURL(t *testing.T) {
 	f.expectValue("price:{1}", "1.00")
 	f.requireNoError(standby.Stop("fast"))
 	restartWithoutStandbys()
-	f.waitForStatus(getSocketDirectory(standby))
+	f.waitUntilFollowing(1)
 	f.expectNoProgress()
+	f.waitForStatus(getSocketDirectory(standby))
 	f.requireNoError(standby.Resume())
 	f.expectValue("price:{1}", "1.00")
 }
@@ -431,5 +450,19 @@ func TestExitingSenderKeepsTheNameOfItsSlot(t *testing.T) {
 	listing := senderListing{Senders: walSenders{{ID: 1, Name: defaultStandbyName}}}
 	if !listing.adoptSenders(walSenders{{ID: 1, Name: "slot", HasSlot: true}}) || listing.Senders[0].Name != "slot" {
 		t.Errorf("senders are %+v, expected one named slot", listing.Senders)
+	}
+}
+
+func TestReloadChangesTheListsOfStandbys(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.requireNoError(f.startNamedStandby("reports", false).Stop("fast"))
+	f.expectNoProgress()
+	f.config.UnpromotableStandbys = []string{"reports"}
+	f.requireNoError(f.origin.Reload(t.Context(), new(*f.config)))
+	f.expectProgressFor(time.Second)
+	f.config.PromotableStandbys = []string{"absent"}
+	if err := f.origin.Reload(t.Context(), new(*f.config)); !errors.Is(err, errMissingStandby) {
+		t.Fatalf("Reload = %v, expected errMissingStandby", err)
 	}
 }

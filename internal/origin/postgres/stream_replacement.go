@@ -32,15 +32,14 @@ func (s *stream) shouldBeReplaced(m *cdc.AppliedMarker) (bool, error) {
 		s.session.streams.usableAt = time.Now()
 		return false, nil
 	}
-	if s.session.areLoginsRejected() {
-		return false, nil // The new stream's login would fail, and end the session.
+	if slices.ContainsFunc(s.watcher.families.trackers, (*tracker).mayBeCached) && time.Since(s.session.streams.usableAt) < maxReplacementDelay {
+		isCostly, err := queryText(s.session.ctx, s.watcher.catalog.conn, rereadQuery, s.session.config.GetSlot(), fmt.Sprint(maxRereadBytes))
+		if err != nil {
+			return false, fmt.Errorf("read the slot's restart_lsn: %w", err)
+		}
+		if isCostly == "t" {
+			return false, nil
+		}
 	}
-	if !slices.ContainsFunc(s.watcher.families.trackers, (*tracker).mayBeCached) || time.Since(s.session.streams.usableAt) >= maxReplacementDelay {
-		return true, nil
-	}
-	isCostly, err := queryText(s.session.ctx, s.watcher.catalog.conn, rereadQuery, s.session.config.GetSlot(), fmt.Sprint(maxRereadBytes))
-	if err != nil {
-		return false, fmt.Errorf("read the slot's restart_lsn: %w", err)
-	}
-	return isCostly != "t", nil
+	return !s.session.areLoginsRejected(), nil // A rejected login of the new stream would end the session.
 }
