@@ -61,7 +61,12 @@ type testNode struct {
 
 func startFleet(t *testing.T, regionCount int) *testFleet {
 	t.Helper()
-	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20, workerCount: *defaultWorkerCount}
+	return startFleetWithWorkers(t, regionCount, *defaultWorkerCount)
+}
+
+func startFleetWithWorkers(t *testing.T, regionCount, workerCount int) *testFleet {
+	t.Helper()
+	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20, workerCount: workerCount}
 	layout := &placement.Map{Epoch: 1, PartitionCount: testPartitionCount}
 	for index := range regionCount {
 		region := fmt.Sprintf("r%d", index)
@@ -91,7 +96,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
-	node.process.UsesGoroutines = true
+	node.process.UsesGoroutines = isRaceEnabled // In a full store, their timing decides which worker gets the last pages.
 	plan, err := PlanMemory(max(f.memoryLimit, ExecutableBytes+27<<20))
 	if err != nil {
 		f.Fatal(err)

@@ -30,13 +30,12 @@ func TestSnapshotRoundSkipsUnfollowedPartitionsWithoutFiles(t *testing.T) {
 
 func TestFirstSnapshotFollowsTheTransferAtALowerRate(t *testing.T) {
 	const itemCount, valueBytes = 2000, 4000
-	f := startFleet(t, 2)
+	f := startFleetWithWorkers(t, 2, 1) // The rate is per worker.
 	for item := range itemCount {
 		f.backend.commit(makeKey(item), makeIncompressibleValue(item, valueBytes))
 	}
 	f.run(time.Second)
 	f.nodes["r1-0"].setTransferRate(512 << 10) // several snapshot intervals
-	f.workerCount = 1                          // The rate is per worker.
 	node := f.startNode("r0-0", vfs.NewMem())
 	for !node.isWarm() {
 		hasFiles, err := snapshot.ListPartitions(node.disk, snapshot.GetDirectory(node.disk, testDataDirectory))
