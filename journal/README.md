@@ -24,9 +24,11 @@
 | [hit-path.md](decisions/hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
 | [large-values.md](decisions/large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](decisions/log.md) | One Raft group, its storage, elections and rejoin |
+| [log-redundancy.md](decisions/log-redundancy.md) | Clean restarts with a replica down, and the spare |
 | [log-replay.md](decisions/log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [log-catch-up.md](decisions/log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
 | [origin.md](decisions/origin.md) | Commits, publishing, shares and exports |
+| [origin-epoch.md](decisions/origin-epoch.md) | Fencing a second origin |
 | [shards.md](decisions/shards.md) | Shards of the origin and the log, and their write rates |
 | [warm.md](decisions/warm.md) | Scanning the origin into a running fleet |
 | [postgres.md](decisions/postgres.md) | Following a database that applications write directly |

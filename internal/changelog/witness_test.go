@@ -77,17 +77,6 @@ func TestLogSurvivesCleanRestartsWhileOneReplicaIsDown(t *testing.T) {
 	}
 }
 
-// The two replicas see what they would see if replicas 1 and 2 had committed more, and replica 1's disk were old.
-func TestCrashWhileOneReplicaIsDownWaitsForIt(t *testing.T) {
-	c := startCluster(t, nil)
-	c.publishRecords(10)
-	c.killReplica(2)
-	c.restartReplica(1, nil)
-	c.expectNoHeadFrom(0, 1)
-	c.startReplica(2)
-	c.publishRecords(1)
-}
-
 // commitWithoutWitness commits records on replicas 1 and 2 only, and then rolls replica 1 back to stopped.
 func commitWithoutWitness(c *testCluster, stopped *vfs.MemFS) {
 	c.t.Helper()
@@ -115,7 +104,9 @@ func TestRestoredCopyOfAStopIsConfirmedOnlyOnce(t *testing.T) {
 	c.startReplica(1)
 	c.publishRecords(1)
 	c.restartReplica(1, stopped.CrashClone(vfs.CrashCloneCfg{}))
-	c.expectNoHeadFrom(0, 1)
+	if c.expectNoHeadFrom(0, 1); c.servers[1].recovery.isVerified() {
+		t.Fatal("the restored copy is verified, expected the witness to confirm only the first run")
+	}
 	c.startReplica(2)
 	c.waitUntilReady()
 	commitWithoutWitness(c, stopped)

@@ -9,7 +9,9 @@
   closes that. An expiry of the final status would, but adds an assumption about clocks to the log, and was not built. An outage is better than a wrong answer.
 - **Kept:** the seeds found a nil dereference in the choice of a successor (`TestUnverifiedReplicaDrainsAtOnce`).
 
-## Still open
+## What remained open
+
+Clean stops and a spare were [built later](../../decisions/log-redundancy.md). The crash is still open.
 
 `TestLogSurvivesRestartWhileOneReplicaIsDown` is an expected failure. Replicas A and B see the same messages and disks in two histories:
 

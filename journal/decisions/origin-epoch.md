@@ -1,0 +1,77 @@
+# The origin's epoch
+
+## The problem
+
+The log dropped duplicate records by index, and the origin took a committed index for the commit of its own record. A model reviewer of the design
+sent a second publisher's conflicting record 1 and a record 2, and was told that index 2 was committed. A copied origin directory, or a paused origin
+whose directory was moved, could thus acknowledge two different writes at one index. With the check of commits removed, `TestSecondOriginSeeds` fails.
+
+## The design
+
+Each run of an origin reads the log's state linearizably, claims the next epoch by compare-and-swap, saves that epoch in its store, and only then publishes.
+
+| What | Rule |
+| --- | --- |
+| Records | The command carries its epoch, and `Apply` rejects any other. The leader also screens them, to save disk space. |
+| Commits | A `PublishState` names the holder. It counts only for that run. A later holder ends the process. |
+| The store | It may start only if the record at the head is of an epoch that it has saved, or of an earlier one. |
+| Progress | A reply carries its epoch, and a new epoch voids pending ones. Version floors take effect once their index is applied. |
+| Evidence | `as_of` stops at the sequenced index, in scans too. The age starts at the last confirmation of the epoch. |
+| Permits | After 2 s without a confirmation, the origin reads no row and admits no session. |
+
+### Which store may start
+
+Comparing indexes is not enough: a superseded origin has its own record 101 in its outbox, and the log has another.
+
+- **Only the last holder's store may claim.** Not built. A crash between the claim and its save needs a list of pending claims on disk, and an intact
+  copy is refused after any restart of the original, although no record has followed.
+- **Compare digests of the records.** Not built. The store would need a running digest at its trim point, and every record would be hashed twice.
+- **The epoch of the head's record,** as Raft compares terms. A store saves an epoch only after it has matched the log, so it has every record of earlier
+  epochs, and within its own epoch its records are a prefix of the holder's. One number on each side suffices. The claim also bounds the head, because
+  a holder can publish between the check and the claim.
+
+Unpublished records of a store that passes are published in the new epoch. They were never acknowledged, so their outcome was unknown.
+
+### Two origins under a supervisor
+
+On an idle log both stores stay valid, so each restart would displace the other forever. A no-op record at each activation would end that, but would
+shift versions and invalidate every backup at each restart. Instead the leader ignores a claim while the holder's connection is open and was heard within 2 s.
+A copy that starts by mistake then waits, and does not stop the real origin. The first record makes the loser's directory invalid.
+
+### An origin that does not know that it is superseded
+
+It is cut off from the log, and a node that is cut off too accepts its rows by their age. A lease would make every successor wait, clean restarts included.
+Counting the age from the last confirmation needs no wait, and admission servers of 774188c already add to that field.
+
+### The upgrade
+
+A claim could have been a placement command of epoch 0, which 774188c ignores. But such a replica would lose the epoch at its next trim, and accept any
+publisher as a leader. So a claim is a new command, which the leader proposes only once every replica has shown wire version 4. Until then the origin runs in epoch 0,
+unfenced, and it claims without a restart. Before a replica stores its first claim, it writes checkpoint format 2: 774188c would otherwise take the entry for a torn tail.
+
+## What failed
+
+The seeds with a second origin sum the audits of both stores. They exceeded the budget three times.
+
+1. **Wrong guess:** the leader's wait for the holder, then 1 s, was too short. It was, by arithmetic, but 2 s left the failures.
+2. The audit counted reads that the unconfirmed origin then refused. It now refuses them first.
+3. A scan of the cut-off origin went on with borrowed permits (1 seed of 100). It now takes none.
+
+One more seed showed lost writes, which were the harness's: its model of `TRUNCATE` hides records by index, also those that the winner committed there.
+It now truncates nothing once a copy exists. After that, 100 seeds passed. Each of 22 rules has a mutant in `epoch.toml`.
+
+## Costs
+
+| Cost | Before | After | Method |
+| --- | --- | --- | --- |
+| Start of an origin until it is ready | 61-63 ms | 122-124 ms | Virtual time, 60 ms between regions, 3 starts each |
+| The same after a loss of power, with connections left open | No wait | Until 2 s after the last message | By the rule |
+| Origin reads, without and with the cap on `as_of` | 6,751 | 6,742 | 20 seeds without faults, 50 writes/s, plain invalidations |
+
+A fill's age is higher by up to 100 ms and a round trip. Each replica answers ten more head queries a second. Misses are now refused after 2 s without a
+quorum of the log, as hits were already. Behind an admission server of 774188c, a miss waits for the commits before it, up to a round trip.
+
+## Not covered
+
+If the leader sees the holder's connection close while that origin still runs, cut off, both can read their own stores for up to 2 s. With one PostgreSQL
+database, the successor's fence of earlier sessions is a matter of origin replicas, which are not built.
