@@ -110,12 +110,12 @@ func (d *Donor) ServeRequests() {
 	hasReadyRequest := true
 	for chunkCount := 0; hasReadyRequest && chunkCount < chunksPerTurn; {
 		var tasks []workerpool.Task
-		startedAt := d.env.Now()
+		startedAfter := d.env.GetTurnDuration()
 		if tasks, hasReadyRequest = d.takeRequests(); len(tasks) == 0 {
 			break
 		}
 		d.Workers.RunTasks(tasks...)
-		d.Pacing.recordSendWork(startedAt)
+		d.Pacing.recordSendWork(startedAfter)
 		chunkCount += len(tasks)
 	}
 	if hasReadyRequest && !d.isTimerSet {

@@ -105,10 +105,10 @@ func (p *Pacing) GetSendWait(now clock.Instant) time.Duration {
 	return wait
 }
 
-// recordSendWork records that the node has filled chunks since startedAt.
-func (p *Pacing) recordSendWork(startedAt clock.Instant) {
-	now := p.env.Now()
-	p.idleUntil = now.Add(min(busyIdleRatio*now.Sub(startedAt), flow.MaxQueueDelay))
+// recordSendWork records that the node has filled chunks since its turn had run for startedAfter.
+func (p *Pacing) recordSendWork(startedAfter time.Duration) {
+	endedAfter := p.env.GetTurnDuration()
+	p.idleUntil = p.env.Now().Add(endedAfter + min(busyIdleRatio*(endedAfter-startedAfter), flow.MaxQueueDelay))
 }
 
 // MarkUsed keeps the rates adjusted, and starts them if no transfer was in progress.

@@ -20,6 +20,8 @@ type Env interface {
 	// Now returns a clock reading taken at the start of this turn, after the
 	// turn's messages were received.
 	Now() clock.Instant
+	// GetTurnDuration returns how long this turn has run so far.
+	GetTurnDuration() time.Duration
 	// GetStepDetector returns the process's detector, whose DetectStep runs at the start of each turn.
 	GetStepDetector() *clock.StepDetector
 	// After runs callback in a later turn, after at least delay.

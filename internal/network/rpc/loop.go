@@ -119,6 +119,9 @@ func (l *Loop) finishTurn() {
 // Now implements Env.
 func (l *Loop) Now() clock.Instant { return l.now }
 
+// GetTurnDuration implements Env.
+func (l *Loop) GetTurnDuration() time.Duration { return clock.Now().Sub(l.now) }
+
 // GetStepDetector implements Env.
 func (l *Loop) GetStepDetector() *clock.StepDetector { return l.steps }
 

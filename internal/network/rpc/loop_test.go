@@ -209,3 +209,15 @@ func TestRunParallelOverlapsItsTasksAndWaitsForAll(t *testing.T) {
 		t.Fatalf("runCounts = %v, expected %v", runCounts, expected)
 	}
 }
+
+func TestTurnDurationAdvancesWhileNowDoesNot(t *testing.T) {
+	const workDuration = 5 * time.Millisecond
+	loop, _ := startLoop(t)
+	loop.Do(func() {
+		startedAt := loop.Now()
+		time.Sleep(workDuration)
+		if loop.Now() != startedAt || loop.GetTurnDuration() < workDuration {
+			t.Errorf("Now advanced by %v and the turn by %v, expected 0 and at least %v", loop.Now().Sub(startedAt), loop.GetTurnDuration(), workDuration)
+		}
+	})
+}

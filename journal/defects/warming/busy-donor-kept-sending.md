@@ -34,7 +34,7 @@ A failure is too rare to compare designs by, so the table has the other regions'
 | The control | 123, 214 | 43% |
 | Refuse other regions' lookups at the first late request | 102, 192 | 38% |
 | No chunk while requests queue, which can starve a recipient | 87, 120 | 45% |
-| The control, with the clock below | 141, 214 | 43% |
+| The control, with an advancing clock | 141, 214 | 43% |
 | Idle 50 times the chunks' duration (chosen) | 94, 106 | 46% |
 | The control at the unscaled rates | 122, 199 | 73% |
 | The chosen design at the unscaled rates | 82, 99 | 69% |
@@ -42,4 +42,5 @@ A failure is too rare to compare designs by, so the table has the other regions'
 An empty chunk takes microseconds, so it costs no 200 ms. Where a chunk at the least rate takes under 0.4 ms, the limit never binds. A lower floor in bytes would have slowed those donors too.
 Both tests then passed on 128 seeds each, and the expected failure became an ordinary test.
 
-**Wrong guess:** the first trial changed nothing, because a simulated process's clock stood still during a task. It now advances by the task's cost.
+**Wrong guess:** the first trial changed nothing, because `Env.Now` is constant during a turn. Letting the simulated clock advance gave the table's figures, and no effect
+in production, whose clock still did not; a review of the code found that. Both now implement `Env.GetTurnDuration`.

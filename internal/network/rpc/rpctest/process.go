@@ -116,11 +116,13 @@ func (p *Process) Resume() {
 	p.suspended = nil
 }
 
-// Now implements rpc.Env. With a CPU, it advances during a task, as a real clock does.
+// Now implements rpc.Env.
 func (p *Process) Now() clock.Instant {
-	elapsed := p.world.elapsed + p.CPU.GetTaskTime()
-	return p.clockBase.Add(elapsed + time.Duration(float64(elapsed)*p.ClockDrift))
+	return p.clockBase.Add(p.world.elapsed + time.Duration(float64(p.world.elapsed)*p.ClockDrift))
 }
+
+// GetTurnDuration implements rpc.Env. It is 0 without a CPU.
+func (p *Process) GetTurnDuration() time.Duration { return p.CPU.GetTaskTime() }
 
 // Random implements rpc.Env.
 func (p *Process) Random() *rand.Rand { return p.world.random }
