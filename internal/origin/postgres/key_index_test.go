@@ -190,3 +190,27 @@ func TestKeyOfFixedLengthNeedsNoSort(t *testing.T) {
 		}
 	}
 }
+
+// The transaction stands for a query of the catalogs during which the rename commits.
+func TestStampOfACollationIsFromTheSnapshot(t *testing.T) {
+	f := newFleet(t, `CREATE COLLATION binary_order FROM "POSIX"; CREATE TABLE users (name text NOT NULL); CREATE UNIQUE INDEX ON users (name COLLATE binary_order)`)
+	catalog, mappings := f.openRowReader(), newMappingSet([]config.PostgresTable{{Table: "users"}})
+	observeCollation := func() string {
+		seen, err := catalog.observeTablesAndTypes(t.Context(), mappings)
+		f.requireNoError(err)
+		return seen.tables["users"].Members[0].Indexes[0].Orderings["name"].Collation
+	}
+	for _, rename := range []struct{ statement, expected string }{
+		{"ALTER COLLATION binary_order RENAME TO byte_order", "public.byte_order"},
+		{"CREATE SCHEMA first; ALTER COLLATION byte_order SET SCHEMA first", "first.byte_order"},
+		{"ALTER SCHEMA first RENAME TO second", "second.byte_order"},
+	} {
+		f.executeOn(catalog.conn, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+		f.execute(rename.statement)
+		observeCollation()
+		f.executeOn(catalog.conn, "COMMIT")
+		if collation := observeCollation(); collation != rename.expected {
+			t.Errorf("the collation is %s, expected %s", collation, rename.expected)
+		}
+	}
+}

@@ -20,3 +20,7 @@ A model developer later found two more cases, while comparing plans.
 The second test is an expected failure before PostgreSQL 17. There an inner column can be ordered only as a range, with which one absent key read 769 pages instead of 3. A row comparison did not end that scan.
 
 [Bounded reads](../../decisions/bounded-reads.md) later replaced these probes, and fixed that case too.
+
+`TestRenamedCollationOfTheKeyIndexIsFollowed` once timed out on a busy machine. A table's stamp printed its collations through `regcollation`, which reads the latest catalogs, while its description used the snapshot.
+A rename that committed during the query thus paired the new stamp with the old name, which was then never refreshed. The stamp now has the versions of those catalog rows.
+`TestStampOfACollationIsFromTheSnapshot` forces that order, and failed before. The timeout's log did not show its cause, so that this was it is an inference.

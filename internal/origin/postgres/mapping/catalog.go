@@ -82,7 +82,8 @@ SELECT encode(sha256(convert_to(ROW(
 	ARRAY(SELECT ROW(oid, xmin) FROM pg_class WHERE oid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = ANY (members.ids)),
-	ARRAY(SELECT indcollation::oid[]::regcollation[]::text FROM pg_index WHERE indrelid = root.id),
+	ARRAY(SELECT ROW(oid, xmin, (SELECT xmin FROM pg_namespace WHERE oid = collnamespace)) FROM pg_collation
+		WHERE oid = ANY (ARRAY(SELECT unnest(indcollation::oid[]) FROM pg_index WHERE indrelid = root.id))),
 	ARRAY(SELECT xmin FROM pg_attribute WHERE attnum > 0
 		AND attrelid = ANY (root.id || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (request.types::oid[])))),
 	ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY (request.types::oid[])),
