@@ -17,6 +17,8 @@ type channel struct {
 	request               channelRequest
 	reportedLoad          channelLoad
 	isInReport, isRemoved bool
+	// chargedIn is the number of the latest report whose chargeCount includes the channel.
+	chargedIn uint64
 	// replyDelay is the smoothed time that a gateway takes to answer a read.
 	replyDelay time.Duration
 
@@ -48,9 +50,7 @@ func (c *channel) getLoad() channelLoad {
 type channelRequest uint8
 
 const (
-	// requestCharge follows a new attempt. It charges the message that sending at once would take.
-	requestCharge channelRequest = 1 << iota
-	requestSend
+	requestSend channelRequest = 1 << iota
 	requestExpedite
 	// requestPing asks for a ping now, and requestProbe for one per activeProbeInterval.
 	requestPing
@@ -59,7 +59,7 @@ const (
 	requestShardCheck
 )
 
-// updateChannel must follow each change of c's attempts or window, in the same turn. request may be 0.
+// updateChannel must follow each change of c's channelLoad, in the same turn. request may be 0.
 func (d *Dispatcher) updateChannel(c *channel, request channelRequest) {
 	c.request |= request
 	if !c.isInReport && c.link != nil {

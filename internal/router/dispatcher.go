@@ -53,7 +53,7 @@ type Dispatcher struct {
 func newDispatcher(now clock.Instant, r *Router, index int) *Dispatcher {
 	d := &Dispatcher{
 		router: r, config: &r.config, index: index, self: 1 << index, random: rand.New(rand.NewPCG(r.config.Random.Uint64(), uint64(index))),
-		channelsByLink: map[*link]*channel{}, sharedState: sharedState{activeCount: 1},
+		channelsByLink: map[*link]*channel{}, sharedState: sharedState{activeCount: 1}, report: report{number: 1},
 	}
 	d.BeginTurn(now)
 	return d

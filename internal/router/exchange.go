@@ -50,6 +50,9 @@ type report struct {
 	// callerCounts has the dispatcher's number of pending pages at each Submit.
 	callerCounts []int
 	counts       attemptCounts
+	// number starts at 1. chargeCount counts the channels with a new attempt: the messages that sending at once would take.
+	number      uint64
+	chargeCount int
 	// sentPageCount is the number of pending pages that the monitor knows of.
 	sentPageCount int
 }
@@ -122,6 +125,8 @@ func (d *Dispatcher) sendReport(m *monitor) {
 		m.resumeTicks()
 	}
 	a.pageCount, r.sentPageCount = otherPageCount+d.pendingPageCount, d.pendingPageCount
+	m.schedule.ChargeMessages(m.now, r.chargeCount)
+	r.number, r.chargeCount = r.number+1, 0
 	d.handOverBatches(m)
 	for _, c := range r.channels {
 		d.reportChannel(m, c)
@@ -168,16 +173,13 @@ func (d *Dispatcher) reportChannel(m *monitor, c *channel) {
 			request |= requestSend
 		}
 	}
-	if request&requestCharge != 0 {
-		m.schedule.ChargeMessage(m.now)
-	}
 	if request&requestSend != 0 && load.isSendable {
 		m.schedule.request(l)
 	}
 	if request&requestExpedite != 0 {
 		m.schedule.expedite(m.now, l)
 	}
-	if request&^(requestCharge|requestSend|requestExpedite) != 0 && c.connection != nil && c.connection == l.connection {
+	if request&^(requestSend|requestExpedite) != 0 && c.connection != nil && c.connection == l.connection {
 		m.handleConnectionRequest(l, request)
 	}
 }

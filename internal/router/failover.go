@@ -148,7 +148,13 @@ func (d *Dispatcher) addAttempt(operation *Operation, c *channel) attemptRef {
 		c.window.updateSize(d.now, d.activeCount) // An idle dispatcher has no ticks.
 	}
 	id := c.attempts.add(operation, d.now)
-	d.updateChannel(c, requestCharge)
+	if c.chargedIn != d.report.number {
+		c.chargedIn = d.report.number
+		d.report.chargeCount++
+	}
+	if unsentCount := c.attempts.countUnsent(); unsentCount == 1 || unsentCount == maxBatchOperations {
+		d.updateChannel(c, 0)
+	}
 	return attemptRef{c, id}
 }
 

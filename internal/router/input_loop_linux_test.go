@@ -92,7 +92,7 @@ func (r *checkedRead) HandleOutcome(outcome *Outcome) {
 	}
 	if r.fixture.addsDemand.Load() {
 		for m := r.fixture.Router.lockMonitor(outcome.ReceivedAt); !m.schedule.IsBudgetExceeded(m.now); {
-			m.schedule.ChargeMessage(m.now)
+			m.schedule.ChargeMessages(m.now, 1)
 		}
 		r.fixture.Router.unlockMonitor()
 	}

@@ -100,7 +100,8 @@ func (d *Dispatcher) admitOperations(operations []*Operation) (excesses []string
 	for index, operation := range operations {
 		s, excess := &l.shards[operation.shardIndex], pageExcess
 		s.uncreditedCount++
-		if excess == "" {
+		// In a single shard, only pageExcess refuses a read.
+		if excess == "" && (shardCount > 1 || len(operation.Value) > 0) {
 			excess = l.describeExcess(operation, shardCount)
 		}
 		if excess == "" {

@@ -22,6 +22,9 @@ const maxResultsBytes = 4 << 10
 // ResultsPrefixBytes is a size beyond which a frame of TypeResults has only the rest of its last value or reason.
 const ResultsPrefixBytes = 2 * maxResultsBytes
 
+// encodedIncrement is 1 as a signed varint.
+const encodedIncrement = 2
+
 // The flags of a reply. The low two bits are the status less StatusOK, and the next two the source.
 const (
 	resultSourceShift = 2
@@ -120,8 +123,16 @@ func NewResultsDecoder(body []byte) ResultsDecoder { return ResultsDecoder{curso
 // GetRest returns the bytes that have yet to be decoded. It is empty after an error.
 func (d *ResultsDecoder) GetRest() []byte { return d.data }
 
-// PeekID returns the ID of the next result.
+// PeekID returns the ID of the next result, which must exist.
 func (d *ResultsDecoder) PeekID() uint64 {
+	// A server mostly answers in order.
+	if d.data[0] == encodedIncrement {
+		return d.previousID + 1
+	}
+	return d.decodeNextID()
+}
+
+func (d *ResultsDecoder) decodeNextID() uint64 {
 	rest := cursor{data: d.data}
 	return d.previousID + uint64(rest.takeVarint())
 }

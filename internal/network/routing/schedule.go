@@ -75,13 +75,13 @@ func (s *Schedule) Expedite(b *Batch) {
 func (s *Schedule) RecordDemand(now clock.Instant, b *Batch) {
 	if b.demandedIn != s.turn+1 {
 		b.demandedIn = s.turn + 1
-		s.ChargeMessage(now)
+		s.ChargeMessages(now, 1)
 	}
 }
 
-// ChargeMessage is RecordDemand for a caller that counts each link once per turn by itself.
-func (s *Schedule) ChargeMessage(now clock.Instant) {
-	s.backlog = min(s.getBacklog(now)+s.Pace.MessageSpacing, 2*messageBurst)
+// ChargeMessages is RecordDemand for a caller that counts each link once per turn by itself.
+func (s *Schedule) ChargeMessages(now clock.Instant, count int) {
+	s.backlog = min(s.getBacklog(now)+s.Pace.MessageSpacing*time.Duration(count), 2*messageBurst)
 	s.chargedAt = now
 }
 
