@@ -68,7 +68,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	process.Loop.Do(func() {
 		node = gateway.New(process.Loop, gateway.Options{
 			Member: member, Shards: listShardAddresses(fleet),
-			Router: driver.Router, Dispatchers: listDispatchers(driver), SelectDispatcher: func() int { return driver.SelectExecutor().Index },
+			Router: driver.Router, AttachLoop: driver.AttachLoop, Dispatchers: listDispatchers(driver), SelectDispatcher: func() int { return driver.SelectExecutor().Index },
 			Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
 			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
 			ShedClients: func(fraction float64, maxCount int) {

@@ -40,6 +40,23 @@ type Node interface {
 	GetWarmingPartitions() PartitionSet
 }
 
+// LoopHost is a Node whose work a server's event loops can run, so that a request's state stays in one core's cache.
+type LoopHost interface {
+	// AttachLoop is called once by each loop, with consecutive indexes from 0. requestRound
+	// does not block, and has a call of Worker.RunPending follow. It is called in any goroutine.
+	AttachLoop(index int, requestRound func()) Worker
+}
+
+// Worker is a LoopHost for one loop's goroutine.
+type Worker interface {
+	// Submit is Node.Submit.
+	Submit(requests ...*Request)
+	// RunPending follows each round. It may complete requests of any loop.
+	RunPending()
+	// Detach follows the last round.
+	Detach()
+}
+
 // LocalReader is the hit path. It does not allocate or wait.
 type LocalReader interface {
 	// ReadLocal answers a prefix of keys from memory, and returns its length,

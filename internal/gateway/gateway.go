@@ -60,8 +60,10 @@ type Options struct {
 	// Dispatchers are those of Router. SelectDispatcher returns the index of one for new reads, in any goroutine.
 	Dispatchers      []Dispatcher
 	SelectDispatcher func() int
-	Memory           MemoryPlan
-	RequestTimeout   time.Duration
+	// AttachLoop is needed by a server with event loops.
+	AttachLoop     func(index int, requestRound func()) *router.Loop
+	Memory         MemoryPlan
+	RequestTimeout time.Duration
 	// Shedder is that of the process's servers.
 	Shedder *flow.Shedder
 	// OpenClientPort, unless nil, is called once: when the gateway can serve, or after maxClosedPortDuration.
@@ -132,9 +134,27 @@ func (g *Gateway) handleTick() {
 
 // Submit implements frontend.Node.
 func (g *Gateway) Submit(requests ...*frontend.Request) {
+	g.submitTo(g.options.SelectDispatcher(), requests)
+}
+
+// AttachLoop implements frontend.LoopHost.
+func (g *Gateway) AttachLoop(index int, requestRound func()) frontend.Worker {
+	return loopWorker{g.options.AttachLoop(index, requestRound), g}
+}
+
+type loopWorker struct {
+	*router.Loop
+	gateway *Gateway
+}
+
+func (w loopWorker) Submit(requests ...*frontend.Request) {
+	w.gateway.submitTo(w.SelectDispatcher(), requests)
+}
+
+func (g *Gateway) submitTo(dispatcherIndex int, requests []*frontend.Request) {
 	var writes []*frontend.Request
 	g.steps.DetectStep()
-	r := g.readers[g.options.SelectDispatcher()]
+	r := g.readers[dispatcherIndex]
 	r.dispatcher.Do(func(now clock.Instant) {
 		var session *frontend.Session
 		var ids [prefetchCount]keyID

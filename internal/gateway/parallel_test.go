@@ -141,7 +141,8 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, dispatcherCount int
 	}
 	var g *Gateway
 	loop.Do(func() { g = New(loop, options) })
-	return serveNode(t, g)
+	// The wrapper is no frontend.LoopHost, so a connection does not keep its dispatcher.
+	return serveNode(t, struct{ frontend.Node }{g})
 }
 
 // orderChecker checks the replies of all connections against promise 3, and each connection's writes for their order.

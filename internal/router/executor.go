@@ -25,6 +25,8 @@ type Executor struct {
 	isPolled atomic.Bool
 	// isWoken is true while a goroutine is on its way to a turn.
 	isWoken, isInTurn atomic.Bool
+	// requestRound is nil unless a Loop runs the woken turns.
+	requestRound atomic.Pointer[func()]
 	// busyTime is the duration of the turns that Driver.updateSpread has yet to count.
 	busyTime atomic.Int64
 
@@ -43,7 +45,12 @@ func newExecutor(driver *Driver, dispatcher *Dispatcher) *Executor {
 }
 
 func (e *Executor) wake() {
-	if !e.isWoken.Swap(true) {
+	if e.isWoken.Swap(true) {
+		return
+	}
+	if requestRound := e.requestRound.Load(); requestRound != nil {
+		(*requestRound)()
+	} else {
 		go e.runWokenTurn()
 	}
 }

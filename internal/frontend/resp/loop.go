@@ -26,6 +26,7 @@ const (
 // their requests into one Submit.
 type loop struct {
 	server        *Server
+	worker        frontend.Worker
 	input, output []byte
 	// workspace is for one connection at a time, and groupWorkspace holds the reads of group.
 	workspace, groupWorkspace *workspace
@@ -47,10 +48,17 @@ type groupMember struct {
 	batchEnd, keyEnd int
 }
 
+// plainWorker is the frontend.Worker of a node that is no frontend.LoopHost.
+type plainWorker struct{ frontend.Node }
+
+func (plainWorker) RunPending() {}
+
+func (plainWorker) Detach() {}
+
 func newLoop(server *Server) *loop {
 	node := server.options.Node
 	return &loop{
-		server: server, workspace: newWorkspace(node.NewLocalReader()), groupWorkspace: newWorkspace(node.NewLocalReader()),
+		server: server, worker: plainWorker{node}, workspace: newWorkspace(node.NewLocalReader()), groupWorkspace: newWorkspace(node.NewLocalReader()),
 		input: make([]byte, 0, loopInputBytes), output: make([]byte, 0, server.loopOutputBytes),
 	}
 }
@@ -113,7 +121,7 @@ func (l *loop) executeGroup() {
 }
 
 func (l *loop) submitRequests() {
-	l.server.options.Node.Submit(l.requests...)
+	l.worker.Submit(l.requests...)
 	l.submitCount++
 	clear(l.requests)
 	l.requests = l.requests[:0]
@@ -130,9 +138,9 @@ func (l *loop) finishRound() (hasSubmitted bool) {
 		l.server.options.CountRefusals(frontend.RefusalOverloaded, l.shedCount-l.shedWriteCount, l.shedWriteCount)
 	}
 	l.commandCount, l.shedCount, l.shedWriteCount, l.now = 0, 0, 0, 0
-	if len(l.requests) == 0 {
-		return false
+	if hasSubmitted = len(l.requests) > 0; hasSubmitted {
+		l.submitRequests()
 	}
-	l.submitRequests()
-	return true
+	l.worker.RunPending()
+	return hasSubmitted
 }

@@ -166,17 +166,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		cancel()
 		s.shutDown(loops)
 	}()
-	for range s.loopCount {
+	for index := range s.loopCount {
 		multiplexer, err := multiplex.NewLoop()
 		if err != nil {
 			return fmt.Errorf("start a RESP loop: %w", err)
 		}
 		shared := newLoop(s)
 		shared.maxReplyDelay = flow.LatencyTarget / 2
+		if host, isHost := s.options.Node.(frontend.LoopHost); isHost {
+			shared.worker = host.AttachLoop(index, multiplexer.RequestRound)
+		}
 		loops, attachers = append(loops, multiplexer), append(attachers, func(socket net.Conn, slot *connectionSlot) {
 			multiplexer.Attach(socket, func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream, slot) })
 		})
-		running.Go(func() { multiplexer.Run(shared.finishRound) })
+		running.Go(func() {
+			defer shared.worker.Detach()
+			multiplexer.Run(shared.finishRound)
+		})
 	}
 	return s.acceptConnections(ctx, listener, attachers)
 }

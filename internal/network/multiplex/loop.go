@@ -47,6 +47,8 @@ type Loop struct {
 	woken   []*stream
 	// isWaiting is true if no round will start without a signal or a socket event.
 	isWaiting, isStopping bool
+	// isRoundRequested is true from RequestRound until a round starts.
+	isRoundRequested bool
 }
 
 // NewLoop returns a loop. The caller must call Run.
@@ -109,6 +111,14 @@ func (l *Loop) WakeAll() {
 	}
 }
 
+// RequestRound has a round start after the call, for the sake of its finishRound. It is safe for concurrent use.
+func (l *Loop) RequestRound() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isRoundRequested = true
+	l.signalLocked()
+}
+
 // Stop makes Run return once every handler has closed its stream.
 func (l *Loop) Stop() {
 	l.mutex.Lock()
@@ -157,7 +167,7 @@ func (l *Loop) takeWoken() {
 		l.wokenQueue.push(s)
 	}
 	clear(l.woken)
-	l.woken, l.isWaiting = l.woken[:0], false
+	l.woken, l.isWaiting, l.isRoundRequested = l.woken[:0], false, false
 }
 
 func (l *Loop) prepareToWait(hasStartedWork bool) roundOutcome {
@@ -167,7 +177,7 @@ func (l *Loop) prepareToWait(hasStartedWork bool) roundOutcome {
 		return roundFinal
 	}
 	l.isWaiting = true
-	hasWork := len(l.woken)+l.wokenQueue.getLength()+l.inputQueue.getLength() > 0
+	hasWork := l.isRoundRequested || len(l.woken)+l.wokenQueue.getLength()+l.inputQueue.getLength() > 0
 	if hasWork {
 		l.signalLocked()
 	}
