@@ -83,6 +83,8 @@ type config struct {
 	ReusesAddresses bool
 	// LogSpares is 1 if each log has a spare.
 	LogSpares int
+	// HasStalls adds stallFaultKinds to the faults that a seed draws.
+	HasStalls bool
 	// HasOverloadPhase adds checkOverloadRecovery.
 	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.
@@ -137,6 +139,7 @@ func drawConfig(seed uint64) config {
 	c.HasDiscards = drawBool(r, 0.1)
 	c.ReusesAddresses = drawBool(r, 0.2)
 	c.Workers, c.BatchDelay = choose(r, 1, 1, 2, 3), choose(r, 0, 500*time.Microsecond, 5*millisecond)
+	c.HasStalls = drawBool(r, 0.15)
 	return c
 }
 

@@ -70,6 +70,8 @@ type machine struct {
 	historyID  history.NodeID
 	clockDrift float64
 	wallOffset time.Duration
+	// isStalling is true while injectHostStalls pauses the machine's processes.
+	isStalling bool
 	disk       *vfs.MemFS
 	// backup is an earlier state of disk, or nil.
 	backup *vfs.MemFS

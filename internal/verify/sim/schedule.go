@@ -54,9 +54,13 @@ func (i *faultInjector) runFaultSchedule() {
 	if i.Shards > 1 {
 		kinds = slices.Concat(faultKinds, shardFaultKinds)
 	}
+	hasStalls := i.HasStalls && len(i.enabled) == 0
 	for len(i.enabled) == 0 {
 		share := choose(i.random, 0.15, 0.3, 0.6)
 		i.enabled = filter(kinds, func(kind faultKind) bool { return len(i.listTargets(kind)) > 0 && drawBool(i.random, share) })
+	}
+	if hasStalls {
+		i.enabled = append(i.enabled, stallFaultKinds...)
 	}
 	if i.ReusesAddresses {
 		i.enabled = append(i.enabled, addressFaultKinds...)
