@@ -17,6 +17,7 @@
 | [spare-capacity.md](decisions/spare-capacity.md) | Pacing transfers without a high minimum rate |
 | [frequency-tiers.md](decisions/frequency-tiers.md) | Read frequencies in chunks and snapshots, and the hot tiers of a transfer |
 | [multi-core-warm-up.md](decisions/multi-core-warm-up.md) | Decoding chunks and answering other nodes outside the event loop |
+| [workers.md](decisions/workers.md) | Bulk work on several cores, and a store of segments that share one limit |
 | [store.md](decisions/store.md) | Off-heap layout, lock-free reads and eviction |
 | [executable-pages.md](decisions/executable-pages.md) | The executable's share of a node's memory |
 | [churn.md](decisions/churn.md) | Tombstones, existence filters that grow, and a logarithmic read counter |

@@ -21,11 +21,11 @@ import (
 // of the key's fill admits the observation.
 //
 // In a parallel section it changes only p. A key that needs more, because it has a fill or
-// a copy or grows a filter, is installed after the section. Once that is true of a key, it stays
+// a copy or its filter is full, is installed after the section. Once that is true of a key, it stays
 // true until then, so the key's observations keep their order.
 func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard fence.Fence, mode store.PutMode) {
 	f := s.fills.Find(p.ID, o.Key)
-	if s.pool.IsParallel() && (f != nil || s.hotCopies.Get(o.Hash, o.Key) != nil || s.filters.NeedsGrowth(p.ID, o.Hash)) {
+	if s.pool.IsParallel() && (f != nil || s.hotCopies.Get(o.Hash, o.Key) != nil || s.filters.NeedsGrowth(p.ID)) {
 		s.postponeInstall(p, *o, guard, mode)
 		return
 	}
@@ -77,8 +77,8 @@ func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard
 		// version's record is replayed. Skipping it saves a cache miss. With an external
 		// database, a key that was never written has a version too after a gap.
 		isInFilter := 0 < previous && previous < o.Version && !s.log.GetID().NeedsProgress()
-		if o.Version > 0 && !isInFilter {
-			s.filters.AddKey(p.ID, o.Hash)
+		if o.Version > 0 && !isInFilter && s.filters.AddKey(p.ID, o.Hash) {
+			s.growFilter(p.ID)
 		}
 		s.snapshots.RecordChange(p.ID, &o.Entry, result == store.PutStored)
 	}
@@ -90,6 +90,14 @@ func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard
 		s.fills.Offer(f, o)
 	} else if f != nil && o.Kind != keyspace.KindInvalidated {
 		s.fills.ReleaseInvalidation(f)
+	}
+}
+
+func (s *partitionSet) growFilter(id keyspace.Partition) {
+	if s.pool.IsParallel() {
+		s.pool.Postpone(id, func() { s.filters.GrowFilter(id) })
+	} else {
+		s.filters.GrowFilter(id)
 	}
 }
 

@@ -55,3 +55,5 @@ The answering node now serves hits outside its loop, in batches whose cache miss
 
 **The asking node does not scale.** Saturated, it fetched 160,000 to 217,000 keys/s on one core and 209,000 to 265,000 on four. Its loop's profile is flat: fills, fences, timers and replies.
 Three times would need a loop per group of partitions, or a relay beside the fills that repeats their rules. Neither was built. The Go client and gateways do not use this path, because they take a miss to a warm owner themselves.
+
+Installs have since become parallel; see [the workers](workers.md).

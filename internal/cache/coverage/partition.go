@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/logconsumer"
@@ -60,6 +62,8 @@ type Partition struct {
 	IsWarm bool
 
 	log *logconsumer.Consumer
+	// Adjacent partitions have different workers, which write to them with each entry.
+	_ cpu.CacheLinePad
 }
 
 // NewPartitions returns count unfollowed partitions, whose records come from log.

@@ -20,16 +20,17 @@ type Limits struct {
 }
 
 // Set has at most one filter per partition. GetFilter is safe for concurrent use. The workers of
-// different partitions may call NeedsGrowth concurrently, and AddKey where that reports false.
+// different partitions may call AddKey and NeedsGrowth concurrently.
 type Set struct {
-	filters   []atomic.Pointer[existence.Filter]
-	limits    Limits
-	usedBytes int64
+	filters     []atomic.Pointer[existence.Filter]
+	needsGrowth []bool
+	limits      Limits
+	usedBytes   int64
 }
 
 // NewSet returns a set without filters.
 func NewSet(partitionCount keyspace.PartitionCount, limits Limits) *Set {
-	return &Set{filters: make([]atomic.Pointer[existence.Filter], partitionCount), limits: limits}
+	return &Set{filters: make([]atomic.Pointer[existence.Filter], partitionCount), needsGrowth: make([]bool, partitionCount), limits: limits}
 }
 
 // GetFilter returns the filter that contains every key of partition that has a version, or nil.
@@ -64,34 +65,28 @@ func (s *Set) EncodeFilter(partition keyspace.Partition) []byte {
 	return encoded
 }
 
-// AddKey records that the key with hash has a version.
-func (s *Set) AddKey(partition keyspace.Partition, hash keyspace.Hash) {
+// AddKey records that the key with hash has a version. It reports whether the filter was full, in which case the caller calls GrowFilter.
+func (s *Set) AddKey(partition keyspace.Partition, hash keyspace.Hash) (needsGrowth bool) {
 	filter := s.filters[partition].Load()
 	if filter == nil || filter.IsComplete() && filter.MayContain(hash) {
-		return
+		return false
 	}
-	if growthBytes := s.getGrowthBytes(filter); growthBytes > 0 {
-		s.growFilter(filter, growthBytes)
+	growthBytes := filter.GetGrowthBytes()
+	if growthBytes > 0 && filter.IsComplete() && filter.GetBytes()+growthBytes <= s.limits.GrownBytes {
+		s.needsGrowth[partition] = true
 	}
 	filter.Add(hash)
+	return s.needsGrowth[partition]
 }
 
-// NeedsGrowth reports whether AddKey would take memory from all partitions' limit.
-func (s *Set) NeedsGrowth(partition keyspace.Partition, hash keyspace.Hash) bool {
-	filter := s.GetFilter(partition)
-	return filter != nil && s.getGrowthBytes(filter) > 0 && !filter.MayContain(hash)
-}
+// NeedsGrowth reports whether a call of GrowFilter is due.
+func (s *Set) NeedsGrowth(partition keyspace.Partition) bool { return s.needsGrowth[partition] }
 
-// getGrowthBytes returns 0 unless filter is complete, full and below Limits.GrownBytes.
-func (s *Set) getGrowthBytes(filter *existence.Filter) int {
-	if growthBytes := filter.GetGrowthBytes(); growthBytes > 0 && filter.IsComplete() && filter.GetBytes()+growthBytes <= s.limits.GrownBytes {
-		return growthBytes
-	}
-	return 0
-}
-
-// growFilter borrows once per call, which spreads the evictions over many keys.
-func (s *Set) growFilter(filter *existence.Filter, growthBytes int) {
+// GrowFilter borrows once per call, which spreads the evictions over many keys.
+func (s *Set) GrowFilter(partition keyspace.Partition) {
+	s.needsGrowth[partition] = false
+	filter := s.filters[partition].Load()
+	growthBytes := filter.GetGrowthBytes()
 	if !s.hasRoom(growthBytes) {
 		s.borrowMemory()
 		return

@@ -24,7 +24,9 @@ func TestFilterGrowsOnlyIntoMemoryThatItHas(t *testing.T) {
 			t.Fatal(err)
 		}
 		for index := range keyCount {
-			set.AddKey(0, getHash(index))
+			if set.AddKey(0, getHash(index)) {
+				set.GrowFilter(0)
+			}
 		}
 		filter, falsePositiveCount := set.GetFilter(0), 0
 		for index := range keyCount {

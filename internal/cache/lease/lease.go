@@ -161,7 +161,8 @@ func (l *Lease) CanAnswerAnyFamilyStale() bool {
 // CloseExpiredHits precedes every change of an entry. The hit path reads no clock,
 // so it could otherwise answer an old request with a version from after the lease.
 func (l *Lease) CloseExpiredHits() {
-	if !l.IsHeld() {
+	// The workers call this in parallel, so it stores only a change.
+	if !l.IsHeld() && l.hitsEndAt.Load() != int64(clock.Never) {
 		l.hitsEndAt.Store(int64(clock.Never))
 	}
 }
