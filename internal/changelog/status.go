@@ -19,7 +19,9 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 		process.Log.ContestedNames = r.leadership.controller.ListContestedNames(r.env.Now())
 	}
 	for _, p := range r.peers {
-		process.Log.Peers = append(process.Log.Peers, status.LogPeer{ReplicaIndex: p.rank, RPCAddr: r.options.Replicas[p.rank].HostPort, IsResponsive: p.isResponsive()})
+		process.Log.Peers = append(process.Log.Peers, status.LogPeer{
+			ReplicaIndex: p.rank, RPCAddr: r.options.Replicas[p.rank].HostPort, IsResponsive: p.isResponsive(), IsOutsideQuorum: !r.getRequiredRanks().contains(p.rank),
+		})
 	}
 	if committed := new(placement.Map); needsPlacement && r.storage.Applied.MapEpoch > 0 && wire.Decode(r.storage.Applied.EncodedMap, committed) == nil {
 		process.Placement = status.NewPlacement(committed)

@@ -153,6 +153,8 @@ type LogPeer struct {
 	ReplicaIndex int    `json:"replica_index"`
 	RPCAddr      string `json:"rpc_addr"`
 	IsResponsive bool   `json:"is_responsive"`
+	// IsOutsideQuorum marks a spare that does not vote, and a replica in whose place the spare does.
+	IsOutsideQuorum bool `json:"is_outside_quorum,omitempty"`
 }
 
 // Admission is the status of an admission server.

@@ -91,6 +91,16 @@ func TestSpareReplacesADeadLogReplica(t *testing.T) {
 	d.expectReplicatedWrite("reviews:2", token)
 }
 
+func TestReplaceLogNeedsNoSpareThatDoesNotVote(t *testing.T) {
+	d, replicas, token := startDeploymentWithReplicas(t, "eu", "us", "eu", "ap")
+	d.killMachine(replicas[3])
+	d.killMachine(replicas[2])
+	requireSuccess(t, os.RemoveAll(filepath.Join(replicas[2].directory, "data", replicas[2].Name)))
+	replicas[2].child = startLodestar(t, replicas[2].arguments...)
+	d.run("replace-log", replicas[2].Name, "--reply-timeout", "20s")
+	d.expectReplicatedWrite("reviews:0", token)
+}
+
 func TestReplaceLogRestoresEitherOfTwoLogReplicas(t *testing.T) {
 	d, replicas, token := startDeploymentWithReplicas(t, "", "us", "eu")
 	for index, replica := range replicas {

@@ -63,6 +63,9 @@ func (o *Operator) checkSurvivors(fleet *status.Fleet, replaced status.Member) (
 		if replica.Name == name || replica.Shard != replaced.Shard {
 			continue
 		}
+		if replica.Log == nil && isOutsideQuorum(fleet, configured, replica.Name) {
+			continue
+		}
 		if replica.Log == nil {
 			return "", fmt.Errorf("a replacement needs every other replica, but %s", describeState(&replica))
 		}
@@ -83,6 +86,15 @@ func (o *Operator) checkSurvivors(fleet *status.Fleet, replaced status.Member) (
 		}
 	}
 	return waitReason, nil
+}
+
+// isOutsideQuorum reports whether a replica of the configured log says that no quorum includes the named one.
+func isOutsideQuorum(fleet *status.Fleet, configured []status.Member, name string) bool {
+	index := slices.IndexFunc(configured, func(member status.Member) bool { return member.Name == name })
+	return index >= 0 && slices.ContainsFunc(fleet.GetProcesses(pki.RoleLog), func(replica status.Process) bool {
+		return replica.Shard == configured[index].Shard && replica.Log != nil &&
+			slices.ContainsFunc(replica.Log.Peers, func(peer status.LogPeer) bool { return peer.ReplicaIndex == index && peer.IsOutsideQuorum })
+	})
 }
 
 // announceAddresses makes each process that uses the log read its own config file.
