@@ -9,15 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector"
 	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/security/pki"
 )
@@ -31,34 +31,16 @@ func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRo
 			return keyspace.Offset{}, err
 		}
 	}
-	if database := fleet.Origin.Postgres; database != nil {
-		survey, err := postgres.SurveyServers(ctx, database)
-		if err != nil {
-			return keyspace.Offset{}, fmt.Errorf("find PostgreSQL's primary: %w", err)
-		}
-		if err := survey.LoadAnchor(vfs.Default, originDirectory, fleet.GetShard()); err != nil {
-			return keyspace.Offset{}, fmt.Errorf("read the position of the origin in %s, which must be stopped: %w", originDirectory, err)
-		}
-		start, err := reserveVersions(ctx, database, time.Now())
-		if err != nil {
-			return keyspace.Offset{}, fmt.Errorf("reserve the new log's versions in PostgreSQL, which must accept commits: %w", err)
-		}
-		// A former primary's reservation would be lost.
-		if err := survey.AwaitStandbys(ctx, database); err != nil {
+	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
+		if err := renumberOrigin(ctx, provisioner, fleet.GetShard(), originDirectory); err != nil {
 			return keyspace.Offset{}, err
-		}
-		if err := renumberOrigin(fleet.GetShard(), originDirectory, start); err != nil {
-			return keyspace.Offset{}, err
-		}
-		if err := postgres.SaveSurvey(vfs.Default, originDirectory, fleet.GetShard(), survey); err != nil {
-			return keyspace.Offset{}, fmt.Errorf("record PostgreSQL's primary in %s: %w", originDirectory, err)
 		}
 	}
 	return bindNewLog(fleet, drawLogID(fleet).AsReplacement(), originDirectory, dataRoot)
 }
 
 func drawLogID(fleet *config.Fleet) keyspace.LogID {
-	return keyspace.NewLogID(rand.Uint64(), fleet.Origin.Postgres != nil).WithShard(fleet.GetShard())
+	return keyspace.NewLogID(rand.Uint64(), connector.FindProvisioner(&fleet.Origin) != nil).WithShard(fleet.GetShard())
 }
 
 func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, dataRoot string) (keyspace.Offset, error) {
@@ -78,17 +60,21 @@ func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, data
 	return keyspace.Offset{LogID: logID, Index: lastCommit}, nil
 }
 
-// renumberOrigin makes a PostgreSQL origin restart with a gap, above every earlier version. Its directory
+// renumberOrigin makes an origin in front of a database restart with a gap, above every earlier version. Its directory
 // holds only versions, and may be lost. Without the old log nothing shows whether it is an old copy.
-func renumberOrigin(shard keyspace.Shard, directory string, start keyspace.Index) error {
-	err := rowstore.Renumber(vfs.Default, directory, shard, start)
+func renumberOrigin(ctx context.Context, provisioner cdc.Provisioner, shard keyspace.Shard, directory string) error {
+	start, finish, err := provisioner.ReserveVersions(ctx, vfs.Default, directory, shard)
+	if err != nil {
+		return err
+	}
+	err = rowstore.Renumber(vfs.Default, directory, shard, start)
 	if errors.Is(err, rowstore.ErrNoDatabase) {
-		err = postgres.Create(vfs.Default, directory, start)
+		err = provisioner.CreateStore(vfs.Default, directory, start)
 	}
 	if err != nil {
 		return fmt.Errorf("renumber the origin in %s, which must be stopped: %w", directory, err)
 	}
-	return nil
+	return finish()
 }
 
 func checkEmpty(directory string) error {

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"fmt"
 	"log/slog"
 	"net/url"
 	"strings"
@@ -24,29 +23,14 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func runSQL(t *testing.T, database *config.Postgres, statements string) {
-	conn, err := postgres.Connect(t.Context(), database)
-	requireNoError(t, err)
-	defer conn.Close(t.Context())
-	requireNoError(t, conn.Exec(t.Context(), statements).Close())
-}
-
-// startDatabase returns the settings of a role without privileges. It and another role each own an unrelated large object.
+// startDatabase returns the settings of a role without privileges.
 func startDatabase(t *testing.T) *config.Postgres {
 	server := postgrestest.StartForTest(t)
-	runSQL(t, &config.Postgres{URL: server.GetURL()}, "CREATE ROLE shop LOGIN; SELECT lo_create(0)")
-	database := &config.Postgres{URL: server.GetURLFor("shop")}
-	runSQL(t, database, `SELECT lo_from_bytea(0, '\xff00')`)
-	return database
-}
-
-func replaceLog(t *testing.T, database *config.Postgres, directory string, now time.Time) keyspace.Index {
-	reserved, err := reserveVersions(t.Context(), database, now)
+	conn, err := postgres.Connect(t.Context(), &config.Postgres{URL: server.GetURL()})
 	requireNoError(t, err)
-	requireNoError(t, renumberOrigin(0, directory, reserved))
-	start, err := rowstore.BindLog(vfs.Default, directory, keyspace.NewLogID(2, true))
-	requireNoError(t, err)
-	return start
+	defer conn.Close(t.Context())
+	requireNoError(t, conn.Exec(t.Context(), "CREATE ROLE shop LOGIN").Close())
+	return &config.Postgres{URL: server.GetURLFor("shop")}
 }
 
 // The directory may be an old copy, whose last commit is below versions that clients have seen.
@@ -79,30 +63,6 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 	}
 }
 
-// The records are those of runs in which both clocks were ahead.
-func TestVersionsRiseAfterEachLostOriginDisk(t *testing.T) {
-	database, now := startDatabase(t), time.Now()
-	for _, recordedAt := range []time.Time{now.Add(5 * time.Minute), now.AddDate(30, 0, 0)} {
-		previous := keyspace.Index(clockOffset + recordedAt.UnixMicro())
-		runSQL(t, database, "SELECT lo_from_bytea(0, '"+fmt.Sprintf(timedRecordFormat, previous, recordedAt.UnixMicro())+"')")
-		if start := replaceLog(t, database, t.TempDir(), time.Now()); start < previous+maxVersionsPerLog {
-			t.Fatalf("after a record of %v the log starts after %d, expected at least %d", recordedAt, start, previous+maxVersionsPerLog)
-		}
-	}
-}
-
-func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
-	database := startDatabase(t)
-	replaceLog(t, database, t.TempDir(), time.Now())
-	runSQL(t, database, "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 100000000))")
-	erased, erasedAt := replaceLog(t, database, t.TempDir(), time.Now()), time.Now()
-	runSQL(t, database, "SELECT lo_unlink(oid) FROM (SELECT oid FROM pg_largeobject_metadata ORDER BY oid DESC LIMIT 2) newest")
-	minimum := erased + keyspace.Index(time.Since(erasedAt).Microseconds())
-	if start := replaceLog(t, database, t.TempDir(), time.Now()); start < minimum {
-		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
-	}
-}
-
 func TestCreateLogNeedsEveryHostAndRecordsThePrimary(t *testing.T) {
 	database, directory := startDatabase(t), t.TempDir()
 	withSilentHost := &config.Postgres{URL: strings.Replace(database.URL, "host=", "host="+url.QueryEscape(t.TempDir()+","), 1)}
@@ -111,8 +71,10 @@ func TestCreateLogNeedsEveryHostAndRecordsThePrimary(t *testing.T) {
 		t.Fatalf("CreateLog with %s returned %v, expected a refusal", withSilentHost.URL, err)
 	}
 	requireNoError(t, checkEmpty(directory))
-	_, err = CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: database}}, directory, t.TempDir())
-	requireNoError(t, err)
+	minimum := keyspace.Index(time.Now().UnixMicro())
+	if start, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: database}}, directory, t.TempDir()); err != nil || start.Index < minimum {
+		t.Fatalf("the log of a lost directory starts after %d (%v), expected at least %d", start.Index, err, minimum)
+	}
 	requireNoError(t, rowstore.AccessStore(vfs.Default, directory, 0, func(store *rowstore.Store) error {
 		lineage, err := store.LoadLineage()
 		if lineage == nil {

@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector"
 	"example.com/lodestar/internal/fileutil"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/simulated"
 )
 
@@ -58,8 +58,8 @@ func CreateData(fleet *config.Fleet, dataRoot string) (starts []keyspace.Offset,
 func createShardData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
 	originDirectory := filepath.Join(dataRoot, fleet.GetOrigin().Name)
 	var err error
-	if fleet.Origin.Postgres != nil {
-		err = postgres.Create(vfs.Default, originDirectory, 0)
+	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
+		err = provisioner.CreateStore(vfs.Default, originDirectory, 0)
 	} else {
 		err = simulated.Create(vfs.Default, originDirectory, simulated.NewBase(fleet.Origin.Simulated.BaseData))
 	}

@@ -1,4 +1,4 @@
-package provision
+package postgres
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
 )
 
 const (
@@ -72,7 +71,7 @@ func findLastReservation(rows [][][]byte) (last reservation) {
 func reserveVersions(ctx context.Context, database *config.Postgres, now time.Time) (keyspace.Index, error) {
 	ctx, cancel := context.WithTimeout(ctx, reserveTimeout+maxClockDisagreement)
 	defer cancel()
-	conn, err := postgres.Connect(ctx, database)
+	conn, err := Connect(ctx, database)
 	if err != nil {
 		return 0, err
 	}

@@ -1,4 +1,4 @@
-package provision
+package postgres
 
 import (
 	"fmt"
@@ -8,9 +8,33 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/postgres/postgrestest"
 )
 
 const eraseRecordsStatement = "SELECT lo_unlink(oid) FROM pg_largeobject_metadata WHERE lomowner = 'shop'::regrole"
+
+func requireNoError(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runSQL(t *testing.T, database *config.Postgres, statements string) {
+	conn, err := Connect(t.Context(), database)
+	requireNoError(t, err)
+	defer conn.Close(t.Context())
+	requireNoError(t, conn.Exec(t.Context(), statements).Close())
+}
+
+// startDatabase returns the settings of a role without privileges. It and another role each own an unrelated large object.
+func startDatabase(t *testing.T) *config.Postgres {
+	t.Parallel()
+	server := postgrestest.StartForTest(t)
+	runSQL(t, &config.Postgres{URL: server.GetURL()}, "CREATE ROLE shop LOGIN; SELECT lo_create(0)")
+	database := &config.Postgres{URL: server.GetURLFor("shop")}
+	runSQL(t, database, `SELECT lo_from_bytea(0, '\xff00')`)
+	return database
+}
 
 func reserveAt(t *testing.T, database *config.Postgres, now time.Time) keyspace.Index {
 	start, err := reserveVersions(t.Context(), database, now)
@@ -56,7 +80,6 @@ func TestWrongClockReservesNoVersions(t *testing.T) {
 }
 
 func TestVersionsRiseAfterAnAcceptedSkew(t *testing.T) {
-	t.Parallel()
 	database, skew := startDatabase(t), maxClockDisagreement*2/3
 	firstReleaseStart := keyspace.Index(time.Now().UnixMicro()) // That release left no record.
 	ahead := reserveAt(t, database, time.Now().Add(skew))
@@ -68,10 +91,10 @@ func TestVersionsRiseAfterAnAcceptedSkew(t *testing.T) {
 
 // A log may assign up to one version per microsecond, from the time at which its start was returned.
 func TestVersionsRiseAboveALogFromAFastClock(t *testing.T) {
+	t.Parallel()
 	const skew = time.Second
 	for name, statement := range map[string]string{"with records": "SELECT 1", "without records": eraseRecordsStatement} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			database := startDatabase(t)
 			firstStart := reserveAt(t, database, time.Now().Add(skew))
 			time.Sleep(skew)
@@ -91,5 +114,29 @@ func TestStartRisesAfterBothClocksWereAhead(t *testing.T) {
 		if start, minimum := computeStart(last, now.UnixMicro()), last.start+maxClockDisagreement.Microseconds(); start < minimum {
 			t.Errorf("after a skew of %v, computeStart = %d, expected at least %d", skew, start, minimum)
 		}
+	}
+}
+
+// The records are those of runs in which both clocks were ahead.
+func TestVersionsRiseAfterEachLostOriginDisk(t *testing.T) {
+	database, now := startDatabase(t), time.Now()
+	for _, recordedAt := range []time.Time{now.Add(5 * time.Minute), now.AddDate(30, 0, 0)} {
+		previous := keyspace.Index(clockOffset + recordedAt.UnixMicro())
+		runSQL(t, database, "SELECT lo_from_bytea(0, '"+fmt.Sprintf(timedRecordFormat, previous, recordedAt.UnixMicro())+"')")
+		if start := reserveAt(t, database, time.Now()); start < previous+maxVersionsPerLog {
+			t.Fatalf("after a record of %v the log starts after %d, expected at least %d", recordedAt, start, previous+maxVersionsPerLog)
+		}
+	}
+}
+
+func TestVersionsRiseAfterARestoreErasedTheLastRecord(t *testing.T) {
+	database := startDatabase(t)
+	reserveAt(t, database, time.Now())
+	runSQL(t, database, "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 100000000))")
+	erased, erasedAt := reserveAt(t, database, time.Now()), time.Now()
+	runSQL(t, database, "SELECT lo_unlink(oid) FROM (SELECT oid FROM pg_largeobject_metadata ORDER BY oid DESC LIMIT 2) newest")
+	minimum := erased + keyspace.Index(time.Since(erasedAt).Microseconds())
+	if start := reserveAt(t, database, time.Now()); start < minimum {
+		t.Fatalf("the log starts after %d, expected at least %d", start, minimum)
 	}
 }
