@@ -86,8 +86,9 @@ func (w *Write) getOutcome(hasEvidence bool) origin.Outcome {
 	}
 }
 
-func (w *Write) isRefused() bool {
-	return w.rejection != nil && w.rejection.Status == wire.WriteRefused
+// needsEvidence is false if no marker can change the outcome.
+func (w *Write) needsEvidence() bool {
+	return w.Family != nil && (w.rejection == nil || w.rejection.Status != wire.WriteRefused)
 }
 
 // refuseIfOutdated turns an error into a refusal if families, which are from after the write, show that its table was altered.
@@ -141,7 +142,7 @@ func (w *writeSender) ApplyWrites(requests []origin.Write) func() []origin.Outco
 		s.fail(fmt.Errorf("write rows: %w", err))
 	}
 	return func() []origin.Outcome {
-		if err == nil && slices.ContainsFunc(writes, func(write *Write) bool { return !write.isRefused() }) {
+		if err == nil && slices.ContainsFunc(writes, (*Write).needsEvidence) {
 			_, err = s.awaitProgress()
 		}
 		outcomes := make([]origin.Outcome, len(writes))
