@@ -43,7 +43,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()))
+	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()), runtime.GOMAXPROCS(0))
 	rpc.LimitIdleBuffers(plan.WriteBytes)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.ComputeMaxThreadCount(int64(fleet.Gateway.GetMemory()))))
 	process, err := c.startProcess(fleet, pki.RoleGateway, member, plan.ClientBytes)
@@ -56,7 +56,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	driver := router.NewDriver(
 		router.Config{
 			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true, MaxIncompleteReplyBytes: plan.ReplyBytes,
-			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount, MaxPendingWriteBytes: plan.WriteBytes,
+			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount, MaxPendingWriteBytes: plan.WriteBytes, DispatcherCount: plan.DispatcherCount,
 		},
 		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})
 	defer driver.Close()

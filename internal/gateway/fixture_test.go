@@ -73,7 +73,7 @@ func newFixture(t *testing.T, otherShards ...ShardAddresses) *fixture {
 			Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"},
 			Shards: append([]ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}}, otherShards...),
 			Router: f, Dispatchers: slices.Repeat([]Dispatcher{f}, testDispatcherCount), SelectDispatcher: func() int { return f.dispatcherIndex },
-			Memory: PlanMemory(1 << 30), RequestTimeout: time.Second, Shedder: &f.shedder,
+			Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Second, Shedder: &f.shedder,
 			ShedClients: func(_ float64, maxCount int) { f.shedCount += maxCount }, Logger: slog.New(slog.DiscardHandler),
 		})
 	})

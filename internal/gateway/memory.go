@@ -1,5 +1,7 @@
 package gateway
 
+import "example.com/lodestar/internal/router"
+
 const (
 	// executableBytes is reserved for the mapped executable, all of which can be resident.
 	executableBytes = 40 << 20
@@ -9,6 +11,10 @@ const (
 	baseReplyBytes = baseHeapBytes / 2
 	// pendingBytes is an upper estimate of the heap that one fill or write holds, in the gateway and the router.
 	pendingBytes = 512
+	// dispatcherBytes covers a dispatcher with its reader. baseHeapBytes includes the first.
+	dispatcherBytes = router.DispatcherBytes + fillSlotCount*8
+	// A gateway has at most one dispatcher for reads per limitBytesPerDispatcher of its limit.
+	limitBytesPerDispatcher = 64 << 20
 )
 
 // MemoryPlan divides a limit on resident memory. The rest of the heap is for the
@@ -26,15 +32,20 @@ type MemoryPlan struct {
 	MaxPendingCount int
 	// ReplyBytes bounds the nodes' large replies that have arrived in part.
 	ReplyBytes int
+	// DispatcherCount is that of the router.
+	DispatcherCount int
 }
 
-// PlanMemory divides limitBytes, which is at least config.MinGatewayMemory.
-func PlanMemory(limitBytes int64) MemoryPlan {
+// PlanMemory divides limitBytes, which is at least config.MinGatewayMemory, for a process that runs on processorCount cores.
+func PlanMemory(limitBytes int64, processorCount int) MemoryPlan {
+	dispatcherCount := min(router.CountDispatchers(min(processorCount, int(limitBytes/limitBytesPerDispatcher))), router.MaxDispatcherCount)
 	heapBytes := limitBytes - executableBytes
 	dividedBytes := heapBytes - baseHeapBytes
 	return MemoryPlan{
 		HeapBytes: heapBytes, ClientBytes: dividedBytes / 2, CopyBytes: int(dividedBytes / 32), WriteBytes: int(min(dividedBytes/32, 32<<20)),
-		TLSBytes: dividedBytes / 8, MaxPendingCount: int(dividedBytes / 8 / pendingBytes), ReplyBytes: int(baseReplyBytes + dividedBytes/32),
+		TLSBytes: dividedBytes / 8, ReplyBytes: int(baseReplyBytes + dividedBytes/32), DispatcherCount: dispatcherCount,
+		// The fills and the writes each have this many, so each pays for half of the further dispatchers.
+		MaxPendingCount: (int(dividedBytes/8) - (dispatcherCount-1)*dispatcherBytes/2) / pendingBytes,
 	}
 }
 

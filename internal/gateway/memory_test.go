@@ -16,9 +16,9 @@ import (
 func TestMemoryPlanLeavesRoomForTheRuntime(t *testing.T) {
 	const minRuntimeBytes = 24 << 20
 	for _, limitBytes := range []int64{config.MinGatewayMemory, 128 << 20, 1 << 30, 64 << 30} {
-		plan := PlanMemory(limitBytes)
+		plan := PlanMemory(limitBytes, 128)
 		// WriteBytes bounds the unsent writes and the relayed ones separately.
-		boundedBytes := plan.ClientBytes + plan.TLSBytes + int64(plan.CopyBytes+2*plan.WriteBytes+2*plan.MaxPendingCount*pendingBytes+plan.ReplyBytes-baseReplyBytes)
+		boundedBytes := plan.ClientBytes + plan.TLSBytes + int64(plan.CopyBytes+2*plan.WriteBytes+2*plan.MaxPendingCount*pendingBytes+plan.ReplyBytes-baseReplyBytes+(plan.DispatcherCount-1)*dispatcherBytes)
 		if plan.HeapBytes+executableBytes > limitBytes || boundedBytes+minRuntimeBytes > plan.HeapBytes || plan.WriteBytes < keyspace.MaxValueBytes {
 			t.Errorf("limitBytes = %d: plan = %+v, expected %d spare bytes of heap and room for the largest write", limitBytes, plan, minRuntimeBytes)
 		}
@@ -27,7 +27,7 @@ func TestMemoryPlanLeavesRoomForTheRuntime(t *testing.T) {
 
 func TestDefaultMemoryHolds20000TLSConnections(t *testing.T) {
 	const expectedCount, respConnectionBytes = 20_000, 2 << 10
-	plan := PlanMemory(1 << 30)
+	plan := PlanMemory(1<<30, 1)
 	budget := frontend.NewBufferBudget(plan.ClientBytes)
 	table := quota.NewConnectionTable(budget, math.MaxInt)
 	table.TLSBytes = plan.TLSBytes

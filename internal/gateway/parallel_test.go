@@ -134,7 +134,7 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, dispatcherCount int
 	options := Options{
 		Member: wire.Member{Name: "gateway", Region: "r0"}, Shards: []ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}},
 		Router: driver.Router, SelectDispatcher: func() int { return rand.IntN(dispatcherCount) },
-		Memory: PlanMemory(1 << 30), RequestTimeout: time.Minute, Shedder: new(flow.Shedder), Logger: slog.New(slog.DiscardHandler),
+		Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Minute, Shedder: new(flow.Shedder), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, executor := range driver.Executors {
 		options.Dispatchers = append(options.Dispatchers, executor)

@@ -12,6 +12,9 @@ import (
 // The request IDs of a dispatcher start at its index << dispatcherIDShift, so a result's ID names its dispatcher.
 const dispatcherIDShift = 48
 
+// DispatcherBytes covers the buffers that a Dispatcher retains: two for its inbox, and one for its batches.
+const DispatcherBytes = 2*2*maxInboxBytes + maxBatchBytes
+
 // Dispatcher routes operations on the router's topology, and owns them until they end. Its methods
 // are called in turns, which start with BeginTurn and end with Advance. Its own turns do not
 // overlap, but those of different dispatchers do. Operations of different dispatchers have no order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -316,5 +317,18 @@ func TestUnchangedFleetKeepsItsTopology(t *testing.T) {
 	before := f.Router.topology.Load()
 	if f.offerPages(time.Millisecond, 10*TickInterval); f.Router.topology.Load() != before {
 		t.Error("the topology was replaced, expected pongs and ticks to leave it")
+	}
+}
+
+func TestLargeRoundIsSentWholeFromOneRetainedBuffer(t *testing.T) {
+	f := startParallelFixture(t, 16, Config{DispatcherCount: 2})
+	page := make([]Operation, 4*maxExchangeAttempts)
+	for index := range page {
+		page[index].Key = fmt.Appendf(nil, "%050d", index)
+	}
+	reads := f.submitPage(1, page...)
+	f.runSteps(2 * stepDuration)
+	if index := slices.IndexFunc(reads, func(read *recordedOperation) bool { return !read.hasKeyAsValue() }); index >= 0 || f.dispatchers[1].frames == nil {
+		t.Errorf("first unanswered index = %d and the buffer has %d bytes, expected -1 and a buffer", index, cap(f.dispatchers[1].frames))
 	}
 }

@@ -50,7 +50,7 @@ func NewDriver(config Config, options DriverOptions) *Driver {
 			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 		}
 	}
-	config.DispatcherCount = cmp.Or(config.DispatcherCount, countDispatchers(runtime.GOMAXPROCS(0)))
+	config.DispatcherCount = cmp.Or(config.DispatcherCount, CountDispatchers(runtime.GOMAXPROCS(0)))
 	d := &Driver{options: options}
 	d.Router = New(options.Now(), config, socketTransport{d})
 	for _, dispatcher := range d.Router.GetDispatchers() {

@@ -14,7 +14,7 @@ func TestDriverUsesAsManyDispatchersAsItsLoadNeeds(t *testing.T) {
 	var now clock.Instant
 	// The bubble's clock stands still, so no timer runs a turn.
 	synctest.Test(t, func(t *testing.T) {
-		d := NewDriver(Config{DispatcherCount: countDispatchers(processorCount)}, DriverOptions{Now: func() clock.Instant { return now }})
+		d := NewDriver(Config{DispatcherCount: CountDispatchers(processorCount)}, DriverOptions{Now: func() clock.Instant { return now }})
 		defer d.Close()
 		for _, test := range []struct {
 			busyShare     float64

@@ -3,6 +3,7 @@ package router
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -10,6 +11,8 @@ import (
 
 // An exchange ends each turn. Under Router.mutex, the dispatcher tells the monitor what has changed
 // in the turn and runs the monitor's timers. It takes time in proportion to the links that changed, not to the keys.
+
+const maxExchangeAttempts = 4 * maxBatchOperations
 
 // dispatcherSet has a bit for the index of each member.
 type dispatcherSet uint64
@@ -104,16 +107,16 @@ func (m *monitor) sendDueMessages(caller dispatcherSet) clock.Instant {
 	return wakeAt
 }
 
+// takeGrants leaves most of a large round for the next exchanges, so that one small buffer serves them all.
 func (d *Dispatcher) takeGrants(m *monitor) {
-	grants := m.schedule.grants[d.index]
-	for _, l := range grants {
+	grants, takenCount := m.schedule.grants[d.index], 0
+	for attemptCount := 0; takenCount < len(grants) && attemptCount < maxExchangeAttempts; takenCount++ {
 		// A link without a channel has been removed since the grant.
-		if c := d.channelsByLink[l]; c != nil {
-			d.batches = append(d.batches, encodedBatch{channel: c})
+		if c := d.channelsByLink[grants[takenCount]]; c != nil {
+			d.batches, attemptCount = append(d.batches, encodedBatch{channel: c}), attemptCount+c.countSendable()
 		}
 	}
-	clear(grants)
-	m.schedule.grants[d.index] = grants[:0]
+	m.schedule.grants[d.index] = slices.Delete(grants, 0, takenCount)
 }
 
 func (d *Dispatcher) sendReport(m *monitor) {

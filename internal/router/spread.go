@@ -18,8 +18,8 @@ const (
 	busyDivisor = 3
 )
 
-// countDispatchers returns one for each processor and, if those are several, one for input.
-func countDispatchers(processorCount int) int {
+// CountDispatchers returns one for each processor and, if those are several, one for input.
+func CountDispatchers(processorCount int) int {
 	if processorCount == 1 {
 		return 1
 	}

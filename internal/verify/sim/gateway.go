@@ -23,7 +23,7 @@ func (f *fleet) startGateway(p *process) {
 		g = gateway.New(p, gateway.Options{
 			Member: m.getMember(), Shards: shards,
 			Router: driver.Router, Dispatchers: dispatchers, SelectDispatcher: driver.selectDispatcher,
-			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory), RequestTimeout: f.RequestTimeout, Shedder: shedder,
+			Memory: gateway.PlanMemory(fleetconfig.MinGatewayMemory, 1), RequestTimeout: f.RequestTimeout, Shedder: shedder,
 			Logger: f.newLogger(m), Registerer: p.registry,
 		})
 	})
