@@ -107,8 +107,10 @@ func serveNode(t *testing.T, node frontend.Node) string {
 	return listener.Addr().String()
 }
 
-// startParallelGateway returns the address of a gateway on real sockets, each of whose Submit calls takes a random dispatcher.
-func startParallelGateway(t *testing.T, fleet *laggingFleet, dispatcherCount int) string {
+// startParallelGateway returns the address of a gateway on real sockets. Its RESP loops
+// either run their own dispatchers, or each of their Submit calls takes a random one.
+func startParallelGateway(t *testing.T, fleet *laggingFleet, ownsDispatchers bool) string {
+	const dispatcherCount = 6
 	member := wire.Member{Name: "node", Region: "r0"}
 	node := frontendtest.NewNode(member)
 	node.SetInterceptor(fleet.answerRequest)
@@ -133,7 +135,7 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, dispatcherCount int
 	})
 	options := Options{
 		Member: wire.Member{Name: "gateway", Region: "r0"}, Shards: []ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}},
-		Router: driver.Router, SelectDispatcher: func() int { return rand.IntN(dispatcherCount) },
+		Router: driver.Router, AttachLoop: driver.AttachLoop, SelectDispatcher: func() int { return rand.IntN(dispatcherCount) },
 		Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Minute, Shedder: new(flow.Shedder), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, executor := range driver.Executors {
@@ -141,8 +143,21 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, dispatcherCount int
 	}
 	var g *Gateway
 	loop.Do(func() { g = New(loop, options) })
-	// The wrapper is no frontend.LoopHost, so a connection does not keep its dispatcher.
-	return serveNode(t, struct{ frontend.Node }{g})
+	if !ownsDispatchers {
+		return serveNode(t, struct{ frontend.Node }{g}) // The wrapper is no frontend.LoopHost.
+	}
+	// Long turns of the last dispatcher make the driver use the others.
+	var busy sync.WaitGroup
+	busy.Go(func() {
+		for t.Context().Err() == nil {
+			driver.Executors[dispatcherCount-1].Do(func(clock.Instant) { time.Sleep(time.Millisecond) })
+		}
+	})
+	t.Cleanup(busy.Wait)
+	for driver.CountActiveExecutors() == 1 {
+		time.Sleep(time.Millisecond)
+	}
+	return serveNode(t, g)
 }
 
 // orderChecker checks the replies of all connections against promise 3, and each connection's writes for their order.
@@ -205,9 +220,14 @@ func (c *orderChecker) runPipeline(client *redis.Client) (answeredCount int) {
 }
 
 func TestFloorsAndOrdersHoldAcrossParallelDispatchers(t *testing.T) {
-	const dispatcherCount, connectionCount, commandsPerConnection = 4, 16, 1000
+	t.Run("random dispatchers", func(t *testing.T) { checkParallelGateway(t, false) })
+	t.Run("a dispatcher per loop", func(t *testing.T) { checkParallelGateway(t, true) })
+}
+
+func checkParallelGateway(t *testing.T, ownsDispatchers bool) {
+	const connectionCount, commandsPerConnection = 16, 1000
 	fleet := &laggingFleet{head: startHead, versions: map[string][]keyspace.Index{}, values: map[keyspace.Index]string{}}
-	address, checker := startParallelGateway(t, fleet, dispatcherCount), &orderChecker{t: t, fleet: fleet}
+	address, checker := startParallelGateway(t, fleet, ownsDispatchers), &orderChecker{t: t, fleet: fleet}
 	var connections sync.WaitGroup
 	for range connectionCount {
 		connections.Go(func() {

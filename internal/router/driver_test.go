@@ -47,3 +47,24 @@ func TestReaderDrainsAFullInbox(t *testing.T) {
 		t.Errorf("the inbox holds %d bytes and retains %d, expected none", recipient.inbox.queuedBytes.Load(), cap(recipient.inbox.spare.data))
 	}
 }
+
+func TestLoopRunsTheWokenTurnsOfItsDispatcherUntilItDetaches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDriver(Config{DispatcherCount: 3}, DriverOptions{Now: func() clock.Instant { return 0 }})
+		defer d.Close()
+		roundCount := 0
+		loop := d.AttachLoop(1, func() { roundCount++ })
+		d.spread.width.Store(2)
+		owned := d.Executors[loop.SelectDispatcher()]
+		for index, step := range []struct {
+			action             func()
+			expectedRoundCount int
+			expectsWoken       bool
+		}{{owned.wake, 1, true}, {owned.wake, 1, true}, {loop.RunPending, 1, false}, {owned.wake, 2, true}, {loop.Detach, 2, false}, {owned.wake, 2, false}} {
+			step.action()
+			if synctest.Wait(); roundCount != step.expectedRoundCount || owned.isWoken.Load() != step.expectsWoken {
+				t.Fatalf("step %d: roundCount = %d and isWoken = %t, expected %d and %t", index, roundCount, owned.isWoken.Load(), step.expectedRoundCount, step.expectsWoken)
+			}
+		}
+	})
+}
