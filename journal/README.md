@@ -51,6 +51,7 @@
 | [client.md](decisions/client.md) | The Go client's protocol, routes and batching |
 | [client-cpu.md](decisions/client-cpu.md) | The Go client's CPU time per key |
 | [router.md](decisions/router.md) | One router for the Go client, the gateway and the simulation |
+| [router-dispatchers.md](decisions/router-dispatchers.md) | A shared topology and a dispatcher per core, with one message per node and round |
 | [routing-core.md](decisions/routing-core.md) | One routing core for clients, gateways and nodes |
 | [shard-routing.md](decisions/shard-routing.md) | Routing across shards, and isolating a dead one |
 | [silent-region.md](decisions/silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
