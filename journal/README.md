@@ -35,6 +35,7 @@
 | [postgres.md](decisions/postgres.md) | Following a database that applications write directly |
 | [postgres-evidence.md](decisions/postgres-evidence.md), [postgres-model-test.md](decisions/postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
 | [shop-trial.md](decisions/shop-trial.md) | A shop through migrations, a repricing and a switchover, and a faster WAL sender |
+| [cdc-core.md](decisions/cdc-core.md) | A core for all databases behind a connector interface, and how the simulation runs it |
 | [bounded-reads.md](decisions/bounded-reads.md) | Keeping the rows that PostgreSQL reads within the permits |
 | [large-rows.md](decisions/large-rows.md) | Rows of any size in bounded memory |
 | [postgres-isolation.md](decisions/postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
