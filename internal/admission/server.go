@@ -76,7 +76,8 @@ type Server struct {
 	// permitShortageAt is when a queued lease last found no permit.
 	permitShortageAt clock.Instant
 	// knownBudget outlives the session, so that an origin on a restored directory can recover a lower budget.
-	knownBudget wire.BudgetState
+	knownBudget       wire.BudgetState
+	knownBudgetOffset keyspace.Offset
 
 	leases  leaseTable
 	queue   *queue

@@ -53,7 +53,7 @@ func (s *Server) maintainSession() {
 func (s *Server) sendShareQuery() {
 	s.origin.Send(&wire.ShareQuery{
 		ServerIndex: s.options.ServerIndex, ServerCount: s.options.ServerCount, Epoch: s.session.epoch,
-		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(), Budget: s.knownBudget,
+		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(), Budget: s.knownBudget, BudgetOffset: s.knownBudgetOffset,
 	})
 }
 
@@ -65,7 +65,11 @@ func (s *Server) handleOriginMessage(message wire.Message) {
 		}
 		s.permits.setShares(s.env.Now(), message.Shares)
 		s.session.epoch, s.session.hasActivePeer = message.Epoch, message.HasActivePeer
-		s.knownBudget.Merge(message.Budget)
+		if s.knownBudgetOffset = message.BudgetOffset; s.origin.GetVersion() < wire.Version4 {
+			s.knownBudget = message.Budget // Such an origin of one shard has no revisions, and recovers a lowering by the offset.
+		} else {
+			s.knownBudget.Merge(message.Budget)
+		}
 		if message.SuspendedRunID != 0 {
 			s.suspendSession(message.SuspendedRunID)
 		}

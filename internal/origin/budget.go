@@ -73,7 +73,8 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	if previous.configuredBudget == current.configuredBudget {
 		current.budgetHistory = previous.budgetHistory
 	} else if previous.configuredBudget != 0 {
-		current.configuredRevision = s.newRevision(&previous)
+		// An override that the previous change ended must not apply again if this one returns to its configured budget.
+		current.revision, current.configuredRevision = previous.configuredRevision, s.newRevision(&previous)
 	}
 	isOverridden := previous.configuredBudget == current.configuredBudget && previous.budget != current.budget
 	if isOverridden {

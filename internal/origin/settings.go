@@ -62,7 +62,7 @@ func (s *settings) getFleetState(shard keyspace.Shard) wire.BudgetState {
 
 // budgetHistory orders the budget against those that other processes report. Release 774188c keeps none in a fleet of one shard.
 type budgetHistory struct {
-	// fleetBudget was set at revision. Both are 0 while the configured budget applies.
+	// fleetBudget was set at revision. It is 0 while the configured budget applies, and revision is then the previous configuredRevision.
 	fleetBudget int
 	revision    uint64
 	// configuredRevision is that of the last change of the configured budget, or 0.

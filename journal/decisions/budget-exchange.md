@@ -5,7 +5,7 @@
 
 **Design.** Every change has a revision, in one shard too: the wall-clock time, raised above every revision that the origin has seen. A change of `origin.budget` counts as one.
 Admission, nodes, gateways, log replicas, other origins and the slot's record in PostgreSQL keep the latest state. The origin applies a reported budget that is lower and not older than its own.
-The offset, and its special cases for an operator's change, are deleted. The record that a lowering adds to the log stays, because it alone is durable without a database.
+The origin's use of the offset, and its special cases for an operator's change, are deleted. The record that a lowering adds to the log stays, because it alone is durable without a database.
 
 | Question | Answer |
 | --- | --- |
@@ -14,6 +14,8 @@ The offset, and its special cases for an operator's change, are deleted. The rec
 | Why is each report judged by itself? | The shards' code kept only the highest revision. With more holders that can be an echo of the origin's own state, which hides a lower one. |
 | Why not apply a report before the log has answered? | A start that the log refuses must change nothing. |
 | Why is PostgreSQL written in the background? | A lowering must work while it is overloaded or down. It is read at the start of each session, before any query. |
+| Why does a change of `origin.budget` keep the previous change's revision? | After A, B and A again, a paused node brought back an override of the first A. Ending every known revision instead also ended an override that a peer had under the new setting at the same revision. |
+| Why does admission not merge the states of a 774188c origin? | They all have revision 0, so the lowest one won, and undid a raise once the origin was upgraded. Admission returns that origin's last state and offset, as that release did. |
 | Why not wait for every holder? | The origin does not know the nodes, and any wait delays misses after each crash. Holders redial every 250 ms, and a new share is unusable for 1 s. |
 
 **Tests.** `TestNodeKeepsALoweredBudgetThroughTwoRestores`, `TestRestoreOfAnEarlierLogKeepsALoweredBudget`, `TestCreateLogRaisesTheBudget` and `TestDatabaseKeepsTheBudget`.

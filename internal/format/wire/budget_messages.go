@@ -1,7 +1,5 @@
 package wire
 
-import "example.com/lodestar/internal/keyspace"
-
 // BudgetState is the last budget that an operator set. Each process that is connected to an origin keeps it, and reports it on
 // each new connection (I6). A log replica reports it in answer to the zero state. Before Version4, only origins exchange this message.
 type BudgetState struct {
@@ -31,10 +29,4 @@ func (m *BudgetState) Code(c *Codec) {
 	Int(c, &m.Revision)
 	Int(c, &m.FleetBudget)
 	Int(c, &m.ConfiguredBudget)
-}
-
-// codeSessionBudget codes the state within a message of an admission server's session. The offset that follows it is no longer used.
-func codeSessionBudget(c *Codec, state *BudgetState) {
-	state.Code(c)
-	Offset(c, new(keyspace.Offset))
 }

@@ -171,6 +171,8 @@ type ShareQuery struct {
 	SuspendedRunID, SuspendedShares uint64
 	// Budget is the latest that the sender knows.
 	Budget BudgetState
+	// BudgetOffset is zero from Version4 on. An earlier origin orders budgets by it.
+	BudgetOffset keyspace.Offset
 }
 
 // Type implements Message.
@@ -183,7 +185,8 @@ func (m *ShareQuery) Code(c *Codec) {
 	Int(c, &m.Epoch)
 	Int(c, &m.SuspendedRunID)
 	Int(c, &m.SuspendedShares)
-	codeSessionBudget(c, &m.Budget)
+	m.Budget.Code(c)
+	Offset(c, &m.BudgetOffset)
 }
 
 // Share describes one share to one session.
@@ -217,6 +220,8 @@ type ShareState struct {
 	SuspendedRunID uint64
 	// Budget is the latest that the sender knows.
 	Budget BudgetState
+	// BudgetOffset is zero from Version4 on. An earlier origin orders budgets by it.
+	BudgetOffset keyspace.Offset
 }
 
 // Type implements Message.
@@ -232,7 +237,8 @@ func (m *ShareState) Code(c *Codec) {
 	})
 	Bool(c, &m.HasActivePeer)
 	Int(c, &m.SuspendedRunID)
-	codeSessionBudget(c, &m.Budget)
+	m.Budget.Code(c)
+	Offset(c, &m.BudgetOffset)
 }
 
 // OriginRead reads one key with one permit of a share that the session holds.

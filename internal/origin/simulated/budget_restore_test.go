@@ -82,6 +82,20 @@ func TestKeptBudgetDoesNotUndoARaise(t *testing.T) {
 			c.expectPermitCount(200)
 		})
 	}
+	t.Run("configured budget changed and changed back", func(t *testing.T) {
+		h := startHarness(t, nil)
+		c := h.startClient().joinShares(0, 1)
+		h.confirmBudget(100)
+		query, configuredBudget := c.query, h.options.Budget
+		c.query = nil
+		for _, h.options.Budget = range []int{900, configuredBudget} {
+			h.stopOrigin()
+			h.startOrigin()
+			h.world.Run(time.Second)
+		}
+		c.query = query
+		c.expectPermitCount(configuredBudget)
+	})
 	t.Run("SetBudget before a restart", func(t *testing.T) {
 		h := startHarness(t, nil)
 		c := h.startClient().joinShares(0, 1)
