@@ -16,6 +16,8 @@ and a new one then streams the slot from the end of the WAL, which the first fin
 - **The object's OID** is a hash of the slot and the role. A scan of the role's objects, as `create-log` does, would run at each session.
 - **Without a record,** a fleet that has run before claims the slot, and a new one claims only a slot that does not exist. That protects a fleet of 774188c, and one whose record `vacuumlo` has removed.
 - **`--drop-slot` marks the record as released.** Deleting it was the first idea, but Patroni recreates a permanent slot, and a new fleet could then never start.
+- **Two first rules were wrong.** "Has run before" let a fleet with its own role, and so its own record, move to another fleet's slot; the origin now saves the slot's name with its ID.
+  And a backup from 774188c, taken before a `create-log`, gave another ID than the upgraded fleet had recorded; `create-log` now takes the record's ID for it.
 
 **Measured,** on real processes: 0 refused and 0 stale of 150 reads, no gap, and 0 of 200 entries lost. A second fleet also exited beside an owner that ran 774188c.
 

@@ -16,7 +16,7 @@ import (
 
 var errForeignSlot = errors.New("the replication slot belongs to another fleet")
 
-// checkOwner returns errForeignSlot unless the fleet ownID may use the slot. hasHistory is set if that fleet has used a slot before.
+// checkOwner returns errForeignSlot unless the fleet ownID may use the slot. hasHistory is set if that fleet has used the slot before.
 func (s *storedSlotRecord) checkOwner(ownID rowstore.FleetID, hasHistory bool) error {
 	switch {
 	case s.Text != nil && !s.isReleased && s.fleetID != ownID:
@@ -29,25 +29,34 @@ func (s *storedSlotRecord) checkOwner(ownID rowstore.FleetID, hasHistory bool) e
 	}
 }
 
+// loadSlotClaim also reports whether the fleet of store has used slot. One that has saved no slot's name may have used any.
+func loadSlotClaim(store *rowstore.Store, slot string) (claim rowstore.SlotClaim, hasHistory bool, _ error) {
+	claim, isSaved, err := store.LoadSlotClaim()
+	if claim.Slot != "" {
+		return claim, claim.Slot == slot, err
+	}
+	state, stateErr := store.LoadState()
+	return claim, isSaved || state != nil || store.GetLogID().IsReplacement(), errors.Join(err, stateErr)
+}
+
 // claimSlot records that the slot is this fleet's. If it is another's, it ends the process.
 // It precedes every statement that affects the slot or its consumer.
 func (s *session) claimSlot(control *pgconn.PgConn) error {
-	ownID, isSaved, idErr := s.store.LoadFleetID()
-	state, stateErr := s.store.LoadState()
-	if err := errors.Join(idErr, stateErr); err != nil {
+	claim, hasHistory, err := loadSlotClaim(s.store, s.config.GetSlot())
+	if err != nil {
 		return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 	}
 	stored, err := loadSlotRecord(s.ctx, control, s.config.GetSlot())
 	if err != nil {
 		return err
 	}
-	if err := stored.checkOwner(ownID, isSaved || state != nil || s.store.GetLogID().IsReplacement()); err != nil {
+	if err := stored.checkOwner(claim.FleetID, hasHistory); err != nil {
 		err = fmt.Errorf("slot %s: %w; set another origin.postgres.slot or, if no other fleet needs this one, release it with lodestar postgres-setup --drop-slot", s.config.GetSlot(), err)
 		s.core.RunInTurn(func(server *host.Host) { server.Fail(err) })
 		return err
 	}
-	claimed := slotRecord{fleetID: ownID}
-	if stored.fleetID == ownID {
+	claimed := slotRecord{fleetID: claim.FleetID}
+	if stored.fleetID == claim.FleetID {
 		claimed.budget = stored.budget
 	}
 	if claimed != stored.slotRecord {
@@ -55,8 +64,8 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 			return err
 		}
 	}
-	if !isSaved {
-		if err := s.store.SaveFleetID(ownID); err != nil {
+	if claim.Slot != s.config.GetSlot() {
+		if err := s.store.SaveSlotClaim(rowstore.SlotClaim{FleetID: claim.FleetID, Slot: s.config.GetSlot()}); err != nil {
 			return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 		}
 	}
@@ -85,11 +94,15 @@ func loadSlotOwner(ctx context.Context, settings *config.Postgres) (rowstore.Fle
 	return stored.fleetID, err
 }
 
-// keepFleetID precedes the binding of store to a new log. A store that replaces a lost one has no ID, and takes slotOwner.
-func keepFleetID(store *rowstore.Store, slotOwner rowstore.FleetID) error {
-	ownID, _, err := store.LoadFleetID()
-	if ownID = cmp.Or(ownID, slotOwner); err != nil || ownID == 0 {
+// keepFleetID precedes the binding of store to a new log. A store takes the ID of the slot's owner if it replaces a lost one,
+// or if it has a position but no saved ID: that is a backup from 774188c, whose log may precede the one that named the fleet.
+func keepFleetID(store *rowstore.Store, survey *Survey) error {
+	claim, isSaved, err := store.LoadSlotClaim()
+	if claim.FleetID == 0 || !isSaved && !survey.anchor.IsZero() {
+		claim.FleetID = cmp.Or(survey.slotOwner, claim.FleetID)
+	}
+	if err != nil || claim.FleetID == 0 {
 		return err
 	}
-	return store.SaveFleetID(ownID)
+	return store.SaveSlotClaim(claim)
 }

@@ -135,6 +135,42 @@ func TestCreateLogTakesTheSlotOnlyForALostDirectory(t *testing.T) {
 	f.requireNoError(f.runOtherFleet(saveSurvey))
 }
 
+// Each role has its own record, so the second fleet finds none.
+func TestFleetOfAnotherSlotDoesNotTakeASlotWithoutARecord(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOriginAndAwaitSlot()
+	f.execute("SELECT pg_create_logical_replication_slot('foreign', 'pgoutput')")
+	conn := f.connect()
+	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
+		for slot, expected := range map[string]error{"lodestar": nil, "foreign": errForeignSlot, "unused": nil} {
+			stored, err := loadSlotRecord(f.Context(), conn, slot)
+			f.requireNoError(err)
+			stored.Text = nil
+			claim, hasHistory, err := loadSlotClaim(store, slot)
+			f.requireNoError(err)
+			if err := stored.checkOwner(claim.FleetID, hasHistory); !errors.Is(err, expected) {
+				t.Errorf("slot %s: checkOwner = %v, expected %v", slot, err, expected)
+			}
+		}
+		return nil
+	}))
+}
+
+// Release 774188c saves no fleet ID, so the ID of a backup's log can differ from the one that the upgraded fleet has recorded.
+func TestCreateLogTakesTheSlotForABackupWithoutAFleetID(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOriginAndAwaitSlot()
+	survey, err := SurveyServers(f.Context(), f.config)
+	f.requireNoError(err)
+	f.requireNoError(survey.LoadAnchor(f.disk, "/origin", 0))
+	f.requireNoError(f.runOtherFleet(func(disk vfs.FS) {
+		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
+		f.requireNoError(errors.Join(err, SaveSurvey(disk, "/origin", 0, survey)))
+	}))
+}
+
 func TestStoredSlotRecordIsRead(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	conn := f.connect()

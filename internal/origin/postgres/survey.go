@@ -100,7 +100,7 @@ func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) e
 // SaveSurvey adds survey to the lineage of the stopped origin of shard in directory.
 func SaveSurvey(fs vfs.FS, directory string, shard keyspace.Shard, survey *Survey) error {
 	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
-		if err := keepFleetID(store, survey.slotOwner); err != nil {
+		if err := keepFleetID(store, survey); err != nil {
 			return err
 		}
 		stored, err := openLineageStore(store)

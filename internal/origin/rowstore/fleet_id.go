@@ -11,23 +11,31 @@ import (
 // shard's log at the time when it was first needed, and outlasts that log.
 type FleetID uint64
 
-// fleetIDKey survives Renumber and BindLog.
-var fleetIDKey = []byte("f")
+const fleetIDBytes = 8
 
-// LoadFleetID returns the last argument of SaveFleetID, or else the ID of the store's log, which may be 0.
-func (s *Store) LoadFleetID() (id FleetID, isSaved bool, _ error) {
-	encoded, err := readValue(s.pebble, fleetIDKey)
+// SlotClaim is a fleet's ID, and the replication slot that it last claimed. Slot is empty if that is unknown.
+type SlotClaim struct {
+	FleetID FleetID
+	Slot    string
+}
+
+// slotClaimKey survives Renumber and BindLog.
+var slotClaimKey = []byte("f")
+
+// LoadSlotClaim returns the last argument of SaveSlotClaim, or else the ID of the store's log, which may be 0.
+func (s *Store) LoadSlotClaim() (claim SlotClaim, isSaved bool, _ error) {
+	encoded, err := readValue(s.pebble, slotClaimKey)
 	switch {
 	case err != nil || encoded == nil:
-		return FleetID(s.logID), false, err
-	case len(encoded) != binary.Size(uint64(id)):
-		return 0, false, fmt.Errorf("the stored fleet ID has %d bytes, expected %d", len(encoded), binary.Size(uint64(id)))
+		return SlotClaim{FleetID: FleetID(s.logID)}, false, err
+	case len(encoded) < fleetIDBytes:
+		return claim, false, fmt.Errorf("the stored slot claim has %d bytes, expected at least %d", len(encoded), fleetIDBytes)
 	default:
-		return FleetID(binary.BigEndian.Uint64(encoded)), true, nil
+		return SlotClaim{FleetID(binary.BigEndian.Uint64(encoded)), string(encoded[fleetIDBytes:])}, true, nil
 	}
 }
 
-// SaveFleetID stores id durably. It may overlap a commit.
-func (s *Store) SaveFleetID(id FleetID) error {
-	return s.pebble.Set(fleetIDKey, binary.BigEndian.AppendUint64(nil, uint64(id)), pebble.Sync)
+// SaveSlotClaim stores claim durably. It may overlap a commit.
+func (s *Store) SaveSlotClaim(claim SlotClaim) error {
+	return s.pebble.Set(slotClaimKey, append(binary.BigEndian.AppendUint64(nil, uint64(claim.FleetID)), claim.Slot...), pebble.Sync)
 }
