@@ -207,6 +207,7 @@
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](defects/postgres/postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |
+| [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |
 | [postgres-lookup-scans.md](defects/postgres/postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-maintenance-limits.md](defects/postgres/postgres-maintenance-limits.md) | Limits that PostgreSQL's maintenance meets |
 | [postgres-misplaced-rows.md](defects/postgres/postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |

@@ -44,7 +44,7 @@ The primary shows only a slot or an `application_name`, and neither is an identi
 
 ## What went wrong
 
-- The documented switchover gives an existing standby a slot, which changed its name and left the old one missing. A new slot now replaces a detached member with its sender's `application_name`.
+- The documented switchover gives an existing standby a slot, which changed its name and left the old one missing. A new slot now replaces a detached member with its sender's `application_name`, [within limits](../defects/postgres/postgres-standby-left-the-set.md).
 - The standby's name was parsed from `pg_stat_wal_receiver.conninfo`, on the guess that it always has libpq's expanded form. After a change of timeline it is `primary_conninfo` as written.
   Only the run under Patroni without slots showed that, as an outage.
 - Several tests served from a primary after promoting its standby, as a way to make two histories. They now withdraw the standby or declare it unpromotable.

@@ -322,7 +322,8 @@ func TestStoredLineagesAreRead(t *testing.T) {
 		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		5: {followed: followed, accepted: followed, standbys: standbySet{
-			timeline: timelineFloor{7, 3}, hasUnknownSuccessor: true, members: []standbyMember{{"b", 2, []int64{11, 12}}}, hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}}}, slots: []string{"b"},
+			timeline: timelineFloor{7, 3}, successorNames: []string{"b"}, members: []standbyMember{{"b", 2, []int64{11, 12}, []string{"10.0.0.2"}}},
+			hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}, 9}}, slots: []physicalSlot{{"b", true, 100}},
 		}},
 	} {
 		expected.floors, expected.token = []timelineFloor{{7, 3}}, "abc"

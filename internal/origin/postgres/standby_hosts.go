@@ -123,7 +123,7 @@ func (m *standbyMonitor) runHostProbes(ctx context.Context, address string, dema
 		var isUnverified, mayHaveRejoined bool
 		err := m.lineage.applyChange(func(l *lineage) {
 			isUnverified = slices.Contains(l.standbys.listUnverifiedHosts(listing, m.getPolicy()), address)
-			mayHaveRejoined = !isUnverified && !l.standbys.findHost(address).isPromotable && l.standbys.hasUnlistedMember()
+			mayHaveRejoined = !isUnverified && l.standbys.mayHaveRejoined(l.standbys.findHost(address))
 		})
 		if err != nil {
 			return err
@@ -175,7 +175,8 @@ func (s *standbySet) recordReport(report *hostReport, primary serverIdentity, li
 	}
 	err := report.checkStreaming(primary, listing, policy)
 	if err == nil {
-		s.recordStandbyHost(address, report.receiver.Name, listing.selectSenders(report.receiver.Name).listIDs())
+		name := report.receiver.Name
+		s.recordStandbyHost(listedHost{address: address, name: name, senderIDs: listing.selectSenders(name).listIDs(), startUnixMicro: report.StartUnixMicro})
 	}
 	return err
 }

@@ -73,7 +73,7 @@ func (s *standbySet) getMemberProgress(member *standbyMember, senders walSenders
 	if hosts := s.listHosts(member.name); len(hosts) > 0 {
 		progress.cause = fmt.Errorf("%w (in url as %q)", progress.cause, hosts)
 	}
-	if s.hasUnknownSuccessor && len(senders) < member.count {
+	if slices.Contains(s.successorNames, member.name) && s.isUnlisted(*member) {
 		progress.cause = fmt.Errorf("%w, unless it is the new primary itself", progress.cause)
 	}
 	return progress
@@ -87,7 +87,9 @@ func (s *standbySet) listUnverifiedHosts(listing *senderListing, policy *standby
 	})
 }
 
-// hasUnlistedMember reports whether a member may be a host of url that has not said so, as a former primary that has rejoined.
-func (s *standbySet) hasUnlistedMember() bool {
-	return slices.ContainsFunc(s.members, func(member standbyMember) bool { return member.count > len(s.listHosts(member.name)) })
+// mayHaveRejoined reports whether a member may be host, which is withdrawn or a former primary, and has not said so.
+func (s *standbySet) mayHaveRejoined(host *listedHost) bool {
+	return !host.isPromotable && slices.ContainsFunc(s.members, func(member standbyMember) bool {
+		return s.isUnlisted(member) || member.count > 0 && member.name == host.name && !slices.Equal(member.senderIDs, host.senderIDs)
+	})
 }

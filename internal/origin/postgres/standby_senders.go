@@ -18,10 +18,12 @@ const sendersStatement = "senders"
 // A standby that outlived a restore can report a position that this server has not sent.
 const sendersQuery = `
 SELECT json_build_object('flushedLSN', pg_current_wal_flush_lsn() - '0/0',
-	'slots', (SELECT json_agg(json_build_object('name', slot_name, 'isIdle', NOT active) ORDER BY slot_name) FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary),
+	'slots', (SELECT json_agg(json_build_object('name', slot_name, 'isIdle', NOT active, 'idleLSN', CASE WHEN NOT active THEN restart_lsn - '0/0' END) ORDER BY slot_name)
+		FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary),
 	'senders', json_agg(json_build_object(
 	'id', (extract(epoch FROM activity.backend_start) * 1000000)::int8, 'name', coalesce(slot.slot_name::text, activity.application_name),
-	'applicationName', activity.application_name, 'hasSlot', slot.slot_name IS NOT NULL, 'isHidden', sender.state IS NULL, 'flushedLSN', least(coalesce(sender.flush_lsn, '0/0'), sender.sent_lsn) - '0/0') ORDER BY sender.pid))
+	'applicationName', activity.application_name, 'hasDefaultName', activity.application_name IN ('walreceiver', current_setting('cluster_name')), 'clientAddress', activity.client_addr,
+	'hasSlot', slot.slot_name IS NOT NULL, 'isHidden', sender.state IS NULL, 'flushedLSN', least(coalesce(sender.flush_lsn, '0/0'), sender.sent_lsn) - '0/0') ORDER BY sender.pid))
 FROM pg_stat_get_wal_senders() sender CROSS JOIN pg_stat_get_activity(sender.pid) activity
 	LEFT JOIN pg_replication_slots slot ON slot.active_pid = sender.pid AND NOT slot.temporary
 WHERE activity.datid IS NULL AND (sender.state IN ('streaming', 'stopping') AND sender.replay_lsn IS NOT NULL
@@ -35,8 +37,11 @@ type walSender struct {
 	ID int64
 	// Name is that of its slot, or else its application_name.
 	Name, ApplicationName string
-	HasSlot, IsHidden     bool
-	FlushedLSN            pglogrepl.LSN
+	// HasDefaultName is set if ApplicationName is one that any copy of the primary has. ClientAddress is empty for a Unix socket.
+	HasDefaultName    bool
+	ClientAddress     string
+	HasSlot, IsHidden bool
+	FlushedLSN        pglogrepl.LSN
 	// firstSeenLSN is the primary's position in the first listing that had the sender.
 	firstSeenLSN pglogrepl.LSN
 }
@@ -95,6 +100,8 @@ type senderListing struct {
 type physicalSlot struct {
 	Name   string
 	IsIdle bool
+	// IdleLSN is the position of an idle slot, or 0.
+	IdleLSN pglogrepl.LSN
 }
 
 func (l *senderListing) listIdleSlots() (names []string) {

@@ -16,13 +16,13 @@ var errUnknownStandby = errors.New("no such promotable standby")
 type standbySet struct {
 	// timeline is that of the primary to which the members were last attached.
 	timeline timelineFloor
-	// hasUnknownSuccessor is set while one of the members may be the primary itself.
-	hasUnknownSuccessor bool
-	members             []standbyMember
+	// successorNames are the members that have not attached since a promotion, while one of them may be the primary itself.
+	successorNames []string
+	members        []standbyMember
 	// hosts lacks the hosts of url that the origin has never identified. No marker counts while there is one.
 	hosts []listedHost
-	// slots are the names of the physical slots in the last listing.
-	slots []string
+	// slots are the physical slots in the last listing.
+	slots []physicalSlot
 }
 
 // standbyMember stands for the standbys that have one name on the primary.
@@ -32,6 +32,8 @@ type standbyMember struct {
 	count int
 	// senderIDs are the name's WAL senders in the last listing. Any other one ends a withdrawal.
 	senderIDs []int64
+	// clientAddresses are those from which standbys outside url have connected under a default name. Each counts as one standby.
+	clientAddresses []string
 }
 
 // listedHost is what a host of url has said about itself. A name alone does not show which server is behind a WAL sender.
@@ -43,23 +45,31 @@ type listedHost struct {
 	isPromotable bool
 	// senderIDs are the name's WAL senders at the time. The host must identify itself again if the name gets another.
 	senderIDs []int64
+	// startUnixMicro identifies the server that replied. An address can lead to several, and several addresses to one.
+	startUnixMicro int64
 }
 
 func codeStandbySet(c *wire.Codec, set *standbySet) {
 	codeTimelineFloor(c, &set.timeline)
-	wire.Bool(c, &set.hasUnknownSuccessor)
+	wire.Slice(c, &set.successorNames, wire.String)
 	wire.Slice(c, &set.members, func(c *wire.Codec, member *standbyMember) {
 		wire.String(c, &member.name)
 		wire.Int(c, &member.count)
 		wire.Slice(c, &member.senderIDs, wire.Int)
+		wire.Slice(c, &member.clientAddresses, wire.String)
 	})
 	wire.Slice(c, &set.hosts, func(c *wire.Codec, host *listedHost) {
 		wire.String(c, &host.address)
 		wire.String(c, &host.name)
 		wire.Bool(c, &host.isPromotable)
 		wire.Slice(c, &host.senderIDs, wire.Int)
+		wire.Int(c, &host.startUnixMicro)
 	})
-	wire.Slice(c, &set.slots, wire.String)
+	wire.Slice(c, &set.slots, func(c *wire.Codec, slot *physicalSlot) {
+		wire.String(c, &slot.Name)
+		wire.Bool(c, &slot.IsIdle)
+		wire.Int(c, &slot.IdleLSN)
+	})
 }
 
 func (s *standbySet) findMember(name string) *standbyMember {
@@ -86,6 +96,11 @@ func (s *standbySet) listHosts(name string) (addresses []string) {
 	return addresses
 }
 
+// isUnlisted reports whether the hosts of url do not account for all of member's standbys.
+func (s *standbySet) isUnlisted(member standbyMember) bool {
+	return member.count > len(s.listHosts(member.name))
+}
+
 func (s *standbySet) setHost(host listedHost) {
 	if stored := s.findHost(host.address); stored != nil {
 		*stored = host
@@ -100,10 +115,10 @@ func (s *standbySet) decrementMember(name string) {
 	if member == nil || member.count == 0 {
 		return
 	}
-	member.count--
+	member.count, member.clientAddresses = member.count-1, nil
 	for index := range s.hosts {
-		if host := &s.hosts[index]; host.name == name {
-			host.isPromotable, host.senderIDs = host.isPromotable && member.count > 0, nil
+		if host := &s.hosts[index]; host.name == name && host.isPromotable {
+			host.isPromotable, host.senderIDs = member.count > 0, nil
 		}
 	}
 }
@@ -111,51 +126,61 @@ func (s *standbySet) decrementMember(name string) {
 // recordPrimary is called for the server that the origin follows, which is behind the host address.
 func (s *standbySet) recordPrimary(server serverIdentity, address string) {
 	if current := (timelineFloor{server.SystemID, server.Timeline}); current != s.timeline {
-		host := s.findHost(address)
 		isPromoted := current.systemID == s.timeline.systemID && current.timeline > s.timeline.timeline
-		isKnown := isPromoted && host != nil && host.isPromotable
-		s.hasUnknownSuccessor, s.timeline = isPromoted && !isKnown, current
-		if isKnown {
-			s.decrementMember(host.name)
+		s.successorNames, s.timeline = nil, current
+		index := slices.IndexFunc(s.hosts, func(host listedHost) bool { return host.startUnixMicro == server.StartUnixMicro })
+		switch {
+		case !isPromoted:
+		case index < 0:
+			for _, member := range s.members {
+				s.successorNames = append(s.successorNames, member.name)
+			}
+		case s.hosts[index].isPromotable:
+			s.decrementMember(s.hosts[index].name)
+		}
+		for index := range s.members {
+			s.members[index].clientAddresses = nil // Another primary may be reached by another route.
 		}
 	}
 	s.setHost(listedHost{address: address})
 }
 
-// recordUnobservedSlots is called before recordPrimary, if listing follows a time without listings. A new idle slot may be that of a standby
-// which caught up and was promoted meanwhile. A successor's slots prove nothing, since it may have made one for the former primary.
+// recordUnobservedSlots is called before recordPrimary, if listing follows a time without listings. An idle slot that is new or has advanced may be
+// that of a standby which caught up and was promoted meanwhile. A successor's slots prove nothing, since it may have made one for the former primary.
 func (s *standbySet) recordUnobservedSlots(server serverIdentity, listing *senderListing) {
 	if s.timeline != (timelineFloor{}) && s.timeline != (timelineFloor{server.SystemID, server.Timeline}) {
 		return
 	}
-	for _, name := range listing.listIdleSlots() {
-		if !slices.Contains(s.slots, name) && s.findMember(name) == nil {
-			s.members = append(s.members, standbyMember{name: name, count: 1})
+	for _, slot := range listing.Slots {
+		index := slices.IndexFunc(s.slots, func(known physicalSlot) bool { return known.Name == slot.Name })
+		if slot.IsIdle && (index < 0 || s.slots[index].IsIdle && slot.IdleLSN > s.slots[index].IdleLSN) {
+			member := s.addMember(slot.Name)
+			member.count = max(member.count, 1)
 		}
 	}
+}
+
+// addMember returns the member that has name, which is a new one of one standby if there was none.
+func (s *standbySet) addMember(name string) *standbyMember {
+	if s.findMember(name) == nil {
+		s.members = append(s.members, standbyMember{name: name, count: 1})
+	}
+	return s.findMember(name)
 }
 
 // recordListing adds the standbys that have caught up, and forgets what policy no longer names.
 func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy) {
 	s.hosts = slices.DeleteFunc(s.hosts, func(host listedHost) bool { return !slices.Contains(policy.hosts, host.address) })
-	s.slots = nil
-	for _, slot := range listing.Slots {
-		s.slots = append(s.slots, slot.Name)
-	}
+	s.slots = listing.Slots
 	for _, name := range slices.Concat(policy.promotable, listing.listNames()) {
-		if s.findMember(name) == nil {
-			s.members = append(s.members, standbyMember{name: name, count: 1})
+		if s.findMember(name) == nil && !slices.Contains(policy.unpromotable, name) {
+			s.addMember(name)
 			s.removeFormerName(name, listing)
 		}
 	}
 	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool { return slices.Contains(policy.unpromotable, member.name) })
 	for index := range s.members {
-		member := &s.members[index]
-		senders := listing.selectSenders(member.name)
-		if member.count > 0 || !senders.isSubsetOf(member.senderIDs) {
-			member.count = max(member.count, 1, senders.countLive())
-		}
-		member.senderIDs = senders.listIDs()
+		s.recordSenders(&s.members[index], listing.selectSenders(s.members[index].name))
 	}
 	s.removeSuccessor()
 	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool {
@@ -163,38 +188,72 @@ func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy
 	})
 }
 
-// removeFormerName takes a new slot's sender for the detached standby that had its application_name. A host of url reports its new name itself.
+func (s *standbySet) recordSenders(member *standbyMember, senders walSenders) {
+	if member.count > 0 || !senders.isSubsetOf(member.senderIDs) {
+		member.count = max(member.count, 1, senders.countLive())
+	}
+	member.senderIDs = senders.listIDs()
+	if !s.isUnlisted(*member) {
+		member.clientAddresses = nil // Its hosts identify themselves.
+		return
+	}
+	for _, sender := range senders {
+		// A sender that has flushed nothing since a later one joined may be one that a standby has abandoned.
+		if sender.HasDefaultName && !sender.HasSlot && (sender.FlushedLSN > senders.getJoinedLSN() || sender.firstSeenLSN == senders.getJoinedLSN()) {
+			addOnce(&member.clientAddresses, sender.ClientAddress)
+		}
+	}
+	member.count = max(member.count, len(member.clientAddresses))
+}
+
+// removeFormerName takes a new slot's sender for the detached standby outside url that had its application_name and, if that is a default, its address.
 func (s *standbySet) removeFormerName(slot string, listing *senderListing) {
 	for _, sender := range listing.selectSenders(slot) {
-		name := sender.ApplicationName
-		if former := s.findMember(name); sender.HasSlot && former != nil && former.count > max(len(listing.selectSenders(name)), len(s.listHosts(name))) {
-			s.decrementMember(name)
+		former := s.findMember(sender.ApplicationName)
+		isDetached := sender.HasSlot && former != nil && s.isUnlisted(*former) && former.count > len(listing.selectSenders(former.name))
+		if isDetached && (!sender.HasDefaultName || slices.Contains(former.clientAddresses, sender.ClientAddress)) {
+			s.decrementMember(former.name)
 		}
 	}
 }
 
 // removeSuccessor removes the promoted member once every other one has attached to it. Until then, a second may have been promoted.
+// A member that is another host of url stays, because the new primary need not have been a member: it may be the former primary.
 func (s *standbySet) removeSuccessor() {
-	var detached []string
-	for _, member := range s.members {
-		detached = append(detached, slices.Repeat([]string{member.name}, max(member.count-len(member.senderIDs), 0))...)
+	s.successorNames = slices.DeleteFunc(s.successorNames, func(name string) bool {
+		member := s.findMember(name)
+		return member == nil || len(member.senderIDs) >= member.count
+	})
+	if len(s.successorNames) != 1 {
+		return
 	}
-	if s.hasUnknownSuccessor && len(detached) == 1 {
-		s.decrementMember(detached[0])
+	if member := s.findMember(s.successorNames[0]); member.count == len(member.senderIDs)+1 && s.isUnlisted(*member) {
+		s.decrementMember(member.name)
+		s.successorNames = nil
 	}
-	s.hasUnknownSuccessor = s.hasUnknownSuccessor && len(detached) > 1
 }
 
-// recordStandbyHost is called if the host address has shown that it streams under name, which has senderIDs.
-func (s *standbySet) recordStandbyHost(address, name string, senderIDs []int64) {
-	member, previous := s.findMember(name), s.findHost(address)
+// recordStandbyHost is called if the server behind host has shown that it streams under the name that host has.
+func (s *standbySet) recordStandbyHost(host listedHost) {
+	member, previous := s.findMember(host.name), s.findHost(host.address)
 	if member == nil {
 		return
 	}
-	if previous != nil && previous.isPromotable && previous.name != name {
+	// Only the same server can show that its former name is unused. The address may have led to another standby.
+	if previous != nil && previous.isPromotable && previous.name != host.name && previous.startUnixMicro == host.startUnixMicro {
 		s.decrementMember(previous.name)
 	}
-	s.setHost(listedHost{address: address, name: name, isPromotable: member.count > 0, senderIDs: senderIDs})
+	isWithdrawn := previous != nil && !previous.isPromotable && slices.Equal(previous.senderIDs, host.senderIDs)
+	host.isPromotable = member.count > 0 && (!isWithdrawn || s.isUnlisted(*member))
+	s.setHost(host)
+	// Each server needs a sender of its own. One that cascades has none, and must not be taken for its upstream standby.
+	var servers []int64
+	for _, other := range s.hosts {
+		if other.isPromotable && other.name == host.name && slices.Equal(other.senderIDs, host.senderIDs) {
+			servers = append(servers, other.startUnixMicro)
+		}
+	}
+	member.count = max(member.count, len(slices.Compact(slices.Sorted(slices.Values(servers)))))
 }
 
 // withdrawStandby removes the standby that has the name or the host address target. hosts are those of url.
