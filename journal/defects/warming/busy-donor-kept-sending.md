@@ -39,8 +39,13 @@ A failure is too rare to compare designs by, so the table has the other regions'
 | The control at the unscaled rates | 122, 199 | 73% |
 | The chosen design at the unscaled rates | 82, 99 | 69% |
 
-An empty chunk takes microseconds, so it costs no 200 ms. Where a chunk at the least rate takes under 0.4 ms, the limit never binds. A lower floor in bytes would have slowed those donors too.
+An empty chunk takes microseconds, so it costs no 200 ms.
 Both tests then passed on 128 seeds each, and the expected failure became an ordinary test.
+
+**On real processes no gain showed, and there is a cost.** In three alternating runs of `region-wipe-at-capacity` on 32 idle cores, the other regions were 99.17%, 100% and 99.96% fresh
+without the limit, and 99.47%, 99.87% and 99.32% with it. The measured capacity, and so the load, varied twofold between runs. Their refusals thus have another cause too, which was not traced.
+An independent model tester warmed 300,000 entries from a donor that it kept overloaded: 19.7 to 20.1 s at 774188c, and 25.9 and 26.4 s with the limit and the other changes since.
+The limit stays because it ends the simulation's losses. Judge it again once those refusals are understood.
 
 **Wrong guess:** the first trial changed nothing, because `Env.Now` is constant during a turn. Letting the simulated clock advance gave the table's figures, and no effect
 in production, whose clock still did not; a review of the code found that. Both now implement `Env.GetTurnDuration`.
