@@ -51,7 +51,9 @@ func listRequestIDs(data []byte) (ids []uint64) {
 			if err != nil {
 				return ids
 			}
-		case frame.Type != TypePing && frame.Type != TypeMapQuery || len(frame.Body) > 0:
+		case frame.Type == TypeShardMapQuery && wire.Decode(frame.Body, new(ShardMapQuery)) == nil:
+		case frame.Type == TypeAnnouncement && wire.Decode(frame.Body, new(Gateway)) == nil:
+		case !slices.Contains([]Type{TypePing, TypeMapQuery, TypeEvidenceRequest, TypeDirectoryQuery}, frame.Type) || len(frame.Body) > 0:
 			return ids
 		}
 	}
@@ -66,6 +68,7 @@ func FuzzServer(f *testing.F) {
 		Request{ID: 4, Operation: frontend.OperationDelete},
 	)
 	f.Add(AppendFrame(AppendFrame(valid, TypePing, nil), TypeMapQuery, nil), uint16(0))
+	f.Add(slices.Concat(AppendFrame(nil, TypeEvidenceRequest, nil), AppendFrame(nil, TypeShardMapQuery, new(ShardMapQuery)), valid), uint16(999))
 	f.Add(bytes.Repeat(valid, 100), uint16(9000))
 	f.Add(slices.Concat(valid, encodeRequests(Request{Operation: frontend.OperationSet, Value: make([]byte, 9000)}), valid), uint16(999))
 	f.Add(slices.Concat(valid, []byte("GET / HTTP/1.1\r\n")), uint16(999))

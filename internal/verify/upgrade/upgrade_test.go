@@ -54,6 +54,7 @@ func upgradeFleet(t *testing.T, processes []process, current string, application
 	slices.SortStableFunc(processes, func(a, b process) int { return strings.Index(roleOrder, a.Role) - strings.Index(roleOrder, b.Role) })
 	for name, executable := range applications {
 		defer startApplication(t, name, executable, seed)()
+		defer startApplication(t, name+" direct", executable, "-bypass-gateways", seed)()
 	}
 	time.Sleep(3 * time.Second)
 	for _, replaced := range processes {

@@ -20,9 +20,10 @@ import (
 var readCount, writeCount, failureCount atomic.Int64
 
 func main() {
+	bypassesGateways := flag.Bool("bypass-gateways", false, "connect to the cache nodes")
 	flag.Parse()
 	log.SetFlags(log.Lmicroseconds)
-	fleet, err := client.New(context.Background(), client.Options{Addrs: flag.Args()})
+	fleet, err := client.New(context.Background(), client.Options{Addrs: flag.Args(), BypassesGateways: *bypassesGateways})
 	if err != nil {
 		log.Fatal(err)
 	}
