@@ -20,12 +20,17 @@ func (r *Replica) handleEpochQuery(c *client, query *wire.EpochQuery) {
 	c.originRunID = query.RunID
 	r.recordOriginContact(c)
 	sentAt := query.SentAt
-	r.heads.awaitHead(func() {
+	sendReply := func(isProvisional bool) {
 		applied := &r.storage.Applied
 		c.conn.Send(&wire.EpochReply{
 			SentAt: sentAt, Head: r.getOffset(applied.Head), HeadEpoch: applied.GetHeadEpoch(), Holder: applied.Origin.EpochHolder, AcceptsClaims: r.areAllUpgraded(),
+			IsProvisional: isProvisional,
 		})
-	})
+	}
+	if r.isServingLeader() && query.RunID != r.storage.Applied.Origin.RunID && r.areAllUpgraded() {
+		sendReply(true)
+	}
+	r.heads.awaitHead(func() { sendReply(false) })
 }
 
 func (r *Replica) recordOriginContact(c *client) {

@@ -76,6 +76,10 @@ func (p *publisher) observeHolder(holder wire.EpochHolder) (isCurrent bool) {
 
 func (p *publisher) handleEpochReply(reply *wire.EpochReply) {
 	e := &p.epoch
+	// A claim that succeeds shows that the state was current. Nothing else may follow from a provisional reply.
+	if reply.IsProvisional && (e.granted > 0 || reply.Head.LogID != p.logID || reply.Head.Index < p.startTrimPoint) {
+		return
+	}
 	if reply.Head.LogID != p.logID {
 		p.server.fail(p.checkLogOffset(reply.Head))
 		return

@@ -53,7 +53,7 @@ The price is two round trips with four voters: if the spare dies just then, the 
 | Oldest proof across a clean restart with one replica down; virtual, 60 ms, no downtime, 12 restarts | 225-466 ms, and 931-933 ms when the preferred leader restarts |
 | SIGTERM until a write and a strict read; real processes on loopback, 3 restarts | 83, 165 and 189 ms |
 | `TestRandomFaultsWithCleanStops`, half with a spare | 400 seeds passed. The first 40 had 53 confirmations by a witness and 68 lost or old disks. |
-| `TestLogOutageSeeds`, the whole fleet | 60 seeds passed |
+| `TestLogOutageSeeds`, the whole fleet | 60 seeds passed. In most, overlapping restarts stop the log until the dead replica returns, so they test safety more than availability. |
 
 The 931 ms include a split vote, because both replicas campaign at once. Two of three are the quorum, so the log still pauses for as long as the
 restart takes, and a replica reads its whole directory at its start. Only the spare avoids that pause.

@@ -8,7 +8,7 @@ whose directory was moved, could thus acknowledge two different writes at one in
 
 ## The design
 
-Each run of an origin reads the log's state linearizably, claims the next epoch by compare-and-swap, saves that epoch in its store, and only then publishes.
+Each run of an origin reads the log's state, claims the next epoch by compare-and-swap, saves that epoch in its store, and only then publishes.
 
 | What | Rule |
 | --- | --- |
@@ -60,11 +60,15 @@ The seeds with a second origin sum the audits of both stores. They exceeded the 
 One more seed showed lost writes, which were the harness's: its model of `TRUNCATE` hides records by index, also those that the winner committed there.
 It now truncates nothing once a copy exists. After that, 100 seeds passed. Each of 22 rules has a mutant in `epoch.toml`.
 
+The first version read the state by ReadIndex and then claimed, which took two round trips. The simulated rolling restart then left 2 of 34,956 writes unknown:
+they were held through the origin's restart and the leader's handover, and ran out of time. The leader now also replies at once, from its applied state.
+That is enough for a claim, whose compare-and-swap proves the state current.
+
 ## Costs
 
 | Cost | Before | After | Method |
 | --- | --- | --- | --- |
-| Start of an origin until it is ready | 61-63 ms | 122-124 ms | Virtual time, 60 ms between regions, 3 starts each |
+| Start of an origin until it is ready | 61-63 ms | 62-63 ms; 122-124 ms without the provisional reply | Virtual time, 60 ms between regions, 3 starts each |
 | The same after a loss of power, with connections left open | No wait | Until 2 s after the last message | By the rule |
 | Origin reads, without and with the cap on `as_of` | 6,751 | 6,742 | 20 seeds without faults, 50 writes/s, plain invalidations |
 

@@ -56,6 +56,9 @@ type EpochReply struct {
 	Holder    EpochHolder
 	// AcceptsClaims is false until every replica is known to apply an EpochClaim.
 	AcceptsClaims bool
+	// IsProvisional marks an additional reply that a leader sends at once, from a state that is committed but may be
+	// old. It saves a claim one round trip, and confirms no epoch.
+	IsProvisional bool
 }
 
 // Type implements Message.
@@ -68,6 +71,7 @@ func (m *EpochReply) Code(c *Codec) {
 	Int(c, &m.HeadEpoch)
 	m.Holder.Code(c)
 	Bool(c, &m.AcceptsClaims)
+	Bool(c, &m.IsProvisional)
 }
 
 // EpochClaim is a compare-and-swap: Holder gets its epoch if the log's is still PreviousEpoch, and its

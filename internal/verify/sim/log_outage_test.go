@@ -28,6 +28,9 @@ func TestLogOutageSeeds(t *testing.T) {
 			}
 			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.fleet.machines) })
 			s.stopReplicaFor(choose(s.random, s.fleet.replicas[:c.Replicas]...), 11*time.Second)
+			if seed%4 == 0 {
+				s.world.Run(6 * time.Second) // The spare votes before the other faults begin.
+			}
 			s.runFaultsAndScans()
 		})
 		if len(result.Violations) > 0 {
@@ -48,7 +51,7 @@ func (s *simulation) stopReplicaFor(dead *machine, duration time.Duration) {
 	}
 	s.fleet.stopMachine(dead)
 	dead.isSpare = true
-	s.world.Schedule(duration, func() {
+	countReadyReplicas := func() {
 		for _, m := range filter(s.fleet.replicas, (*machine).isReady) {
 			if m.rank == s.Replicas && m.process.replica.GetStatus(false).Log.IsVoter {
 				s.count("log: the spare voted")
@@ -56,6 +59,11 @@ func (s *simulation) stopReplicaFor(dead *machine, duration time.Duration) {
 				s.count("log: a restarted replica was ready without a spare")
 			}
 		}
+	}
+	for delay := pollInterval; delay < duration; delay += pollInterval {
+		s.world.Schedule(delay, countReadyReplicas)
+	}
+	s.world.Schedule(duration, func() {
 		dead.isSpare = false
 		s.fleet.startMachine(dead)
 	})
