@@ -80,6 +80,9 @@ The client's loss of 8% on one core is no longer visible, but that noise could h
 In an 8-core profile of f860bfb2, waiting for mutexes was 0.3% and the exchanges 0.9%. The rest was flat, and led by prefetches, copies and the first touches of the shared tables.
 The client also spent 10% in the collector. Go clients' requests at a gateway still take any free dispatcher, not their loop's.
 
+Dispatchers do not help while a gateway stalls. With one of three stalling for 30% of the time, in three alternating runs on five contended cores, Go clients were 98.7%, 98.0% and 99.2% fresh
+at 40d5e570, and 99.0%, 98.5% and 99.3% at f860bfb2. RESP clients were at 96.1% to 98.3%, and at 95.7% to 97.2%. That needs hedging by observed delay.
+
 ## Wrong guesses
 
 - Eight times the connections hold eight times the state, so a full cache was suspected. Halving them gained 6% to 10% on four cores, and at most 4% on eight.
