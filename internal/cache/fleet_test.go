@@ -30,7 +30,7 @@ const (
 	catalogKey                                 = "catalog:{1}"
 )
 
-var defaultWorkerCount = flag.Int("workers", 2, "worker count of the nodes, unless a test sets it")
+var defaultWorkerCount = flag.Int("workers", 2, "worker count of the nodes, unless a test sets it; their store has room for 1 or 2")
 
 var backendAddress = rpc.Address{Region: "r0", HostPort: "backend"}
 

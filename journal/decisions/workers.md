@@ -88,3 +88,13 @@ The added connections were not measured apart from the workers.
 **Replay first gained nothing,** and was slower on eight cores (`BenchmarkBulk`: 323 to 403 ns per record, against 228 to 289). Each install stored to the lease's shared word while that had
 expired, wrote beside another worker's partition, and missed the cache in a full filter to see whether that would grow. Without those, four cores of a busy machine take 215 and 239 ns, and one 294 and 387.
 A message of 256 KiB is only half a millisecond of work, of which parsing is serial, so a larger gain needs several messages per section.
+
+**One core reads as fast as before.** `bench reads --reads-core-counts 1 --items 1000000`, `MGET` of 24, in thousands of keys/s, alternating on the idle machine:
+
+| Trace | f860bfb2 | 7312b480 |
+| --- | --- | --- |
+| Zipf | 1,320, 1,369, 1,420, 1,465 | 1,346, 1,479, 1,437, 1,477 |
+| Uniform | 1,209, 1,174, 1,359, 1,336 | 1,307, 1,348, 1,342, 1,398 |
+
+**The largest store tested held 36 GiB** (`BenchmarkLargeStore -large-gibibytes 36`, which checks every entry). Under a limit of 1 TiB, 32 segments took 34.8M entries without an eviction.
+Under a limit of 36 GiB, 8 segments evicted 21M entries and kept 96% of the limit live. A separate test fills the last pages that a segment can address.
