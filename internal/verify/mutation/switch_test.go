@@ -21,7 +21,7 @@ const testServerPackage = "postgrestest"
 // A rule could be disabled at run time by an option, a flag of its own package or
 // an environment variable.
 func TestNoSwitchReachesSafetyRules(t *testing.T) {
-	for _, directory := range strings.Fields("admission cache changelog clock format frontend gateway origin placement router") {
+	for _, directory := range strings.Fields("admission cache changelog clock connector format frontend gateway origin placement router task") {
 		requireNoError(t, filepath.WalkDir(filepath.Join(internalDirectory, directory), func(path string, _ fs.DirEntry, err error) error {
 			if filepath.Base(path) == testServerPackage {
 				return fs.SkipDir
