@@ -174,6 +174,7 @@
 | [full-origin-disk-blocks-commits.md](defects/origin/full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
+| [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |
 | [start-on-an-unfinished-copy.md](defects/origin/start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [versions-after-a-fast-clock.md](defects/origin/versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |
 | [versions-after-hidden-records.md](defects/origin/versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |

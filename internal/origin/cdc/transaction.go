@@ -48,6 +48,7 @@ type Transaction struct {
 	spilled *scratch
 	// spilling writes to spilled, so that the database need not wait for the stream meanwhile.
 	spilling task.Group
+	// spillErr is never cleared, because AddChange drops the changes that follow it.
 	spillErr error
 
 	reservedBytes int
@@ -110,7 +111,7 @@ func (t *Transaction) isLarge() bool { return len(t.changes) > maxBatchChanges }
 
 // spillChanges starts to move changes to disk, or sets spillErr.
 func (t *Transaction) spillChanges() {
-	if t.spilled == nil {
+	if t.spilled == nil && t.spillErr == nil {
 		t.spilled, t.spillErr = t.sink.scratch.openScratch(spillMemTableBytes)
 	}
 	if t.spillErr = cmp.Or(t.spillErr, t.spilling.Wait(t.sink.scheduler)); t.spillErr != nil {
