@@ -45,7 +45,7 @@ func (o *Origin) refreshSearchPath(ctx context.Context) error {
 		return err
 	}
 	s.fail(fmt.Errorf("the schemas of search_path changed from %s to %s", s.searchPath, searchPath))
-	for current := s; current == s || current == nil; current = c.session.Load() {
+	for current := s; current == s || current == nil; current, _ = o.GetBackend().AwaitSession().(*session) {
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("reconnect with the schemas %s: %w", searchPath, err)
 		}

@@ -35,8 +35,9 @@ func TestAlteredTypeNeedsANewStream(t *testing.T) {
 }
 
 func TestReloadUsesTheCurrentSearchPath(t *testing.T) {
-	f := startFleet(t, productsSchema+"; ALTER DATABASE postgres SET search_path = inventory, public", priceTable)
-	f.expectValue("price:{1}", "1.00")
+	f := newFleet(t, productsSchema+"; ALTER DATABASE postgres SET search_path = inventory, public")
+	f.delayOriginSyncs(10 * pollInterval) // The new session takes requests only after it has saved the state.
+	f.start(priceTable).expectValue("price:{1}", "1.00")
 	f.execute("CREATE SCHEMA inventory; CREATE TABLE inventory.products (id int PRIMARY KEY, price int); INSERT INTO inventory.products VALUES (1, 150)")
 	f.setUpDatabase()
 	f.requireNoError(f.origin.Reload(t.Context(), f.config))
