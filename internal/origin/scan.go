@@ -9,7 +9,7 @@ import (
 func (s *Server) GetScanner() *scanner.Scanner { return s.scanner }
 
 // NewLimiter returns a limiter whose rows take the server's permits.
-func (s *Server) NewLimiter() *scanner.Limiter { return scanner.NewLimiter(&s.borrower) }
+func (s *Server) NewLimiter() *scanner.Limiter { return s.scanner.NewLimiter() }
 
 // GetCommitted implements scanner.Host.
 func (s *Server) GetCommitted() keyspace.Offset {

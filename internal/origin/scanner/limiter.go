@@ -60,14 +60,17 @@ func (s PageSize) countPermits(budget int) (minCount, fullCount int) {
 // Limiter sizes the pages of one scan or export. Each row that the database reads takes a permit (I6). Its methods are called in turns.
 type Limiter struct {
 	permits Permits
-	dueAt   clock.Instant
+	queue   *permitQueue
+	// position grows by the permits that the limiter takes, from at least the queue's.
+	position int64
+	dueAt    clock.Instant
 	// Every page from shortageStart through shortageEnd lacked permits. Both are clock.Never after a full page.
 	shortageStart, shortageEnd clock.Instant
 }
 
-// NewLimiter returns a limiter whose first page is due.
-func NewLimiter(permits Permits) *Limiter {
-	return &Limiter{permits: permits, dueAt: clock.Never, shortageStart: clock.Never, shortageEnd: clock.Never}
+// NewLimiter returns a limiter whose first page is due. It shares s.Permits equally with the other limiters of s.
+func (s *Scanner) NewLimiter() *Limiter {
+	return &Limiter{permits: s.Permits, queue: &s.queue, dueAt: clock.Never, shortageStart: clock.Never, shortageEnd: clock.Never}
 }
 
 // RequestPermits asks for the permits of the next page.
@@ -84,7 +87,7 @@ func (l *Limiter) TakePermits(now clock.Instant, size PageSize) (permitCount int
 		return 0, nil
 	}
 	minCount, fullCount := size.countPermits(l.permits.GetBudget())
-	switch permitCount, returnPermits = l.permits.UsePermits(minCount, fullCount); {
+	switch permitCount, returnPermits = l.queue.usePermits(l, now, minCount, fullCount); {
 	case permitCount == fullCount:
 		l.shortageStart, l.shortageEnd = clock.Never, clock.Never
 	case l.shortageStart == clock.Never:

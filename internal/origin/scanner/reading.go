@@ -27,16 +27,16 @@ func newPacing() pacing { return pacing{dueAt: clock.Never, maxRowCount: firstPa
 
 // recordRead takes the result of a query that had permitCount permits.
 func (p *pacing) recordRead(now clock.Instant, permitCount int, read *pageRead) {
-	requestedCount := permitCount - p.overhead
+	expectedOverhead := p.overhead
 	p.overhead = read.page.overhead
 	if read.err != nil {
 		// A large page may have exceeded the database's statement timeout.
-		p.maxRowCount = max(requestedCount/2, 1)
+		p.maxRowCount = max((permitCount-expectedOverhead)/2, 1)
 		p.dueAt = max(p.dueAt, now.Add(failureRetryDelay))
 		return
 	}
 	rowBytes := read.page.byteCount/max(read.page.rowCount, 1) + 1
-	p.maxRowCount = min(max(p.maxRowCount, 2*requestedCount), maxPageBytes/2/rowBytes, maxPageRows)
+	p.maxRowCount = min(max(p.maxRowCount, 2*(permitCount-p.overhead)), maxPageBytes/2/rowBytes, maxPageRows)
 }
 
 // requestPage starts to read the next page if the rate and the permits allow it.

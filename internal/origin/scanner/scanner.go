@@ -48,7 +48,8 @@ type Options struct {
 // Scanner runs one scan at a time, for as long as an operator renews it.
 type Scanner struct {
 	Options
-	env rpc.Env
+	env   rpc.Env
+	queue permitQueue
 	// scan is the last one, or nil.
 	scan                 *scan
 	isTicking, isReading bool
@@ -88,7 +89,7 @@ func (s *Scanner) RenewScan(request status.WarmRequest) (status.OriginScan, erro
 		request.ScanID = wire.ScanID(s.env.Random().Uint64() | 1)
 	}
 	if s.scan == nil || s.scan.ScanID != request.ScanID || s.scan.Family != request.Family {
-		s.scan = &scan{streams: streamTable{}, pacing: newPacing(), limiter: NewLimiter(s.Permits)}
+		s.scan = &scan{streams: streamTable{}, pacing: newPacing(), limiter: s.NewLimiter()}
 	}
 	s.scan.WarmRequest = request
 	s.scan.expiresAt = s.env.Now().Add(status.WarmLease)

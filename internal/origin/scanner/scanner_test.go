@@ -32,6 +32,7 @@ type testOrigin struct {
 	process *rpctest.Process
 	scanner *Scanner
 
+	rowsPerSecond        int
 	valueBytes           int
 	indexes              map[string]keyspace.Index
 	committed, sequenced keyspace.Index
@@ -42,7 +43,7 @@ type testOrigin struct {
 }
 
 func startOrigin(t *testing.T) *testOrigin {
-	o := &testOrigin{T: t, world: rpctest.NewWorld(1), indexes: map[string]keyspace.Index{}}
+	o := &testOrigin{T: t, world: rpctest.NewWorld(1), rowsPerSecond: testRate, indexes: map[string]keyspace.Index{}}
 	o.restart()
 	return o
 }
@@ -126,7 +127,7 @@ func (s *testStream) Send(message wire.Message) {
 func (o *testOrigin) runScan(duration time.Duration, streams ...*testStream) {
 	for range duration / stepInterval {
 		o.process.Do(func() {
-			o.progress, _ = o.scanner.RenewScan(status.WarmRequest{ScanID: 1, RowsPerSecond: testRate})
+			o.progress, _ = o.scanner.RenewScan(status.WarmRequest{ScanID: 1, RowsPerSecond: o.rowsPerSecond})
 			for _, s := range streams {
 				if !s.isEnded {
 					o.scanner.HandleRequest(s, &s.request)
