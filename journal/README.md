@@ -210,6 +210,7 @@
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |
 | [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |
 | [postgres-lookup-scans.md](defects/postgres/postgres-lookup-scans.md) | Misses and scan pages read whole tables |
+| [postgres-read-limits.md](defects/postgres/postgres-read-limits.md) | Gaps in the bounds of reads: partitions' indexes, wraparound, wide tables, starved scans |
 | [postgres-maintenance-limits.md](defects/postgres/postgres-maintenance-limits.md) | Limits that PostgreSQL's maintenance meets |
 | [postgres-misplaced-rows.md](defects/postgres/postgres-misplaced-rows.md) | Rows in another shard's database were silently absent |
 | [postgres-misses-starve-backlog.md](defects/postgres/postgres-misses-starve-backlog.md) | Misses of a lagging family starved the applier |

@@ -47,7 +47,7 @@ func (p *standbyPages) readDigests(ctx context.Context, rowCount int) error {
 	var decodeErr error
 	err := p.primary.queryColumns(ctx, p.family, p.family.BuildPageDigests(p.lastKey, rowCount), 1, func(columns [][]byte) {
 		var digest mapping.RowDigest
-		_, err := hex.Decode(digest[:], columns[len(p.family.Fields)])
+		_, err := hex.Decode(digest[:], columns[1])
 		digests, decodeErr = append(digests, digest), errors.Join(decodeErr, err)
 	})
 	if err = errors.Join(err, decodeErr); err == nil {

@@ -36,9 +36,10 @@ func (c *catalogReader) queryRowsInSnapshot(ctx context.Context, f *mapping.Fami
 	return &snapshot, err
 }
 
-// queryColumns takes a query whose last extraCount columns are not fields.
+// queryColumns takes a query in which extraCount columns follow the one that names its table.
 func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, query mapping.Statement, extraCount int, visit func(columns [][]byte)) error {
 	batch := new(pgconn.Batch)
+	batch.ExecParams(f.BuildDescription(), nil, nil, nil, nil)
 	batch.ExecParams(query.Text, query.Arguments, query.Types, nil, nil)
 	names := []string{f.Settings.Table}
 	c.addRequest(batch, names)
@@ -46,8 +47,13 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	isExpectedSource := false
 	if results.NextResult() {
 		rows := results.ResultReader()
+		isExpectedSource = areFieldsOf(f, rows.FieldDescriptions())
+		_, _ = rows.Close() // ReadAll returns its error.
+	}
+	if results.NextResult() {
+		rows := results.ResultReader()
 		descriptions := rows.FieldDescriptions()
-		isExpectedSource = areFieldsOf(f, descriptions[:max(len(descriptions)-extraCount, 0)])
+		isExpectedSource = isExpectedSource && len(descriptions) > extraCount && descriptions[len(descriptions)-extraCount-1].TableOID == f.Table.ID
 		for isExpectedSource && rows.NextRow() {
 			visit(rows.Values())
 		}
@@ -73,9 +79,9 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	return nil
 }
 
-// areFieldsOf reports whether the names in a query resolved to the table, columns and types of f. Its last columns show that.
+// areFieldsOf reports whether the names in BuildDescription resolved to the table, columns and types of f.
 func areFieldsOf(f *mapping.Family, descriptions []pgconn.FieldDescription) bool {
-	for index, description := range descriptions[max(len(descriptions)-len(f.Fields), 0):] {
+	for index, description := range descriptions {
 		field := &f.Fields[index]
 		if description.TableOID != f.Table.ID || description.TableAttributeNumber != field.Number || description.DataTypeOID != field.GetBaseTypeID() {
 			return false

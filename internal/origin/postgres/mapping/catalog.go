@@ -129,6 +129,7 @@ const indexSignature = `ROW(indclass, indcollation, indoption)::text`
 const indexesQuery = `
 SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary, indcheckxmin AS checksXmin, ` + indexSignature + ` AS signature,
+	indoption::int2[] AS options, ROW(indcollation, ARRAY(SELECT (SELECT opcfamily FROM pg_opclass WHERE oid = class_id) FROM unnest(indclass::oid[]) AS class_id))::text AS comparison,
 	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
 	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings

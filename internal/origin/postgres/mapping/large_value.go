@@ -15,16 +15,16 @@ const (
 	SkippedText = "\x00"
 )
 
-// buildSizeCheck returns an expression that is true if the field, in the FROM item "found", is stored with over MaxRowBytes. It does
-// not read the value. Only text and bytea show their size before compression. It is empty if the field's type has a fixed size.
+// buildSizeCheck returns an expression that is true if the field, in the FROM item "found", makes the value too large. It does not read the field.
+// Only text and bytea show their length. Another type is judged by its stored size. It is empty if the field's type has a fixed size.
 func (f *Field) buildSizeCheck() string {
-	function := "pg_column_size"
+	function, maxBytes := "pg_column_size", MaxRowBytes
 	if !f.baseType.HasVariableSize {
 		return ""
 	} else if f.baseType.isText() || f.baseType.ID == typeBytea {
-		function = "octet_length"
+		function, maxBytes = "octet_length", keyspace.MaxValueBytes
 	}
-	return fmt.Sprintf("%s(found.%s) > %d", function, QuoteIdentifier(f.Name), MaxRowBytes)
+	return fmt.Sprintf("%s(found.%s) > %d", function, QuoteIdentifier(f.Name), maxBytes)
 }
 
 func (f *Family) buildLargeValueCheck() string {

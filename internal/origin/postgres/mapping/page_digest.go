@@ -23,7 +23,7 @@ func ComputeRowDigest(texts [][]byte) RowDigest {
 	return RowDigest(hash.Sum(nil))
 }
 
-// BuildPageDigests is BuildPage with NULL for the Fields, which only describe their source, followed by the row's RowDigest in hexadecimal.
+// BuildPageDigests is BuildPage with two columns: a NULL that names the table, and the row's RowDigest in hexadecimal.
 // That of a row with a large value is zero, which matches no row.
 func (f *Family) BuildPageDigests(lastKey []string, rowCount int) Statement {
 	s := f.buildPageRows(lastKey, rowCount)

@@ -96,10 +96,36 @@ func (f *Family) checkFields(problems *Problems) {
 			"values of key column %q of %s contain %q, expected another separator after it in keys", field.Name, f.TableName, separator)
 	}
 	problems.Require(f.findKeyIndex() != nil, "", "%s has no unique index on exactly (%s) that is neither partial nor deferrable", f.TableName, QuoteIdentifiers(f.template.Columns))
+	f.checkPartitionIndexes(problems)
 	for _, used := range f.ListTypes() {
 		problems.Require(used.IsImmutable || slices.Contains(settingDependentOutputs, used.Output), "",
 			"a mapped column of %s has values of type %s, whose text can change while the row does not", f.TableName, used.Name)
 	}
+}
+
+// checkPartitionIndexes is needed because PostgreSQL attaches a partition's index whatever its directions.
+func (f *Family) checkPartitionIndexes(problems *Problems) {
+	keyIndex := f.findKeyIndex()
+	for _, member := range f.Table.Members {
+		if keyIndex != nil && member.Kind == kindOrdinary && member.findIndexInOrderOf(keyIndex) == nil {
+			problems.Require(false, "", "%s has no unique index in the order of %s, so a miss could read many rows: create one with the same ASC, DESC and NULLS options",
+				member.GetQualifiedName(), keyIndex.Name)
+		}
+	}
+}
+
+// findIndexInOrderOf returns the oldest index whose forward or backward scan has the order of other, or nil.
+func (m *Member) findIndexInOrderOf(other *Index) *Index {
+	const reversalMask = 3
+	isReversal := func(first, second int) bool { return first^second == reversalMask }
+	for position := range m.Indexes {
+		index := &m.Indexes[position]
+		if slices.Equal(index.Columns, other.Columns) && index.Comparison == other.Comparison &&
+			(slices.Equal(index.Options, other.Options) || slices.EqualFunc(index.Options, other.Options, isReversal)) {
+			return index
+		}
+	}
+	return nil
 }
 
 func (f *Family) findKeyIndex() *Index {

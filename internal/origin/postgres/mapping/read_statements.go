@@ -56,30 +56,47 @@ func (f *Family) buildHiddenSelect(condition string) string {
 }
 
 // buildDescribed selects columns from rowsQuery as "found", and from the table without any row as "described".
-// An expression, or a column of a UNION, does not name its table, so a query has the Fields again, as NULLs that do.
+// An expression, or a column of a UNION, does not name its table, so a query has the first of the Fields again, as a NULL that does.
 func (f *Family) buildDescribed(columns, rowsQuery string) string {
 	return fmt.Sprintf("SELECT %s FROM (%s) found LEFT JOIN (SELECT %s FROM ONLY %s WHERE false) described ON false",
-		columns, rowsQuery, QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
+		columns, rowsQuery, QuoteIdentifier(f.Fields[0].Name), f.TableName)
+}
+
+// BuildDescription returns the query that precedes each read in its transaction. It has the Fields and no row, and locks their definitions.
+func (f *Family) BuildDescription() string {
+	text := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE false", QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
+	if f.findKeyIndex().ChecksXmin || len(f.listPartitionIndexConditions()) > 0 {
+		// The read's own guard has a later snapshot than its planner, for which the index may have been unusable.
+		text += f.buildGuardedLimit(1)
+	}
+	return text
+}
+
+// listPartitionIndexConditions omits an index without ChecksXmin, because a partition keeps its index while the table does.
+func (f *Family) listPartitionIndexConditions() (conditions []string) {
+	keyIndex := f.findKeyIndex()
+	for _, member := range f.Table.Members {
+		if index := member.findIndexInOrderOf(keyIndex); member.IsPartition && index != nil && index.ChecksXmin {
+			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
+		}
+	}
+	return conditions
 }
 
 // buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index, or if one of conditions is false.
 func (f *Family) buildGuardedLimit(rowCount int, conditions ...string) string {
 	conditions = append(conditions, buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex()))
-	for _, member := range f.Table.Members {
-		// A partition keeps its index while the table does.
-		if index := member.findKeyIndex(f.template.Columns); member.IsPartition && index != nil && index.ChecksXmin {
-			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
-		}
-	}
+	conditions = append(conditions, f.listPartitionIndexConditions()...)
 	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnboundedReadMessage)
 }
 
+// buildUsableIndexCondition takes a negative age for that of a frozen row whose xmin has wrapped around.
 func buildUsableIndexCondition(tableID string, index *Index) string {
 	columns := joinFormatted(index.Columns, " AND ", func(columnIndex int, name string) string {
 		return fmt.Sprintf("pg_get_indexdef(indexrelid, %d, false) = quote_ident(%s)", columnIndex+1, quoteLiteral(name))
 	})
 	return fmt.Sprintf("EXISTS (SELECT FROM pg_index WHERE indrelid = %s AND indisvalid AND indpred IS NULL AND %s = %s AND %s"+
-		" AND (NOT indcheckxmin OR age(xmin) > age(pg_snapshot_xmin(pg_current_snapshot())::xid)))", tableID, indexSignature, quoteLiteral(index.Signature), columns)
+		" AND (NOT indcheckxmin OR age(xmin) NOT BETWEEN 0 AND age(pg_snapshot_xmin(pg_current_snapshot())::xid)))", tableID, indexSignature, quoteLiteral(index.Signature), columns)
 }
 
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.

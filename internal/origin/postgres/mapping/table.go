@@ -59,6 +59,9 @@ type Index struct {
 	Columns               []string
 	// Signature is the value of indexSignature.
 	Signature string
+	// Comparison identifies the collations and operator families of Columns. Options has the bits for DESC and NULLS FIRST of each.
+	Comparison string
+	Options    []int
 	// ChecksXmin is set if the planner ignores the index while a transaction older than its catalog row is open.
 	ChecksXmin bool
 	// Orderings is keyed by Columns. It is nil for the index of a partition.
