@@ -65,13 +65,12 @@ linters:
           files: ["**/internal/origin/cdc/**"]
           deny:
             - {pkg: example.com/lodestar/internal/connector, desc: the core knows no connector}
-            - {pkg: example.com/lodestar/internal/origin/postgres, desc: the core knows no connector}
             - {pkg: example.com/lodestar/internal/config, desc: the core knows no connector's settings}
             - {pkg: github.com/jackc, desc: the core knows no database's driver}
         provision:
           files: ["**/internal/admin/provision/**", "!$test"]
           deny:
-            - {pkg: example.com/lodestar/internal/origin/postgres, desc: provision reaches a database only through cdc.Provisioner}
+            - {pkg: example.com/lodestar/internal/connector/postgres, desc: provision reaches a database only through cdc.Provisioner}
             - {pkg: github.com/jackc, desc: provision reaches a database only through cdc.Provisioner}
         shared:
           files: ["**/internal/clock/**", "**/internal/config/**", "**/internal/daemon/**", "**/internal/flow/**", "**/internal/format/**", "**/internal/frontend/**", "**/internal/keyspace/**", "**/internal/network/**", "**/internal/placement/**", "**/internal/router/**", "**/internal/security/**", "**/internal/status/**", "**/internal/task/**", "**/client/**", "!$test"]

@@ -15,7 +15,7 @@ import (
 
 	"example.com/lodestar/bench/harness"
 	"example.com/lodestar/client"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/loadgen/schedule"
 	"example.com/lodestar/internal/verify/sqltables"

@@ -13,11 +13,11 @@ import (
 
 	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
 )
 
 type postgresSetupCommand struct {

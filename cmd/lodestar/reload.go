@@ -11,7 +11,7 @@ import (
 
 	"example.com/lodestar/internal/admin/operate"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin/postgres"
+	"example.com/lodestar/internal/connector/postgres"
 )
 
 type reloadCommand struct {

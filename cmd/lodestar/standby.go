@@ -11,8 +11,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/daemon"
-	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/status"
 )

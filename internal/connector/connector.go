@@ -3,8 +3,8 @@ package connector
 
 import (
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/origin/cdc"
-	"example.com/lodestar/internal/origin/postgres"
 )
 
 // FindProvisioner returns nil for the simulated origin, which has no database.

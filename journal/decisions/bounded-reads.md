@@ -46,7 +46,7 @@ A lookup of one key of several columns now passes constants, so it locks only it
 
 ## Cost
 
-`go test ./internal/origin/postgres -run '^$' -bench Reads`, version 18, 100,000 rows, three alternating runs on four cores of a busy machine. Times are in ms, and include the check of the catalogs.
+`go test ./internal/connector/postgres -run '^$' -bench Reads`, version 18, 100,000 rows, three alternating runs on four cores of a busy machine. Times are in ms, and include the check of the catalogs.
 They also include the [size checks](large-rows.md), which were not measured apart.
 
 | Table | Query | 774188c | Now |

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 // TestCheckoutRecipeSellsOnlyTheStock runs the statement of docs/start/migration.md for concurrent buyers.

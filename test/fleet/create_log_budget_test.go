@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/status"
 )
 

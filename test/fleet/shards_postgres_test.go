@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 const (

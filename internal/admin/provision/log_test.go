@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/origin/postgres"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/rowstore"
 )
 

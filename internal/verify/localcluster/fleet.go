@@ -19,8 +19,8 @@ import (
 
 	"example.com/lodestar/internal/admin/progress"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/network/netem"
-	"example.com/lodestar/internal/origin/postgres"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
 )

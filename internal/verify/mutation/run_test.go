@@ -44,7 +44,7 @@ func startSubtest(t *testing.T, subtests *sync.WaitGroup, name string, test func
 func loadMutantsLongestFirst(t *testing.T) []*mutant {
 	var longMutants, otherMutants []*mutant
 	for _, m := range loadMutants(t) {
-		if strings.HasPrefix(m.packageDirectory, "origin/postgres") {
+		if strings.HasPrefix(m.packageDirectory, "connector/postgres") {
 			longMutants = append(longMutants, m)
 		} else {
 			otherMutants = append(otherMutants, m)

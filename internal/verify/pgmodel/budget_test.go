@@ -17,7 +17,7 @@ import (
 
 	"github.com/redis/go-redis/v9/logging"
 
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 const (

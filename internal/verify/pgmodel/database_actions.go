@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 func newOperatorAction(name string, weight int, run func(*stepRun) error, related ...string) action {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 // directedActions each set up one combination that the grammar does not reach. They need a repaired fleet, so they are never nested.

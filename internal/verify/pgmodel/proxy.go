@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
 // proxy is an endpoint through which Lodestar reaches a server, like a load balancer or a DNS name.

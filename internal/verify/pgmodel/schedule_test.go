@@ -15,7 +15,7 @@ import (
 
 	"github.com/redis/go-redis/v9/logging"
 
-	"example.com/lodestar/internal/origin/postgres/postgrestest"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/verify/testsize"
 )
 

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/origin/dataset"
-	"example.com/lodestar/internal/origin/postgres"
 )
 
 const dropTimeout = 30 * time.Second

@@ -5,7 +5,7 @@
 - **Cause.** The fixes kept new wrong values out, but the origin continued the stored generations. The earlier release had no record of former primaries, and an empty record was taken for a complete one.
 - **Fix.** A store with a position and no followed server is an earlier release's. Its record is marked incomplete, and each family that meets the precondition of an earlier fault is discarded: an added default, a login trigger, or an earlier gap together with an enum or composite type, a `standby_url` or a partial last discard. Its next generation starts at the saved position, so no change is dropped. Only a family with such a type goes through a gap's recovery.
 - **First attempt.** An ordinary gap for each enum and after any earlier gap. One past failover made the whole fleet cold, an open transaction refused the family's reads and writes, and login triggers were missed.
-- **Tests.** `internal/origin/postgres/upgrade_test.go`.
+- **Tests.** `internal/connector/postgres/upgrade_test.go`.
 - **A fault of the first fix.** The tester's script still failed after a rollback and a second upgrade, because the record of the first survived. Each state now has a digest, which earlier releases leave outdated: `TestSecondUpgradeAfterARollbackIsRecognized`.
 - **Rejected.** A gap of all families would make every upgrade a cold start: 14 hours for 2 billion keys at 40,000 reads/s. Discarding gradually would serve the wrong values meanwhile.
 - **Cost.** Those families refill at the budget, and in some fleets they are all. A login trigger or `standby_url` that was removed before the upgrade leaves no evidence, and neither does a `TRUNCATE` between the origin's upgrade and a cache node's. An upgraded origin needs the restore confirmation if a server has its slot, does not continue its position, and is neither the followed run nor on a later timeline.

@@ -1,0 +1,188 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/connector/postgres/protocol"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// identityFlag marks the columns of the replica identity in a Relation message.
+const identityFlag = 1
+
+// binding locates the fields of one family in a relation's tuples, by their names.
+type binding struct {
+	*mapping.Family
+	published *cdc.Family
+	// indexes is parallel to the family's fields, or nil if the relation lacks one of them.
+	indexes []int
+	// sendsAddedDefaults is false if a NULL in a tuple can stand for a default that ADD COLUMN set.
+	sendsAddedDefaults bool
+	// These are reused for each row.
+	oldTexts, newTexts [][]byte
+}
+
+// bindingTable holds the bindings of one stream.
+type bindingTable struct {
+	relations map[uint32]*pglogrepl.RelationMessage
+	// byRelation caches the bindings of relations to families.
+	byRelation map[uint32][]*binding
+	families   *cdc.Families
+	// sendsAddedDefaults holds for tables without partitions. The server converts a partition's tuples by other code.
+	sendsAddedDefaults bool
+}
+
+// sendsAddedDefaults reports whether a server_version is known to send the defaults of the columns that a stored row predates.
+func sendsAddedDefaults(version string) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // A prerelease has no minor version.
+	return major >= 17 || major == 16 && minor >= 2 || major == 15 && minor >= 6
+}
+
+// setRelation serves streamed transactions too: pgoutput describes a relation again whenever its view of it has changed.
+func (t *bindingTable) setRelation(relation *pglogrepl.RelationMessage) {
+	t.relations[relation.RelationID] = relation
+	delete(t.byRelation, relation.RelationID)
+}
+
+func (t *bindingTable) getBindings(relationID uint32, families *cdc.Families) []*binding {
+	if t.families != families {
+		t.families, t.byRelation = families, map[uint32][]*binding{}
+	}
+	bindings, isCached := t.byRelation[relationID]
+	if isCached {
+		return bindings
+	}
+	for _, published := range *families {
+		if family := getMapping(published); family != nil && family.Table.ID == relationID {
+			bindings = append(bindings, &binding{
+				Family: family, published: published, indexes: findTupleIndexes(family, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && len(family.Table.Members) == 1,
+			})
+		}
+	}
+	t.byRelation[relationID] = bindings
+	return bindings
+}
+
+func findTupleIndexes(family *mapping.Family, relation *pglogrepl.RelationMessage) (indexes []int) {
+	for _, field := range family.Fields {
+		index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
+			return c.Name == field.Name && c.DataType == field.TypeID
+		})
+		if index < 0 {
+			return nil
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// decodeRow returns the family's part of a change of t. Either result has a nil Key if there is none, or if it belongs to another shard.
+//
+// The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
+// stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
+func (b *binding) decodeRow(t *transaction, row *protocol.RowMessage, owner *connector) (removed, added origin.Write) {
+	addOnce(&t.evidence.bindings, b)
+	if b.indexes == nil {
+		return removed, added
+	}
+	hasKeys, value := b.loadTexts(row)
+	if !hasKeys {
+		addOnce(&t.evidence.incompleteIDs, row.RelationID)
+		return removed, added
+	}
+	b.VisitLabels(b.oldTexts, t.evidence.addLabel)
+	b.VisitLabels(b.newTexts, t.evidence.addLabel)
+	keyCount := len(b.GetKeyFields())
+	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
+	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {
+		owner.checkRowPlacement(b.Family, b.BuildKey(b.newTexts))
+	}
+	shard := owner.store.GetLogID().GetShard()
+	isInShard := func(texts [][]byte) bool { return shard.IsWhole() || shard.ContainsKey(b.BuildKey(texts)) }
+	if isKeyRemoved && isInShard(b.oldTexts) {
+		removed = origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}
+	}
+	if len(b.newTexts) == 0 || !isInShard(b.newTexts) {
+		return removed, added
+	}
+	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
+	isWrittenKey := t.write != nil && bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))
+	if last := &row.NewTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.Text != nil || last.IsUnchanged || last.IsSkipped) {
+		t.write.RecordValue()
+	}
+	switch {
+	case isUnchanged && !isWrittenKey:
+		// Only a write through Lodestar gets a new version regardless.
+	case value == valueKnown:
+		added = b.BuildWrite(b.newTexts)
+	default:
+		added = origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}
+	}
+	return removed, added
+}
+
+func areKnownEqual(oldTexts, newTexts [][]byte) bool {
+	return slices.EqualFunc(oldTexts, newTexts, func(first, second []byte) bool { return first != nil && second != nil && bytes.Equal(first, second) })
+}
+
+// valueState says how much of a row's new value its tuples hold. A later one overrides an earlier one.
+type valueState int
+
+const (
+	valueKnown valueState = iota
+	// valueOmitted: the new tuple omits an unchanged TOAST value that the old one lacks too.
+	valueOmitted
+	// valueUnconverted: a column was skipped, is in a binary format that the origin cannot convert, or its NULL may stand for a default.
+	valueUnconverted
+)
+
+// loadTexts sets oldTexts and newTexts to the fields of the row's tuples.
+func (b *binding) loadTexts(row *protocol.RowMessage) (hasKeys bool, value valueState) {
+	b.oldTexts, b.newTexts = b.oldTexts[:0], b.newTexts[:0]
+	hasKeys = true
+	for fieldIndex, tupleIndex := range b.indexes {
+		field, isKey := &b.Fields[fieldIndex], fieldIndex < len(b.GetKeyFields())
+		isNullAmbiguous := field.HasAddedDefault && !b.sendsAddedDefaults
+		var oldText []byte
+		if len(row.OldTuple) > 0 {
+			old := &row.OldTuple[tupleIndex]
+			var isConverted bool
+			oldText, isConverted = old.GetText(field)
+			b.oldTexts = append(b.oldTexts, oldText)
+			if isKey && oldText == nil && (!isConverted || old.IsUnchanged || field.IsNotNull || isNullAmbiguous) {
+				hasKeys = false
+			}
+		}
+		if len(row.NewTuple) == 0 {
+			continue
+		}
+		text, state := getNewText(&row.NewTuple[tupleIndex], field, oldText)
+		if text == nil && state == valueKnown && isNullAmbiguous {
+			state = valueUnconverted
+		}
+		b.newTexts = append(b.newTexts, text)
+		hasKeys = hasKeys && (state == valueKnown || !isKey)
+		value = max(value, state)
+	}
+	return hasKeys, value
+}
+
+func getNewText(c *protocol.TupleColumn, field *mapping.Field, oldText []byte) ([]byte, valueState) {
+	switch text, isConverted := c.GetText(field); {
+	case !isConverted:
+		return nil, valueUnconverted
+	case !c.IsUnchanged:
+		return text, valueKnown
+	case oldText == nil:
+		return nil, valueOmitted
+	default:
+		return oldText, valueKnown
+	}
+}

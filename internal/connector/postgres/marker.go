@@ -1,0 +1,40 @@
+package postgres
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/jackc/pglogrepl"
+
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// anyStandbyCondition is true if the origin's stream could count as a synchronous standby.
+const anyStandbyCondition = "strpos(current_setting('synchronous_standby_names'), '*') > 0"
+
+// markerQuery commits a message with the prefix $1 and the ID $2. It is transactional,
+// so it is decoded after every transaction that committed before it started.
+const markerQuery = "SELECT pg_logical_emit_message(true, $1::text, 'marker ' || $2::text) WHERE NOT (" + readOnlyCondition + " OR " + anyStandbyCondition + ")"
+
+var errSettingsChanged = errors.New("default_transaction_read_only or synchronous_standby_names changed")
+
+// EmitMarker implements cdc.Session. The marker's transaction observes the server, and then emits a logical message.
+func (s *session) EmitMarker(id uint64) (cdc.Snapshot, error) {
+	statement := &mapping.Statement{Text: markerQuery, Arguments: encodeArguments(s.token, strconv.FormatUint(id, 10))}
+	seen, rows, err := s.markerCatalog.observeTables(s.ctx, s.mappings.Load(), statement)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, errSettingsChanged
+	}
+	seen.markerLSN, err = pglogrepl.ParseLSN(string(rows[0][0]))
+	return seen, err
+}
+
+// CheckMarkerConnection implements cdc.Session. A server that shuts down waits for the stream to end, and only this connection shows the shutdown.
+func (s *session) CheckMarkerConnection() error {
+	_, err := queryText(s.ctx, s.markerCatalog.conn, "SELECT 'marker'")
+	return err
+}

@@ -1,0 +1,106 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// rowSettings are for each connection that reads mapped tables. Without sorts, a query needs the key's index. One that waits
+// for its table's lock delays the other families' keys in its batch, and holds permits of the present budget and process (I6).
+var rowSettings = extendQuerySettings(map[string]string{"lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off"})
+
+var readSettings = mergeSettings(map[string]string{"statement_timeout": "1500ms"}, rowSettings)
+
+// failureRetention is how long the origin's status shows a failed statement.
+const failureRetention = 2 * time.Second
+
+// reader implements cdc.Reader.
+type reader struct {
+	session *session
+	catalog *catalogReader
+	// hasShortTimeout is set while lock_timeout is minLockTimeout.
+	hasShortTimeout bool
+}
+
+// classifyError returns a *cdc.QueryError if err, from a statement on the table of f, leaves the connection usable. Otherwise it returns err.
+func classifyError(f *mapping.Family, err error) error {
+	if getStatementError(err) == nil && !errors.Is(err, cdc.ErrSchemaChanged) {
+		return err
+	}
+	return buildQueryError(f, err)
+}
+
+func buildQueryError(f *mapping.Family, err error) *cdc.QueryError {
+	failure := &cdc.QueryError{Err: err, IsLocked: hasCode(err, codeLockNotAvailable)}
+	failure.IsPartial = failure.IsLocked && len(f.Table.Members) > 1
+	if failure.IsLocked || hasCode(err, codeInsufficientPrivilege) {
+		failure.Retention = failureRetention
+	}
+	return failure
+}
+
+// selectLockTimeout returns an error that ends the session.
+func (r *reader) selectLockTimeout(isShort bool) error {
+	if isShort == r.hasShortTimeout {
+		return nil
+	}
+	statement := "RESET lock_timeout"
+	if r.hasShortTimeout = isShort; isShort {
+		statement = buildLockTimeoutStatement(minLockTimeout)
+	}
+	_, err := queryText(r.session.ctx, r.catalog.conn, statement)
+	return err
+}
+
+// ReadKeys implements cdc.Reader. Its snapshot is nil if no key has a row.
+func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (cdc.Snapshot, error) {
+	if err := r.selectLockTimeout(query.IsRetry); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
+	defer cancel()
+	f := getMapping(query.Family)
+	snapshot, err := r.catalog.queryRowsInSnapshot(ctx, f, f.BuildLookup(query.Keys), func(texts [][]byte) { visit(f.BuildWrite(texts)) })
+	if snapshot == nil {
+		return nil, classifyError(f, err)
+	}
+	return snapshot, classifyError(f, err)
+}
+
+// CountPageOverhead implements cdc.Reader.
+func (r *reader) CountPageOverhead(family *cdc.Family, lastKey []string) (int, error) {
+	if err := r.selectLockTimeout(false); err != nil {
+		return 0, err
+	}
+	overhead, err := r.catalog.countPageOverhead(r.session.ctx, getMapping(family), lastKey)
+	return overhead, classifyError(getMapping(family), err)
+}
+
+// ReadPage implements cdc.Reader.
+func (r *reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) ([]string, error) {
+	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
+	defer cancel()
+	f := getMapping(query.Family)
+	lastKey, isKept := make([]string, len(f.GetKeyFields())), true
+	err := r.catalog.queryRows(ctx, f, f.BuildPage(query.LastKey, query.RowCount), func(texts [][]byte) {
+		if !isKept {
+			return
+		}
+		state := f.BuildWrite(texts)
+		if isKept = visit(state); isKept {
+			r.session.checkRowPlacement(f, state.Key)
+			for index := range lastKey {
+				lastKey[index] = string(texts[index])
+			}
+		}
+	})
+	return lastKey, classifyError(f, err)
+}
+
+// SendKeepalive implements cdc.Reader.
+func (r *reader) SendKeepalive() { r.session.sendKeepalive(r.catalog.conn) }

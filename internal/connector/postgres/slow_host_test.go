@@ -1,0 +1,92 @@
+package postgres
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// listBehindProxy stops the origin, and makes url list the primary and then the returned proxy of server.
+func (f *testFleet) listBehindProxy(server *postgrestest.Server) *testProxy {
+	f.stopOrigin()
+	proxy := f.startProxy()
+	proxy.target.Store(server)
+	proxyURL, err := url.Parse(f.config.URL)
+	f.requireNoError(err)
+	f.startProxy()
+	f.config.URL = strings.Replace(f.config.URL, "/postgres?", ","+proxyURL.Host+"/postgres?", 1)
+	return proxy
+}
+
+func (f *testFleet) getPostmasterID(server *postgrestest.Server) (processID int) {
+	_, err := fmt.Sscan(f.executeAt(server, "SELECT pg_read_file('postmaster.pid')"), &processID)
+	f.requireNoError(err)
+	return processID
+}
+
+// pausePostmaster delays the logins to server until the returned function is called.
+func (f *testFleet) pausePostmaster(server *postgrestest.Server) func() {
+	processID := f.getPostmasterID(server)
+	f.requireNoError(syscall.Kill(processID, syscall.SIGSTOP))
+	return func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }
+}
+
+// The origin's link to an identified standby carries no evidence, however slow it is, and whenever the origin runs.
+func TestSlowLinkToAStandbyFailsNoProofAndHidesNoPromotion(t *testing.T) {
+	for _, delay := range []time.Duration{750 * time.Millisecond, 3500 * time.Millisecond, testTimeout} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			standby := f.startStandby()
+			proxy := f.listBehindProxy(standby)
+			f.startOrigin()
+			f.expectValue("price:{1}", "1.00")
+			proxy.delay.Store(int64(delay))
+			f.expectProgressFor(cdc.EvidenceTimeout)
+			f.stopOrigin()
+			f.startOrigin()
+			f.expectValue("price:{1}", "1.00")
+			f.expectProgressFor(cdc.EvidenceTimeout)
+			f.promoteStandby(standby)
+			f.expectNoProgress()
+		})
+	}
+}
+
+func TestMoveOfAnAddressWithSlowLoginsStopsProgress(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startStandby()
+	proxy := f.listBehindProxy(f.server)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.promoteStandby(successor)
+	defer f.pausePostmaster(successor)()
+	proxy.target.Store(successor)
+	f.expectNoProgress()
+}
+
+// url lists the successor at an address where nothing listens, as if a network partition separated it from the origin.
+func TestUnfencedFormerPrimaryIsRefusedWhileItsSuccessorIsUnreachable(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startStandby()
+	proxy := f.listBehindProxy(successor)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	proxy.target.Store(new(postgrestest.Server))
+	f.promoteStandby(successor)
+	for range 2 {
+		f.expectNoProgress()
+		if entry, err := f.readAtOrigin("price:{1}"); err == nil {
+			t.Fatalf("price:{1} = %q, expected a refusal", entry.Value)
+		}
+		f.waitForStatus("may have been promoted")
+		f.expectRefusal("price:{1}")
+		f.stopOrigin()
+		f.startOrigin()
+	}
+}

@@ -1,0 +1,468 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/origin"
+
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
+	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/origin/rowstore"
+)
+
+const defaultStandbyName = "walreceiver"
+
+func formatSocketPath(directory string) string { return filepath.Join(directory, ".s.PGSQL.5432") }
+
+func (f *testFleet) withdrawStandby(target string) {
+	f.Helper()
+	_, err := f.origin.WithdrawStandby(target)
+	f.requireNoError(err)
+}
+
+// promoteStandby leaves the former primary running, with an outdated price:{1}.
+func (f *testFleet) promoteStandby(standby *postgrestest.Server) {
+	f.executeAt(standby, "SELECT pg_promote()")
+	f.executeAt(standby, "UPDATE products SET price = 7 WHERE id = 1")
+}
+
+func (f *testFleet) waitUntilFollowing(timeline uint32) {
+	f.waitUntil(fmt.Sprint("the origin has a session on timeline ", timeline), func() bool {
+		s := f.connector.session.Load()
+		return s != nil && s.server.Timeline == timeline
+	})
+}
+
+func (f *testFleet) expectNoProgress() {
+	f.Helper()
+	if _, err := f.backend.AwaitProgress(); err == nil {
+		f.Fatal("AwaitProgress = nil, expected an error while a standby may have been promoted")
+	}
+}
+
+func (f *testFleet) expectProgressFor(duration time.Duration) {
+	f.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		_, err := f.backend.AwaitProgress()
+		f.requireNoError(err)
+	}
+}
+
+// startNamedStandby returns a standby that has acknowledged a marker. Without a slot, name is its application_name.
+func (f *testFleet) startNamedStandby(name string, hasSlot bool) *postgrestest.Server {
+	setting := "cluster_name = '" + name + "'"
+	if hasSlot {
+		f.execute("SELECT pg_create_physical_replication_slot('" + name + "', true)")
+		setting = "primary_slot_name = '" + name + "'"
+	}
+	count := f.countStandbys(name)
+	standby := f.startStandby(setting)
+	f.waitForStandbyCount(name, count+1)
+	return standby
+}
+
+func (f *testFleet) countStandbys(name string) (count int) {
+	f.requireNoError(f.connector.lineage.applyChange(func(l *lineage) {
+		if member := l.standbys.findMember(name); member != nil {
+			count = member.count
+		}
+	}))
+	return count
+}
+
+func (f *testFleet) waitForStandbyCount(name string, expected int) {
+	f.Helper()
+	f.waitUntil(fmt.Sprintf("%d standbys are named %s", expected, name), func() bool { return f.countStandbys(name) == expected })
+}
+
+func (f *testFleet) listServers(servers ...*postgrestest.Server) {
+	var directories []string
+	for _, server := range servers {
+		directories = append(directories, getSocketDirectory(server))
+	}
+	f.stopOrigin()
+	f.config.URL = formatMultiHostURL(directories...)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+}
+
+// attachStandby makes standby stream from primary under name.
+func (f *testFleet) attachStandby(standby, primary *postgrestest.Server, name string) {
+	f.executeAt(standby, "ALTER SYSTEM SET primary_conninfo = 'host="+getSocketDirectory(primary)+" user=postgres application_name = ''"+name+"'' sslmode=disable'")
+	f.executeAt(standby, "SELECT pg_reload_conf()")
+}
+
+// startProofs requests progress until the returned function is called, and fails the test at a refusal.
+func (f *testFleet) startProofs() (stop func()) {
+	var proofs sync.WaitGroup
+	var isStopped atomic.Bool
+	proofs.Go(func() {
+		for !isStopped.Load() {
+			if _, err := f.backend.AwaitProgress(); err != nil {
+				f.Errorf("AwaitProgress = %v, expected nil", err)
+				return
+			}
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		proofs.Wait()
+	}
+}
+
+func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
+	for name, hasSlot := range map[string]bool{"slot": true, "no slot": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			standby := f.startNamedStandby("second", hasSlot)
+			f.write("price:{2}", "5", frontend.StatusOK)
+			f.promoteStandby(standby)
+			if price := f.executeAt(standby, "SELECT price FROM products WHERE id = 2"); price != "5.00" {
+				t.Fatalf("the successor has %s, expected the acknowledged 5.00", price)
+			}
+			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{3}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteUnknown && outcome.Status != wire.WriteRefused {
+				t.Fatalf("outcome is %+v, expected no acknowledgement", outcome)
+			}
+			if hasSlot {
+				f.execute("SELECT pg_replication_slot_advance('second', pg_current_wal_flush_lsn())")
+			}
+			f.waitForStatus(`"second": it is not streaming`)
+			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{4}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteRefused {
+				t.Fatalf("outcome is %+v, expected a refusal once the standby is missing", outcome)
+			}
+			if _, err := f.backend.AwaitEvidence(); !errors.Is(err, errMissingStandby) {
+				t.Fatalf("an export's evidence is %v, expected errMissingStandby", err)
+			}
+			f.stopOrigin()
+			survey, err := SurveyServers(t.Context(), f.config)
+			f.requireNoError(errors.Join(err, survey.LoadAnchor(f.disk, "/origin", 0)))
+			if err := survey.AwaitStandbys(t.Context(), f.config); !errors.Is(err, errMissingStandby) {
+				t.Fatalf("create-log's evidence is %v, expected errMissingStandby", err)
+			}
+			f.startOrigin()
+			f.waitForStatus(`"second"`)
+			f.expectNoProgress()
+		})
+	}
+}
+
+func TestSlotStopsProgressOnlyIfItAppearedWhileTheOriginWasDown(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.execute("SELECT pg_create_physical_replication_slot('backup', true)")
+	f.expectProgressFor(time.Second)
+	f.restartOriginAt(f.server)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOrigin()
+	f.execute("SELECT pg_create_physical_replication_slot('unseen', true)")
+	standby, err := f.server.StartStandby("primary_slot_name = unseen")
+	f.requireNoError(err)
+	t.Cleanup(func() { f.requireNoError(standby.Close()) })
+	f.promoteStandby(standby)
+	f.startOrigin()
+	f.expectNoProgress()
+	f.waitForStatus(`"unseen"`)
+	f.withdrawStandby("unseen")
+	f.restartOriginAt(f.server)
+	f.expectValue("price:{1}", "1.00")
+}
+
+// No standby is missing, so only the new connection shows the move.
+func TestMoveOfTheAddressToACopyStopsProgress(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	proxy := f.startProxy()
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	proxy.target.Store(f.startBaseBackup())
+	f.expectNoProgress()
+}
+
+// The WAL sender of a standby that is cut off keeps running.
+func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.startNamedStandby("first", false)
+	second := &testFleet{T: t, server: f.startNamedStandby("second", false)}
+	resume := second.pauseBackend("backend_type = 'walreceiver'")
+	f.expectNoProgress()
+	f.waitForStatus(`"second": it has not flushed`)
+	if missing := f.connector.getStandbyMonitor().listMissing(missingStandbyDelay); len(missing) != 1 {
+		t.Fatalf("missing standbys are %v, expected only the second", missing)
+	}
+	f.withdrawStandby("second")
+	f.expectProgressFor(time.Second)
+	_, err := f.origin.changeStandbys(func(set *standbySet) error { return set.restoreStandby("second") })
+	f.requireNoError(err)
+	f.expectNoProgress()
+	resume()
+	f.expectValue("price:{1}", "1.00")
+}
+
+func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
+	for _, target := range []string{"name", "host"} {
+		t.Run(target, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			standby := f.startListedStandby()
+			stopProofs := f.startProofs()
+			f.withdrawStandby(map[string]string{"name": defaultStandbyName, "host": formatSocketPath(getSocketDirectory(standby))}[target])
+			f.expectProgressFor(time.Second)
+			f.requireNoError(standby.Stop("fast"))
+			f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
+			f.withdrawStandby(defaultStandbyName) // A script may repeat the command.
+			f.requireNoError(standby.Resume())
+			f.waitForStandbyCount(defaultStandbyName, 1)
+			stopProofs()
+			f.promoteStandby(standby)
+			f.expectNoProgress()
+		})
+	}
+}
+
+func (f *testFleet) startClientProgram(name string, arguments ...string) {
+	command := exec.CommandContext(f.Context(), f.server.GetProgramPath(name), arguments...)
+	f.requireNoError(command.Start())
+	f.Cleanup(func() { _ = command.Wait() }) // The context kills it.
+	f.waitUntil(name+" streams", func() bool {
+		return f.execute("SELECT count(*) > 0 FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"+name+"-client'") == "t"
+	})
+	f.requireNoError(command.Process.Signal(syscall.SIGSTOP))
+}
+
+func TestOtherReplicationClientsDelayNothing(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.execute("SELECT pg_create_logical_replication_slot('subscriber', 'pgoutput')")
+	f.config.UnpromotableStandbys = []string{"reports"}
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	defer f.startProofs()()
+	formatURL := func(name string) string {
+		return "--dbname=" + f.server.GetURL() + "&application_name=" + name + "-client"
+	}
+	reports := f.startStandby("cluster_name = reports")
+	f.startClientProgram("pg_recvlogical", formatURL("pg_recvlogical"), "--start", "--slot=subscriber", "--file=-", "-o", "proto_version=1", "-o", "publication_names=lodestar")
+	f.startClientProgram("pg_receivewal", formatURL("pg_receivewal"), "--synchronous", "--directory", t.TempDir())
+	f.startClientProgram("pg_basebackup", formatURL("pg_basebackup"), "--checkpoint=fast", "--max-rate=32k", "--pgdata", t.TempDir())
+	f.expectProgressFor(time.Second)
+	f.requireNoError(reports.Stop("immediate"))
+	f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
+}
+
+func TestAnotherClientCannotAcknowledgeForAStandby(t *testing.T) {
+	for name, startOther := range map[string]func(*testFleet){
+		"standby with the same name": func(f *testFleet) { f.startStandby() },
+		"archiver with the same name": func(f *testFleet) {
+			command := exec.CommandContext(f.Context(), f.server.GetProgramPath("pg_receivewal"), "--dbname="+f.server.GetURL()+"&application_name="+defaultStandbyName, "--synchronous", "--directory", f.TempDir())
+			f.requireNoError(command.Start())
+			f.Cleanup(func() { _ = command.Wait() }) // The context kills it.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			standby := f.startStandby()
+			proxy := f.listBehindProxy(standby)
+			f.startOrigin()
+			f.expectValue("price:{1}", "1.00")
+			proxy.target.Store(new(postgrestest.Server))
+			f.promoteStandby(standby)
+			startOther(f)
+			f.waitUntil("the other client streams", func() bool {
+				return f.execute("SELECT count(flush_lsn) FROM pg_stat_replication WHERE application_name = '"+defaultStandbyName+"'") == "1"
+			})
+			f.expectNoProgress()
+		})
+	}
+}
+
+func TestEachOfTwoStandbysWithOneNameMustAcknowledge(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	first, second := f.startNamedStandby("replica", false), f.startNamedStandby("replica", false)
+	if _, err := f.origin.WithdrawStandby("replica"); err == nil {
+		t.Fatal("withdrawStandby = nil, expected a refusal while both are attached")
+	}
+	f.requireNoError(first.Stop("fast"))
+	f.expectNoProgress()
+	f.withdrawStandby("replica")
+	f.expectProgressFor(time.Second)
+	f.promoteStandby(second)
+	f.expectNoProgress()
+}
+
+func TestCascadingStandbyInURLIsNamedUntilItIsWithdrawn(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	cascading := (&testFleet{T: t, server: f.startNamedStandby("upstream", false)}).startStandby("cluster_name = downstream")
+	f.stopOrigin()
+	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(cascading))
+	f.startOrigin()
+	f.waitForStatus("streams from another standby")
+	f.expectNoProgress()
+	f.withdrawStandby(formatSocketPath(getSocketDirectory(cascading)))
+	f.expectValue("price:{1}", "1.00")
+}
+
+func TestSwitchoverNeedsEveryOtherStandbyAndNoCommand(t *testing.T) {
+	for name, isListed := range map[string]bool{"hosts in url": true, "moving address": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, productsSchema, "wal_keep_size = 256MB")
+			proxy := f.startProxy()
+			f.start(priceTable).expectValue("price:{1}", "1.00")
+			successor, other := f.startNamedStandby("second", false), f.startNamedStandby("third", false)
+			f.attachStandby(other, f.server, "third one")
+			f.waitForStandbyCount("third one", 1)
+			f.withdrawStandby("third")
+			if isListed {
+				f.listServers(f.server, successor, other)
+			}
+			f.requireNoError(f.server.Stop("fast"))
+			f.promoteStandby(successor)
+			proxy.target.Store(successor)
+			f.waitUntilFollowing(2)
+			f.expectNoProgress()
+			f.waitForStatus(`"third one": it is not streaming`)
+			f.attachStandby(other, successor, "third one")
+			f.expectValue("price:{1}", "7.00")
+			f.expectProgressFor(time.Second)
+			f.promoteStandby(other)
+			f.expectNoProgress()
+		})
+	}
+}
+
+// The lineage is that of a release that stored no standbys.
+func TestUpgradeNeedsEveryHostOfURL(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	restartWithoutStandbys := func() {
+		f.stopOrigin()
+		f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
+			stored, err := openLineageStore(store)
+			f.requireNoError(err)
+			return stored.applyChange(func(l *lineage) { l.standbys = standbySet{} })
+		}))
+		f.startOrigin()
+	}
+	restartWithoutStandbys()
+	f.expectValue("price:{1}", "1.00")
+	f.requireNoError(standby.Stop("fast"))
+	restartWithoutStandbys()
+	f.waitUntilFollowing(1)
+	f.expectNoProgress()
+	f.waitForStatus(getSocketDirectory(standby))
+	f.requireNoError(standby.Resume())
+	f.expectValue("price:{1}", "1.00")
+}
+
+func TestStandbyThatTheRoleCannotSeeStopsProgressUntilTheGrant(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	f.execute("REVOKE pg_read_all_stats FROM shop")
+	stopProofs := f.startProofs()
+	f.startBaseBackup()
+	stopProofs()
+	f.startStandby()
+	f.waitForStatus("pg_read_all_stats")
+	f.expectNoProgress()
+	f.execute("GRANT pg_read_all_stats TO shop")
+	f.expectValue("price:{1}", "1.00")
+}
+
+func TestSetupNeedsAClassOfEachStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	listed := f.startNamedStandby("listed", true)
+	f.startStandby("cluster_name = ''", "primary_slot_name = ''")
+	f.execute("SELECT pg_create_physical_replication_slot('stopped')")
+	listedURL := formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(listed))
+	for _, test := range []struct {
+		settings config.Postgres
+		expected string
+	}{
+		{config.Postgres{URL: f.config.URL, UnpromotableStandbys: []string{defaultStandbyName, "stopped"}}, `"listed" is not in url`},
+		{config.Postgres{URL: listedURL, PromotableStandbys: []string{"stopped"}}, `"walreceiver" is not in url`},
+		{config.Postgres{URL: listedURL, PromotableStandbys: []string{defaultStandbyName}}, `"stopped" is not in url`},
+		{config.Postgres{URL: listedURL, UnpromotableStandbys: []string{defaultStandbyName, "stopped", "listed"}}, "a standby in url is promotable"},
+		{config.Postgres{URL: listedURL, PromotableStandbys: []string{defaultStandbyName}, UnpromotableStandbys: []string{"stopped"}}, "<nil>"},
+		{config.Postgres{URL: f.config.URL, Failover: config.FailoverFenced}, "<nil>"},
+	} {
+		if _, err := ClassifyStandbys(t.Context(), &test.settings); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("ClassifyStandbys(%+v) = %v, expected %s", test.settings, err, test.expected)
+		}
+	}
+}
+
+func TestFencedFleetOpensNoSessionAndWaitsForNoStandby(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.config.Failover = config.FailoverFenced
+	standby := f.start(priceTable).startListedStandby()
+	f.requireNoError(standby.Stop("fast"))
+	f.write("price:{1}", "2", frontend.StatusOK)
+	f.expectProgressFor(2*writeConnectionLifetime + time.Second)
+	conn := f.connect()
+	const sessionsQuery = "SELECT sessions FROM pg_stat_database WHERE datname = 'postgres'"
+	f.expectProgressFor(2 * time.Second) // Backends report their statistics late.
+	f.executeOn(conn, "ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'; ALTER TABLE products ALTER name SET DEFAULT current_setting('timezone')")
+	before := f.executeOn(conn, sessionsQuery)
+	f.expectProgressFor(writeConnectionLifetime + time.Second)
+	if after := f.executeOn(conn, sessionsQuery); after != before {
+		t.Fatalf("the session count rose from %s to %s, expected no change", before, after)
+	}
+	f.write("price:{200}", "3", frontend.StatusOK)
+	if zone := f.executeOn(conn, "SELECT name FROM products WHERE id = 200"); zone != "Asia/Tokyo" {
+		t.Fatalf("the write had the time zone %s, expected the changed Asia/Tokyo", zone)
+	}
+	f.restartOriginAt(f.startBaseBackup())
+	f.expectRefusedHistory()
+}
+
+// Without a slot, the former sender of a standby that has reconnected runs until wal_sender_timeout.
+func TestReconnectedStandbyCountsOnce(t *testing.T) {
+	var set standbySet
+	var previous walSenders
+	for _, test := range []struct {
+		listing       senderListing
+		expectedCount int
+	}{
+		{senderListing{FlushedLSN: 100, Senders: walSenders{{ID: 1, FlushedLSN: 100}}}, 1},
+		{senderListing{FlushedLSN: 200, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 200}}}, 1},
+		{senderListing{FlushedLSN: 300, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 300}}}, 1},
+		{senderListing{FlushedLSN: 400, Senders: walSenders{{ID: 1, FlushedLSN: 250}, {ID: 2, FlushedLSN: 400}}}, 2},
+	} {
+		test.listing.adoptSenders(previous)
+		previous = test.listing.Senders
+		if set.recordListing(&test.listing, new(standbyPolicy)); set.members[0].count != test.expectedCount {
+			t.Errorf("count = %d after %+v, expected %d", set.members[0].count, test.listing, test.expectedCount)
+		}
+	}
+}
+
+func TestExitingSenderKeepsTheNameOfItsSlot(t *testing.T) {
+	listing := senderListing{Senders: walSenders{{ID: 1, Name: defaultStandbyName}}}
+	if !listing.adoptSenders(walSenders{{ID: 1, Name: "slot", HasSlot: true}}) || listing.Senders[0].Name != "slot" {
+		t.Errorf("senders are %+v, expected one named slot", listing.Senders)
+	}
+}
+
+func TestReloadChangesTheListsOfStandbys(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.requireNoError(f.startNamedStandby("reports", false).Stop("fast"))
+	f.expectNoProgress()
+	f.config.UnpromotableStandbys = []string{"reports"}
+	f.requireNoError(f.origin.Reload(t.Context(), new(*f.config)))
+	f.expectProgressFor(time.Second)
+	f.config.PromotableStandbys = []string{"absent"}
+	if err := f.origin.Reload(t.Context(), new(*f.config)); !errors.Is(err, errMissingStandby) {
+		t.Fatalf("Reload = %v, expected errMissingStandby", err)
+	}
+}

@@ -1,0 +1,238 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/connector/postgres/protocol"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+const (
+	// feedbackInterval is the period of the status updates, each of which asks for a reply.
+	feedbackInterval = 500 * time.Millisecond
+	// minSilenceTimeout is how long a stream may send nothing. A busy walsender replies after half its wal_sender_timeout.
+	minSilenceTimeout = 6 * time.Second
+)
+
+// Markers are decoded between the blocks of a streamed transaction, so those are small.
+var replicationSettings = extendQuerySettings(map[string]string{"replication": "database", "logical_decoding_work_mem": "4MB", "wal_sender_timeout": "10s"})
+
+var errSilentStream = errors.New("the replication stream is silent")
+
+// streamHistory is what one stream leaves to the next, also across sessions.
+type streamHistory struct {
+	isSlotUnusable bool
+	unprintable    *unprintableRowError
+	// usableAt is the last marker at which the stream was not outdated.
+	usableAt time.Time
+	// silentCount counts the streams that were silent since the last marker.
+	silentCount atomic.Int32
+}
+
+// stream implements cdc.Stream on one replication connection.
+type stream struct {
+	session  *session
+	watcher  *catalogWatcher
+	conn     *pgconn.PgConn
+	startLSN pglogrepl.LSN
+	// receiveCount rises before and after each wait for a message, so it is odd during one.
+	receiveCount atomic.Uint64
+	// Receive sets decodeErr, and the transaction that was then being decoded, if any.
+	decodeErr   error
+	interrupted *transaction
+}
+
+// OpenStream implements cdc.Session. The markers show that the stream is from the session's server.
+func (s *session) OpenStream() (cdc.Stream, error) {
+	conn, err := s.connectToServer(s.ctx, s.getApplicationName(), replicationSettings, protocol.CoalesceSegments)
+	if err != nil {
+		return nil, fmt.Errorf("open a replication connection, which lodestar postgres-setup checks: %w", err)
+	}
+	opened := &stream{session: s, watcher: s.watcher, conn: conn, startLSN: cmp.Or(pglogrepl.LSN(s.core.History.GetCursor().GetStart()), s.startLSN)}
+	if s.streams.unprintable.precedes(opened.startLSN) {
+		s.streams.unprintable = nil
+	}
+	if err = s.checkMonetaryLocale(conn); err == nil {
+		if err = opened.start(s.ctx, s.config.GetSlot(), opened.startLSN, s.streams.unprintable != nil); err != nil {
+			err = errors.Join(fmt.Errorf("start replication: %w", err), s.handleStreamError(err))
+		}
+	}
+	if err != nil {
+		closeConnection(conn)
+		return nil, err
+	}
+	return opened, nil
+}
+
+// Receive implements cdc.Stream.
+func (s *stream) Receive(ctx context.Context, sink *cdc.Sink) error {
+	goroutines, ctx := errgroup.WithContext(ctx)
+	// A context would cost each message a registration.
+	socket := s.conn.Conn()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	goroutines.Go(func() error {
+		decoder := newDecoder(s.session, sink)
+		s.decodeErr = s.receiveMessages(ctx, decoder)
+		s.interrupted = decoder.current
+		return fmt.Errorf("decode changes: %w", s.decodeErr)
+	})
+	goroutines.Go(func() error { return s.sendFeedback(ctx) })
+	return goroutines.Wait()
+}
+
+// Close implements cdc.Stream.
+func (s *stream) Close(cause error) error {
+	closeConnection(s.conn)
+	switch {
+	case errors.Is(cause, cdc.ErrStore):
+		return cause
+	case errors.Is(cause, cdc.ErrDiscontinuous):
+		return errors.Join(cause, s.session.handleStreamError(cause))
+	case !errors.Is(cause, cdc.ErrStreamOutdated) && !s.switchToBinary():
+		// An error of the applier is from a query, and says nothing about the stream.
+		return errors.Join(cause, s.session.handleStreamError(s.decodeErr))
+	}
+	const activeQuery = "SELECT count(*) FROM pg_replication_slots WHERE active_pid = $1::int8"
+	if err := pollUntilZero(s.session.ctx, s.watcher.catalog.conn, activeQuery, strconv.FormatUint(uint64(s.conn.PID()), 10)); err != nil {
+		return fmt.Errorf("wait for the previous stream to release the slot: %w", err)
+	}
+	return cdc.ErrStreamOutdated
+}
+
+// TakeSnapshot implements cdc.Stream.
+func (s *stream) TakeSnapshot() (cdc.Snapshot, error) {
+	err := s.watcher.observeCatalogs()
+	return s.watcher.latest, err
+}
+
+// AdoptSnapshot implements cdc.Stream.
+func (s *stream) AdoptSnapshot(marker cdc.Snapshot) (cdc.Snapshot, error) {
+	err := s.watcher.adoptObservation(marker.(*observation))
+	return s.watcher.latest, err
+}
+
+// CheckTransactions implements cdc.Stream.
+func (s *stream) CheckTransactions(transactions []*cdc.Transaction) error {
+	return s.watcher.checkTransactions(transactions)
+}
+
+// HandleMarker implements cdc.Stream.
+func (s *stream) HandleMarker(m *cdc.AppliedMarker) (result cdc.MarkerResult, err error) {
+	s.session.streams.silentCount.Store(0)
+	s.session.streams.unprintable.checkEnded(m)
+	if result.HasChanged, err = s.watcher.advanceFamilies(m, s.startLSN); err == nil {
+		result.NeedsNewStream, err = s.shouldBeReplaced(m)
+	}
+	return result, err
+}
+
+// SendKeepalive implements cdc.Stream.
+func (s *stream) SendKeepalive() { s.session.sendKeepalive(s.watcher.catalog.conn) }
+
+// checkMonetaryLocale compares the one setting of a value's text that the origin leaves to the server.
+// ALTER DATABASE and ALTER ROLE change it only for new connections.
+func (s *session) checkMonetaryLocale(conn *pgconn.PgConn) error {
+	const query = "SHOW lc_monetary"
+	expected, expectedErr := queryText(s.ctx, s.watcher.catalog.conn, query)
+	locale, err := querySimpleText(s.ctx, conn, query)
+	if err := cmp.Or(expectedErr, err); err != nil || locale == expected {
+		return err
+	}
+	return fmt.Errorf("lc_monetary of a new connection is %q, expected %q", locale, expected)
+}
+
+func (s *stream) start(ctx context.Context, slot string, startLSN pglogrepl.LSN, isBinary bool) error {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	quoted := mapping.QuoteIdentifier(slot)
+	if getMajorVersion(s.conn) >= failoverSlotVersion {
+		// Standbys with sync_replication_slots then keep a copy of the slot.
+		if err := s.conn.Exec(ctx, "ALTER_REPLICATION_SLOT "+quoted+" (FAILOVER true)").Close(); err != nil {
+			return err
+		}
+	}
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + quoted + "'"}}
+	options.PluginArgs = append(options.PluginArgs, fmt.Sprintf("binary '%t'", isBinary))
+	return pglogrepl.StartReplication(ctx, s.conn, quoted, startLSN, options)
+}
+
+// receiveMessages returns what ended the stream.
+func (s *stream) receiveMessages(ctx context.Context, decoder *decoder) error {
+	for {
+		s.receiveCount.Add(1)
+		message, err := s.conn.ReceiveMessage(context.Background())
+		s.receiveCount.Add(1)
+		switch message := message.(type) {
+		case *pgproto3.CopyData:
+			err = decodeCopyData(ctx, decoder, message.Data)
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			err = errors.New("the server ended the stream")
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func decodeCopyData(ctx context.Context, decoder *decoder, data []byte) error {
+	if len(data) == 0 || data[0] != pglogrepl.XLogDataByteID {
+		return nil
+	}
+	wal, err := pglogrepl.ParseXLogData(data[1:])
+	if err != nil {
+		return err
+	}
+	return decoder.handleMessage(ctx, wal.WALData)
+}
+
+// sendFeedback advances the slot, which keeps the first transaction that the next stream needs, and ends a silent
+// stream. Some releases send nothing while they skip a large transaction, so the timeout doubles until a marker arrives.
+func (s *stream) sendFeedback(ctx context.Context) error {
+	var lastCount uint64
+	var silence time.Duration
+	for clock.Sleep(ctx, feedbackInterval) == nil {
+		silence += feedbackInterval
+		if count := s.receiveCount.Load(); count != lastCount || count%2 == 0 {
+			lastCount, silence = count, 0
+		}
+		if silence >= minSilenceTimeout<<s.session.streams.silentCount.Load() {
+			s.session.streams.silentCount.Add(1)
+			return fmt.Errorf("%w for %v", errSilentStream, silence)
+		}
+		if err := s.sendStatus(pglogrepl.LSN(s.session.core.History.GetConfirmedSequence())); err != nil {
+			return fmt.Errorf("send a status update: %w", err)
+		}
+	}
+	return nil
+}
+
+// sendStatus sends a Standby Status Update that asks for a reply. It writes to the
+// socket, because pgconn is not safe for use beside the goroutine that receives.
+func (s *stream) sendStatus(confirmed pglogrepl.LSN) error {
+	update := []byte{pglogrepl.StandbyStatusUpdateByteID}
+	// The written, flushed and applied positions, and a time of 0 for none.
+	for _, field := range []pglogrepl.LSN{confirmed, confirmed, confirmed, 0} {
+		update = binary.BigEndian.AppendUint64(update, uint64(field))
+	}
+	message, err := (&pgproto3.CopyData{Data: append(update, 1)}).Encode(nil)
+	if err == nil {
+		_, err = s.conn.Conn().Write(message)
+	}
+	return err
+}

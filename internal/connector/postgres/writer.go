@@ -1,0 +1,276 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
+
+var errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table with a statement trigger or rule needs two round trips to PostgreSQL", groupLockTimeout)
+
+// writer holds the one connection that carries writes, which keeps them in order.
+type writer struct {
+	// wasUsed is set by each write. renewals has a receiver while the connection is idle and has expired.
+	wasUsed  atomic.Bool
+	renewals chan chan struct{}
+
+	session *session
+
+	mutex sync.Mutex // guards the fields below
+	// writeConnection is nil unless the writer is open.
+	*writeConnection
+	locks *lockWaits
+	// isExclusive is set once the writers of earlier sessions have exited.
+	isExclusive bool
+}
+
+func newWriter(s *session) *writer {
+	return &writer{renewals: make(chan chan struct{}), session: s, locks: newLockWaits()}
+}
+
+func (w *writer) open() (err error) {
+	if w.writeConnection, err = w.session.openWriteConnection(); err != nil {
+		return err
+	}
+	w.session.registerConnection(w.conn, nil)
+	return w.terminateEarlierWriters(w.session.ctx)
+}
+
+// close waits until the connection is unused. The session must have ended.
+func (w *writer) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.writeConnection = nil
+}
+
+// sendWrites pipelines a transaction per write, so that a rejected one fails alone.
+// It returns an error only if the connection is unusable.
+func (w *writer) sendWrites(writes []*pendingWrite) error {
+	w.awaitRenewal()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.writeConnection == nil {
+		return cdc.ErrDisconnected
+	}
+	ctx, cancel := context.WithCancel(w.session.ctx)
+	defer cancel()
+	processID := w.conn.PID()
+	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
+	if err := w.terminateEarlierWriters(ctx); err != nil || !w.isExclusive {
+		for _, write := range writes {
+			write.Reject(wire.WriteRefused, errEarlierWriter)
+		}
+		return err
+	}
+	w.locks.dropExpired(time.Now())
+	go w.locks.sampleBackend(ctx, w.session, processID)
+	var accepted []*pendingWrite
+	probedFamilies := map[*mapping.Family]bool{}
+	for _, write := range writes {
+		if err := w.prepareWrite(ctx, write, probedFamilies); err != nil {
+			return err
+		}
+		if !write.IsRejected() {
+			accepted = append(accepted, write)
+		}
+	}
+	if err := w.convertDeadlines(ctx, accepted); err != nil {
+		return err
+	}
+	return w.runPipeline(ctx, accepted)
+}
+
+// convertDeadlines sets the serverDeadline of writes, which can wait in the server's socket for as long as an earlier one waits for a
+// standby. The server reads its clock before the reply arrives, so any delay makes a deadline earlier.
+func (w *writer) convertDeadlines(ctx context.Context, writes []*pendingWrite) error {
+	if !slices.ContainsFunc(writes, func(write *pendingWrite) bool { return write.Deadline != 0 }) {
+		return nil
+	}
+	text, err := queryText(ctx, w.conn, "SELECT "+mapping.ClockExpression)
+	serverMicroseconds, parseErr := strconv.ParseInt(text, 10, 64)
+	now := clock.Now()
+	for _, write := range writes {
+		if write.Deadline != 0 {
+			write.serverDeadline = strconv.AppendInt(nil, serverMicroseconds+write.Deadline.Sub(now).Microseconds(), 10)
+		}
+	}
+	return cmp.Or(err, parseErr)
+}
+
+// cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
+func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
+	defer cancel()
+	for {
+		event, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT wait_event FROM "+activityView+" WHERE pid = $1::int8", fmt.Sprint(processID))
+		if event != "SyncRep" || clock.Sleep(ctx, statementTimeout) != nil {
+			break
+		}
+	}
+	_ = clock.Sleep(ctx, groupLockTimeout) // If the standby has just returned, the group's other writes still run.
+}
+
+// prepareWrite sets the write's statements or its rejection. It returns an error only if the connection is unusable.
+func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*mapping.Family]bool) error {
+	if !write.parseRow() {
+		return nil
+	}
+	if err := w.session.writeFailures.CheckUnlocked(write.Family); err != nil {
+		write.Reject(wire.WriteRefused, err)
+		return nil
+	}
+	if !w.locks.admitWrite(write, lockTimeout) {
+		return nil
+	}
+	template := w.getTemplate(write)
+	write.template = template
+	var err error
+	if !probedFamilies[write.family] {
+		probedFamilies[write.family] = true
+		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
+		_, err = w.parseStatement(ctx, "", &template.change, write.lockTimeout)
+	}
+	statements := []*writeStatement{&template.check}
+	// The generic plan of a prepared statement would lock every partition.
+	if len(write.family.Table.Members) == 1 {
+		statements = append(statements, &template.message, &template.change, &template.undeleted, &template.probe, &template.insert)
+	}
+	for _, statement := range statements {
+		if err == nil {
+			err = w.prepareStatement(ctx, statement, write.lockTimeout)
+		}
+	}
+	if err := write.recordError(err); err != nil {
+		return err
+	}
+	if w.locks.recordResult(write, time.Now()); write.isLocked {
+		write.Reject(wire.WriteRefused, w.session.writeFailures.RecordFailure(write.Family, buildQueryError(write.family, err)))
+	}
+	return nil
+}
+
+// parseStatement waits for the statement's locks for at most timeout each.
+func (w *writer) parseStatement(ctx context.Context, name string, statement *writeStatement, timeout time.Duration) (*pgconn.StatementDescription, error) {
+	if timeout != w.currentTimeout {
+		if _, err := queryText(ctx, w.conn, buildLockTimeoutStatement(timeout)); err != nil {
+			return nil, err
+		}
+		w.currentTimeout = timeout
+	}
+	return w.conn.Prepare(ctx, name, statement.Text, statement.Types)
+}
+
+func buildLockTimeoutStatement(timeout time.Duration) string {
+	return fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds())
+}
+
+// runPipeline applies writes, in one round trip for each maxUnreadLockWait, and up to two more for each write with a probe.
+func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
+	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout)}
+	pipeline.fullTimeout = min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), minLockTimeout), lockTimeout)
+	var err error
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = pipeline.sendWrite(writes[index])
+	}
+	if err == nil {
+		pipeline.setLockTimeout(lockTimeout)
+		err = pipeline.readResults()
+	}
+	err = errors.Join(err, pipeline.Close())
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = writes[index].refuseIfInserted(ctx, w.conn)
+	}
+	return err
+}
+
+// writePipeline carries one group of writes, and the transactions that set their lock_timeout.
+type writePipeline struct {
+	*pgconn.Pipeline
+	writer *writer
+	// probeDeadline keeps the round trips of a large group from ending the session.
+	probeDeadline time.Time
+	// fullTimeout is the lock_timeout of a write without hasShortTimeout.
+	fullTimeout time.Duration
+	// unread has nil for a transaction that sets lock_timeout.
+	unread         []*pendingWrite
+	unreadLockWait time.Duration
+}
+
+func (p *writePipeline) sendWrite(write *pendingWrite) error {
+	if p.unreadLockWait >= maxUnreadLockWait {
+		if err := p.readResults(); err != nil {
+			return err
+		}
+	}
+	if !p.writer.locks.admitWrite(write, p.fullTimeout) {
+		return nil
+	}
+	p.setLockTimeout(write.lockTimeout)
+	if write.template.probe.Text != "" {
+		if err := p.readResults(); err != nil {
+			return err
+		}
+		if time.Now().After(p.probeDeadline) {
+			write.Reject(wire.WriteRefused, errSlowWrites)
+			return nil
+		}
+	}
+	write.sendTableLock(p.Pipeline)
+	if write.template.probe.Text != "" {
+		if err := write.probeRow(p.Pipeline); err != nil {
+			return err
+		}
+	}
+	write.sendStatements(p.Pipeline, []byte(p.writer.session.token))
+	p.unread, p.unreadLockWait = append(p.unread, write), p.unreadLockWait+write.lockTimeout
+	return nil
+}
+
+// readResults reads through the end of the last write that was sent.
+func (p *writePipeline) readResults() error {
+	err := p.Flush()
+	for p.unreadLockWait = 0; len(p.unread) > 0 && err == nil; p.unread = p.unread[1:] {
+		if write := p.unread[0]; write == nil {
+			err = p.readThroughSync()
+		} else {
+			err = write.readResults(p.Pipeline, &p.writer.warningCount)
+			p.writer.locks.recordResult(write, time.Now())
+		}
+	}
+	return err
+}
+
+func (p *writePipeline) readThroughSync() (err error) {
+	for isSync := false; !isSync && err == nil; {
+		var result any
+		result, err = p.GetResults()
+		if rows, isRows := result.(*pgconn.ResultReader); isRows {
+			_, err = rows.Close()
+		}
+		_, isSync = result.(*pgconn.PipelineSync)
+	}
+	return err
+}
+
+func (p *writePipeline) setLockTimeout(timeout time.Duration) {
+	if timeout == p.writer.currentTimeout {
+		return
+	}
+	p.SendQueryParams(buildLockTimeoutStatement(timeout), nil, nil, nil, nil)
+	p.SendPipelineSync()
+	p.writer.currentTimeout, p.unread = timeout, append(p.unread, nil)
+}
