@@ -112,6 +112,9 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (r *raftDriver) broadcastStatus() {
+	if r.checkWitnessAddress() != nil {
+		return // With this status, a moved copy of the witness's directory would form a quorum with the third voter.
+	}
 	last := r.storage.GetLastPosition()
 	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: r.options.countRegularReplicas(), RunID: r.recovery.runID,

@@ -147,7 +147,7 @@ func (r *raftDriver) verifyByWitness(p *peer) {
 }
 
 // checkWitnessAddress fails if the witness of the last stop was replaced since. Its former host may resume with
-// that stop, and would give it to a restored copy of this directory, whatever this run has acknowledged by then.
+// that stop, and would give it to a restored copy of this directory, whatever the other replicas have committed by then.
 func (r *raftDriver) checkWitnessAddress() error {
 	record := r.recovery.stopRecord
 	if record == nil || record.WitnessRank < len(r.options.Replicas) && r.options.Replicas[record.WitnessRank].HostPort == record.WitnessHostPort {

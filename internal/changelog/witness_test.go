@@ -248,3 +248,25 @@ func (f messageFilter) HandleMessage(conn rpc.Conn, message wire.Message) {
 		f.Replica.HandleMessage(conn, message)
 	}
 }
+
+// A copy of the witness's disk is a voter, so it and replica 2 would need only replica 1's status to commit without the hung witness.
+func TestMovedWitnessAndItsFormerProcessFormNoTwoQuorums(t *testing.T) {
+	c := startCluster(t, nil)
+	stopped := stopBesideWitness(c)
+	former, formerAddresses := c.servers[0], c.addresses
+	former.process.Pause()
+	c.servers[0], c.addresses = &testServer{disk: former.disk.CrashClone(vfs.CrashCloneCfg{})}, slices.Clone(c.addresses)
+	c.addresses[0].HostPort = "new-host:1"
+	c.startAll()
+	c.Run(5 * time.Second)
+
+	isFormerSide := func(address rpc.Address) bool { return address == formerAddresses[0] || address == formerAddresses[1] }
+	c.IsBlocked = func(from, to rpc.Address) bool { return isFormerSide(from) != isFormerSide(to) }
+	c.addresses = formerAddresses // The restored host has its former config file too.
+	c.restartReplica(1, stopped)
+	former.process.Resume()
+	c.Run(5 * time.Second)
+	if c.servers[1].CheckReady() == nil && c.servers[2].CheckReady() == nil {
+		t.Fatal("replicas 1 and 2 each have a leader across a partition, expected at most one quorum")
+	}
+}

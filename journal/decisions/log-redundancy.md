@@ -29,8 +29,9 @@ The next run presents the ID, and A gives the stop to that one run. Each rule ex
 | A copy has the record, and older segments. | The run must reach the recorded position, not its own. |
 | B is confirmed by a leader between its request and its exit. | A stopped replica stays out of Raft. |
 | A hangs and is replaced, B is restored, and A resumes. This broke the earlier attempt. | With a record, B hears no replica at another address in A's place. |
+| As before, but A's replacement has a copy of A's directory, so it and C commit without B. An independent test got two quorums. | B also sends no status to anyone then. |
 
-The last rule is what the earlier attempt lacked. The two histories look the same at their end, but the bad one can be prevented in its middle: replacing A
+The last two rules are what the earlier attempt lacked. The two histories look the same at their end, but the bad one can be prevented in its middle: replacing A
 needs B, and B knows from its record that A may hold a stop. The operator lifts the rule by removing the record, which asserts that A's process is gone.
 A new process at A's own address counts as proof of that. A replica writes a record only if a voter is missing, so ordinary stops are unchanged.
 
