@@ -17,7 +17,7 @@ func TestLogOutageSeeds(t *testing.T) {
 	t.Parallel()
 	faultNames := [][]string{{"clean restart"}, {"clean restart", "old disk", "partition"}, {"clean restart", "empty disk", "pause"}, {"power loss", "old disk"}}
 	totals := Counters{}
-	for seed := uint64(1); seed <= testsize.ChooseCount(*logOutageSeedCount, shortSeedCount); seed++ {
+	runSeed := func(seed uint64, faultDelay time.Duration) {
 		c := drawConfig(seed)
 		c.Replicas, c.LogSpares, c.FaultDuration, c.FaultRate = 3, int(1-seed%2), 14*time.Second, min(c.FaultRate, 1.5)
 		c.ReadRate, c.ReusesAddresses = 30, false
@@ -28,9 +28,7 @@ func TestLogOutageSeeds(t *testing.T) {
 			}
 			s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.fleet.machines) })
 			s.stopReplicaFor(choose(s.random, s.fleet.replicas[:c.Replicas]...), 11*time.Second)
-			if seed%4 == 0 {
-				s.world.Run(6 * time.Second) // The spare votes before the other faults begin.
-			}
+			s.world.Run(faultDelay)
 			s.runFaultsAndScans()
 		})
 		if len(result.Violations) > 0 {
@@ -38,6 +36,11 @@ func TestLogOutageSeeds(t *testing.T) {
 		}
 		for path, count := range result.Counters {
 			totals[path] += count
+		}
+	}
+	for seed := uint64(1); seed <= testsize.ChooseCount(*logOutageSeedCount, shortSeedCount); seed++ {
+		if runSeed(seed, 0); seed%2 == 0 {
+			runSeed(seed, 6*time.Second) // The spare votes before the other faults begin.
 		}
 	}
 	expectReachedPaths(t, totals, []string{"log: the spare voted", "log: a restarted replica was ready without a spare", "fault: old disk"})
