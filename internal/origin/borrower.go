@@ -69,7 +69,7 @@ func (s *Server) HasLender() bool { return slices.ContainsFunc(s.shares.sessions
 // UsePermits takes each session's oldest permits, which are also those that a return releases. So in
 // whichever order concurrent pages end, no permit is released before the audit has counted its read.
 func (b *borrower) UsePermits(minCount, maxCount int) (usedCount int, returnPermits func()) {
-	if b.countUsablePermits() < minCount || b.server.publisher.checkConfirmed() != nil {
+	if b.countUsablePermits() < minCount || b.server.CheckConfirmed() != nil {
 		maxCount = 0
 	}
 	lenders := slices.Clone(b.server.shares.sessions)

@@ -39,6 +39,9 @@ type epochState struct {
 	confirmedAt clock.Instant
 	// previousHolder has the epoch that this run is claiming.
 	previousHolder wire.EpochHolder
+	// hasRemotePredecessor is set if this run has claimed the epoch of another address, whose process may still run.
+	hasRemotePredecessor bool
+	grantedAt            clock.Instant
 }
 
 func (p *publisher) getRunID() uint64 { return p.server.budget.settings.runID }
@@ -51,13 +54,18 @@ func (p *publisher) getUnconfirmedAge(at clock.Instant) time.Duration {
 	return max(at.Sub(p.epoch.confirmedAt), 0)
 }
 
-// checkConfirmed is Server.CheckReady, and also fails for an origin that may be superseded without knowing it.
-func (p *publisher) checkConfirmed() error {
-	err := p.server.CheckReady()
-	if err == nil && p.getUnconfirmedAge(p.server.env.Now()) >= wire.MaxUnconfirmedAge {
+// CheckConfirmed is CheckReady, and also fails for an origin that may be superseded without knowing it.
+func (s *Server) CheckConfirmed() error {
+	err := s.CheckReady()
+	if err == nil && s.publisher.getUnconfirmedAge(s.env.Now()) >= wire.MaxUnconfirmedAge {
 		return errUnconfirmed
 	}
 	return err
+}
+
+// mayPredecessorRead reports whether the previous holder could still use the budget (I6). Its last confirmation precedes the grant.
+func (p *publisher) mayPredecessorRead() bool {
+	return p.epoch.hasRemotePredecessor && p.server.env.Now().Sub(p.epoch.grantedAt) < wire.MaxUnconfirmedAge
 }
 
 // observeHolder takes a holder that the log has committed, and reports whether that is this run or none.
@@ -66,6 +74,9 @@ func (p *publisher) observeHolder(holder wire.EpochHolder) (isCurrent bool) {
 	e := &p.epoch
 	switch {
 	case holder.RunID == p.getRunID():
+		if e.granted == 0 {
+			e.grantedAt = p.server.env.Now()
+		}
 		e.granted = holder.Epoch
 		p.activateServer()
 	case holder.Epoch > e.granted && (e.granted > 0 || p.isActivating || p.isVerified):
@@ -133,6 +144,9 @@ func (p *publisher) claimEpoch(reply *wire.EpochReply) {
 		claim.MaxHead.Index = p.committed
 	}
 	p.epoch.previousHolder = reply.Holder
+	if reply.Holder.Epoch > 0 && reply.Holder.Address != claim.Holder.Address {
+		p.epoch.hasRemotePredecessor = true
+	}
 	for _, r := range p.replicas {
 		if r.link.GetVersion() >= wire.Version4 {
 			r.link.Send(claim)

@@ -82,10 +82,6 @@ func (r *reader) handleRead(conn rpc.Conn, request *wire.OriginRead) {
 }
 
 func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
-	// The auditor counts the reads of the budget, which a successor may have by now (I10).
-	if err := r.server.publisher.checkConfirmed(); errors.Is(err, errUnconfirmed) || errors.Is(err, ErrSuperseded) {
-		return err
-	}
 	isShareHeld := r.server.shares.isHeld(conn, int(request.Share))
 	isAllowed := r.server.options.Auditor.RecordRead(r.server.env.Now(), isShareHeld)
 	switch {
@@ -96,7 +92,7 @@ func (r *reader) admitRead(conn rpc.Conn, request *wire.OriginRead) error {
 	case r.pendingCount/maxPendingWindows >= r.server.options.Budget:
 		return errTooManyReads
 	default:
-		return cmp.Or(r.server.checkKey(request.Key), r.server.CheckReady())
+		return cmp.Or(r.server.checkKey(request.Key), r.server.CheckConfirmed())
 	}
 }
 

@@ -220,10 +220,10 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	}
 }
 
-// mayGrantShares admits a new session only under a confirmed epoch (I10). The others keep
-// their shares through an outage of the log, during which their reads are refused.
+// mayGrantShares admits a new session only under a confirmed epoch (I10), and once no other origin reads. The
+// others keep their shares through an outage of the log, during which their reads are refused.
 func (s *Server) mayGrantShares(conn rpc.Conn) bool {
-	return s.publisher.checkConfirmed() == nil || s.CheckReady() == nil && s.shares.findSession(conn) >= 0
+	return s.CheckConfirmed() == nil && !s.publisher.mayPredecessorRead() || s.CheckReady() == nil && s.shares.findSession(conn) >= 0
 }
 
 // HandleClose implements rpc.Handler.

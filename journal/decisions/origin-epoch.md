@@ -54,7 +54,7 @@ unfenced, and it claims without a restart. Before a replica stores its first cla
 The seeds with a second origin sum the audits of both stores. They exceeded the budget three times.
 
 1. **Wrong guess:** the leader's wait for the holder, then 1 s, was too short. It was, by arithmetic, but 2 s left the failures.
-2. The audit counted reads that the unconfirmed origin then refused. It now refuses them first.
+2. The sum included reads that the unconfirmed origin then refused.
 3. A scan of the cut-off origin went on with borrowed permits (1 seed of 100). It now takes none.
 
 One more seed showed lost writes, which were the harness's: its model of `TRUNCATE` hides records by index, also those that the winner committed there.
@@ -75,7 +75,14 @@ That is enough for a claim, whose compare-and-swap proves the state current.
 A fill's age is higher by up to 100 ms and a round trip. Each replica answers ten more head queries a second. Misses are now refused after 2 s without a
 quorum of the log, as hits were already. Behind an admission server of 774188c, a miss waits for the commits before it, up to a round trip.
 
+## What an independent test found
+
+| Finding | Fix |
+| --- | --- |
+| If the leader saw the holder's connection close while it ran on, cut off, the successor granted all 1,200 permits while the holder still read. | A successor at another address grants no share for 2 s. The leader cannot keep that time, since followers confirm the holder too. At the same address the wait would cost each crash 2 s of misses. |
+| On real PostgreSQL, a cut-off origin and its successor ended each other's sessions without end: 312 terminated backends in 18 s, with unknown writes and a gap. | An origin opens a session only under a confirmed epoch. |
+| The audit omitted the reads that an unconfirmed origin refuses, also those after a pause of the only origin. It is defined to count every decoded read. | It counts them again. The simulation omits them where it sums two origins' audits, since they reach no store. |
+
 ## Not covered
 
-If the leader sees the holder's connection close while that origin still runs, cut off, both can read their own stores for up to 2 s. With one PostgreSQL
-database, the successor's fence of earlier sessions is a matter of origin replicas, which are not built.
+A successor that restarts within 2 s of its first claim follows its own address, and does not wait again. Nor does one that takes over a DNS name from a running origin.

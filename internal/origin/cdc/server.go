@@ -39,9 +39,9 @@ func (s *server) runInTurn(callback func(*host.Host)) {
 	s.env.Do(func() { callback(s.host) })
 }
 
-func (s *server) isReady() (isReady bool) {
-	s.env.Do(func() { isReady = s.host.CheckReady() == nil })
-	return isReady
+func (s *server) isConfirmed() (isConfirmed bool) {
+	s.env.Do(func() { isConfirmed = s.host.CheckConfirmed() == nil })
+	return isConfirmed
 }
 
 // awaitLog waits while the log is far behind.

@@ -74,11 +74,12 @@ func (r *sessionRunner) awaitSession() (*session, error) {
 
 // runSessions runs until ctx ends or the store fails.
 func (r *sessionRunner) runSessions(ctx context.Context) error {
-	// An old copy of the data directory must not commit before the log has exposed it.
-	if err := r.server.pollUntil(ctx, r.server.isReady); err != nil {
-		return err
-	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		// An old copy of the data directory must not commit before the log has exposed it,
+		// and a superseded origin must not end its successor's session (I10).
+		if err := r.server.pollUntil(ctx, r.server.isConfirmed); err != nil {
+			return err
+		}
 		if err := r.history.commitRequestedNoOp(); err != nil {
 			return err
 		}

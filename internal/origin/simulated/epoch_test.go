@@ -258,3 +258,29 @@ func TestReadWaitsUntilItsMinimumIsSequenced(t *testing.T) {
 		}
 	}
 }
+
+// The leader sees the first origin's connection close, so the successor gets its epoch while that one still reads.
+func TestSuccessorGrantsNoShareWhileItsPredecessorReads(t *testing.T) {
+	first := startRaftHarness(t)
+	reader := first.startClient().joinShares(0, 2)
+	second := first.copyOrigin()
+	first.cutFromLog()
+	first.replicaProcesses[0].ResetConnectionsTo(first.getAddress())
+	second.takeOver()
+	holder := second.startClient().joinShares(1, 2)
+	second.waitUntil(3*time.Second, "the successor granted shares", func() bool { return holder.countPermits() > 0 })
+	if reply := reader.readKey("price:{1}"); reply.Kind != 0 {
+		t.Fatalf("the first origin's read is %+v, expected a refusal once the successor has granted %d permits", reply, holder.countPermits())
+	}
+}
+
+func TestAuditCountsTheReadsThatAnUnconfirmedOriginRefuses(t *testing.T) {
+	h := startRaftHarness(t)
+	c := h.startClient().joinShares(0, 1)
+	h.cutFromLog()
+	h.world.Run(wire.MaxUnconfirmedAge)
+	reply := c.readKey("price:{1}")
+	if report := h.origin.Audit.GetReport(0); reply.Kind != 0 || report.ReadsTotal != 1 || report.RejectedTotal != 0 {
+		t.Fatalf("read is %+v and audit is %+v, expected a refusal, 1 read and 0 rejections", reply, report)
+	}
+}

@@ -60,18 +60,19 @@ func (f *fleet) startOrigin(p *process) {
 	m := p.machine
 	server, release := f.startOriginHost(p, originEnv{Env: p, environment: f.environment}, host.Options{
 		Options: origin.Options{
-			Shard: m.shard.Shard, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
+			Shard: m.shard.Shard, Address: m.address.HostPort, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
 			Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
 			OnFatal: func(cause error) { f.exitProcess(p, cause) }, Logger: f.newLogger(m), Registerer: p.registry,
 		},
 		FS: m.disk, Directory: dataDirectory, InlineLimit: f.InlineLimit, StartedAt: f.getWallTime(m),
 	})
-	p.Listen(server)
+	handler := &originHandler{Host: server, shard: m.shard, unconfirmedReads: map[int64]int64{}}
+	p.Listen(handler)
 	p.checkReady, p.drainer, p.originServer = server.CheckReady, server, server
 	p.onStop = append(p.onStop, func() {
 		// Pebble cannot be killed, so it keeps the old disk until it is closed.
 		m.disk = cloneSyncedData(m.disk)
-		report := server.Audit.GetReport(0)
+		report := handler.getSharedAudit()
 		f.recorder.audits = append(f.recorder.audits, checker.Audit{
 			Shard: m.shard.GetIndex(), StartedUnixMillis: report.StartedUnixMS, Budget: int64(report.Budget), ReadsTotal: report.ReadsTotal,
 			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS, BudgetChanges: report.BudgetChanges,

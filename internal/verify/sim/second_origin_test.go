@@ -35,3 +35,27 @@ func TestSecondOriginSeeds(t *testing.T) {
 	}
 	expectReachedPaths(t, totals, []string{"fault: second origin", "origin: superseded", "checked: evidence", "checked: durability"})
 }
+
+// Each session with the database ends the previous one, whichever origin has opened that.
+func TestCutOffOriginLeavesTheDatabaseToItsSuccessor(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	c := drawConfig(1).withDatabase(1)
+	c.Database.DescheduleShare, c.Database.TransactionRate, c.WriteRate = 0, 0.001, 0.001
+	result := newSimulation(1, c, nil).execute(func(s *simulation) {
+		s.waitUntil(recoveryTimeout, pollInterval, func() bool { return areAllReady(s.fleet.machines) })
+		shard := s.fleet.shards[0]
+		s.faults.cutFromReplicas(shard, 10*time.Second)
+		s.faults.startOriginCopy(shard)
+		s.world.Run(5 * time.Second)
+		successor := shard.origin.process.originServer
+		if s.world.RunUntil(4*time.Second, func() bool { return successor.CheckAvailable() != nil }) {
+			t.Errorf("the successor's availability is %v, expected nil beside an origin that is cut off from the log", successor.CheckAvailable())
+		}
+		s.world.Run(time.Second)
+		s.faults.keepCurrentOrigin(shard)
+	})
+	if len(result.Violations) > 0 {
+		t.Error(result)
+	}
+}
