@@ -51,6 +51,11 @@ A pool grants each segment a prefix of its own mapping. To give memory back, a s
 would each have split a huge page and a kernel mapping, and a later process could adopt it by its length. The same step replaces the release of arbitrary pages to the heap.
 In a full store, pages move to the segment with the highest turnover, unless the lender's next victims are read more often. Without that exception, unread writes to one hash tag would evict another worker's working set.
 
+**Wrong guess:** address space is free. Each mapping was writable, which strict overcommit and `RLIMIT_DATA` count in spite of `MAP_NORESERVE`, so a node with 1 GiB and 12 workers
+did not start under `ulimit -d` of 8 GB, as 774188c did. Only the grant is now writable, in steps of an eighth of a share. The rest stays readable for stale cell IDs.
+
+**Cost:** 4.5M entries that fit in 1 GiB with one worker lost 134,000 to 177,000 with 12. Each segment has its own partly used pages, and descriptors for the whole limit.
+
 ## Filling the sections
 
 Sections were at first no faster than one worker. With two cores, 1.5 tasks per section took as long as they did in sequence. Go woke three idle cores after 40, 80 and 200 µs,

@@ -28,6 +28,10 @@ const (
 	// smallPageBytes is the memory, over all segments, that does not use huge pages,
 	// so that an almost empty Store stays small.
 	smallPageBytes = 8 << 20
+	// writableStepCount divides a segment's share. Each step blocks the page faults of other threads, so they are few.
+	writableStepCount = 8
+
+	mappingFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 )
 
 // cellID is a page index followed by cellIndexBits of index within the page.
@@ -58,6 +62,8 @@ type geometry struct {
 	historyBytes     int
 	// smallPrefixBytes is the segment's part of smallPageBytes.
 	smallPrefixBytes int
+	// writableStepBytes is the unit in which the pages become writable.
+	writableStepBytes int
 
 	data     []byte // the pages, aligned to a huge page
 	pages    []page
@@ -82,15 +88,20 @@ func planGeometry(limit, partitionCount, segmentCount int) geometry {
 	g.reservePageCount = min(share/128, 2<<20) >> g.pageShift
 	g.historyBytes = share / 128
 	g.smallPrefixBytes = max(smallPageBytes/segmentCount/hugePageBytes, 1) * hugePageBytes
+	g.writableStepBytes = roundUp(share/writableStepCount, hugePageBytes)
 	g.pageCount = min(limit>>g.pageShift, maxSegmentPages)
 	return g
 }
 
+// mapMemory maps the pages read-only. See segment.resizeWritablePrefix.
 func (g *geometry) mapMemory() error {
 	pageBytes := g.pageCount << g.pageShift
 	descriptorBytes := g.pageCount * int(unsafe.Sizeof(page{}))
-	for _, size := range []int{hugePageBytes + pageBytes + guardBytes, descriptorBytes + g.pageCount*2 + g.historyBytes} {
-		mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	for _, request := range []struct{ size, protection int }{
+		{hugePageBytes + pageBytes + guardBytes, unix.PROT_READ},
+		{descriptorBytes + g.pageCount*2 + g.historyBytes, unix.PROT_READ | unix.PROT_WRITE},
+	} {
+		mapping, err := unix.Mmap(-1, 0, request.size, request.protection, mappingFlags)
 		if err != nil {
 			g.unmapMemory()
 			return err

@@ -15,7 +15,9 @@ func TestLastPagesOfTheLargestSegmentHoldEntries(t *testing.T) {
 	const usablePageCount, keyCount = 200, 400_000
 	s := newTestStore(t, MaxMemoryLimit, 1)
 	skippedCount := maxSegmentPages - usablePageCount
-	s.addPages(s.pool.takePages(maxSegmentPages - s.arena.grantedPageCount))
+	if err := s.addPages(s.pool.takePages(maxSegmentPages - s.arena.grantedPageCount)); err != nil {
+		t.Fatal(err)
+	}
 	s.arena.setTouchedPageCount(skippedCount)
 	s.arena.freePageCount -= skippedCount
 	s.reservePageCount = 0

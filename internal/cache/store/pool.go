@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"os"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -57,21 +58,49 @@ func (s *segment) acquirePages(spareCount int) bool {
 		targetCount = max(targetCount, min(leadCount, a.grantedPageCount+p.stepCount))
 	}
 	if targetCount > a.grantedPageCount {
-		s.addPages(p.takePages(min(roundUp(targetCount, p.stepCount), s.pageCount) - a.grantedPageCount))
+		_ = s.addPages(p.takePages(min(roundUp(targetCount, p.stepCount), s.pageCount) - a.grantedPageCount))
 	}
 	return a.grantedPageCount >= neededCount
 }
 
-// addPages changes the grant by count free pages at its end.
-func (s *segment) addPages(count int) {
+// addPages changes the grant by count free pages at its end. If the kernel refuses
+// to raise it, the pages return to the pool, and the segment evicts instead.
+func (s *segment) addPages(count int) error {
 	if count == 0 {
-		return
+		return nil
 	}
 	a := &s.arena
+	if err := s.resizeWritablePrefix((a.grantedPageCount + count) << s.pageShift); err != nil {
+		s.pool.freeCount.Add(int64(count))
+		return err
+	}
 	a.grantedPageCount += count
 	a.freePageCount += count
 	a.grantedBytes.Store(int64(a.grantedPageCount) << s.pageShift)
 	s.limitHugePages()
+	return nil
+}
+
+// resizeWritablePrefix makes grantedBytes writable, and less than two steps more. Strict overcommit and
+// RLIMIT_DATA count writable memory, and each segment's address space is as large as the whole limit.
+func (s *segment) resizeWritablePrefix(grantedBytes int) error {
+	end := min(roundUp(grantedBytes, s.writableStepBytes), len(s.data))
+	switch {
+	case end > s.writableBytes:
+		if err := unix.Mprotect(s.data[s.writableBytes:end], unix.PROT_READ|unix.PROT_WRITE); err != nil {
+			return err
+		}
+		s.writableBytes = end
+	case end+s.writableStepBytes < s.writableBytes:
+		// Mprotect would leave the memory committed. After an error it stays writable.
+		end += s.writableStepBytes
+		unused := s.data[end:s.writableBytes]
+		if _, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&unused[0]), uintptr(len(unused)), unix.PROT_READ, mappingFlags|unix.MAP_FIXED); err == nil {
+			s.writableBytes = end
+			adviseHugePages(unused[min(max(s.smallPrefixBytes-end, 0), len(unused)):])
+		}
+	}
+	return nil
 }
 
 // limitHugePages keeps the kernel from making memory past the grant resident as part of a huge page.
@@ -123,7 +152,7 @@ func (s *segment) removeLastPage() bool {
 	}
 	s.prefault.mutex.Lock()
 	defer s.prefault.mutex.Unlock()
-	s.addPages(-1)
+	_ = s.addPages(-1) // only growth can fail
 	start, end := pageIndex<<s.pageShift, (pageIndex+1)<<s.pageShift
 	s.prefault.endBytes.Store(min(s.prefault.endBytes.Load(), int64(start)))
 	if systemPageBytes := os.Getpagesize(); start%systemPageBytes == 0 {

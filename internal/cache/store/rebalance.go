@@ -88,9 +88,8 @@ func (s *Store) movePage() bool {
 		}
 		hasPage := lender.freeSparePage(false) || lender.sampleVictimFrequency() <= borrower.sampleVictimFrequency() && lender.freeSparePage(true)
 		if hasPage && lender.removeLastPage() {
-			borrower.addPages(1)
 			borrower.shortageBytes -= pageBytes
-			return true
+			return borrower.addPages(1) == nil
 		}
 	}
 	return false

@@ -32,6 +32,8 @@ type segment struct {
 	scratch       []leafEntry // the result of collectEntries
 	// partialHugePage is the huge page in which the granted pages end, or nil.
 	partialHugePage []byte
+	// writableBytes is the prefix of the pages that is writable. It includes the granted ones.
+	writableBytes int
 	// shortageBytes is the decayed size of the entries that found no free memory.
 	shortageBytes int
 }
@@ -42,9 +44,8 @@ func (s *Store) addSegment(g geometry) error {
 		return err
 	}
 	added.arena.initialize(&added.geometry, &s.readers)
-	added.addPages(s.pool.takePages(s.pool.minGrantCount))
 	s.segments = append(s.segments, added)
-	return nil
+	return added.addPages(s.pool.takePages(s.pool.minGrantCount))
 }
 
 func (s *segment) close() {
