@@ -43,7 +43,8 @@ for each round trip to the log, in a load with six large transactions a second. 
 The checker's rules of contents do not apply, because a gap gives an unchanged value a new version. The database records when each value was visible instead,
 which also dates staleness from the commit.
 
-The simulation catches 21 mutants of the core. It did not catch a permit gate that ignores the permits in use, because admission keeps the same budget in front of it.
+The simulation catches 19 mutants of the core. It first caught two more, a fill that outlasts a gap and a generation that starts at a marker from before one.
+Those survived all 150 seeds in a later, independent run, so each now has a test of its own. It did not catch a permit gate that ignores the permits in use, because admission keeps the same budget in front of it.
 That mutant stays with its PostgreSQL test. One that queries each key twice shows that the count at the database can fail.
 
 ## Cost
