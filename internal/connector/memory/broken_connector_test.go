@@ -23,6 +23,7 @@ const (
 	hidesCommits         defect = "a marker's snapshot lacks earlier commits"
 	skipsRows            defect = "a page omits its first row"
 	reordersWrites       defect = "writes are applied in reverse"
+	altersExportedValues defect = "an export's rows have other values than a query's"
 )
 
 func TestConformanceSuiteRejectsBrokenConnectors(t *testing.T) {
@@ -35,6 +36,7 @@ func TestConformanceSuiteRejectsBrokenConnectors(t *testing.T) {
 		hidesCommits:         {"MarkerFollowsEachEarlierCommit", "after a marker"},
 		skipsRows:            {"ScanReadsEachRowOnce", "the scan has"},
 		reordersWrites:       {"WritesApplyInOrder", "with a higher version"},
+		altersExportedValues: {"ExportHoldsEachRow", "the export has {value:altered"},
 	} {
 		t.Run(string(broken), func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +94,26 @@ func (s brokenSession) SendWrites(writes []*cdc.Write) error {
 		slices.Reverse(writes)
 	}
 	return s.session.SendWrites(writes)
+}
+
+func (s brokenSession) OpenExport(ctx context.Context, server string, start cdc.Sequence) (cdc.ExportReader, error) {
+	opened, err := s.session.OpenExport(ctx, server, start)
+	if s.defect == altersExportedValues {
+		opened = alteringExportReader{opened}
+	}
+	return opened, err
+}
+
+type alteringExportReader struct{ cdc.ExportReader }
+
+func (r alteringExportReader) OpenTable(family *cdc.Family) cdc.TableReader {
+	return alteringTableReader{r.ExportReader.OpenTable(family)}
+}
+
+type alteringTableReader struct{ cdc.TableReader }
+
+func (r alteringTableReader) ReadPage(ctx context.Context, rowCount int, visit func(origin.Write)) (isLast bool, _ error) {
+	return r.TableReader.ReadPage(ctx, rowCount, func(row origin.Write) { visit(origin.Write{Key: row.Key, Value: []byte("altered")}) })
 }
 
 type brokenStream struct {

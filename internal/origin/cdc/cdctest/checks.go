@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
@@ -247,19 +246,13 @@ func checkExport(h *harness) {
 	const rowCount = 25
 	h.loadUnstreamedRows(rowCount)
 	h.commitRows("price", rowCount, 2, "streamed")
-	var exportedKeys sync.Map
-	_, err := h.backend.Export(context.Background(), host.ExportOptions{
-		OutputDirectory: "/export", PartitionCount: partitionCount, Preload: 1, RowsPerSecond: 200,
-		GetFrequency: func(key []byte) wire.Frequency {
-			exportedKeys.Store(string(key), true)
-			return 0
-		},
-	})
+	_, err := h.backend.Export(context.Background(), host.ExportOptions{OutputDirectory: "/export", PartitionCount: partitionCount, Preload: 1, RowsPerSecond: 200})
 	requireNoError(err)
+	exportedRows := h.readExport("/export")
 	for family, lastID := range map[string]int{"price": rowCount + 1, "stock": rowCount} {
 		for id := 1; id <= lastID; id++ {
-			if _, isExported := exportedKeys.Load(fmt.Sprintf("%s:{%d}", family, id)); !isExported {
-				failf("the export lacks row %d of %s", id, family)
+			if key := fmt.Sprintf("%s:{%d}", family, id); exportedRows[key] != h.readRow(key) {
+				failf("the export has %+v for %s, expected %+v", exportedRows[key], key, h.lastRows[key])
 			}
 		}
 	}

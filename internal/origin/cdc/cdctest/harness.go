@@ -2,7 +2,9 @@ package cdctest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -16,6 +18,8 @@ import (
 
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
@@ -186,6 +190,25 @@ func (h *harness) readRow(key string) (row observedRow) {
 	}
 	h.lastRows[key] = row
 	return row
+}
+
+// readExport returns the rows of each partition in directory.
+func (h *harness) readExport(directory string) map[string]observedRow {
+	rows := map[string]observedRow{}
+	for partition := range keyspace.Partition(partitionCount) {
+		reader, err := snapshot.Open(h.disk, directory, partition)
+		requireNoError(err)
+		for block, err := reader.ReadBlock(nil); !errors.Is(err, io.EOF); block, err = reader.ReadBlock(nil) {
+			for requireNoError(err); len(block) > 0; {
+				var entry keyspace.Entry
+				block, _, err = wire.ParseRankedEntry(block, &entry)
+				requireNoError(err)
+				rows[string(entry.Key)] = observedRow{string(entry.Value), entry.Version}
+			}
+		}
+		requireNoError(reader.Close())
+	}
+	return rows
 }
 
 func (h *harness) expectValue(key, expected string) keyspace.Version {
