@@ -25,7 +25,7 @@ func writeTable(output io.Writer, rows [][]string) {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		for index := range row {
-			row[index] = strings.Join(strings.FieldsFunc(strings.ReplaceAll(strings.TrimSpace(row[index]), "\n", "; "), unicode.IsControl), " ")
+			row[index] = strings.Join(strings.FieldsFunc(strings.ReplaceAll(strings.TrimSuffix(row[index], "\n"), "\n", "; "), unicode.IsControl), " ")
 		}
 		_, _ = fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
